@@ -1,0 +1,46 @@
+//! Why a request did not succeed.
+
+use crate::NodeId;
+
+/// Each error says that this attempt was not applied, or that its outcome is unknown.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    #[error("not applied: this node does not lead the shard")]
+    NotLeader { leader: Option<NodeId> },
+    #[error("not applied: this node cannot reach a majority of the shard's replicas")]
+    NoQuorum,
+    #[error("not applied: the node or shard is overloaded; retry after a pause")]
+    Overloaded,
+    #[error("not applied: the disk is nearly full; delete or trim data, or add space")]
+    DiskFull,
+    #[error("not applied: the deadline passed before the request could run")]
+    DeadlinePassed,
+    #[error("not applied: the request id is from the future; check the client's clock")]
+    FutureRequestId,
+    #[error("not applied: {0}")]
+    Invalid(String),
+    /// `guard` counts from 0. `version` is the key's, if it exists.
+    #[error("not applied: guard {guard} failed")]
+    GuardFailed { guard: u32, version: Option<u64> },
+    #[error("not applied: the key's value is not a 64-bit decimal integer")]
+    NotACounter,
+    #[error("not applied: the counter would overflow")]
+    CounterOverflow,
+    #[error("outcome unknown: the write was interrupted; retry with the same request id")]
+    Interrupted,
+    #[error("outcome unknown: the request id is too old for the shard to remember")]
+    ExpiredRequestId,
+}
+
+impl Error {
+    /// Whether the write may have taken effect.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, Error::Interrupted | Error::ExpiredRequestId)
+    }
+
+    /// Whether the same request, sent again soon or elsewhere, may get a different answer.
+    pub fn is_retryable(&self) -> bool {
+        use Error::*;
+        matches!(self, NotLeader { .. } | NoQuorum | Overloaded | DeadlinePassed | Interrupted)
+    }
+}

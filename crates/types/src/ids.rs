@@ -1,0 +1,126 @@
+//! Different numbers get different types.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+use uuid::Uuid;
+
+use crate::WallTime;
+
+macro_rules! id {
+    ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                write!(f, $format, self.0)
+            }
+        }
+    };
+}
+
+id! {
+    /// Drawn at random by `init`.
+    ClusterId(u64), "{:016x}"
+}
+
+id! {
+    /// A seat in the cluster, tied to an address. Counted from 1 and never reused.
+    NodeId(u32), "{}"
+}
+
+id! {
+    /// The identity of a data directory, drawn at random when it is first used.
+    ///
+    /// A replica belongs to one life. A node whose disk was emptied, damaged or rolled back starts
+    /// a new life, so nothing that its old replicas promised is ever attributed to it.
+    Life(u64), "{:016x}"
+}
+
+id! {
+    /// One Raft group and the partitions that hash to it.
+    ShardId(u32), "{}"
+}
+
+id! {
+    /// A position in one node's shared log, never in a shard's Raft log. Counted from 1.
+    BatchNo(u64), "{}"
+}
+
+impl ShardId {
+    /// The group that holds the cluster's map. No partition hashes to it.
+    pub const DIRECTORY: ShardId = ShardId(u32::MAX);
+
+    /// The shard of `partition`. Clients in every language compute this, so it can never change.
+    pub fn of(partition: &[u8], shard_count: u32) -> ShardId {
+        ShardId((xxhash_rust::xxh3::xxh3_64(partition) % u64::from(shard_count)) as u32)
+    }
+}
+
+impl BatchNo {
+    pub fn next(self) -> BatchNo {
+        BatchNo(self.0 + 1)
+    }
+}
+
+/// Names a write across its retries. A UUIDv7, so ids sort by age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RequestId(pub [u8; 16]);
+
+impl RequestId {
+    /// A fresh id, from the system's clock and randomness.
+    pub fn generate() -> RequestId {
+        RequestId(Uuid::now_v7().into_bytes())
+    }
+
+    pub fn from_parts(time: WallTime, random: &[u8; 10]) -> RequestId {
+        let uuid = uuid::Builder::from_unix_timestamp_millis(time.0, random).into_uuid();
+        RequestId(uuid.into_bytes())
+    }
+
+    pub fn from_slice(bytes: &[u8]) -> Result<RequestId, crate::Error> {
+        Self::checked(Uuid::from_slice(bytes).ok())
+    }
+
+    /// When the id was made, by its maker's clock.
+    pub fn time(self) -> WallTime {
+        WallTime((u128::from_be_bytes(self.0) >> 80) as u64)
+    }
+
+    fn checked(uuid: Option<Uuid>) -> Result<RequestId, crate::Error> {
+        uuid.filter(|uuid| uuid.get_version_num() == 7)
+            .map(|uuid| RequestId(uuid.into_bytes()))
+            .ok_or_else(|| crate::Error::Invalid("a request id must be a UUIDv7".into()))
+    }
+}
+
+impl FromStr for RequestId {
+    type Err = crate::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::checked(text.parse().ok())
+    }
+}
+
+impl fmt::Display for RequestId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        Uuid::from_bytes(self.0).fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_id_carries_its_age() {
+        let id = RequestId::from_parts(WallTime(1_700_000_000_123), &[7; 10]);
+        assert_eq!(id.time(), WallTime(1_700_000_000_123));
+        assert_eq!(id.to_string().parse(), Ok(id));
+        assert!(RequestId::from_slice(&[0; 16]).is_err());
+    }
+}

@@ -1,0 +1,15 @@
+//! The words that every other crate shares: ids, time, operations and errors.
+
+pub mod codec;
+mod error;
+mod ids;
+pub mod limits;
+mod read;
+mod time;
+mod write;
+
+pub use error::Error;
+pub use ids::{BatchNo, ClusterId, Life, NodeId, RequestId, ShardId};
+pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
+pub use time::{Moment, Now, WallTime};
+pub use write::{Condition, Effect, Effects, Guard, Mutation, Write};
