@@ -12,4 +12,4 @@ pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Life, NodeId, RequestId, ShardId};
 pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
 pub use time::{Moment, Now, WallTime};
-pub use write::{Condition, Effect, Effects, Guard, Mutation, Write};
+pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};

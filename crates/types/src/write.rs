@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::limits::{self, check, check_name};
-use crate::{Error, RequestId};
+use crate::{Error, NodeId, RequestId, ShardId};
 
 /// Guards and mutations in one partition, applied all or nothing and at most once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,6 +71,16 @@ pub struct Effect {
 
 /// One effect for each mutation, in order.
 pub type Effects = SmallVec<[Effect; 1]>;
+
+/// A write's acknowledgement.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Written {
+    pub effects: Effects,
+    pub shard: ShardId,
+    /// The term in which `leader` gave this reply. A retry may be answered in a later one.
+    pub term: u64,
+    pub leader: NodeId,
+}
 
 impl Write {
     /// Checks the published limits.
