@@ -1,0 +1,137 @@
+//! Errors, as replies on the stream and as gRPC statuses.
+
+use flotilla_types::{Error, NodeId};
+use prost::Message;
+use tonic::metadata::MetadataValue;
+use tonic::{Code, Status};
+
+use crate::v1::error::{Outcome, Reason};
+use crate::{metadata, v1};
+
+impl From<Error> for v1::Error {
+    fn from(error: Error) -> v1::Error {
+        let mut wire = v1::Error::default();
+        if !error.is_outcome_unknown() {
+            wire.set_outcome(Outcome::NotApplied);
+        }
+        let reason = match error {
+            Error::NotLeader { leader } => {
+                wire.leader = leader.unwrap_or_default().0;
+                Reason::NotLeader
+            }
+            Error::GuardFailed { guard, version } => {
+                (wire.guard, wire.version) = (guard, version.unwrap_or(0));
+                Reason::GuardFailed
+            }
+            Error::Invalid(message) => {
+                wire.message = message;
+                Reason::Invalid
+            }
+            Error::NoQuorum => Reason::NoQuorum,
+            Error::Overloaded => Reason::Overloaded,
+            Error::DiskFull => Reason::DiskFull,
+            Error::DeadlinePassed => Reason::DeadlinePassed,
+            Error::FutureRequestId => Reason::FutureRequestId,
+            Error::NotACounter => Reason::NotACounter,
+            Error::CounterOverflow => Reason::CounterOverflow,
+            Error::Interrupted => Reason::Interrupted,
+            Error::ExpiredRequestId => Reason::ExpiredRequestId,
+        };
+        wire.set_reason(reason);
+        wire
+    }
+}
+
+impl From<v1::Error> for Error {
+    fn from(wire: v1::Error) -> Error {
+        match wire.reason() {
+            Reason::NotLeader => {
+                Error::NotLeader { leader: (wire.leader != 0).then_some(NodeId(wire.leader)) }
+            }
+            Reason::GuardFailed => Error::GuardFailed {
+                guard: wire.guard,
+                version: (wire.version != 0).then_some(wire.version),
+            },
+            Reason::Invalid => Error::Invalid(wire.message),
+            Reason::NoQuorum => Error::NoQuorum,
+            Reason::Overloaded => Error::Overloaded,
+            Reason::DiskFull => Error::DiskFull,
+            Reason::DeadlinePassed => Error::DeadlinePassed,
+            Reason::FutureRequestId => Error::FutureRequestId,
+            Reason::NotACounter => Error::NotACounter,
+            Reason::CounterOverflow => Error::CounterOverflow,
+            Reason::Interrupted => Error::Interrupted,
+            Reason::ExpiredRequestId => Error::ExpiredRequestId,
+            // A reason from a newer node: the outcome is all that can be relied on.
+            Reason::Unspecified => match wire.outcome() {
+                Outcome::NotApplied => Error::Invalid(wire.message),
+                Outcome::Unknown => Error::Interrupted,
+            },
+        }
+    }
+}
+
+/// The status of a call that failed with `error`.
+pub fn status_from_error(error: Error) -> Status {
+    let mut status = Status::new(code(&error), error.to_string());
+    let wire = v1::Error::from(error);
+    let trailers = status.metadata_mut();
+    trailers.insert(metadata::OUTCOME, MetadataValue::from_static(wire.outcome().as_str_name()));
+    trailers.insert(metadata::REASON, MetadataValue::from_static(wire.reason().as_str_name()));
+    if wire.leader != 0 {
+        trailers.insert(metadata::LEADER, wire.leader.into());
+    }
+    trailers.insert_bin(metadata::ERROR, MetadataValue::from_bytes(&wire.encode_to_vec()));
+    status
+}
+
+/// The error that a node put in `status`. `None` if the transport failed instead, which leaves the
+/// outcome of a write unknown.
+pub fn error_from_status(status: &Status) -> Option<Error> {
+    let encoded = status.metadata().get_bin(metadata::ERROR)?.to_bytes().ok()?;
+    Some(v1::Error::decode(encoded).ok()?.into())
+}
+
+fn code(error: &Error) -> Code {
+    match error {
+        Error::NotLeader { .. } | Error::NoQuorum | Error::Interrupted => Code::Unavailable,
+        Error::Overloaded | Error::DiskFull => Code::ResourceExhausted,
+        Error::DeadlinePassed => Code::DeadlineExceeded,
+        Error::Invalid(_) | Error::FutureRequestId => Code::InvalidArgument,
+        Error::GuardFailed { .. } | Error::NotACounter => Code::FailedPrecondition,
+        Error::CounterOverflow => Code::OutOfRange,
+        Error::ExpiredRequestId => Code::Unknown,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_error_survives_a_status_and_names_its_outcome() {
+        use Error::*;
+        for error in [
+            NotLeader { leader: Some(NodeId(7)) },
+            NotLeader { leader: None },
+            NoQuorum,
+            Overloaded,
+            DiskFull,
+            DeadlinePassed,
+            FutureRequestId,
+            Invalid("why".into()),
+            GuardFailed { guard: 2, version: Some(9) },
+            GuardFailed { guard: 0, version: None },
+            NotACounter,
+            CounterOverflow,
+            Interrupted,
+            ExpiredRequestId,
+        ] {
+            let status = status_from_error(error.clone());
+            let outcome = status.metadata().get(metadata::OUTCOME).unwrap();
+            assert_eq!(outcome == "OUTCOME_UNKNOWN", error.is_outcome_unknown());
+            assert_eq!(error_from_status(&status), Some(error));
+        }
+        assert_eq!(error_from_status(&Status::unavailable("connection reset")), None);
+    }
+}
