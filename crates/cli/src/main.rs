@@ -1,0 +1,28 @@
+//! The `flotilla` binary: a node, and the tools that talk to one.
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use flotilla::exit;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// A replicated log and key-value store.
+#[derive(Parser)]
+#[command(version, after_help = exit::HELP)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {}
+
+fn main() -> ExitCode {
+    exit::report(run(Cli::parse().command))
+}
+
+fn run(command: Command) -> anyhow::Result<()> {
+    match command {}
+}
