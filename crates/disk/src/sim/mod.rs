@@ -1,0 +1,365 @@
+//! A seeded disk in memory that keeps no more than [`Disk`] promises.
+//!
+//! An *operation* is anything that changes the disk: a write, sync, creation, rename or removal.
+
+mod contents;
+mod names;
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+
+use crate::{Disk, File, Metadata};
+use contents::Contents;
+use names::{Inode, Names, ROOT};
+
+pub struct SimDisk(Arc<Mutex<State>>);
+
+#[derive(Clone)]
+struct State {
+    rng: SmallRng,
+    names: Names,
+    /// A named inode that is not here is a directory.
+    files: BTreeMap<Inode, Stored>,
+    last_inode: Inode,
+    capacity_bytes: u64,
+    operations: u64,
+    cut_power_at: Option<u64>,
+    fail_at: Option<u64>,
+    powered: bool,
+    /// Files that were opened before a power loss stay dead after it.
+    boot: u64,
+}
+
+#[derive(Clone, Default)]
+struct Stored {
+    contents: Contents,
+    handles: usize,
+}
+
+impl SimDisk {
+    pub fn new(seed: u64) -> SimDisk {
+        SimDisk(Arc::new(Mutex::new(State {
+            rng: SmallRng::seed_from_u64(seed),
+            names: Names::default(),
+            files: BTreeMap::new(),
+            last_inode: ROOT,
+            capacity_bytes: 1 << 40,
+            operations: 0,
+            cut_power_at: None,
+            fail_at: None,
+            powered: true,
+            boot: 0,
+        })))
+    }
+
+    /// Loses, reorders and tears whatever is unsynced, cancels planned faults, and powers up again.
+    pub fn power_loss(&self) {
+        let state = &mut *self.0.lock();
+        state.names.power_loss(&mut state.rng);
+        for file in state.files.values_mut() {
+            file.contents.power_loss(&mut state.rng);
+            file.handles = 0;
+        }
+        (state.cut_power_at, state.fail_at, state.powered) = (None, None, true);
+        state.boot += 1;
+        state.collect_garbage();
+    }
+
+    /// Lets `operations` more succeed. Then every call fails until [`SimDisk::power_loss`].
+    pub fn cut_power_after(&self, operations: u64) {
+        let mut state = self.0.lock();
+        state.cut_power_at = Some(state.operations + operations);
+    }
+
+    /// Lets `operations` more succeed, and fails the next one only.
+    pub fn fail_after(&self, operations: u64) {
+        let mut state = self.0.lock();
+        state.fail_at = Some(state.operations + operations);
+    }
+
+    /// Whether a planned power cut or failure is still to come.
+    pub fn fault_pending(&self) -> bool {
+        let state = self.0.lock();
+        [state.cut_power_at, state.fail_at].iter().flatten().any(|at| *at >= state.operations)
+    }
+
+    /// How many operations have been tried so far.
+    pub fn operations(&self) -> u64 {
+        self.0.lock().operations
+    }
+
+    /// Writes that would take the files beyond this fail with [`ErrorKind::StorageFull`].
+    pub fn set_capacity(&self, bytes: u64) {
+        self.0.lock().capacity_bytes = bytes;
+    }
+
+    pub fn used_bytes(&self) -> u64 {
+        self.0.lock().used_bytes(ROOT)
+    }
+
+    /// An independent copy, inodes and unsynced writes included. After a
+    /// [`power_loss`](SimDisk::power_loss) it is what a block-level snapshot would hold.
+    pub fn image(&self) -> SimDisk {
+        SimDisk(Arc::new(Mutex::new(self.0.lock().clone())))
+    }
+
+    /// Damage: flips one bit of a file, counted from its start.
+    pub fn flip_bit(&self, path: &str, bit: u64) {
+        self.damage(path, |contents| contents.cached[(bit / 8) as usize] ^= 1 << (bit % 8));
+    }
+
+    /// Damage: cuts a file short.
+    pub fn truncate(&self, path: &str, len: u64) {
+        self.damage(path, |contents| contents.truncate(len as usize));
+    }
+
+    fn damage(&self, path: &str, harm: impl FnOnce(&mut Contents)) {
+        let mut state = self.0.lock();
+        let inode = state.names.find(path).expect("the file to damage exists");
+        harm(state.contents(inode));
+    }
+
+    fn powered(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.0.lock();
+        if state.powered { Ok(state) } else { Err(no_power()) }
+    }
+
+    fn operate(&self) -> io::Result<MutexGuard<'_, State>> {
+        let mut state = self.powered()?;
+        state.count_operation()?;
+        Ok(state)
+    }
+
+    fn handle(&self, state: &mut State, inode: Inode) -> io::Result<Arc<dyn File>> {
+        state.files.get_mut(&inode).ok_or(ErrorKind::IsADirectory)?.handles += 1;
+        Ok(Arc::new(SimFile { disk: SimDisk(self.0.clone()), inode, boot: state.boot }))
+    }
+}
+
+fn no_power() -> io::Error {
+    io::Error::other("the simulated disk lost power")
+}
+
+impl State {
+    fn count_operation(&mut self) -> io::Result<()> {
+        let this = Some(self.operations);
+        self.operations += 1;
+        if this == self.cut_power_at {
+            self.powered = false;
+            return Err(no_power());
+        }
+        if this == self.fail_at { Err(io::Error::other("simulated I/O error")) } else { Ok(()) }
+    }
+
+    fn link_new(&mut self, path: &str) -> io::Result<Inode> {
+        self.last_inode += 1;
+        self.names.relink(self.last_inode, None, Some(path))?;
+        Ok(self.last_inode)
+    }
+
+    fn contents(&mut self, inode: Inode) -> &mut Contents {
+        &mut self.files.get_mut(&inode).expect("a file, not a directory").contents
+    }
+
+    fn used_bytes(&self, inode: Inode) -> u64 {
+        match self.files.get(&inode) {
+            Some(file) => file.contents.cached.len() as u64,
+            None => self.names.list(inode).map(|(_, child)| self.used_bytes(child)).sum(),
+        }
+    }
+
+    fn free_bytes(&self) -> u64 {
+        self.capacity_bytes.saturating_sub(self.used_bytes(ROOT))
+    }
+
+    fn remove(&mut self, path: &str) -> io::Result<()> {
+        let inode = self.names.find(path)?;
+        self.names.relink(inode, Some(path), None)
+    }
+
+    fn collect_garbage(&mut self) {
+        self.files.retain(|inode, file| file.handles > 0 || self.names.mentions(*inode));
+    }
+}
+
+impl Disk for SimDisk {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.operate()?;
+        let inode = state.names.find(path).or_else(|_| state.link_new(path))?;
+        state.files.entry(inode).or_default().contents.truncate(0);
+        self.handle(&mut state, inode)
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.powered()?;
+        let inode = state.names.find(path)?;
+        self.handle(&mut state, inode)
+    }
+
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        let mut state = self.operate()?;
+        state.names.find(path).or_else(|_| state.link_new(path)).map(drop)
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let inode = state.names.find(from)?;
+        state.names.relink(inode, Some(from), Some(to))
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.operate()?.remove(path)
+    }
+
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        let state = self.powered()?;
+        Ok(state.names.list(state.names.find(dir)?).map(|(name, _)| name.to_owned()).collect())
+    }
+
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        let mut state = self.operate()?;
+        let dir = state.names.find(dir)?;
+        state.names.sync(dir);
+        state.collect_garbage();
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.powered()?.free_bytes())
+    }
+
+    fn salt(&self) -> u64 {
+        self.0.lock().rng.random()
+    }
+}
+
+impl fmt::Debug for SimDisk {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("SimDisk")
+    }
+}
+
+#[derive(Debug)]
+struct SimFile {
+    disk: SimDisk,
+    inode: Inode,
+    boot: u64,
+}
+
+impl SimFile {
+    fn state(&self) -> io::Result<MutexGuard<'_, State>> {
+        let state = self.disk.powered()?;
+        if state.boot == self.boot { Ok(state) } else { Err(no_power()) }
+    }
+}
+
+impl File for SimFile {
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let mut state = self.state()?;
+        let range = offset as usize..offset as usize + buffer.len();
+        let bytes = state.contents(self.inode).cached.get(range);
+        buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
+        Ok(())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let mut state = self.state()?;
+        let len = state.contents(self.inode).cached.len() as u64;
+        let growth = (offset + bytes.len() as u64).saturating_sub(len);
+        if growth > 0 && growth > state.free_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        let outcome = state.count_operation();
+        let written =
+            if outcome.is_ok() { bytes.len() } else { state.rng.random_range(0..=bytes.len()) };
+        state.contents(self.inode).write(offset as usize, &bytes[..written]);
+        outcome
+    }
+
+    fn sync(&self) -> io::Result<()> {
+        let mut state = self.state()?;
+        let outcome = state.count_operation();
+        if outcome.is_ok() {
+            state.contents(self.inode).sync();
+        } else if state.powered {
+            state.contents(self.inode).fail_sync();
+        }
+        outcome
+    }
+
+    fn metadata(&self) -> io::Result<Metadata> {
+        let len = self.state()?.contents(self.inode).cached.len() as u64;
+        Ok(Metadata { len, inode: self.inode, born: None })
+    }
+}
+
+impl Drop for SimFile {
+    fn drop(&mut self) {
+        let mut state = self.disk.0.lock();
+        if state.boot == self.boot {
+            state.files.get_mut(&self.inode).expect("open files are kept").handles -= 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+    use crate::PAGE_BYTES;
+
+    /// For many seeds: which of two pages hold ones after `act` and a power loss.
+    fn survivors(act: impl Fn(&SimDisk, &dyn File)) -> BTreeSet<[bool; 2]> {
+        let outcome = |seed| {
+            let disk = SimDisk::new(seed);
+            let file = disk.create("f").unwrap();
+            file.write_at(0, &[0; 2 * PAGE_BYTES]).unwrap();
+            file.sync().and(disk.sync_dir("")).unwrap();
+            file.write_at(0, &[1; 2 * PAGE_BYTES]).unwrap();
+            act(&disk, &*file);
+            disk.power_loss();
+            let mut pages = [[0; PAGE_BYTES]; 2];
+            disk.open("f").unwrap().read_at(0, pages.as_flattened_mut()).unwrap();
+            pages.map(|page| page == [1; PAGE_BYTES])
+        };
+        (0..200).map(outcome).collect()
+    }
+
+    #[test]
+    fn synced_pages_survive_and_unsynced_ones_survive_in_any_order() {
+        assert_eq!(survivors(|_, file| file.sync().unwrap()), [[true, true]].into());
+        assert_eq!(survivors(|_, _| ()).len(), 4);
+    }
+
+    #[test]
+    fn a_sync_after_a_failed_one_proves_nothing() {
+        let outcomes = survivors(|disk, file| {
+            disk.fail_after(0);
+            file.sync().unwrap_err();
+            file.sync().unwrap();
+        });
+        assert!(outcomes.contains(&[false, false]));
+    }
+
+    #[test]
+    fn an_unsynced_rename_happens_whole_or_not_at_all() {
+        let outcome = |seed| {
+            let disk = SimDisk::new(seed);
+            disk.create_dir("a").and(disk.create("a/f")).unwrap();
+            disk.sync_dir("a").and(disk.sync_dir("")).and(disk.rename("a", "b")).unwrap();
+            disk.power_loss();
+            ["a/f", "b/f"].map(|path| disk.open(path).is_ok())
+        };
+        assert_eq!(
+            (0..20).map(outcome).collect::<BTreeSet<_>>(),
+            [[true, false], [false, true]].into()
+        );
+    }
+}
