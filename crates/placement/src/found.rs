@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use flotilla_types::{ClusterId, NodeId};
 
+use crate::balance::Balancer;
 use crate::layout::Layout;
 use crate::{ClusterMap, NodeInfo, NodeState, leaders};
 
@@ -11,6 +12,8 @@ use crate::{ClusterMap, NodeInfo, NodeState, leaders};
 pub const DEFAULT_NEIGHBOURS: usize = 16;
 /// Keeps the whole map within one batch of the directory.
 pub const MAX_SHARDS: u32 = 100_000;
+/// No data exists yet, so a close balance costs nothing.
+const TOLERANCE: f64 = 0.02;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FoundError {
@@ -43,10 +46,9 @@ pub fn found(
     }
     let mut layout = Layout::new(&nodes, shards as usize);
     for shard in 0..=shards as usize {
-        let mut placed = layout.complete(Vec::new(), max_neighbours);
-        placed.sort_unstable();
-        layout.put(shard, placed);
+        layout.put(shard, layout.complete(Vec::new(), max_neighbours));
     }
+    Balancer::new(&mut layout, TOLERANCE).run(&[max_neighbours]);
     let targets = leaders::rank(&nodes, layout.into_placement(), &[]);
     let previous = BTreeMap::new();
     Ok(ClusterMap {

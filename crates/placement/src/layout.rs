@@ -70,6 +70,27 @@ impl Layout {
         REPLICAS.min(self.holders.len())
     }
 
+    pub fn holders(&self) -> &[usize] {
+        &self.holders
+    }
+
+    pub fn share(&self, node: usize) -> f64 {
+        self.share[node]
+    }
+
+    pub fn load(&self, node: usize) -> u32 {
+        self.load[node]
+    }
+
+    /// Not counting the directory, whose index this is.
+    pub fn shard_count(&self) -> usize {
+        self.placement.len() - 1
+    }
+
+    pub fn nodes_of(&self, shard: usize) -> &[usize] {
+        &self.placement[shard]
+    }
+
     pub fn into_placement(self) -> Vec<Vec<usize>> {
         self.placement
     }
@@ -89,57 +110,80 @@ impl Layout {
         self.placement[shard] = nodes;
     }
 
+    /// Takes a shard off its nodes, and returns them.
+    pub fn take(&mut self, shard: usize) -> Vec<usize> {
+        let nodes = std::mem::take(&mut self.placement[shard]);
+        for &node in &nodes {
+            self.load[node] -= u32::from(shard + 1 < self.placement.len());
+            for &other in nodes.iter().filter(|&&other| other != node) {
+                let shared = &mut self.shared[node * self.load.len() + other];
+                *shared -= 1;
+                if *shared == 0 {
+                    self.neighbours[node].retain(|&neighbour| neighbour != other);
+                }
+            }
+        }
+        nodes
+    }
+
     /// Adds nodes to `chosen` until it is a whole copyset. Racks come before the neighbour limit.
     pub fn complete(&self, mut chosen: Vec<usize>, mut limit: usize) -> Vec<usize> {
-        while !self.extend(&mut chosen, limit) {
-            limit += 1;
+        while !self.extend(&mut chosen, limit, &|_| true) {
+            limit += 1 + limit / 16;
         }
         chosen
     }
 
-    /// Like `complete`, but leaves `chosen` as it was if the limit cannot be kept.
-    fn extend(&self, chosen: &mut Vec<usize>, limit: usize) -> bool {
+    /// Like `complete`, with only nodes that `admit` allows and no node past `limit` neighbours.
+    /// Returns false, with `chosen` as it was, if that cannot be done.
+    pub fn extend(
+        &self,
+        chosen: &mut Vec<usize>,
+        limit: usize,
+        admit: &impl Fn(usize) -> bool,
+    ) -> bool {
         if chosen.len() >= self.replicas_per_shard() {
             return true;
         }
         let saturated = chosen.iter().find(|&&node| self.neighbours[node].len() >= limit);
         let pool = saturated.map_or(&self.holders, |&node| &self.neighbours[node]);
-        let mut dead_ends = Vec::new();
-        loop {
-            let best = (pool.iter().copied())
-                .filter(|&node| self.may_join(chosen, node, limit) && !dead_ends.contains(&node))
-                .map(|node| (self.cost(chosen, node), node))
-                .min_by(|a, b| a.0.total_cmp(&b.0));
-            let Some((_, node)) = best else { return false };
-            chosen.push(node);
-            if self.extend(chosen, limit) {
+        let mut candidates: Vec<_> = (pool.iter().copied())
+            .filter(|&node| admit(node) && self.may_join(chosen, node, limit))
+            .map(|node| (self.cost(chosen, node), node))
+            .collect();
+        while let Some(best) = (0..candidates.len()).min_by_key(|&index| candidates[index]) {
+            chosen.push(candidates.swap_remove(best).1);
+            if self.extend(chosen, limit, admit) {
                 return true;
             }
-            dead_ends.extend(chosen.pop());
+            chosen.pop();
         }
+        false
     }
 
-    /// Whether `node` can be added to `chosen`, keeping racks apart and neighbours within `limit`.
-    fn may_join(&self, chosen: &[usize], node: usize, limit: usize) -> bool {
-        let rack_mates =
-            chosen.iter().filter(|&&other| self.rack[other] == self.rack[node]).count();
-        if self.share[node] == 0.0 || rack_mates >= self.per_rack || chosen.contains(&node) {
-            return false;
-        }
+    /// Whether `node` holds replicas, and could be added to `chosen` with racks kept apart.
+    pub fn suits(&self, chosen: &[usize], node: usize) -> bool {
+        let rack_mates = chosen.iter().filter(|&&other| self.rack[other] == self.rack[node]);
+        self.share[node] > 0.0 && rack_mates.count() < self.per_rack && !chosen.contains(&node)
+    }
+
+    /// Whether `node` suits `chosen`, and would take nobody past `limit` neighbours.
+    pub fn may_join(&self, chosen: &[usize], node: usize, limit: usize) -> bool {
         let fits = |member: usize| {
             let others = chosen.iter().chain([&node]).filter(|&&other| other != member);
             let strangers = others.filter(|&&other| self.shared(member, other) == 0).count();
             strangers == 0 || self.neighbours[member].len() + strangers <= limit
         };
-        fits(node) && chosen.iter().all(|&member| fits(member))
+        self.suits(chosen, node) && fits(node) && chosen.iter().all(|&member| fits(member))
     }
 
     /// Lightly loaded nodes come first, and so do those that have least in common with `chosen`:
     /// that spreads a node's shards, and with them its failover and rebuild, over its neighbours.
-    fn cost(&self, chosen: &[usize], node: usize) -> f64 {
+    fn cost(&self, chosen: &[usize], node: usize) -> u64 {
         let common: u32 = chosen.iter().map(|&other| self.shared(other, node)).sum();
-        let load = (f64::from(self.load[node]) + 0.5 + f64::from(common) / 2.0) / self.share[node];
-        load + scatter(node, self.load[node]) / self.share[node]
+        let replicas = f64::from(2 * self.load[node] + 1 + common) / 2.0;
+        // The bits of positive floats sort as the floats do.
+        ((replicas + scatter(node, self.load[node])) / self.share[node]).to_bits()
     }
 
     fn shared(&self, a: usize, b: usize) -> u32 {

@@ -73,9 +73,10 @@ impl Ranking {
             if self.led[source].len() < fewest + 2 {
                 break;
             }
-            if let Some(chain) = self.find_chain(source, &mut seen) {
+            if let Some(chain) = self.find_chain(source, fewest, &mut seen) {
                 for (shard, heir) in chain {
-                    self.led[self.placement[shard][0]].retain(|&led| led != shard);
+                    let led = &mut self.led[self.placement[shard][0]];
+                    led.swap_remove(led.iter().rposition(|&s| s == shard).expect("it leads it"));
                     self.appoint(shard, heir);
                 }
                 return true;
@@ -85,7 +86,12 @@ impl Ranking {
     }
 
     /// Searches breadth first, and returns each shard of the chain with its new leader.
-    fn find_chain(&self, source: usize, seen: &mut [bool]) -> Option<Vec<(usize, usize)>> {
+    fn find_chain(
+        &self,
+        source: usize,
+        fewest: usize,
+        seen: &mut [bool],
+    ) -> Option<Vec<(usize, usize)>> {
         if std::mem::replace(&mut seen[source], true) {
             return None;
         }
@@ -93,11 +99,14 @@ impl Ranking {
         let mut queue = VecDeque::from([source]);
         while let Some(node) = queue.pop_front() {
             let first_new = queue.len();
-            for &shard in &self.led[node] {
+            'shards: for &shard in self.led[node].iter().rev() {
                 for &heir in &self.placement[shard][1..] {
                     if self.may_lead[heir] && !std::mem::replace(&mut seen[heir], true) {
                         reached_by.insert(heir, shard);
                         queue.push_back(heir);
+                        if self.led[heir].len() == fewest {
+                            break 'shards;
+                        }
                     }
                 }
             }

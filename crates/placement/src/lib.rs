@@ -2,11 +2,16 @@
 //!
 //! Everything here is a pure, deterministic function of its arguments.
 
+mod balance;
 mod format;
 mod found;
 mod layout;
 mod leaders;
 mod map;
+mod plan;
+mod survey;
 
 pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
 pub use map::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState, REPLICAS, Replicas};
+pub use plan::plan;
+pub use survey::NodeSurvey;

@@ -1,0 +1,121 @@
+//! Evens out the replicas of a layout with as few moves as it can.
+//!
+//! Each node may stray from its share by a tolerance. Only nodes beyond it cause moves, and no move
+//! pushes another node beyond it, so a balanced layout is left alone and nothing oscillates.
+
+use std::ops::RangeInclusive;
+
+use crate::layout::Layout;
+
+pub(crate) struct Balancer<'a> {
+    layout: &'a mut Layout,
+    /// The loads that each node may have.
+    tolerated: Vec<RangeInclusive<u32>>,
+    /// The loads at which each node stops asking for moves.
+    wanted: Vec<RangeInclusive<u32>>,
+}
+
+/// The loads within `tolerance` of `share`, and always the whole numbers on either side of it.
+pub(crate) fn band(share: f64, tolerance: f64) -> RangeInclusive<u32> {
+    let low = (share * (1.0 - tolerance)).ceil().min(share.floor());
+    let high = (share * (1.0 + tolerance)).floor().max(share.ceil());
+    low as u32..=high as u32
+}
+
+fn distance(load: u32, band: &RangeInclusive<u32>) -> u32 {
+    band.start().saturating_sub(load) + load.saturating_sub(*band.end())
+}
+
+impl<'a> Balancer<'a> {
+    pub fn new(layout: &'a mut Layout, tolerance: f64) -> Balancer<'a> {
+        let seats = 0..layout.holders().last().map_or(0, |last| last + 1);
+        let tolerated: Vec<_> = seats.map(|node| band(layout.share(node), tolerance)).collect();
+        // A node that has to be put right anyway is taken all the way to its share.
+        let wanted = (tolerated.iter().enumerate())
+            .map(|(node, tolerated)| match tolerated.contains(&layout.load(node)) {
+                true => tolerated.clone(),
+                false => band(layout.share(node), 0.0),
+            })
+            .collect();
+        Balancer { layout, tolerated, wanted }
+    }
+
+    /// Moves one replica of a shard at a time, under each of the rising neighbour `limits` in turn.
+    /// What that cannot mend is mended by moving two or three, which costs more copying.
+    pub fn run(mut self, limits: &[usize]) {
+        for &limit in limits {
+            while self.sweep(1, limit) {}
+        }
+        self.wanted.clone_from(&self.tolerated);
+        let limit = *limits.last().expect("there is a limit");
+        while (1..=self.layout.replicas_per_shard()).any(|moved| self.sweep(moved, limit)) {}
+    }
+
+    /// Offers every shard one move of `moved` replicas. Returns whether any took it.
+    fn sweep(&mut self, moved: usize, limit: usize) -> bool {
+        let holders = self.layout.holders();
+        let mut short: Vec<_> =
+            holders.iter().copied().filter(|&node| self.is_short(node)).collect();
+        let mut progress = false;
+        for shard in 0..self.layout.shard_count() {
+            let relieves = self.layout.nodes_of(shard).iter().any(|&node| self.is_over(node));
+            if !relieves && short.is_empty() {
+                continue;
+            }
+            let old = self.layout.take(shard);
+            let new = self.best_move(&old, moved, limit, &short);
+            let changed = new.is_some();
+            self.layout.put(shard, new.unwrap_or(old));
+            if changed {
+                short.retain(|&node| self.is_short(node));
+                progress = true;
+            }
+        }
+        progress
+    }
+
+    fn is_short(&self, node: usize) -> bool {
+        self.layout.load(node) < *self.wanted[node].start()
+    }
+
+    fn is_over(&self, node: usize) -> bool {
+        self.layout.load(node) > *self.wanted[node].end()
+    }
+
+    /// Better nodes for a shard that has been taken off `old`, whose busiest nodes give way first.
+    fn best_move(
+        &self,
+        old: &[usize],
+        moved: usize,
+        limit: usize,
+        short: &[usize],
+    ) -> Option<Vec<usize>> {
+        let layout = &*self.layout;
+        let fullness = |node: usize| (f64::from(layout.load(node)) / layout.share(node)).to_bits();
+        let has_room = |node: usize| layout.load(node) < *self.tolerated[node].end();
+        let mut idlest_first = old.to_vec();
+        idlest_first.sort_by_key(|&node| fullness(node));
+        (0..old.len()).find_map(|turn| {
+            let mut new = idlest_first.clone();
+            new.rotate_right(turn);
+            let donors = new.split_off(old.len() - moved);
+            if donors.iter().any(|&node| layout.load(node) < *self.tolerated[node].start()) {
+                return None;
+            }
+            if !donors.iter().any(|&node| layout.load(node) >= *self.wanted[node].end()) {
+                // No donor needs the move, so it is only worth making for a node that is short.
+                let takers = short.iter().filter(|&&node| layout.may_join(&new, node, limit));
+                new.push(*takers.min_by_key(|&&node| fullness(node))?);
+            }
+            (layout.extend(&mut new, limit, &has_room) && self.improves(old, &new)).then_some(new)
+        })
+    }
+
+    fn improves(&self, old: &[usize], new: &[usize]) -> bool {
+        let gain = |&node: &usize| {
+            let (load, wanted) = (self.layout.load(node), &self.wanted[node]);
+            i64::from(distance(load, wanted)) - i64::from(distance(load + 1, wanted))
+        };
+        new.iter().map(gain).sum::<i64>() > old.iter().map(gain).sum()
+    }
+}
