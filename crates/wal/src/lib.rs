@@ -1,0 +1,50 @@
+//! The write-ahead log that all of a node's replicas share. It stores opaque, numbered batches.
+//!
+//! A batch that [`Wal::sync`] has confirmed is replayed by every later [`Wal::open`] until it is
+//! released, or else the log is reported as damaged. Four rules make that so:
+//!
+//! 1. **A sync writes one group, on pages of its own.** A torn write harms nothing older.
+//! 2. **A group is written only once the one before it is durable.** So an intact header proves
+//!    that all earlier batches were synced: if any is unreadable, that is damage, not a torn tail.
+//! 3. **A segment is written only once its successor exists.** So the newest file is always
+//!    unused, and if it is not, a file has gone missing.
+//! 4. **Recovery writes the last group again, after itself.** It may have been read from the page
+//!    cache alone, and writing it in place could tear the only copy.
+//!
+//! What cannot be told from a torn tail is damage to the very last group, unless the log was
+//! [sealed](Wal::seal) or the caller knows how far it must reach.
+
+mod cursor;
+mod error;
+mod format;
+mod inspect;
+mod pool;
+mod reader;
+mod recovery;
+mod segment;
+mod writer;
+
+pub use error::{Damage, OpenError, ReadError, WriteError};
+pub use format::footprint;
+pub use inspect::{Inspection, SegmentSummary, inspect};
+pub use reader::Reader;
+pub use writer::Wal;
+
+/// Where the log lives within the data directory.
+pub const DIRECTORY: &str = "wal";
+
+#[derive(Clone, Copy, Debug)]
+pub struct Options {
+    /// Segments start small and grow to this, or to a sixteenth of the cap if that is less.
+    pub segment_bytes: u64,
+    /// The most that all segments take together, provided that the [`footprint`] of the batches
+    /// still needed stays within half of it, and that of one sync within a quarter. A needed batch
+    /// is never dropped.
+    pub cap_bytes: u64,
+}
+
+impl Default for Options {
+    fn default() -> Options {
+        Options { segment_bytes: 16 << 20, cap_bytes: 1 << 30 }
+    }
+}

@@ -1,0 +1,197 @@
+//! The log's segments, and the housekeeping that keeps spare ones ready and the total capped.
+//!
+//! Segments leave only from the old end, and only once no needed batch is in them.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use flotilla_disk::Disk;
+use flotilla_types::BatchNo;
+use parking_lot::Mutex;
+
+use crate::format::PAGE;
+use crate::segment::Segment;
+use crate::{DIRECTORY, Options};
+
+/// One to move on to, and the successor that it must have before it is written.
+const SPARES: usize = 2;
+
+impl Options {
+    fn largest_segment(&self) -> u64 {
+        (self.segment_bytes.min(self.cap_bytes / 16) / PAGE).max(2) * PAGE
+    }
+
+    pub(crate) fn smallest_segment(&self) -> u64 {
+        self.largest_segment().min(128 << 10)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Used {
+    pub segment: Arc<Segment>,
+    pub first: BatchNo,
+    pub bytes: u64,
+}
+
+#[derive(Debug, Default)]
+pub struct Shelf {
+    /// Oldest first. The last is being written.
+    pub used: VecDeque<Used>,
+    /// With the lengths of their files.
+    pub spares: VecDeque<(Arc<Segment>, u64)>,
+    pub synced: BatchNo,
+    pub needed: BatchNo,
+    pub wanted: BatchNo,
+    /// The file that a chore is working on, which is in neither list meanwhile.
+    pub in_hand_bytes: u64,
+    /// The most that needed segments have ever taken: what the log uses between two releases.
+    pub peak_bytes: u64,
+    /// Why the log takes no more writes.
+    pub failure: Option<(ErrorKind, String)>,
+}
+
+enum Chore {
+    Create { size: u64 },
+    Recycle(Arc<Segment>),
+    Delete(Arc<Segment>),
+}
+
+impl Shelf {
+    pub fn total_bytes(&self) -> u64 {
+        let used = self.used.iter().map(|used| used.bytes);
+        used.chain(self.spares.iter().map(|(_, bytes)| *bytes)).sum::<u64>() + self.in_hand_bytes
+    }
+
+    /// The size of the segments that hold only batches before `batch`. A segment counts only once
+    /// a later one has a durable group, so that no crash can leave the log without any.
+    fn bytes_before(&self, batch: BatchNo) -> u64 {
+        let pairs = self.used.iter().zip(self.used.iter().skip(1));
+        let before = pairs.take_while(|(_, next)| next.first <= batch.min(self.synced));
+        before.map(|(used, _)| used.bytes).sum()
+    }
+
+    fn next_chore(&mut self, options: &Options, free_bytes: u64) -> Option<Chore> {
+        let total = self.total_bytes();
+        let unwanted = self.bytes_before(self.wanted);
+        let unneeded = self.bytes_before(self.needed);
+        let any_unneeded = unneeded > 0;
+        let needed = self.used.iter().map(|used| used.bytes).sum::<u64>() - unneeded;
+        self.peak_bytes = self.peak_bytes.max(needed);
+
+        if any_unneeded && total > options.cap_bytes {
+            return Some(Chore::Delete(self.take_oldest()));
+        }
+        if self.spares.len() >= SPARES {
+            // Some unwanted segments stay, or each checkpoint would delete what the next one creates.
+            return (unwanted > self.peak_bytes).then(|| Chore::Delete(self.take_oldest()));
+        }
+        let (smallest, largest) = (options.smallest_segment(), options.largest_segment());
+        let size = (self.peak_bytes / 2 / PAGE * PAGE).clamp(smallest, largest);
+        let disk_is_tight = free_bytes < 8 * largest;
+        if unwanted > 0 || (any_unneeded && (disk_is_tight || total + size > options.cap_bytes)) {
+            let reusable =
+                (size / 2..=largest + largest / 4).contains(&self.used[0].bytes) || disk_is_tight;
+            let oldest = self.take_oldest();
+            return Some(if reusable { Chore::Recycle(oldest) } else { Chore::Delete(oldest) });
+        }
+        let size = size.min(free_bytes / 4 / PAGE * PAGE).max(smallest);
+        (size <= free_bytes).then(|| {
+            self.in_hand_bytes = size;
+            Chore::Create { size }
+        })
+    }
+
+    fn take_oldest(&mut self) -> Arc<Segment> {
+        let oldest = self.used.pop_front().expect("a segment is in use");
+        assert!(self.used[0].first <= self.needed, "{} is still needed", oldest.segment.path());
+        self.in_hand_bytes = oldest.bytes;
+        oldest.segment
+    }
+}
+
+#[derive(Debug)]
+pub struct Pool {
+    disk: Arc<dyn Disk>,
+    options: Options,
+    /// Never held during I/O.
+    pub shelf: Mutex<Shelf>,
+    /// The next segment's number. Held throughout a chore, so that chores run one at a time.
+    next_sequence: Mutex<u64>,
+}
+
+impl Pool {
+    pub fn new(disk: Arc<dyn Disk>, options: Options, shelf: Shelf) -> Pool {
+        let (newest, _) = shelf.spares.back().expect("the newest segment is unused");
+        let next_sequence = Mutex::new(newest.header.sequence + 1);
+        Pool { disk, options, shelf: Mutex::new(shelf), next_sequence }
+    }
+
+    /// Runs `change` unless an earlier one has failed, and remembers if it fails.
+    pub fn unless_failed<T>(&self, change: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+        if let Some((kind, message)) = self.shelf.lock().failure.clone() {
+            return Err(io::Error::new(kind, message));
+        }
+        change().inspect_err(|error| {
+            self.shelf.lock().failure = Some((error.kind(), error.to_string()))
+        })
+    }
+
+    /// Does every chore that is due. A failure shows at the next sync.
+    pub fn keep_house(&self) {
+        while let Ok(true) = self.do_chore() {}
+    }
+
+    /// Returns whether there was one to do.
+    fn do_chore(&self) -> io::Result<bool> {
+        let mut sequence = self.next_sequence.lock();
+        self.unless_failed(|| {
+            let disk = &*self.disk;
+            let free_bytes = disk.free_bytes()?;
+            let chore = self.shelf.lock().next_chore(&self.options, free_bytes);
+            let spare = match chore {
+                None => return Ok(false),
+                Some(Chore::Create { size }) => {
+                    Some(Segment::create(disk, DIRECTORY, *sequence, size)?)
+                }
+                Some(Chore::Recycle(old)) => Some(old.recycle(disk, *sequence)?),
+                Some(Chore::Delete(old)) => {
+                    disk.remove(&old.path())?;
+                    disk.sync_dir(DIRECTORY)?;
+                    None
+                }
+            };
+            let mut shelf = self.shelf.lock();
+            let bytes = std::mem::take(&mut shelf.in_hand_bytes);
+            if let Some(spare) = spare {
+                shelf.spares.push_back((Arc::new(spare), bytes));
+                *sequence += 1;
+            }
+            Ok(true)
+        })
+    }
+
+    /// Puts the next spare to use, from batch `first` on. Waits only if housekeeping is behind.
+    pub fn next_segment(&self, first: BatchNo) -> io::Result<Arc<Segment>> {
+        let ready = || self.shelf.lock().spares.len() >= SPARES;
+        while !ready() {
+            if !self.do_chore()? && !ready() {
+                return Err(io::Error::new(ErrorKind::StorageFull, "no space for another segment"));
+            }
+        }
+        let mut shelf = self.shelf.lock();
+        let (segment, bytes) = shelf.spares.pop_front().expect("spares are ready");
+        shelf.used.push_back(Used { segment: segment.clone(), first, bytes });
+        Ok(segment)
+    }
+
+    /// Makes room under the cap for the segment in use to grow to `bytes`.
+    pub fn grow_to(&self, bytes: u64) -> io::Result<()> {
+        if let Some(current) = self.shelf.lock().used.back_mut() {
+            current.bytes = current.bytes.max(bytes);
+        }
+        let over_cap = || self.shelf.lock().total_bytes() > self.options.cap_bytes;
+        while over_cap() && self.do_chore()? {}
+        Ok(())
+    }
+}

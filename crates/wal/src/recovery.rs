@@ -1,0 +1,184 @@
+//! Finds out what the log holds, and clears away what a crash left half done.
+//!
+//! Nothing is changed until the whole log has been judged sound, and nothing that holds a needed
+//! batch is changed at all, so recovery may itself be interrupted anywhere. It reads the segments
+//! from the first needed batch on, and only the start of older ones.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::{Disk, PAGE_BYTES};
+use flotilla_types::BatchNo;
+
+use crate::cursor::{Cursor, Group, Scan};
+use crate::format::{GroupBuilder, PAGE};
+use crate::pool::{Shelf, Used};
+use crate::segment::{self, DRAFT, Segment};
+use crate::{DIRECTORY, Damage, OpenError, Options};
+
+/// The log up to, but without, its last intact group, which the caller must write again.
+pub struct Recovered {
+    pub shelf: Shelf,
+    pub tail: Group,
+}
+
+pub fn recover(
+    disk: &dyn Disk,
+    options: &Options,
+    from: BatchNo,
+    must_reach: BatchNo,
+    mut replay: impl FnMut(BatchNo, Bytes),
+) -> Result<Recovered, OpenError> {
+    if from == BatchNo(1)
+        && must_reach == BatchNo(0)
+        && !disk.list("")?.iter().any(|name| name == DIRECTORY)
+    {
+        create(disk, options)?;
+    }
+    let survey = Survey::take(disk)?;
+    let Some(start) = survey.used.iter().rposition(|used| used.first <= from) else {
+        return Err(survey.breach.unwrap_or(Damage::Lacks(from)).into());
+    };
+    let end = survey.walk(start, |no, batch| {
+        if no >= from {
+            replay(no, batch);
+        }
+    })?;
+    if end.next <= must_reach || end.next < from {
+        return Err(Damage::Lacks(end.next).into());
+    }
+
+    for leftover in &survey.leftovers {
+        disk.remove(leftover)?;
+    }
+    // The names that we saw may be only in the kernel's memory, like the tail.
+    disk.sync_dir(DIRECTORY)?;
+    disk.sync_dir("")?;
+    for torn in &end.torn {
+        // Were its header left, later writes that happened to match could make it whole.
+        torn.segment.file.write_at(torn.offset, &[0; PAGE_BYTES])?;
+        torn.segment.file.sync()?;
+    }
+    let shelf = Shelf {
+        used: survey.used.into(),
+        spares: survey.spares.into(),
+        synced: BatchNo(end.tail.header.first.0 - 1),
+        needed: from,
+        ..Shelf::default()
+    };
+    Ok(Recovered { shelf, tail: end.tail })
+}
+
+/// Builds an empty log aside and then renames it, so that a log is never there in part.
+fn create(disk: &dyn Disk, options: &Options) -> io::Result<()> {
+    let dir = format!("{DIRECTORY}.new");
+    disk.create_dir(&dir)?;
+    let first = Segment::create(disk, &dir, 1, options.smallest_segment())?;
+    Segment::create(disk, &dir, 2, options.smallest_segment())?;
+    first.file.write_at(PAGE, GroupBuilder::new().finish(BatchNo(1), first.header.seed(PAGE)))?;
+    first.file.sync()?;
+    disk.rename(&dir, DIRECTORY)
+}
+
+/// The newest unbroken run of segments.
+#[derive(Default)]
+pub struct Survey {
+    pub used: Vec<Used>,
+    pub spares: Vec<(Arc<Segment>, u64)>,
+    /// What ends the run at its old end, if there are older files.
+    pub breach: Option<Damage>,
+    /// Those older files, and any draft.
+    leftovers: Vec<String>,
+}
+
+pub struct End {
+    /// The last intact group.
+    pub tail: Group,
+    /// What follows it.
+    pub torn: Vec<Group>,
+    /// The first batch that the log does not hold.
+    pub next: BatchNo,
+}
+
+impl Survey {
+    pub fn take(disk: &dyn Disk) -> Result<Survey, OpenError> {
+        let names = match disk.list(DIRECTORY) {
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                return Err(Damage::Missing(DIRECTORY.into()).into());
+            }
+            names => names?,
+        };
+        let mut survey = Survey::default();
+        if names.iter().any(|name| name == DRAFT) {
+            survey.leftovers.push(format!("{DIRECTORY}/{DRAFT}"));
+        }
+        let mut successor = None;
+        for sequence in names.iter().rev().filter_map(|name| segment::sequence_of(name)) {
+            if survey.breach.is_none() {
+                match survey.add_older(disk, sequence, successor.replace(sequence)) {
+                    Err(OpenError::Damaged(damage)) => survey.breach = Some(damage),
+                    other => other?,
+                }
+            }
+            if survey.breach.is_some() {
+                survey.leftovers.push(segment::path(sequence));
+            }
+        }
+        survey.used.reverse();
+        survey.spares.reverse();
+        Ok(survey)
+    }
+
+    fn add_older(
+        &mut self,
+        disk: &dyn Disk,
+        sequence: u64,
+        successor: Option<u64>,
+    ) -> Result<(), OpenError> {
+        let successor_missing = || Damage::Missing(segment::path(sequence + 1)).into();
+        if successor.is_some_and(|successor| successor != sequence + 1) {
+            return Err(successor_missing());
+        }
+        let (segment, bytes) = Segment::open(disk, sequence)?;
+        let segment = Arc::new(segment);
+        let mut scan = Scan::new(segment.clone(), PAGE)?;
+        let mut first = None;
+        while first.is_none()
+            && let Some(group) = scan.next_group()?
+        {
+            if successor.is_none() {
+                return Err(successor_missing());
+            }
+            first = group.batches.map(|_| group.header.first);
+        }
+        // A segment is empty between two others if its only group was lost and written again.
+        match first.or(self.used.last().map(|newer| newer.first)) {
+            Some(first) => self.used.push(Used { segment, first, bytes }),
+            None => self.spares.push((segment, bytes)),
+        }
+        Ok(())
+    }
+
+    /// Visits every batch from `used[start]` on, and searches all that follows for later groups.
+    pub fn walk(
+        &self,
+        start: usize,
+        mut visit: impl FnMut(BatchNo, Bytes),
+    ) -> Result<End, OpenError> {
+        let used = self.used[start..].iter().map(|used| &used.segment);
+        let segments = used.chain(self.spares.iter().map(|(spare, _)| spare)).cloned().collect();
+        let mut cursor = Cursor::new(segments, PAGE, self.used[start].first)?;
+        let (mut tail, mut torn) = (None, Vec::new());
+        while let Some(group) = cursor.advance(&mut visit)? {
+            if group.batches.is_some() {
+                tail = Some(group);
+                torn.clear();
+            } else {
+                torn.push(group);
+            }
+        }
+        let next = cursor.expected;
+        Ok(End { tail: tail.ok_or(Damage::Lacks(next))?, torn, next })
+    }
+}

@@ -1,0 +1,119 @@
+//! One file of the log, and how it comes to be.
+//!
+//! A file gets a segment's name only when it is whole and durable. So a crash leaves no blank or
+//! short segment behind, and finding one means damage.
+
+use std::io;
+use std::sync::Arc;
+
+use flotilla_disk::{Disk, File, PAGE_BYTES};
+use flotilla_types::BatchNo;
+use parking_lot::Mutex;
+
+use crate::DIRECTORY;
+use crate::error::{Damage, OpenError};
+use crate::format::{PAGE, SegmentHeader, VERSION};
+
+/// The name of a file that is being made into a segment.
+pub const DRAFT: &str = "draft";
+
+/// Zeros are synced in steps, so that the writer's sync never queues behind more than this.
+const FILL_STEP_BYTES: u64 = 256 << 10;
+
+const LANDMARK_SPACING_BYTES: u64 = 64 << 10;
+
+#[derive(Debug)]
+pub struct Segment {
+    pub header: SegmentHeader,
+    pub file: Arc<dyn File>,
+    /// Where some groups start, in order. Readers leave these for later readers.
+    landmarks: Mutex<Vec<(BatchNo, u64)>>,
+}
+
+fn file_name(sequence: u64) -> String {
+    format!("{sequence:012}.log")
+}
+
+pub fn path(sequence: u64) -> String {
+    format!("{DIRECTORY}/{}", file_name(sequence))
+}
+
+pub fn sequence_of(file_name: &str) -> Option<u64> {
+    file_name.strip_suffix(".log")?.parse().ok()
+}
+
+impl Segment {
+    /// Also returns the length of the file.
+    pub fn open(disk: &dyn Disk, sequence: u64) -> Result<(Segment, u64), OpenError> {
+        let path = path(sequence);
+        let file = disk.open(&path)?;
+        let len = file.metadata()?.len;
+        if len < PAGE {
+            return Err(Damage::Truncated(path).into());
+        }
+        let mut page = [0; PAGE_BYTES];
+        file.read_at(0, &mut page)?;
+        match SegmentHeader::decode(&page) {
+            Some(SegmentHeader { version, .. }) if version != VERSION => {
+                Err(OpenError::Version { segment: path, version })
+            }
+            Some(header) if len < header.size => Err(Damage::Truncated(path).into()),
+            Some(header) if header.sequence == sequence => {
+                Ok((Segment { header, file, landmarks: Mutex::default() }, len))
+            }
+            _ => Err(Damage::Header(path).into()),
+        }
+    }
+
+    /// Fills a new file with zeros, because a sync that has to allocate blocks takes twice as long.
+    pub fn create(disk: &dyn Disk, dir: &str, sequence: u64, size: u64) -> io::Result<Segment> {
+        let file = disk.create(&format!("{dir}/{DRAFT}"))?;
+        let zeros = vec![0; FILL_STEP_BYTES.min(size) as usize];
+        for offset in (0..size).step_by(zeros.len()) {
+            if offset > 0 {
+                file.sync()?;
+            }
+            file.write_at(offset, &zeros[..zeros.len().min((size - offset) as usize)])?;
+        }
+        Segment::publish(disk, dir, file, sequence)
+    }
+
+    /// Makes this file into a new segment. The new salt hides all that it holds.
+    pub fn recycle(&self, disk: &dyn Disk, sequence: u64) -> io::Result<Segment> {
+        disk.rename(&self.path(), &format!("{DIRECTORY}/{DRAFT}"))?;
+        disk.sync_dir(DIRECTORY)?;
+        Segment::publish(disk, DIRECTORY, self.file.clone(), sequence)
+    }
+
+    fn publish(
+        disk: &dyn Disk,
+        dir: &str,
+        file: Arc<dyn File>,
+        sequence: u64,
+    ) -> io::Result<Segment> {
+        let size = file.metadata()?.len / PAGE * PAGE;
+        let header = SegmentHeader { version: VERSION, sequence, salt: disk.salt(), size };
+        file.write_at(0, &header.encode())?;
+        file.sync()?;
+        disk.rename(&format!("{dir}/{DRAFT}"), &format!("{dir}/{}", file_name(sequence)))?;
+        disk.sync_dir(dir)?;
+        Ok(Segment { header, file, landmarks: Mutex::default() })
+    }
+
+    pub fn path(&self) -> String {
+        path(self.header.sequence)
+    }
+
+    pub fn note_landmark(&self, first: BatchNo, offset: u64) {
+        let mut landmarks = self.landmarks.lock();
+        if offset >= landmarks.last().map_or(0, |(_, last)| *last) + LANDMARK_SPACING_BYTES {
+            landmarks.push((first, offset));
+        }
+    }
+
+    /// The last known group that starts at or before `batch`: its first batch and its offset.
+    pub fn landmark_for(&self, batch: BatchNo) -> Option<(BatchNo, u64)> {
+        let landmarks = self.landmarks.lock();
+        landmarks[..landmarks.partition_point(|(first, _)| *first <= batch)].last().copied()
+    }
+}

@@ -1,0 +1,163 @@
+//! Opening the log, and appending to it.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
+use std::thread::{self, JoinHandle};
+
+use bytes::Bytes;
+use flotilla_disk::Disk;
+use flotilla_types::BatchNo;
+
+use crate::format::{GroupBuilder, PAGE};
+use crate::pool::Pool;
+use crate::recovery::{self, Recovered};
+use crate::segment::Segment;
+use crate::{OpenError, Options, Reader, WriteError};
+
+pub struct Wal {
+    pool: Arc<Pool>,
+    segment: Arc<Segment>,
+    /// Where the next group goes.
+    offset: u64,
+    group: GroupBuilder,
+    synced: BatchNo,
+    last: BatchNo,
+    housekeeper: Option<(SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl Wal {
+    /// Replays every batch from `from` on, in order, and makes all of them durable.
+    ///
+    /// `must_reach` is known to have been synced, so a log that ends before it is damaged, as is
+    /// one that starts after `from`. With `from` 1 and `must_reach` 0, a missing log is created.
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        options: Options,
+        from: BatchNo,
+        must_reach: BatchNo,
+        replay: impl FnMut(BatchNo, Bytes),
+    ) -> Result<Wal, OpenError> {
+        let Recovered { shelf, tail } =
+            recovery::recover(&*disk, &options, from, must_reach, replay)?;
+        let mut wal = Wal {
+            segment: tail.segment,
+            offset: tail.offset + tail.header.disk_bytes(),
+            group: GroupBuilder::new(),
+            synced: shelf.synced,
+            last: shelf.synced,
+            pool: Arc::new(Pool::new(disk, options, shelf)),
+            housekeeper: None,
+        };
+        for batch in tail.batches.into_iter().flatten() {
+            wal.append(wal.last.next(), &[batch]);
+        }
+        wal.seal().map_err(|WriteError(error)| error)?;
+        Ok(wal)
+    }
+
+    /// Moves the creation, recycling and deletion of segments to a thread of their own.
+    /// Without it they happen inside `sync` and `release`, which is slower but deterministic.
+    pub fn keep_house_in_background(&mut self) -> io::Result<()> {
+        let (wake, wakings) = sync_channel(1);
+        let pool = self.pool.clone();
+        let work = move || wakings.iter().for_each(|()| pool.keep_house());
+        self.housekeeper =
+            Some((wake, thread::Builder::new().name("log-keeper".into()).spawn(work)?));
+        Ok(())
+    }
+
+    /// The last batch appended, synced or not.
+    pub fn last(&self) -> BatchNo {
+        self.last
+    }
+
+    /// Buffers the next batch, which is `parts` joined.
+    pub fn append(&mut self, no: BatchNo, parts: &[Bytes]) {
+        assert_eq!(no, self.last.next(), "batches are numbered without gaps");
+        self.group.push(parts);
+        self.last = no;
+    }
+
+    /// Makes all that was appended durable, with one write and one `fdatasync`, and returns the
+    /// last batch. After an error, every call fails.
+    pub fn sync(&mut self) -> Result<BatchNo, WriteError> {
+        let pool = self.pool.clone();
+        pool.unless_failed(|| if self.last > self.synced { self.write_group() } else { Ok(()) })?;
+        Ok(self.synced)
+    }
+
+    /// Syncs, and records that it did, so that damage to the last batch cannot pass for a torn tail.
+    pub fn seal(&mut self) -> Result<(), WriteError> {
+        self.sync()?;
+        self.pool.clone().unless_failed(|| self.write_group())?;
+        self.keep_house();
+        Ok(())
+    }
+
+    /// Batches before `needed` will not be replayed again, and go when space is short. Those
+    /// before `wanted` are of no use to readers either, and go as soon as their files can be reused.
+    pub fn release(&mut self, needed: BatchNo, wanted: BatchNo) {
+        {
+            let mut shelf = self.pool.shelf.lock();
+            shelf.needed = shelf.needed.max(needed);
+            shelf.wanted = wanted.min(shelf.needed);
+        }
+        self.keep_house();
+    }
+
+    pub fn reader(&self) -> Reader {
+        Reader::new(self.pool.clone())
+    }
+
+    /// The size of all the log's files.
+    pub fn disk_bytes(&self) -> u64 {
+        self.pool.shelf.lock().total_bytes()
+    }
+
+    fn write_group(&mut self) -> io::Result<()> {
+        let first = self.synced.next();
+        let bytes = self.group.disk_bytes();
+        // A large group stretches the file instead, so that at most a quarter of one goes to waste.
+        let room = self.segment.header.size.saturating_sub(self.offset);
+        let moving_on = bytes > room && room <= self.segment.header.size / 4;
+        if moving_on {
+            self.segment = self.pool.next_segment(first)?;
+            self.offset = PAGE;
+        }
+        if self.offset + bytes > self.segment.header.size {
+            self.pool.grow_to(self.offset + bytes)?;
+        }
+
+        let pages = self.group.finish(first, self.segment.header.seed(self.offset));
+        self.segment.file.write_at(self.offset, pages)?;
+        self.segment.file.sync()?;
+
+        self.group.clear();
+        self.offset += bytes;
+        self.synced = self.last;
+        self.pool.shelf.lock().synced = self.synced;
+        if moving_on {
+            self.keep_house();
+        }
+        Ok(())
+    }
+
+    fn keep_house(&self) {
+        match &self.housekeeper {
+            // If the channel is full, the thread is about to look anyway.
+            Some((wake, _)) => _ = wake.try_send(()),
+            None => self.pool.keep_house(),
+        }
+    }
+}
+
+impl Drop for Wal {
+    /// Waits for the housekeeper, so that the directory can be opened again at once.
+    fn drop(&mut self) {
+        if let Some((wake, thread)) = self.housekeeper.take() {
+            drop(wake);
+            _ = thread.join();
+        }
+    }
+}
