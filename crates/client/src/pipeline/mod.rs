@@ -1,0 +1,337 @@
+//! The engine of the client: many calls in flight, with one owner and no task, timer or lock for
+//! each call.
+//!
+//! ```text
+//!  submit ──► Queued ──► Sent ──► completion
+//!              ▲ ▲ ▲      │ │ │
+//!              │ │ └──────┘ │ │  redirected
+//!              │ └── Held ◄─┘ │  no known leader (see `search`)
+//!              └─ BackingOff ◄┘  overloaded
+//! ```
+
+mod nodes;
+mod search;
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::time::Duration;
+
+use flotilla_proto::v1::{self, StreamReply};
+use flotilla_proto::{Request, Response};
+use flotilla_types::{Error, NodeId, ShardId};
+use foldhash::HashMap;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+
+use self::nodes::Nodes;
+use self::search::Search;
+use crate::calls::{Call, Calls, MOST_CALLS, Place, Tag};
+use crate::connection::Event;
+use crate::link::Attachment;
+use crate::retry::{Budget, backoff};
+use crate::{ConnectError, Options, Routes};
+
+/// How often deadlines and silence are checked.
+const TICK: Duration = Duration::from_millis(50);
+/// How long a node that answers pings may sit on a call before another replica is asked.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// A call follows this many hints without a pause.
+const FREE_REDIRECTS: u32 = 2;
+const MIN_OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
+const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(500);
+/// When it is full, connections stop reading.
+const EVENT_QUEUE: usize = 1024;
+
+/// The end of the call that was submitted with `token`.
+#[derive(Debug)]
+pub struct Completion<T> {
+    pub token: T,
+    pub result: Result<Response, Error>,
+}
+
+/// Takes calls with [`submit`](Self::submit), and works on them while [`drive`](Self::drive) is
+/// awaited. Each ends in exactly one [`Completion`]. Calls in flight together are concurrent: they
+/// may take effect in any order.
+pub struct Pipeline<T> {
+    options: Options,
+    nodes: Nodes,
+    events: mpsc::Receiver<Event>,
+    calls: Calls<T>,
+    searches: HashMap<ShardId, Search>,
+    budget: Budget,
+    timers: BinaryHeap<Reverse<(Instant, Timer)>>,
+    next_tick: Instant,
+    /// No call reaches its deadline, or runs out of patience, before this.
+    next_sweep: Instant,
+    finished: Vec<Completion<T>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Scout(ShardId),
+    Retry(Tag),
+}
+
+impl<T> Pipeline<T> {
+    /// `addrs` are any of the cluster's nodes.
+    pub async fn connect(
+        addrs: &[impl AsRef<str>],
+        options: Options,
+    ) -> Result<Pipeline<T>, ConnectError> {
+        Ok(Pipeline::new(Routes::discover(addrs, &options).await?, options))
+    }
+
+    /// Starts from routes that are already known. Use it within a Tokio runtime.
+    pub fn new(routes: Routes, mut options: Options) -> Pipeline<T> {
+        options.cluster = Some(routes.cluster());
+        options.max_pending_calls = options.max_pending_calls.min(MOST_CALLS);
+        let (sender, events) = mpsc::channel(EVENT_QUEUE);
+        let now = Instant::now();
+        Pipeline {
+            nodes: Nodes::new(routes, options.clone(), sender, now),
+            options,
+            events,
+            calls: Calls::new(),
+            searches: HashMap::default(),
+            budget: Budget::new(),
+            timers: BinaryHeap::new(),
+            next_tick: now + TICK,
+            next_sweep: now,
+            finished: Vec::new(),
+        }
+    }
+
+    pub fn routes(&self) -> &Routes {
+        self.nodes.routes()
+    }
+
+    /// Calls whose completions have yet to be handed out.
+    pub fn pending(&self) -> usize {
+        self.calls.len() + self.finished.len()
+    }
+
+    /// Never waits. If the pipeline is full, the call completes as `Overloaded`.
+    pub fn submit(&mut self, request: Request, token: T) {
+        let full = self.calls.len() >= self.options.max_pending_calls
+            || self.calls.bytes() >= self.options.max_pending_bytes;
+        if let Err(error) =
+            request.validate().and(if full { Err(Error::Overloaded) } else { Ok(()) })
+        {
+            self.finished.push(Completion { token, result: Err(error) });
+            return;
+        }
+        let now = Instant::now();
+        let shard = self.routes().shard_of(request.partition());
+        let is_write = matches!(request, Request::Write(_));
+        let request = v1::call::Request::from(request);
+        let tag = self.calls.insert(Call {
+            token,
+            bytes: request.encoded_len(),
+            request,
+            shard,
+            deadline: now + self.options.timeout,
+            place: Place::Held,
+            failures: 0,
+            is_write,
+            in_doubt: false,
+        });
+        self.route(tag, shard, now);
+    }
+
+    /// Works until some calls have finished, and adds them to `completions`. Cancel safe.
+    pub async fn drive(&mut self, completions: &mut Vec<Completion<T>>) {
+        loop {
+            let now = Instant::now();
+            for _ in 0..self.events.len() {
+                let Ok(event) = self.events.try_recv() else { break };
+                self.on_event(event, now);
+            }
+            self.run_timers(now);
+            let next_flush = self.nodes.flush(&mut self.calls, now);
+            if !self.finished.is_empty() {
+                return completions.append(&mut self.finished);
+            }
+            let next_timer = self.timers.peek().map(|Reverse((at, _))| *at);
+            let wake = next_flush.into_iter().chain(next_timer).fold(self.next_tick, Instant::min);
+            if let Ok(Some(event)) = timeout_at(wake, self.events.recv()).await {
+                self.on_event(event, Instant::now());
+            }
+        }
+    }
+
+    /// The node believed to lead `partition`'s shard, unless it is lost.
+    pub(crate) fn attach(&mut self, partition: &[u8]) -> Option<Attachment> {
+        let now = Instant::now();
+        let leader = self.nodes.leader(self.routes().shard_of(partition), now);
+        Some(self.nodes.usable(leader, now)?.attach())
+    }
+
+    /// Sends a call to its shard's leader, or holds it until that is found.
+    fn route(&mut self, tag: Tag, shard: ShardId, now: Instant) {
+        let leader = self.nodes.leader(shard, now);
+        if self.searches.contains_key(&shard) || !self.send(tag, leader, now) {
+            self.hold(tag, leader, now);
+        }
+    }
+
+    /// False if `node` is lost or unknown.
+    fn send(&mut self, tag: Tag, node: NodeId, now: Instant) -> bool {
+        let queued = self.nodes.enqueue(node, tag, now);
+        if queued && let Some(call) = self.calls.get(tag) {
+            call.place = Place::Queued(node);
+        }
+        queued
+    }
+
+    fn finish(&mut self, tag: Tag, result: Result<Response, Error>) {
+        if let Some(call) = self.calls.remove(tag) {
+            let result = result.map_err(|error| call.verdict(error));
+            self.finished.push(Completion { token: call.token, result });
+        }
+    }
+
+    fn on_event(&mut self, event: Event, now: Instant) {
+        match event {
+            Event::Opened(node, stream) => self.nodes.on_opened(node, stream),
+            Event::Replies(node, StreamReply { replies, routes_version }) => {
+                self.nodes.on_replies(node, replies.len(), routes_version, now);
+                replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
+            }
+            Event::Closed(node) => {
+                if self.nodes.on_closed(node) {
+                    self.evacuate(node, now);
+                }
+            }
+            Event::Routes(reply) => {
+                for removed in self.nodes.on_routes(reply, now) {
+                    self.evacuate(removed, now);
+                }
+            }
+        }
+    }
+
+    fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {
+        let tag = Tag(reply.tag);
+        let Some(call) = self.calls.get(tag) else { return };
+        let shard = call.shard;
+        match reply.result.map_or(Err(Error::Interrupted), Response::try_from) {
+            // A success is good even from an attempt that we had given up on.
+            Ok(response) => {
+                self.budget.on_success();
+                self.finish(tag, Ok(response));
+                self.end_search(shard, node, now);
+            }
+            // This can only be an abandoned attempt's error, in place of the present one's, if the
+            // call is already in doubt. So a mix-up costs a retry, and never a false "not applied".
+            Err(error) if matches!(call.place, Place::Sent(to, _) if to == node) => {
+                self.on_error(tag, node, error, now);
+            }
+            Err(_) => {}
+        }
+    }
+
+    fn on_error(&mut self, tag: Tag, node: NodeId, error: Error, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        call.failures += 1;
+        call.in_doubt |= call.is_write && error.is_outcome_unknown();
+        let (shard, failures) = (call.shard, call.failures);
+        match error {
+            Error::NotLeader { leader: Some(leader) } if leader != node => {
+                // A scout has had its pause. Others pause if nodes keep pointing at each other.
+                let at_once = failures <= FREE_REDIRECTS || self.is_scout(tag, shard);
+                if at_once && self.send(tag, leader, now) {
+                    self.nodes.set_leader(shard, leader);
+                } else {
+                    self.hold(tag, node, now);
+                }
+            }
+            // A write in doubt is worth more than the load that it adds.
+            Error::Overloaded if call.in_doubt || self.budget.try_spend() => {
+                call.place = Place::BackingOff;
+                let pause = backoff(failures, MIN_OVERLOAD_PAUSE, MAX_OVERLOAD_PAUSE);
+                self.timers.push(Reverse((now + pause, Timer::Retry(tag))));
+                self.end_search(shard, node, now);
+            }
+            error if error.is_retryable() && error != Error::Overloaded => {
+                self.hold(tag, node, now)
+            }
+            error => {
+                self.finish(tag, Err(error));
+                self.end_search(shard, node, now);
+            }
+        }
+    }
+
+    /// Takes back every call that was given to a node that is now lost.
+    fn evacuate(&mut self, node: NodeId, now: Instant) {
+        let there = |place| matches!(place, Place::Queued(at) | Place::Sent(at, _) if at == node);
+        for tag in self.calls.select(|call| there(call.place)) {
+            let Some(call) = self.calls.get(tag) else { continue };
+            call.abandon_attempt();
+            self.hold(tag, node, now);
+        }
+    }
+
+    fn run_timers(&mut self, now: Instant) {
+        if now >= self.next_tick {
+            self.tick(now);
+        }
+        while let Some(&Reverse((at, timer))) = self.timers.peek()
+            && at <= now
+        {
+            self.timers.pop();
+            match timer {
+                Timer::Scout(shard) => self.send_scout(shard, now),
+                Timer::Retry(tag) => {
+                    if let Some(&mut Call { shard, .. }) = self.calls.get(tag) {
+                        self.route(tag, shard, now);
+                    }
+                }
+            }
+        }
+    }
+
+    fn tick(&mut self, now: Instant) {
+        // If this process was held up, the silence may be our own: read the sockets first.
+        let punctual = now < self.next_tick + 2 * TICK;
+        self.next_tick = now + TICK;
+        self.budget.on_time_passed(TICK);
+        for node in self.nodes.find_silent(punctual, now) {
+            self.evacuate(node, now);
+        }
+        if now >= self.next_sweep {
+            self.sweep(now);
+        }
+    }
+
+    /// Ends the calls that are past their deadline, and moves those that a node is sitting on.
+    fn sweep(&mut self, now: Instant) {
+        let mut next_sweep = now + PATIENCE.min(self.options.timeout);
+        let overdue = self.calls.select(|call| {
+            let due = match call.place {
+                Place::Sent(_, at) => call.deadline.min(at + PATIENCE),
+                _ => call.deadline,
+            };
+            next_sweep = next_sweep.min(due);
+            due <= now
+        });
+        self.next_sweep = next_sweep;
+
+        for tag in overdue {
+            let Some(call) = self.calls.get(tag) else { continue };
+            call.abandon_attempt();
+            let shard = call.shard;
+            let error = match call.place {
+                Place::Sent(node, _) if now < call.deadline => {
+                    self.hold(tag, node, now);
+                    continue;
+                }
+                Place::Held => Error::NoQuorum,
+                Place::BackingOff => Error::Overloaded,
+                Place::Queued(_) | Place::Sent(..) => Error::DeadlinePassed,
+            };
+            self.finish(tag, Err(error));
+            self.replace_scout(tag, shard, now);
+        }
+    }
+}

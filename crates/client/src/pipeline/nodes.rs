@@ -1,0 +1,197 @@
+//! What a pipeline knows of the cluster: the routes, each shard's likely leader, and the links.
+
+use std::collections::hash_map::Entry;
+use std::time::Duration;
+
+use flotilla_proto::v1::{RoutesReply, StreamRequest};
+use flotilla_types::{NodeId, ShardId};
+use foldhash::HashMap;
+use rand::seq::IteratorRandom;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use crate::calls::{Calls, Tag};
+use crate::connection::{Connection, Event};
+use crate::link::Link;
+use crate::routes::fetch;
+use crate::{Options, Routes};
+
+/// The least time between two refreshes of the routes.
+const REFRESH_PAUSE: Duration = Duration::from_millis(200);
+/// In `leaders`, a shard that has not been used yet.
+const UNUSED: NodeId = NodeId(0);
+
+pub struct Nodes {
+    options: Options,
+    events: mpsc::Sender<Event>,
+    routes: Routes,
+    /// `None` while a refresh is under way.
+    next_refresh: Option<Instant>,
+    /// By shard.
+    leaders: Vec<NodeId>,
+    /// Dialled on first use.
+    links: HashMap<NodeId, Link>,
+    /// The links that have calls to send.
+    unflushed: Vec<NodeId>,
+}
+
+impl Nodes {
+    pub fn new(
+        routes: Routes,
+        options: Options,
+        events: mpsc::Sender<Event>,
+        now: Instant,
+    ) -> Nodes {
+        let leaders = vec![UNUSED; routes.shard_count() as usize];
+        let (links, unflushed) = Default::default();
+        Nodes { options, events, routes, next_refresh: Some(now), leaders, links, unflushed }
+    }
+
+    pub fn routes(&self) -> &Routes {
+        &self.routes
+    }
+
+    /// The best guess.
+    pub fn leader(&mut self, shard: ShardId, now: Instant) -> NodeId {
+        if self.leaders[shard.0 as usize] == UNUSED {
+            self.set_leader(shard, self.routes.replicas(shard)[0]);
+            if self.options.keep_warm {
+                for replica in self.routes.replicas(shard).to_vec() {
+                    self.usable(replica, now);
+                }
+            }
+        }
+        self.leaders[shard.0 as usize]
+    }
+
+    pub fn set_leader(&mut self, shard: ShardId, leader: NodeId) {
+        self.leaders[shard.0 as usize] = leader;
+    }
+
+    /// The first usable replica of `shard` after `last`, in a circle.
+    pub fn next_replica(&mut self, shard: ShardId, last: NodeId, now: Instant) -> Option<NodeId> {
+        let mut replicas = self.routes.replicas(shard).to_vec();
+        let after_last = replicas.iter().position(|&node| node == last).map_or(0, |at| at + 1);
+        replicas.rotate_left(after_last);
+        let next = replicas.into_iter().find(|&node| self.usable(node, now).is_some());
+        if next.is_none() {
+            self.refresh(None, now);
+        }
+        next
+    }
+
+    /// The link to `node`, dialled if need be, unless the node is lost or not in the routes.
+    pub fn usable(&mut self, node: NodeId, now: Instant) -> Option<&mut Link> {
+        let link = match self.links.entry(node) {
+            Entry::Occupied(entry) => entry.into_mut(),
+            Entry::Vacant(entry) => {
+                let connection = Connection {
+                    node,
+                    cluster: self.routes.cluster(),
+                    endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
+                    events: self.events.clone(),
+                    wanted: Default::default(),
+                };
+                entry.insert(Link::dial(connection, now))
+            }
+        };
+        if link.is_lost() {
+            link.hurry();
+            return None;
+        }
+        Some(link)
+    }
+
+    /// False if `node` is not usable.
+    pub fn enqueue(&mut self, node: NodeId, tag: Tag, now: Instant) -> bool {
+        let Some(link) = self.usable(node, now) else { return false };
+        if link.enqueue(tag) {
+            self.unflushed.push(node);
+        }
+        true
+    }
+
+    /// Sends what is due. Returns when more will be.
+    pub fn flush<T>(&mut self, calls: &mut Calls<T>, now: Instant) -> Option<Instant> {
+        let mut next = None;
+        self.unflushed.retain(|node| {
+            let Some(link) = self.links.get_mut(node).filter(|link| link.has_queued()) else {
+                return false;
+            };
+            next = next.into_iter().chain(link.flush(calls, self.options.linger, now)).min();
+            link.has_queued()
+        });
+        next
+    }
+
+    /// Pings quiet nodes. If `judge`, gives up on those that have not answered, and returns them.
+    pub fn find_silent(&mut self, judge: bool, now: Instant) -> Vec<NodeId> {
+        let mut silent = Vec::new();
+        for (&node, link) in &mut self.links {
+            if link.check_silence(now) && judge {
+                link.lose();
+                silent.push(node);
+            }
+        }
+        silent
+    }
+
+    pub fn on_opened(&mut self, node: NodeId, stream: mpsc::Sender<StreamRequest>) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_opened(stream);
+        }
+    }
+
+    pub fn on_replies(&mut self, node: NodeId, count: usize, routes_version: u64, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_replies(count, now);
+        }
+        if routes_version > self.routes.version() {
+            self.refresh(Some(node), now);
+        }
+    }
+
+    /// True if the node was not lost already.
+    pub fn on_closed(&mut self, node: NodeId) -> bool {
+        let Some(link) = self.links.get_mut(&node) else { return false };
+        let newly_lost = !link.is_lost();
+        link.on_closed();
+        link.lose();
+        newly_lost
+    }
+
+    /// Returns the nodes that we had links to and that have left the cluster.
+    pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
+        self.next_refresh = Some(now + REFRESH_PAUSE);
+        if !reply.is_some_and(|reply| self.routes.update(reply)) {
+            return Vec::new();
+        }
+        for (shard, leader) in (0..).map(ShardId).zip(&mut self.leaders) {
+            if !self.routes.replicas(shard).contains(leader) {
+                *leader = UNUSED;
+            }
+        }
+        let removed = self.links.extract_if(|&node, _| self.routes.addr(node).is_none());
+        removed.map(|(node, _)| node).collect()
+    }
+
+    /// Asks `source` for newer routes; failing that a node that answers, or else any node.
+    fn refresh(&mut self, source: Option<NodeId>, now: Instant) {
+        if self.next_refresh.is_none_or(|next| now < next) {
+            return;
+        }
+        let answering = self.links.iter().filter(|(_, link)| link.is_answering());
+        let source = source
+            .or_else(|| answering.map(|(&node, _)| node).choose(&mut rand::rng()))
+            .or_else(|| self.routes.nodes().map(|(node, _)| node).choose(&mut rand::rng()));
+        let Some(addr) = source.and_then(|node| self.routes.addr(node)) else { return };
+
+        self.next_refresh = None;
+        let (addr, version) = (addr.to_string(), self.routes.version());
+        let (options, events) = (self.options.clone(), self.events.clone());
+        tokio::spawn(async move {
+            let reply = fetch(&addr, &options, version).await.ok();
+            let _ = events.send(Event::Routes(reply)).await;
+        });
+    }
+}

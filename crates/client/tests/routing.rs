@@ -1,0 +1,161 @@
+//! What the client does when nodes redirect, refuse, hang up and fall silent.
+
+mod fake;
+
+use std::time::Duration;
+
+use fake::{Cluster, Step};
+use flotilla_client::{Client, Error, Followed};
+use futures::future::join_all;
+
+const PATIENT: Duration = Duration::from_secs(30);
+const HASTY: Duration = Duration::from_secs(1);
+
+async fn append(client: &Client) -> Result<u64, Error> {
+    client.append("room", "log", "hello").await
+}
+
+async fn append_many(client: &Client, count: usize) -> Vec<Result<u64, Error>> {
+    join_all((0..count).map(|_| append(client))).await
+}
+
+#[tokio::test]
+async fn a_redirect_is_followed_and_remembered() {
+    let cluster = Cluster::start();
+    cluster.state().leader = 3;
+    let client = cluster.client(PATIENT).await;
+    assert_eq!((append(&client).await, append(&client).await), (Ok(10), Ok(20)));
+    assert_eq!(cluster.state().calls, [1, 3, 3]);
+}
+
+#[tokio::test]
+async fn concurrent_calls_share_messages() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    assert!(append_many(&client, 5000).await.iter().all(Result::is_ok));
+    assert_eq!(cluster.state().log.len(), 5000);
+    assert!(cluster.state().messages.len() < 500);
+}
+
+#[tokio::test]
+async fn a_write_whose_reply_is_lost_takes_effect_once() {
+    let cluster = Cluster::start();
+    cluster.state().script.push_back(Step::ApplyAndHangUp);
+    assert_eq!(append(&cluster.client(PATIENT).await).await, Ok(10));
+    assert_eq!(cluster.state().log.len(), 1);
+}
+
+#[tokio::test]
+async fn a_call_that_a_live_node_sits_on_is_tried_again() {
+    let cluster = Cluster::start();
+    cluster.state().script.push_back(Step::Ignore);
+    assert_eq!(append(&cluster.client(PATIENT).await).await, Ok(10));
+}
+
+#[tokio::test]
+async fn after_an_unknown_attempt_only_the_outcome_ends_the_doubt() {
+    let guard_failed = Error::GuardFailed { guard: 0, version: None };
+    let cases = [
+        (Error::NoQuorum, Error::Interrupted),
+        (Error::Overloaded, Error::Interrupted),
+        (Error::DiskFull, Error::Interrupted),
+        (Error::ExpiredRequestId, Error::ExpiredRequestId),
+        (guard_failed.clone(), guard_failed),
+    ];
+    let run = async |first, (refusal, expected): (Error, Error)| {
+        let cluster = Cluster::start();
+        cluster.state().script.push_back(first);
+        cluster.state().refusal = Some(refusal);
+        assert_eq!(append(&cluster.client(HASTY).await).await, Err(expected));
+    };
+    join_all(cases.clone().map(|case| run(Step::ApplyAndHangUp, case))).await;
+    join_all(cases.map(|case| run(Step::Fail(Error::Interrupted), case))).await;
+}
+
+#[tokio::test]
+async fn a_write_that_is_unanswered_at_its_deadline_is_unknown() {
+    let cluster = Cluster::start();
+    cluster.state().script.push_back(Step::Ignore);
+    assert_eq!(append(&cluster.client(HASTY).await).await, Err(Error::Interrupted));
+}
+
+#[tokio::test]
+async fn a_final_refusal_is_reported_as_not_applied() {
+    let cluster = Cluster::start();
+    cluster
+        .state()
+        .script
+        .extend([Error::NoQuorum, Error::Overloaded, Error::DiskFull].map(Step::Fail));
+    assert_eq!(append(&cluster.client(PATIENT).await).await, Err(Error::DiskFull));
+}
+
+#[tokio::test]
+async fn a_silent_leader_is_left_without_a_retry_storm() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    append(&client).await.unwrap();
+    cluster.state().silent = 1;
+
+    // The followers keep naming the silent node until they have been asked ten times.
+    let elect = async {
+        while cluster.state().calls.iter().filter(|&&node| node != 1).count() < 10 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        cluster.state().leader = 2;
+    };
+    let (results, ()) = tokio::join!(append_many(&client, 1000), elect);
+
+    assert!(results.iter().all(Result::is_ok));
+    let state = cluster.state();
+    assert_eq!(state.log.len(), 1001);
+    assert!(state.calls.len() < 2050, "once to each leader, and a scout: {}", state.calls.len());
+}
+
+#[tokio::test]
+async fn overload_is_not_multiplied_by_retries() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::Overloaded);
+    let results = append_many(&cluster.client(HASTY).await, 5000).await;
+    assert!(results.iter().all(Result::is_err));
+    assert!(cluster.state().calls.len() < 5500);
+}
+
+#[tokio::test]
+async fn a_shard_that_moved_is_found_through_newer_routes() {
+    let cluster = Cluster::start();
+    cluster.state().replicas = vec![1, 0, 0];
+    let client = cluster.client(PATIENT).await;
+    {
+        let mut state = cluster.state();
+        (state.replicas, state.leader, state.routes_version) = (vec![3, 0, 0], 3, 2);
+    }
+    assert_eq!(append(&client).await, Ok(10));
+}
+
+#[tokio::test]
+async fn a_node_of_another_cluster_is_sent_no_calls() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    cluster.state().foreign = 1;
+    cluster.state().leader = 2;
+    assert_eq!(append(&client).await, Ok(10));
+    assert!(!cluster.state().calls.contains(&1));
+}
+
+#[tokio::test]
+async fn a_follower_misses_and_repeats_nothing_across_failovers() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    append(&client).await.unwrap();
+    let mut follower = client.follow("room", "log", 11);
+
+    // A handover, and then a silent failure.
+    for (leader, silent) in [(1, 0), (2, 0), (3, 2)] {
+        cluster.state().leader = leader;
+        cluster.state().silent = silent;
+        for position in [append(&client).await.unwrap(), append(&client).await.unwrap()] {
+            let Ok(Followed::Record(record)) = follower.next().await else { panic!("no record") };
+            assert_eq!(record.position, position);
+        }
+    }
+}
