@@ -1,7 +1,9 @@
 //! The options of every command that talks to a cluster.
 
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+
+use flotilla_client::{Client, Options, Routes};
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None, next_help_heading = "Client options")]
@@ -21,6 +23,18 @@ pub struct ClientOptions {
 }
 
 impl ClientOptions {
+    pub fn client_options(&self) -> Options {
+        Options { timeout: self.timeout, ..Options::default() }
+    }
+
+    /// A client whose calls may take what connecting has left of the timeout.
+    pub async fn connect(&self) -> anyhow::Result<Client> {
+        let (mut options, start) = (self.client_options(), Instant::now());
+        let routes = Routes::discover(&self.addr, &options).await?;
+        options.timeout = options.timeout.saturating_sub(start.elapsed());
+        Ok(Client::new(routes, options))
+    }
+
     /// Prints a result on stdout: `value` as one line of JSON under `--json`, and otherwise `text`.
     pub fn print(
         &self,

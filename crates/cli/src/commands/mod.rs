@@ -1,1 +1,3 @@
 //! One module for each command, or family of commands.
+
+pub mod data;
