@@ -1,0 +1,151 @@
+//! A shard's changes since a checkpoint: pages of entries, and a hash index over them.
+//!
+//! A write is one copy and one probe. The index finds a key's last entry and a log's last record,
+//! which links to the one before. Nothing is kept in key order: a reader that needs order shares
+//! the full pages, copies what it wants from the last one, and merges them on its own thread. So no
+//! call here takes time in proportion to the buffer's contents.
+
+mod overlay;
+mod page;
+
+use std::hash::BuildHasher;
+use std::mem;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+
+use flotilla_types::codec::Encode;
+use foldhash::fast::RandomState;
+use hashbrown::{HashTable, hash_table};
+
+pub(crate) use self::overlay::Overlay;
+pub(crate) use self::page::Entry;
+use self::page::{Page, Place};
+use crate::keys::{self, Key};
+
+/// Bounds what a scan looks through on the caller's thread, and what growing a page copies.
+const PAGE_BYTES: usize = 128 << 10;
+/// Room for an entry's preamble and its leading number.
+const ENTRY_OVERHEAD: usize = 24;
+
+/// Random, so that clients cannot choose colliding keys. No result depends on the index's order.
+static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+
+#[derive(Debug, Default)]
+pub(crate) struct Buffer {
+    index: HashTable<Indexed>,
+    open: Page,
+    full: Vec<Arc<Page>>,
+    full_bytes: usize,
+    /// Records came from a snapshot, newest first, so their links run the wrong way.
+    pub installed: bool,
+}
+
+/// The last entry of a [group](keys::group).
+#[derive(Clone, Copy, Debug)]
+struct Indexed {
+    /// Kept so that growing the index does not visit the pages.
+    hash: u32,
+    place: Place,
+}
+
+impl Buffer {
+    pub fn bytes(&self) -> usize {
+        self.full_bytes + self.open.len() + self.index.len() * size_of::<Indexed>()
+    }
+
+    /// Stores an item with its version, or a record with its time.
+    #[inline]
+    pub fn put_numbered(&mut self, key: &[u8], number: u64, value: &[u8]) {
+        let write = |out: &mut Vec<u8>| {
+            out.varint(number);
+            out.extend_from_slice(value);
+        };
+        self.push(key, value.len(), Some(write));
+    }
+
+    pub fn put(&mut self, key: &[u8], write_value: impl FnOnce(&mut Vec<u8>)) {
+        self.push(key, 0, Some(write_value));
+    }
+
+    pub fn delete(&mut self, key: &[u8]) {
+        self.push(key, 0, None::<fn(&mut Vec<u8>)>);
+    }
+
+    /// The entries of `key`'s group, newest first.
+    #[inline]
+    pub fn history<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Entry<'a>> + use<'a> {
+        let group = keys::group(key);
+        let hash = short_hash(group);
+        let matches = |indexed: &Indexed| indexed.is(hash, group, &self.full, &self.open);
+        let mut next = self.index.find(widen(hash), matches).map_or(Place::NOWHERE, |i| i.place);
+        std::iter::from_fn(move || {
+            let Place { page, offset } = Some(next).filter(|&place| place != Place::NOWHERE)?;
+            let page = page_at(page, &self.full, &self.open);
+            next = page.previous(offset);
+            Some(page.entry(offset))
+        })
+    }
+
+    /// Every entry, oldest first.
+    pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
+        let pages = self.full.iter().map(|page| &**page).chain([&self.open]);
+        pages.flat_map(Page::entries).map(|(_, entry)| entry)
+    }
+
+    /// Lays at least the entries within `range` over what `overlay` already has.
+    pub fn share(&self, range: &Range<Key>, overlay: &mut Overlay) {
+        overlay.pages.extend(self.full.iter().cloned());
+        let extract = self.open.extract(range);
+        if extract.len() > 0 {
+            overlay.pages.push(Arc::new(extract));
+        }
+    }
+
+    #[inline]
+    fn push(&mut self, key: &[u8], value_bytes: usize, write: Option<impl FnOnce(&mut Vec<u8>)>) {
+        let bytes = ENTRY_OVERHEAD + key.len() + value_bytes;
+        if self.open.len() + bytes > PAGE_BYTES && self.open.len() > 0 {
+            self.full_bytes += self.open.len();
+            self.full.push(Arc::new(mem::take(&mut self.open)));
+            self.open.reserve(PAGE_BYTES.max(bytes));
+        }
+        self.open.reserve(bytes);
+
+        let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
+        let group = keys::group(key);
+        let hash = short_hash(group);
+        let matches = |indexed: &Indexed| indexed.is(hash, group, &self.full, &self.open);
+        let previous = match self.index.entry(widen(hash), matches, |indexed| widen(indexed.hash)) {
+            hash_table::Entry::Occupied(last) => mem::replace(&mut last.into_mut().place, place),
+            hash_table::Entry::Vacant(vacant) => {
+                vacant.insert(Indexed { hash, place });
+                Place::NOWHERE
+            }
+        };
+        self.open.push(key, previous, write);
+    }
+}
+
+impl Indexed {
+    #[inline]
+    fn is(&self, hash: u32, group: &[u8], full: &[Arc<Page>], open: &Page) -> bool {
+        let Place { page, offset } = self.place;
+        self.hash == hash && keys::group(page_at(page, full, open).entry(offset).key) == group
+    }
+}
+
+#[inline]
+fn page_at<'a>(number: u32, full: &'a [Arc<Page>], open: &'a Page) -> &'a Page {
+    full.get(number as usize).map_or(open, |page| page)
+}
+
+#[inline]
+fn short_hash(group: &[u8]) -> u32 {
+    HASHER.hash_one(group) as u32
+}
+
+/// The table takes its buckets from a hash's low bits and its tags from the high ones.
+#[inline]
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}

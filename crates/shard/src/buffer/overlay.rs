@@ -1,0 +1,132 @@
+//! Buffered changes laid over a checkpoint, read as one view.
+
+use std::cmp::Ordering;
+use std::collections::BinaryHeap;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::page::{Entry, Page};
+use crate::keys::{self, Key};
+use crate::{Direction, EngineError, View, Visitor};
+
+#[derive(Debug)]
+pub(crate) struct Overlay {
+    /// Oldest first. The base may hold some of the oldest already.
+    pub(super) pages: Vec<Arc<Page>>,
+    base: Arc<dyn View>,
+}
+
+impl Overlay {
+    pub fn new(base: Arc<dyn View>) -> Overlay {
+        Overlay { pages: Vec::new(), base }
+    }
+
+    pub fn into_view(self) -> Arc<dyn View> {
+        if self.pages.is_empty() { self.base } else { Arc::new(self) }
+    }
+}
+
+impl View for Overlay {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        let end = keys::successor(key);
+        let find = |page: &'_ Arc<Page>| {
+            let &offset = page.sorted(key, &end).first()?;
+            Some(page.entry(offset).value.map(Bytes::copy_from_slice))
+        };
+        self.pages.iter().rev().find_map(find).map_or_else(|| self.base.get(key), Ok)
+    }
+
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        let mut changes = Merge::new(&self.pages, range, direction);
+        let mut going = true;
+        self.base.scan(range, direction, &mut |key, value| {
+            let mut replaced = false;
+            while going && let Some(change) = changes.next_through(Some(key)) {
+                replaced = change.key == key;
+                going = change.value.map_or(Ok(true), |value| visit(change.key, value))?;
+            }
+            going = going && (replaced || visit(key, value)?);
+            Ok(going)
+        })?;
+        while going && let Some(change) = changes.next_through(None) {
+            going = change.value.map_or(Ok(true), |value| visit(change.key, value))?;
+        }
+        Ok(())
+    }
+
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
+        self.base.approximate_bytes(range)
+    }
+}
+
+/// Each key's last entry among several pages, in order.
+struct Merge<'a>(BinaryHeap<Cursor<'a>>);
+
+struct Cursor<'a> {
+    entry: Entry<'a>,
+    rest: &'a [u32],
+    page: &'a Page,
+    page_number: usize,
+    direction: Direction,
+}
+
+impl<'a> Merge<'a> {
+    fn new(pages: &'a [Arc<Page>], range: &Range<Key>, direction: Direction) -> Merge<'a> {
+        let cursors = pages.iter().enumerate().filter_map(|(number, page)| {
+            Cursor::new(page, number, page.sorted(&range.start, &range.end), direction)
+        });
+        Merge(cursors.collect())
+    }
+
+    /// The next entry, unless it lies past `limit`.
+    fn next_through(&mut self, limit: Option<&[u8]>) -> Option<Entry<'a>> {
+        let &Cursor { entry, direction, .. } = self.0.peek()?;
+        if limit.is_some_and(|limit| direction.compare(entry.key, limit).is_gt()) {
+            return None;
+        }
+        while self.0.peek().is_some_and(|cursor| cursor.entry.key == entry.key) {
+            let Cursor { page, page_number, rest, .. } = self.0.pop()?;
+            self.0.extend(Cursor::new(page, page_number, rest, direction));
+        }
+        Some(entry)
+    }
+}
+
+impl<'a> Cursor<'a> {
+    fn new(page: &'a Page, number: usize, offsets: &'a [u32], way: Direction) -> Option<Self> {
+        let (&offset, rest) = match way {
+            Direction::Forward => offsets.split_first()?,
+            Direction::Backward => offsets.split_last()?,
+        };
+        Some(Cursor { entry: page.entry(offset), rest, page, page_number: number, direction: way })
+    }
+}
+
+/// The greatest is the one with the next key, and among those the one on the newest page.
+impl Ord for Cursor<'_> {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_key = self.direction.compare(other.entry.key, self.entry.key);
+        by_key.then(self.page_number.cmp(&other.page_number))
+    }
+}
+
+impl PartialOrd for Cursor<'_> {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Cursor<'_> {
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
+    }
+}
+
+impl Eq for Cursor<'_> {}

@@ -1,0 +1,285 @@
+//! The bytes of a Raft entry. The first byte names the kind and, with it, the format.
+//!
+//! ```text
+//! kind u8 │ time u64 │ id floor u64 │ body
+//!
+//! 1 write   request id │ partition │ count │ guards │ count │ mutations
+//!             guard      key │ 0 (absent), or 1 │ version
+//!             mutation   kind u8 │ key or log │ value, or a number
+//! 2 jump    count of versions to skip
+//! 3 sweep   as of counter │ as of time │ next due │ shortest age │ count │ trims
+//!             trim       partition │ log │ before │ time of the newest record that goes
+//! ```
+//!
+//! Numbers in a body are varints, and byte strings are blobs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{Condition, Mutation, RequestId, WallTime, Write, limits};
+use smallvec::SmallVec;
+
+use crate::keys::decode_name;
+use crate::values::{age_code, decode_age};
+
+const WRITE: u8 = 1;
+const JUMP: u8 = 2;
+const SWEEP: u8 = 3;
+
+const PUT: u8 = 1;
+const DELETE: u8 = 2;
+const INCREMENT: u8 = 3;
+const APPEND: u8 = 4;
+const TRIM: u8 = 5;
+const SET_MAX_AGE: u8 = 6;
+
+const BODY_AT: usize = 17;
+
+/// An encoded write or chore that the leader has yet to stamp.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Command {
+    bytes: Vec<u8>,
+    only_frees_space: bool,
+}
+
+impl Command {
+    pub fn write(write: &Write) -> Command {
+        // Sized exactly, so that the buffer becomes `Bytes` without another allocation.
+        let mut length = Length(BODY_AT + write.id.0.len());
+        encode_batch(write, &mut length);
+        let mut bytes = start(WRITE, length.0);
+        bytes.extend_from_slice(&write.id.0);
+        encode_batch(write, &mut bytes);
+        Command { bytes, only_frees_space: write.only_frees_space() }
+    }
+
+    /// Skips `count` versions and positions, so that a shard which may have lost its latest writes
+    /// never hands theirs out again. With 0, it only delivers its stamp.
+    pub fn jump_counter(count: u64) -> Command {
+        let mut bytes = start(JUMP, BODY_AT + 1);
+        bytes.varint(count);
+        Command { bytes, only_frees_space: true }
+    }
+
+    pub(crate) fn sweep(sweep: &Sweep) -> Command {
+        let mut bytes = start(SWEEP, BODY_AT);
+        bytes.varint(sweep.as_of_counter);
+        bytes.varint(sweep.as_of_time.0);
+        bytes.varint(sweep.next_due.0);
+        bytes.varint(age_code(sweep.shortest_age));
+        bytes.varint(sweep.trims.len() as u64);
+        for trim in &sweep.trims {
+            bytes.blob(&trim.partition);
+            bytes.blob(&trim.log);
+            bytes.varint(trim.before);
+            bytes.varint(trim.newest.0);
+        }
+        Command { bytes, only_frees_space: true }
+    }
+
+    /// In bytes, the same before and after stamping.
+    #[expect(clippy::len_without_is_empty, reason = "a command is never empty")]
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Chores have none.
+    pub fn id(&self) -> Option<RequestId> {
+        let id = self.bytes[BODY_AT..].first_chunk().filter(|_| self.bytes[0] == WRITE)?;
+        Some(RequestId(*id))
+    }
+
+    pub fn only_frees_space(&self) -> bool {
+        self.only_frees_space
+    }
+
+    /// Fixes the time at which every replica will take the command to have happened, and the age
+    /// below which request ids expire.
+    pub fn stamp(mut self, time: WallTime, id_floor: WallTime) -> Bytes {
+        self.bytes[1..9].copy_from_slice(&time.0.to_le_bytes());
+        self.bytes[9..BODY_AT].copy_from_slice(&id_floor.0.to_le_bytes());
+        self.bytes.into()
+    }
+}
+
+fn start(kind: u8, capacity: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(capacity);
+    bytes.resize(BODY_AT, 0);
+    bytes[0] = kind;
+    bytes
+}
+
+fn encode_batch(write: &Write, out: &mut impl Encode) {
+    out.blob(&write.partition);
+    out.varint(write.guards.len() as u64);
+    for guard in &write.guards {
+        out.blob(&guard.key);
+        match guard.condition {
+            Condition::Absent => out.varint(0),
+            Condition::Version(version) => {
+                out.varint(1);
+                out.varint(version);
+            }
+        }
+    }
+    out.varint(write.mutations.len() as u64);
+    for mutation in &write.mutations {
+        let (kind, name, value, number) = match mutation {
+            Mutation::Put { key, value } => (PUT, key, Some(value), None),
+            Mutation::Delete { key } => (DELETE, key, None, None),
+            Mutation::Increment { key, delta } => (INCREMENT, key, None, Some(*delta as u64)),
+            Mutation::Append { log, record } => (APPEND, log, Some(record), None),
+            Mutation::Trim { log, before } => (TRIM, log, None, Some(*before)),
+            Mutation::SetMaxAge { log, max_age } => {
+                (SET_MAX_AGE, log, None, Some(age_code(*max_age)))
+            }
+        };
+        out.varint(kind.into());
+        out.blob(name);
+        value.inspect(|value| out.blob(value));
+        number.inspect(|&number| out.varint(number));
+    }
+}
+
+/// Counts the bytes that it is given.
+struct Length(usize);
+
+impl Encode for Length {
+    fn varint(&mut self, value: u64) {
+        self.0 += (value | 1).ilog2() as usize / 7 + 1;
+    }
+
+    fn fixed(&mut self, value: u64) {
+        self.0 += size_of_val(&value);
+    }
+
+    fn blob(&mut self, bytes: &[u8]) {
+        self.varint(bytes.len() as u64);
+        self.0 += bytes.len();
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Stamp {
+    pub time: WallTime,
+    pub id_floor: WallTime,
+}
+
+pub(crate) enum Body<'a> {
+    Write(Batch<'a>),
+    Jump(u64),
+    Sweep(Sweep),
+}
+
+/// A [`Write`] that borrows from its command.
+pub(crate) struct Batch<'a> {
+    pub id: RequestId,
+    pub partition: &'a [u8],
+    pub guards: Vec<(&'a [u8], Condition)>,
+    /// Each with the name of its key or log.
+    pub changes: SmallVec<[(&'a [u8], Change<'a>); 1]>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) enum Change<'a> {
+    Put(&'a [u8]),
+    Delete,
+    Increment(i64),
+    Append(&'a [u8]),
+    Trim(u64),
+    SetMaxAge(Option<Duration>),
+}
+
+/// What a leader found when it looked through the logs that have a maximum age.
+pub(crate) struct Sweep {
+    pub as_of_counter: u64,
+    pub as_of_time: WallTime,
+    pub next_due: WallTime,
+    pub shortest_age: Option<Duration>,
+    pub trims: Vec<AgedRecords>,
+}
+
+pub(crate) struct AgedRecords {
+    pub partition: Vec<u8>,
+    pub log: Vec<u8>,
+    pub before: u64,
+    /// When the last of them was appended.
+    pub newest: WallTime,
+}
+
+#[inline]
+pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
+    let decoder = &mut Decoder(command);
+    let kind = decoder.byte()?;
+    let stamp = Stamp { time: WallTime(decoder.fixed()?), id_floor: WallTime(decoder.fixed()?) };
+    let body = match kind {
+        WRITE => Body::Write(decode_batch(decoder)?),
+        JUMP => Body::Jump(decoder.varint()?),
+        SWEEP => Body::Sweep(decode_sweep(decoder)?),
+        _ => return Err(Malformed("unknown kind of command")),
+    };
+    if !decoder.is_empty() {
+        return Err(Malformed("bytes follow the command"));
+    }
+    Ok((stamp, body))
+}
+
+#[inline]
+fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
+    let id = RequestId(decoder.array()?);
+    let partition = decode_name(decoder)?;
+    let mut batch = Batch { id, partition, guards: Vec::new(), changes: SmallVec::new() };
+    for _ in 0..decode_count(decoder)? {
+        let key = decode_name(decoder)?;
+        let condition = match decoder.byte()? {
+            0 => Condition::Absent,
+            1 => Condition::Version(decoder.varint()?),
+            _ => return Err(Malformed("unknown kind of guard")),
+        };
+        batch.guards.push((key, condition));
+    }
+    for _ in 0..decode_count(decoder)? {
+        let kind = decoder.byte()?;
+        let name = decode_name(decoder)?;
+        let change = match kind {
+            PUT => Change::Put(decoder.blob()?),
+            DELETE => Change::Delete,
+            INCREMENT => Change::Increment(decoder.varint()? as i64),
+            APPEND => Change::Append(decoder.blob()?),
+            TRIM => Change::Trim(decoder.varint()?),
+            SET_MAX_AGE => Change::SetMaxAge(decode_age(decoder)?),
+            _ => return Err(Malformed("unknown kind of mutation")),
+        };
+        batch.changes.push((name, change));
+    }
+    Ok(batch)
+}
+
+fn decode_sweep(decoder: &mut Decoder) -> Result<Sweep, Malformed> {
+    let mut sweep = Sweep {
+        as_of_counter: decoder.varint()?,
+        as_of_time: WallTime(decoder.varint()?),
+        next_due: WallTime(decoder.varint()?),
+        shortest_age: decode_age(decoder)?,
+        trims: Vec::new(),
+    };
+    for _ in 0..decode_count(decoder)? {
+        sweep.trims.push(AgedRecords {
+            partition: decode_name(decoder)?.to_vec(),
+            log: decode_name(decoder)?.to_vec(),
+            before: decoder.varint()?,
+            newest: WallTime(decoder.varint()?),
+        });
+    }
+    Ok(sweep)
+}
+
+#[inline]
+fn decode_count(decoder: &mut Decoder) -> Result<u64, Malformed> {
+    let count = decoder.varint()?;
+    if count > limits::BATCH_OPERATIONS as u64 {
+        return Err(Malformed("too many operations"));
+    }
+    Ok(count)
+}

@@ -1,0 +1,115 @@
+//! An engine in memory, for simulations. A commit takes time in proportion to all that is stored.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::garbage::Sieve;
+use crate::keys::Key;
+use crate::{Checkpoint, Direction, Engine, EngineError, View, Visitor};
+
+/// Drops trimmed records and expired ids at once, the earliest that any engine may.
+#[derive(Debug, Default)]
+pub struct MemEngine(Mutex<Arc<Image>>);
+
+#[derive(Default)]
+struct Image(BTreeMap<Bytes, Bytes>);
+
+impl MemEngine {
+    pub fn new() -> MemEngine {
+        MemEngine::default()
+    }
+
+    /// Of all the keys and values.
+    pub fn stored_bytes(&self) -> u64 {
+        self.0.lock().0.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+}
+
+/// Like copying a disk: later commits to one do not show in the other.
+impl Clone for MemEngine {
+    fn clone(&self) -> MemEngine {
+        MemEngine(Mutex::new(self.0.lock().clone()))
+    }
+}
+
+impl Engine for MemEngine {
+    fn view(&self) -> Arc<dyn View> {
+        self.0.lock().clone()
+    }
+
+    fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+        let mut current = self.0.lock();
+        let mut image = Image(current.0.clone());
+        let mut previous = Bytes::new();
+        checkpoint.write(&mut |key, value| {
+            assert!(previous < key, "a checkpoint names the key {key:?} twice");
+            previous = Bytes::copy_from_slice(key);
+            match value {
+                Some(value) => image.0.insert(previous.clone(), Bytes::copy_from_slice(value)),
+                None => image.0.remove(key),
+            };
+            Ok(())
+        })?;
+        let mut doomed = Vec::new();
+        for range in checkpoint.dropped_ranges() {
+            doomed.extend(image.within(&range).map(|(key, _)| key.clone()));
+        }
+        let mut sieve = Sieve::default();
+        for key in image.0.keys() {
+            if sieve.is_garbage(key, &image)? {
+                doomed.push(key.clone());
+            }
+        }
+        for key in doomed {
+            image.0.remove(&key);
+        }
+        *current = Arc::new(image);
+        Ok(current.clone())
+    }
+}
+
+impl Image {
+    fn within(&self, range: &Range<Key>) -> impl DoubleEndedIterator<Item = (&Bytes, &Bytes)> {
+        let (start, end) = (&range.start[..], &range.end[..]);
+        self.0.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end.max(start))))
+    }
+}
+
+impl View for Image {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        Ok(self.0.get(key).cloned())
+    }
+
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        let mut entries = self.within(range);
+        loop {
+            let next = match direction {
+                Direction::Forward => entries.next(),
+                Direction::Backward => entries.next_back(),
+            };
+            if !next.map_or(Ok(false), |(key, value)| visit(key, value))? {
+                return Ok(());
+            }
+        }
+    }
+
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
+        self.within(range).map(|(key, value)| (key.len() + value.len()) as u64).sum()
+    }
+}
+
+impl fmt::Debug for Image {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "Image({} keys)", self.0.len())
+    }
+}

@@ -1,0 +1,74 @@
+//! Where checkpoints are kept: an ordered map with one writer and immutable views.
+
+pub(crate) mod memory;
+#[cfg(feature = "rocks")]
+pub(crate) mod rocks;
+
+use std::cmp::Ordering;
+use std::fmt::Debug;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::codec::Malformed;
+
+use crate::Checkpoint;
+use crate::keys::Key;
+
+pub trait Engine: Send + Sync {
+    /// The last checkpoint.
+    fn view(&self) -> Arc<dyn View>;
+
+    /// Saves the checkpoint atomically, and returns its view once it is durable. Takes longer when
+    /// compaction is behind. After an error, the engine must be opened again.
+    fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError>;
+}
+
+/// One checkpoint. Nothing that a shard could ask of it ever changes, though trimmed records and
+/// expired ids may vanish. Holding one keeps space from being reclaimed.
+pub trait View: Send + Sync + Debug {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError>;
+
+    /// Visits the keys within `range` in order. A range that ends before it starts is empty.
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError>;
+
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64;
+}
+
+/// Takes a key and its value, and returns whether to go on.
+pub type Visitor<'a> = dyn FnMut(&[u8], &[u8]) -> Result<bool, EngineError> + 'a;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Direction {
+    Forward,
+    Backward,
+}
+
+impl Direction {
+    /// `Less` if `a` is visited first.
+    pub(crate) fn compare(self, a: &[u8], b: &[u8]) -> Ordering {
+        match self {
+            Direction::Forward => a.cmp(b),
+            Direction::Backward => b.cmp(a),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EngineError {
+    #[error("the stored state is damaged, and must be refilled from other replicas: {0}")]
+    Damaged(String),
+    #[error("the stored state could not be read or written; check the disk: {0}")]
+    Io(String),
+}
+
+impl From<Malformed> for EngineError {
+    fn from(malformed: Malformed) -> EngineError {
+        EngineError::Damaged(malformed.to_string())
+    }
+}

@@ -1,0 +1,210 @@
+//! The production engine: RocksDB, written only by ingesting one sorted file for each checkpoint.
+//!
+//! ```text
+//! commit:  write and sync `incoming` ─► ingest it (one synced manifest edit) ─► sync the `SEAL`
+//! ```
+//!
+//! The manifest edit is the commit point, so a crash leaves the old checkpoint or the new one.
+//! RocksDB's own log and memtable are never used.
+
+mod janitor;
+mod options;
+mod seal;
+mod view;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fmt, fs, io, thread};
+
+use flotilla_types::codec::{Decoder, Encode};
+use parking_lot::Mutex;
+use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
+
+use self::janitor::{Janitor, Sample};
+pub use self::options::RocksOptions;
+use self::seal::Seal;
+use self::view::{LiveViews, RocksView};
+use crate::{Checkpoint, Engine, EngineError, View};
+
+/// Holds the format and the number of the last checkpoint, as two varints.
+const ENGINE_KEY: &[u8] = &[0];
+const FORMAT: u64 = 1;
+const INCOMING: &str = "incoming";
+
+/// Each file in level 0 is one more place for a read to look. Commits wait at this many.
+const MOST_LEVEL_0_FILES: u64 = 16;
+
+pub struct RocksEngine {
+    db: Arc<DB>,
+    options: rocksdb::Options,
+    views: Arc<LiveViews>,
+    current: Mutex<Arc<RocksView>>,
+    janitor: Janitor,
+    /// Where the next checkpoint is written. Locked for a whole commit.
+    incoming: Mutex<PathBuf>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct RocksStats {
+    pub disk_bytes: u64,
+    pub files: u64,
+    pub level_0_files: u64,
+    /// What compaction would have to rewrite to catch up.
+    pub compaction_debt_bytes: u64,
+    pub cache_bytes: u64,
+}
+
+impl RocksEngine {
+    /// Opens the engine in the directory `path`, or creates one if nothing was ever committed there.
+    pub fn open(path: impl AsRef<Path>, settings: RocksOptions) -> Result<Self, EngineError> {
+        let path = path.as_ref();
+        let seal = Seal::open(path)?;
+        let incoming = path.join(INCOMING);
+        if incoming.try_exists()? {
+            fs::remove_file(&incoming)?;
+        }
+        let views = Arc::new(LiveViews::default());
+        let mut options = options::database(&settings, views.clone())?;
+        options.create_if_missing(seal.checkpoint == 0);
+        let db = Arc::new(DB::open(&options, path)?);
+
+        // RocksDB takes a manifest that was cut short for one whose last write was torn.
+        let number = last_checkpoint(&db)?;
+        if number < seal.checkpoint {
+            return Err(EngineError::Damaged(format!(
+                "checkpoint {} was committed, but the manifest ends at checkpoint {number}",
+                seal.checkpoint
+            )));
+        }
+        let current = Mutex::new(views.create(db.clone(), number));
+        let janitor = Janitor::new(db.clone(), views.clone(), seal, settings.reclaim_after);
+        janitor.record(number, Default::default(), 0)?;
+        Ok(RocksEngine { db, options, views, current, janitor, incoming: Mutex::new(incoming) })
+    }
+
+    /// Does not wait for the disk or for a commit.
+    pub fn stats(&self) -> RocksStats {
+        let levels = 0..options::LEVELS;
+        RocksStats {
+            disk_bytes: self.property(properties::TOTAL_SST_FILES_SIZE),
+            files: levels.map(|level| self.property(&properties::num_files_at_level(level))).sum(),
+            level_0_files: self.property(&properties::num_files_at_level(0)),
+            compaction_debt_bytes: self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES),
+            cache_bytes: self.property(properties::BLOCK_CACHE_USAGE),
+        }
+    }
+
+    fn property(&self, name: &properties::PropName) -> u64 {
+        self.db.property_value(name).ok().flatten().and_then(|text| text.parse().ok()).unwrap_or(0)
+    }
+
+    /// Ingestion bypasses RocksDB's own write stalls, so this is all that bounds its backlog.
+    fn wait_for_compaction(&self) {
+        loop {
+            let stats = self.stats();
+            let behind = stats.level_0_files >= MOST_LEVEL_0_FILES
+                || stats.compaction_debt_bytes > (4 << 30).max(2 * stats.disk_bytes);
+            // After a failure, compaction stops for good and the ingestion will say why.
+            if !behind || self.property(properties::BACKGROUND_ERRORS) > 0 {
+                return;
+            }
+            thread::sleep(Duration::from_millis(5));
+        }
+    }
+
+    /// Returns the file's size, once it is synced.
+    fn write_file(
+        &self,
+        path: &Path,
+        number: u64,
+        checkpoint: &mut Checkpoint,
+        sample: &mut Sample,
+    ) -> Result<u64, EngineError> {
+        let file_options = options::checkpoint_file();
+        let mut file = SstFileWriter::create_with_env_options(&self.options, &file_options);
+        file.open(path)?;
+        let mut stamp = Vec::new();
+        stamp.varint(FORMAT);
+        stamp.varint(number);
+        file.put(ENGINE_KEY, stamp)?;
+        checkpoint.write(&mut |key, value| {
+            sample.offer(key, value);
+            Ok(match value {
+                Some(value) => file.put(key, value),
+                None => file.delete(key),
+            }?)
+        })?;
+        for range in checkpoint.dropped_ranges() {
+            file.delete_range(range.start, range.end)?;
+        }
+        file.finish()?;
+        Ok(file.file_size())
+    }
+}
+
+impl Engine for RocksEngine {
+    fn view(&self) -> Arc<dyn View> {
+        self.current.lock().clone()
+    }
+
+    fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+        let incoming = self.incoming.lock();
+        let before = self.current.lock().clone();
+        let number = before.number + 1;
+        let mut sample = Sample::default();
+        let bytes = self.write_file(&incoming, number, &mut checkpoint, &mut sample)?;
+        self.wait_for_compaction();
+        self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
+
+        let garbage = sample.garbage(&*before, checkpoint.dropped_ranges())?;
+        self.janitor.record(number, garbage, bytes)?;
+        let view = self.views.create(self.db.clone(), number);
+        *self.current.lock() = view.clone();
+        Ok(view)
+    }
+}
+
+impl Drop for RocksEngine {
+    /// Views may outlive the engine, and the last closes the database. That must not be one that a
+    /// compaction has borrowed, or it would wait for itself.
+    fn drop(&mut self) {
+        self.janitor.stop();
+        self.db.cancel_all_background_work(true);
+    }
+}
+
+impl fmt::Debug for RocksEngine {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_tuple("RocksEngine").field(&self.db.path()).finish()
+    }
+}
+
+fn last_checkpoint(db: &DB) -> Result<u64, EngineError> {
+    let Some(stamp) = db.get(ENGINE_KEY)? else { return Ok(0) };
+    let mut decoder = Decoder(&stamp);
+    match decoder.varint()? {
+        FORMAT => Ok(decoder.varint()?),
+        other => Err(EngineError::Io(format!("it is in format {other}; use a newer Flotilla"))),
+    }
+}
+
+impl From<rocksdb::Error> for EngineError {
+    fn from(error: rocksdb::Error) -> EngineError {
+        use ErrorKind::*;
+        let damaged = match error.kind() {
+            // The options never change, so if RocksDB objects to them, its files misled it.
+            Corruption | NotFound | InvalidArgument | NotSupported => true,
+            // The C interface has no code for a missing file, only these words.
+            IOError => error.as_ref().starts_with("IO error: No such file or directory"),
+            _ => false,
+        };
+        if damaged { EngineError::Damaged(error.into()) } else { EngineError::Io(error.into()) }
+    }
+}
+
+impl From<io::Error> for EngineError {
+    fn from(error: io::Error) -> EngineError {
+        EngineError::Io(error.to_string())
+    }
+}

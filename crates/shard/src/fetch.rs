@@ -1,0 +1,79 @@
+//! What a command must know before it can run, and how the rest of it is read from the engine.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::RequestId;
+use flotilla_types::codec::Malformed;
+
+use crate::keys::{Key, Space};
+use crate::request_ids::{Outcome, packs};
+use crate::values::{self, LogState};
+use crate::{EngineError, Slot, View};
+
+/// The state of the keys and logs that one command depends on. Empty for a blind write.
+#[derive(Debug, Default)]
+pub(crate) struct Facts {
+    pub items: BTreeMap<Key, Option<ItemState>>,
+    pub logs: BTreeMap<Key, LogState>,
+    /// If the request id has been applied before.
+    pub first_outcome: Option<Outcome>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct ItemState {
+    pub version: u64,
+    /// `None` if the value is not a number.
+    pub counter: Option<i64>,
+}
+
+impl Facts {
+    pub fn learn(&mut self, key: Key, stored: Option<&[u8]>) -> Result<(), Malformed> {
+        if Space::of(&key) == Some(Space::Logs) {
+            self.logs.insert(key, stored.map(LogState::decode).transpose()?.unwrap_or_default());
+        } else {
+            let item = stored.map(values::split).transpose()?;
+            let state =
+                |(version, value)| ItemState { version, counter: values::parse_counter(value) };
+            self.items.insert(key, item.map(state));
+        }
+        Ok(())
+    }
+}
+
+/// Reads that a command is waiting for.
+#[derive(Debug)]
+pub struct Fetch(pub(crate) Box<Missing>);
+
+#[derive(Debug)]
+pub(crate) struct Missing {
+    pub view: Arc<dyn View>,
+    pub slot: Slot,
+    pub id: Option<RequestId>,
+    pub keys: Vec<Key>,
+    /// What the buffers knew. It travels along, since a checkpoint may empty them meanwhile.
+    pub known: Fetched,
+}
+
+/// Everything that one command depends on. Once it is supplied, that command will not need more.
+#[derive(Debug)]
+pub struct Fetched {
+    pub(crate) command: Bytes,
+    pub(crate) facts: Facts,
+}
+
+impl Fetch {
+    /// May wait for the disk.
+    pub fn run(self) -> Result<Fetched, EngineError> {
+        let Missing { view, slot, id, keys, mut known } = *self.0;
+        if let Some(id) = id {
+            known.facts.first_outcome = packs::find(&*view, slot, id)?;
+        }
+        for key in keys {
+            let stored = view.get(&key)?;
+            known.facts.learn(key, stored.as_deref())?;
+        }
+        Ok(known)
+    }
+}

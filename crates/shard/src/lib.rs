@@ -1,0 +1,43 @@
+//! The state machine of a shard, and the engines that store it. It knows nothing of Raft.
+//!
+//! ```text
+//! Command ─apply─► Shard: active buffer ─freeze─► Frozen ─┐ one per changed shard
+//!                            │                      │     ▼
+//! Query ───read──────────────┴──────────────────────┴─► View ◄─commit─ Checkpoint
+//! ```
+//!
+//! A [`Shard`] never waits for a disk. Whatever needs the engine comes back as a value to run on
+//! another thread: a [`Fetch`], a [`Lookup`], [`Chores`] or a [`SnapshotReader`].
+//!
+//! Outcomes, answers and digests depend only on the commands applied, never on when a replica
+//! checkpointed, compacted, restarted or took a snapshot.
+
+mod apply;
+mod buffer;
+mod checkpoint;
+mod chores;
+mod command;
+mod engine;
+mod fetch;
+mod garbage;
+mod header;
+mod keys;
+mod read;
+mod request_ids;
+mod shard;
+mod snapshot;
+mod values;
+
+pub use apply::Applied;
+pub use checkpoint::{Checkpoint, Frozen, Stored, load};
+pub use chores::Chores;
+pub use command::Command;
+pub use engine::memory::MemEngine;
+#[cfg(feature = "rocks")]
+pub use engine::rocks::{RocksEngine, RocksOptions, RocksStats};
+pub use engine::{Direction, Engine, EngineError, View, Visitor};
+pub use fetch::{Fetch, Fetched};
+pub use keys::Slot;
+pub use read::{Lookup, Read};
+pub use shard::Shard;
+pub use snapshot::SnapshotReader;

@@ -1,0 +1,83 @@
+//! Request ids as the engine stores them: many to a key (format 1).
+//!
+//! ```text
+//! (last 12 bytes of the id │ outcome)*     in order; the key supplies the first 4
+//! ```
+//!
+//! A pack holds ids of one period from one checkpoint, and is keyed by its newest. An id is in
+//! exactly one pack, so keys never collide, and a search reads only the rest of one period.
+
+use std::sync::Arc;
+
+use flotilla_types::RequestId;
+use flotilla_types::codec::{Decoder, Malformed};
+
+use super::set::rank;
+use super::{IdSet, Outcome, Remembered};
+use crate::keys::{self, Slot};
+use crate::{Direction, EngineError, View};
+
+const IDS_PER_PACK: usize = 256;
+/// The leading bytes that all the ids of a period share.
+const SHARED: usize = 4;
+
+/// Packs the ids of `sets`, and hands `store` each key and value in order.
+pub(crate) fn write<'a>(
+    slot: Slot,
+    sets: &'a [Arc<IdSet>],
+    (ids, pack): &mut (Vec<(RequestId, Remembered<'a>)>, Vec<u8>),
+    mut store: impl FnMut(&[u8], &[u8]) -> Result<(), EngineError>,
+) -> Result<(), EngineError> {
+    ids.clear();
+    ids.extend(sets.iter().flat_map(|set| set.iter()));
+    ids.sort_by_key(|&(id, _)| rank(id));
+    ids.dedup_by_key(|(id, _)| *id);
+    let periods = ids.chunk_by(|a, b| period(a.0) == period(b.0));
+    for ids in periods.flat_map(|ids| ids.chunks(IDS_PER_PACK)) {
+        pack.clear();
+        for (id, outcome) in ids {
+            pack.extend_from_slice(&id.0[SHARED..]);
+            outcome.encode(pack);
+        }
+        let (newest, _) = ids[ids.len() - 1];
+        store(&keys::id_pack(slot, period(newest), newest), pack)?;
+    }
+    Ok(())
+}
+
+pub(crate) fn for_each<'a>(
+    key: &[u8],
+    pack: &'a [u8],
+    mut visit: impl FnMut(RequestId, Remembered<'a>),
+) -> Result<(), Malformed> {
+    let mut id = RequestId(keys::suffix(key)?);
+    let mut decoder = Decoder(pack);
+    while !decoder.is_empty() {
+        id.0[SHARED..].copy_from_slice(decoder.take(size_of::<RequestId>() - SHARED)?);
+        visit(id, Remembered::decode(&mut decoder)?);
+    }
+    Ok(())
+}
+
+pub(crate) fn find(
+    view: &dyn View,
+    slot: Slot,
+    wanted: RequestId,
+) -> Result<Option<Outcome>, EngineError> {
+    let pack_key = |newest| keys::id_pack(slot, period(wanted), newest);
+    let range = pack_key(wanted)..pack_key(RequestId([u8::MAX; 16]));
+    let mut outcome = None;
+    view.scan(&range, Direction::Forward, &mut |key, pack| {
+        for_each(key, pack, |id, remembered| {
+            if id == wanted {
+                outcome = Some(remembered.outcome());
+            }
+        })?;
+        Ok(outcome.is_none())
+    })?;
+    Ok(outcome.transpose()?)
+}
+
+fn period(id: RequestId) -> u64 {
+    keys::id_period(id.time())
+}

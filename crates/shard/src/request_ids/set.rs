@@ -1,0 +1,101 @@
+//! The request ids applied between two checkpoints, with their outcomes.
+//!
+//! Ids arrive nearly in order, so they are kept in a sorted vector: a fresh one touches only its
+//! end, costs 24 bytes, and needs no sorting at the checkpoint. One that belongs far from the end
+//! goes to a tree instead, so that a lagging clock cannot make inserts slow.
+
+use std::collections::BTreeMap;
+
+use flotilla_types::codec::Decoder;
+use flotilla_types::{RequestId, WallTime};
+
+use super::outcome::Remembered;
+
+/// How many entries an insert may move.
+const NEAR_THE_END: usize = 64;
+/// Marks an offset into `details`. Without it, the number is a version.
+const DETAILED: u64 = 1 << 63;
+
+#[derive(Debug, Default)]
+pub(crate) struct IdSet {
+    sorted: Vec<(RequestId, u64)>,
+    /// Each is older than the last of `sorted`.
+    stragglers: BTreeMap<RequestId, u64>,
+    details: Vec<u8>,
+}
+
+impl IdSet {
+    pub fn is_empty(&self) -> bool {
+        self.sorted.is_empty()
+    }
+
+    pub fn bytes(&self) -> usize {
+        let entries = self.sorted.len() + 2 * self.stragglers.len();
+        entries * size_of::<(RequestId, u64)>() + self.details.len()
+    }
+
+    /// When the oldest and the newest were made.
+    pub fn span(&self) -> Option<(WallTime, WallTime)> {
+        let (first, last) = (self.sorted.first()?.0, self.sorted.last()?.0);
+        let first = self.stragglers.keys().next().map_or(first, |&id| id.min(first));
+        Some((first.time(), last.time()))
+    }
+
+    #[inline]
+    pub fn get(&self, id: RequestId) -> Option<Remembered<'_>> {
+        if rank(id) > rank(self.sorted.last()?.0) {
+            return None;
+        }
+        let at = self
+            .place_near_the_end(id)
+            .unwrap_or_else(|| self.sorted.partition_point(|&(other, _)| rank(other) < rank(id)));
+        let (found, code) = self.sorted[at];
+        let code = if found == id { code } else { *self.stragglers.get(&id)? };
+        Some(self.expand(code))
+    }
+
+    #[inline]
+    pub fn insert(&mut self, id: RequestId, outcome: Remembered) {
+        let code = match outcome {
+            Remembered::Version(version) => version,
+            Remembered::Details(_) => {
+                let offset = self.details.len() as u64;
+                outcome.encode(&mut self.details);
+                DETAILED | offset
+            }
+        };
+        match self.place_near_the_end(id) {
+            Some(at) => self.sorted.insert(at, (id, code)),
+            None => _ = self.stragglers.insert(id, code),
+        }
+    }
+
+    /// In no particular order.
+    pub fn iter(&self) -> impl Iterator<Item = (RequestId, Remembered<'_>)> {
+        let stragglers = self.stragglers.iter().map(|(&id, &code)| (id, code));
+        self.sorted.iter().copied().chain(stragglers).map(|(id, code)| (id, self.expand(code)))
+    }
+
+    /// The index of the first entry that is not older than `id`, if it is near the end.
+    #[inline]
+    fn place_near_the_end(&self, id: RequestId) -> Option<usize> {
+        let from_the_end = self.sorted.iter().rev().take(NEAR_THE_END);
+        let later = from_the_end.take_while(|&&(other, _)| rank(other) >= rank(id)).count();
+        (later < NEAR_THE_END).then_some(self.sorted.len() - later)
+    }
+
+    #[inline]
+    fn expand(&self, code: u64) -> Remembered<'_> {
+        if code & DETAILED == 0 {
+            return Remembered::Version(code);
+        }
+        let details = &self.details[(code ^ DETAILED) as usize..];
+        Remembered::decode(&mut Decoder(details)).expect("insert encoded it")
+    }
+}
+
+/// Orders ids as their bytes do, in two instructions.
+#[inline]
+pub(super) fn rank(id: RequestId) -> u128 {
+    u128::from_be_bytes(id.0)
+}

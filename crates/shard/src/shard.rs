@@ -1,0 +1,115 @@
+//! One replica's state: a header that is always in memory, and what has changed lately.
+
+use std::mem;
+use std::ops::Range;
+use std::sync::Arc;
+
+use flotilla_types::WallTime;
+
+use crate::buffer::{Buffer, Entry, Overlay};
+use crate::header::Header;
+use crate::keys::Key;
+use crate::request_ids::RecentIds;
+use crate::{Fetched, Frozen, Slot, View};
+
+/// Each method that takes a view must be given one that holds everything this shard has been told
+/// is [checkpointed](Shard::checkpointed).
+#[derive(Debug)]
+pub struct Shard {
+    pub(crate) slot: Slot,
+    pub(crate) header: Header,
+    /// Ids that are in the engine but not in memory were all made before this.
+    pub(crate) stored_ids_before: WallTime,
+    /// Positions up to here are in the engine, and later ones in the buffers.
+    pub(crate) stored_counter: u64,
+    /// An idle shard has none.
+    pub(crate) memory: Option<Box<Memory>>,
+    pub(crate) fetched: Option<Box<Fetched>>,
+    pub(crate) chunks_installed: u32,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Memory {
+    /// Whether anything, if only the header, has changed since the last freeze.
+    changed: bool,
+    pub active: Buffer,
+    pub ids: RecentIds,
+    /// What the checkpoint under way is writing, and the counter when it was frozen.
+    frozen: Option<(Arc<Buffer>, u64)>,
+}
+
+impl Shard {
+    pub fn new(slot: Slot) -> Shard {
+        Shard {
+            slot,
+            header: Header::EMPTY,
+            stored_ids_before: WallTime(0),
+            stored_counter: 0,
+            memory: None,
+            fetched: None,
+            chunks_installed: 0,
+        }
+    }
+
+    pub fn slot(&self) -> Slot {
+        self.slot
+    }
+
+    /// The memory that the next freeze will hand over. Zero only if it will hand over nothing.
+    pub fn buffered_bytes(&self) -> usize {
+        let changed = self.memory.as_ref().filter(|memory| memory.changed);
+        changed.map_or(0, |m| size_of::<Frozen>() + m.active.bytes() + m.ids.buffered_bytes())
+    }
+
+    /// Hands over what changed since the last freeze, if anything did. The shard keeps reading it
+    /// until it is told that it is [checkpointed](Shard::checkpointed).
+    pub fn freeze(&mut self) -> Option<Frozen> {
+        let memory = self.memory.as_mut().filter(|memory| memory.changed)?;
+        assert!(memory.frozen.is_none(), "{:?}: frozen again before its checkpoint", self.slot);
+        let buffer = Arc::new(mem::take(&mut memory.active));
+        memory.frozen = Some((buffer.clone(), self.header.counter));
+        memory.changed = false;
+        Some(Frozen { slot: self.slot, header: self.header, buffer, ids: memory.ids.freeze() })
+    }
+
+    /// Says that every view passed from now on holds what was last frozen.
+    pub fn checkpointed(&mut self) {
+        let Some(memory) = &mut self.memory else { return };
+        let Some((_, counter)) = memory.frozen.take() else { return };
+        self.stored_counter = counter;
+        let dropped_before = memory.ids.checkpointed(self.header.time, memory.changed);
+        self.stored_ids_before = self.stored_ids_before.max(dropped_before);
+        if !memory.changed && memory.ids.is_empty() {
+            self.memory = None;
+        }
+    }
+
+    /// The memory, for a caller that is changing the shard's state.
+    #[inline]
+    pub(crate) fn change(&mut self) -> &mut Memory {
+        let memory = self.memory.get_or_insert_default();
+        memory.changed = true;
+        memory
+    }
+
+    /// Newest first.
+    #[inline]
+    pub(crate) fn buffers(&self) -> impl DoubleEndedIterator<Item = &Buffer> {
+        let memory = self.memory.as_deref();
+        let frozen = memory.and_then(|memory| Some(&*memory.frozen.as_ref()?.0));
+        [memory.map(|memory| &memory.active), frozen].into_iter().flatten()
+    }
+
+    /// The key's latest entry, unless only the engine knows.
+    #[inline]
+    pub(crate) fn buffered(&self, key: &[u8]) -> Option<Entry<'_>> {
+        self.buffers().find_map(|buffer| buffer.history(key).next())
+    }
+
+    /// A view of `range` as it is now, which later commands do not change.
+    pub(crate) fn overlay(&self, range: &Range<Key>, view: &Arc<dyn View>) -> Arc<dyn View> {
+        let mut overlay = Overlay::new(view.clone());
+        self.buffers().rev().for_each(|buffer| buffer.share(range, &mut overlay));
+        overlay.into_view()
+    }
+}
