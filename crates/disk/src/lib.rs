@@ -53,6 +53,7 @@ pub trait File: Debug + Send + Sync {
     /// and yet no later sync will save them.
     fn sync(&self) -> io::Result<()>;
     fn metadata(&self) -> io::Result<Metadata>;
+    fn set_modified(&self, time: SystemTime) -> io::Result<()>;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,6 +62,10 @@ pub struct Metadata {
     pub inode: u64,
     /// Not every file system records it.
     pub born: Option<SystemTime>,
+    /// When the bytes last changed, unless someone has set it since. A simulated disk keeps no times.
+    pub modified: Option<SystemTime>,
+    /// When anything about the file last changed. Only the kernel can set it.
+    pub changed: Option<SystemTime>,
 }
 
 /// The directory that holds `path`, and the name within it.

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use crate::{Disk, File, Metadata};
 
@@ -111,8 +112,19 @@ impl File for fs::File {
         self.sync_data()
     }
 
+    fn set_modified(&self, time: SystemTime) -> io::Result<()> {
+        fs::File::set_modified(self, time)
+    }
+
     fn metadata(&self) -> io::Result<Metadata> {
         let metadata = fs::File::metadata(self)?;
-        Ok(Metadata { len: metadata.len(), inode: metadata.ino(), born: metadata.created().ok() })
+        let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
+        Ok(Metadata {
+            len: metadata.len(),
+            inode: metadata.ino(),
+            born: metadata.created().ok(),
+            modified: metadata.modified().ok(),
+            changed: Some(UNIX_EPOCH + changed),
+        })
     }
 }

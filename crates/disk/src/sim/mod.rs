@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
@@ -293,9 +294,13 @@ impl File for SimFile {
         outcome
     }
 
+    fn set_modified(&self, _: SystemTime) -> io::Result<()> {
+        self.state().map(drop)
+    }
+
     fn metadata(&self) -> io::Result<Metadata> {
         let len = self.state()?.contents(self.inode).cached.len() as u64;
-        Ok(Metadata { len, inode: self.inode, born: None })
+        Ok(Metadata { len, inode: self.inode, born: None, modified: None, changed: None })
     }
 }
 
