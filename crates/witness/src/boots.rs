@@ -70,6 +70,10 @@ impl Boots {
         stamp.batch <= synced && self.writer_of(stamp.batch).is_none_or(|boot| boot == stamp.boot)
     }
 
+    pub(crate) fn firsts(&self) -> &[Stamp] {
+        &self.firsts
+    }
+
     fn writer_of(&self, batch: BatchNo) -> Option<BootId> {
         self.firsts.iter().rev().find(|first| first.batch <= batch).map(|first| first.boot)
     }

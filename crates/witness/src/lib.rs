@@ -1,5 +1,27 @@
 //! Finds out whether a node's disk is older than what the node has promised.
+//!
+//! Raft is safe only while disks remember, and a restored disk looks healthy from the inside. So
+//! evidence is gathered from outside it, in three places:
+//!
+//! - **Neighbours.** Every frame carries a [`Stamp`], which its receiver keeps as [`Testimony`].
+//!   The [`Gate`] lets no Raft traffic pass until the disk has honoured the peer's stamp of it.
+//! - **The file system.** A restore by `cp`, `tar` or `rsync` leaves marks that fire a tripwire.
+//! - **A stamp file**, if the operator puts one on another disk.
+//!
+//! A stamp is proof, and convicts: [`Custody`] sets the files aside and begins a new life. A
+//! tripwire is only a suspicion, since moving a healthy directory fires it too, so the node keeps
+//! its data and rejoins each group strictly. `docs/disks.md` tells the whole story, and
+//! `tests/model` checks it.
 
 mod boots;
+mod custody;
+mod gate;
+mod stamp_file;
+mod testimony;
+mod tripwires;
 
 pub use boots::{BootId, Boots, Stamp};
+pub use custody::{Custody, CustodyError, SET_ASIDE, Safeguards, Suspicion, condemn, set_aside};
+pub use gate::{Conviction, Gate};
+pub use stamp_file::{Place, StampFiles};
+pub use testimony::Testimony;

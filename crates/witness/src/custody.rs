@@ -1,0 +1,216 @@
+//! Whose a data directory is, whether it can be trusted, and what becomes of it if not.
+//!
+//! A directory that holds data but no legible identity is never used. So condemning it takes one
+//! rename, and setting its files aside can be interrupted anywhere and done again.
+//!
+//! ```text
+//! identity      | format: 4 | life: 8 | tripwires' fingerprint: 8 | rejoining: 1 |, checksummed
+//! seal, stamp   the tripwires
+//! set-aside/N/  the files of an earlier life
+//! ```
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use flotilla_disk::{Disk, read_checked, write_atomic};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{BatchNo, Life};
+
+use crate::stamp_file::{Place, StampFile, StampFiles};
+use crate::tripwires::{self, SEAL, STAMP, Seal};
+
+/// Of the whole directory.
+const FORMAT: u32 = 1;
+const IDENTITY: &str = "identity";
+const CONDEMNED: &str = "identity.condemned";
+pub const SET_ASIDE: &str = "set-aside";
+
+/// What the operator can add to the defences that are always on.
+#[derive(Clone, Debug, Default)]
+pub struct Safeguards {
+    /// Suspect a restore at every start.
+    pub strict_rejoin: bool,
+    /// On a disk that is never rolled back together with the data directory.
+    pub stamp_file: Option<Place>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum CustodyError {
+    #[error(
+        "it has format {0}, and this version reads only format {FORMAT}. It was left untouched"
+    )]
+    Format(u32),
+    #[error("it holds data, but its identity file is missing, damaged or condemned")]
+    Nameless,
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// Why a node must rejoin its groups strictly. None of these proves that anything was lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Suspicion {
+    #[error("the data directory has been copied, moved or restored")]
+    Tripwire,
+    #[error("the stamp file is missing, damaged or another directory's")]
+    StampFile,
+    #[error("strict rejoin is turned on")]
+    Policy,
+    #[error("an earlier strict rejoin was interrupted")]
+    Unfinished,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Identity {
+    life: Life,
+    fingerprint: u64,
+    rejoining: bool,
+}
+
+#[derive(Debug)]
+pub struct Custody {
+    disk: Arc<dyn Disk>,
+    identity: Identity,
+    suspicion: Option<Suspicion>,
+    must_reach: BatchNo,
+}
+
+impl Custody {
+    /// Begins a life if the directory holds none of the names in `data`. A suspicion is durable
+    /// before the evidence for it is gone, and lasts until [`Custody::rejoined`].
+    pub fn open(
+        disk: Arc<dyn Disk>,
+        data: &[&str],
+        safeguards: &Safeguards,
+    ) -> Result<(Custody, StampFiles), CustodyError> {
+        let recorded = Identity::read(&*disk, data)?;
+        let life = recorded.map_or_else(|| Life(disk.salt()), |identity| identity.life);
+        let fingerprint = tripwires::fingerprint(&*disk)?;
+        let armed = recorded.is_some_and(|identity| identity.fingerprint == fingerprint);
+        let local = StampFile::open(&*disk, STAMP)?;
+        let place = safeguards.stamp_file.as_ref();
+        let elsewhere = place.map(|at| StampFile::open(&*at.disk, &at.name)).transpose()?.flatten();
+        let reach =
+            |file: &StampFile| file.found.filter(|found| found.0 == life).map(|found| found.1);
+        let elsewhere = elsewhere.filter(|file| reach(file).is_some());
+        let must_reach = local.iter().chain(&elsewhere).filter_map(reach).max().unwrap_or_default();
+
+        let suspicion = recorded.and_then(|identity| {
+            (!armed)
+                .then_some(Suspicion::Tripwire)
+                .or((place.is_some() && elsewhere.is_none()).then_some(Suspicion::StampFile))
+                .or(safeguards.strict_rejoin.then_some(Suspicion::Policy))
+                .or(identity.rejoining.then_some(Suspicion::Unfinished))
+        });
+        if let (Some(identity), Some(_)) = (recorded, suspicion) {
+            Identity { rejoining: true, ..identity }.write(&*disk)?;
+        }
+        let (seal, local) = match local.filter(|_| armed) {
+            Some(local) => (Seal::open(&*disk)?, local),
+            None => (Seal::create(&*disk)?, StampFile::create(&*disk, STAMP, life, must_reach)?),
+        };
+        let fingerprint = tripwires::fingerprint(&*disk)?;
+        let identity = Identity { life, fingerprint, rejoining: suspicion.is_some() };
+        if recorded != Some(identity) {
+            identity.write(&*disk)?;
+        }
+        // What was read may have been in the page cache alone.
+        disk.sync_dir("")?;
+        let elsewhere = match (elsewhere, place) {
+            (None, Some(at)) => Some(StampFile::create(&*at.disk, &at.name, life, must_reach)?),
+            (elsewhere, _) => elsewhere,
+        };
+        Ok((
+            Custody { disk, identity, suspicion, must_reach },
+            StampFiles { life, local, seal, elsewhere },
+        ))
+    }
+
+    pub fn life(&self) -> Life {
+        self.identity.life
+    }
+
+    pub fn suspicion(&self) -> Option<Suspicion> {
+        self.suspicion
+    }
+
+    /// A log that ends before this batch is damaged, or an old copy.
+    pub fn must_reach(&self) -> BatchNo {
+        self.must_reach
+    }
+
+    /// Every group has been rejoined, durably.
+    pub fn rejoined(&mut self) -> io::Result<()> {
+        (self.identity.rejoining, self.suspicion) = (false, None);
+        self.identity.write(&*self.disk)
+    }
+}
+
+impl Identity {
+    fn read(disk: &dyn Disk, data: &[&str]) -> Result<Option<Identity>, CustodyError> {
+        let holds_data = |name: &String| data.contains(&name.as_str()) || name == CONDEMNED;
+        let bytes = match read_checked(disk, IDENTITY) {
+            Ok(Some(bytes)) => bytes,
+            Ok(None) if !disk.list("")?.iter().any(holds_data) => return Ok(None),
+            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
+            Ok(None) | Err(_) => return Err(CustodyError::Nameless),
+        };
+        let input = &mut Decoder(&bytes);
+        match input.array().map(u32::from_le_bytes) {
+            Ok(format) if format != FORMAT => Err(CustodyError::Format(format)),
+            _ => Identity::decode(input).map(Some).or(Err(CustodyError::Nameless)),
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Identity, Malformed> {
+        let (life, fingerprint) = (Life(input.fixed()?), input.fixed()?);
+        Ok(Identity { life, fingerprint, rejoining: input.byte()? != 0 })
+    }
+
+    fn write(self, disk: &dyn Disk) -> io::Result<()> {
+        let mut out = FORMAT.to_le_bytes().to_vec();
+        out.fixed(self.life.0);
+        out.fixed(self.fingerprint);
+        out.push(self.rejoining.into());
+        write_atomic(disk, IDENTITY, &out)
+    }
+}
+
+/// Durably ends the directory's life. Its files may still be open.
+pub fn condemn(disk: &dyn Disk) -> io::Result<()> {
+    match disk.rename(IDENTITY, CONDEMNED) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {
+            if !disk.list("")?.iter().any(|name| name == CONDEMNED) {
+                disk.create(CONDEMNED)?;
+            }
+        }
+        renamed => renamed?,
+    }
+    disk.sync_dir("")
+}
+
+/// Moves `data` and our own files out of the way of a new life, and returns where they went.
+/// Nothing is deleted, and whatever else is in the directory stays.
+pub fn set_aside(disk: &dyn Disk, data: &[&str]) -> io::Result<String> {
+    condemn(disk)?;
+    disk.create_dir(SET_ASIDE)?;
+    disk.sync_dir("")?;
+    // The files gather in a draft, which an interrupted attempt leaves for the next to fill.
+    let draft = format!("{SET_ASIDE}/draft");
+    disk.create_dir(&draft)?;
+    disk.sync_dir(SET_ASIDE)?;
+    let present = disk.list("")?;
+    for &name in data.iter().chain(&[SEAL, STAMP]) {
+        if present.iter().any(|present| present == name) {
+            disk.rename(name, &format!("{draft}/{name}"))?;
+        }
+    }
+    disk.sync_dir(&draft)?;
+    disk.sync_dir("")?;
+    let numbers = disk.list(SET_ASIDE)?.into_iter().filter_map(|name| name.parse::<u32>().ok());
+    let folder = format!("{SET_ASIDE}/{}", numbers.max().unwrap_or(0) + 1);
+    disk.rename(&draft, &folder)?;
+    disk.sync_dir(SET_ASIDE)?;
+    disk.rename(CONDEMNED, &format!("{folder}/{CONDEMNED}"))?;
+    disk.sync_dir("")?;
+    Ok(folder)
+}
