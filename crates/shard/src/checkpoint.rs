@@ -114,10 +114,11 @@ pub fn load(view: &Arc<dyn View>) -> Result<Stored, EngineError> {
 }
 
 fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, EngineError> {
-    let stored_ids_before = header.id_ceiling.min(header.time + AHEAD);
+    let has_ids_ahead = header.id_ceiling > header.time + AHEAD;
+    let stored_ids_before = if has_ids_ahead { header.time } else { header.id_ceiling };
     let mut shard =
         Shard { header, stored_ids_before, stored_counter: header.counter, ..Shard::new(slot) };
-    if stored_ids_before < header.id_ceiling {
+    if has_ids_ahead {
         let mut ahead = IdSet::default();
         let range = keys::first_id_pack(slot, stored_ids_before)..Space::Ids.slot_range(slot).end;
         view.scan(&range, Direction::Forward, &mut |key, pack| {

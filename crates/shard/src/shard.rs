@@ -55,6 +55,11 @@ impl Shard {
         self.slot
     }
 
+    /// Whether it holds no memory besides its own few bytes.
+    pub fn is_idle(&self) -> bool {
+        self.memory.is_none() && self.fetched.is_none()
+    }
+
     /// The memory that the next freeze will hand over. Zero only if it will hand over nothing.
     pub fn buffered_bytes(&self) -> usize {
         let changed = self.memory.as_ref().filter(|memory| memory.changed);

@@ -61,7 +61,6 @@ pub(super) fn database(
     options.set_max_log_file_size(1 << 20);
     options.set_allow_fallocate(false);
     options.set_max_manifest_file_size(4 << 20);
-    options.set_disallow_memtable_writes(true);
     options.set_avoid_unnecessary_blocking_io(true);
 
     options.set_num_levels(LEVELS as i32);
