@@ -1,0 +1,110 @@
+//! Commands and chunks come from other nodes, so no bytes may make a shard panic, then or later.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::{Command, MemEngine, Shard, Slot};
+use flotilla_types::{Condition, Guard, LogRange, Mutation, Query, Write};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use crate::replica::*;
+
+/// A replica that has applied every kind of mutation, and the write that did it.
+fn with_some_of_everything() -> (Replica<MemEngine>, Write) {
+    let mut replica = Replica::in_memory();
+    replica.write(append(2));
+    let mut write = replica.new_write(START, put("key", 2));
+    write.guards.push(Guard { key: "other".into(), condition: Condition::Absent });
+    write.mutations.extend([
+        Mutation::Increment { key: "count".into(), delta: 3 },
+        Mutation::Delete { key: "other".into() },
+        Mutation::Trim { log: LOG, before: 2 },
+        Mutation::SetMaxAge { log: LOG, max_age: Some(Duration::from_secs(1)) },
+        append(2),
+    ]);
+    replica.send(&write).unwrap();
+    (replica, write)
+}
+
+/// Uses all of the state, before and after a trip through the engine and through a snapshot.
+fn exercise(mut replica: Replica<MemEngine>, write: &Write) {
+    for _ in 0..2 {
+        replica.read(read_log(LogRange::LATEST, 0));
+        replica.read(read_log(LogRange::From(0), 0));
+        replica.read(Query::Get { partition: ROOM, key: "key".into() });
+        replica.read(Query::Scan { partition: ROOM, start: Bytes::new(), end: None, limit: 0 });
+        _ = replica.send(write);
+        _ = replica.send(&Write { id: request_id(START, 99), ..write.clone() });
+        replica.now = replica.now + Duration::from_secs(5);
+        replica.find_chores().into_iter().for_each(|chore| _ = replica.propose(chore));
+        let mut copy = Shard::new(Slot(2));
+        for chunk in chunks(replica.shard.snapshot(&replica.view), 50) {
+            copy.install(&chunk).unwrap();
+        }
+        replica.reload();
+    }
+}
+
+fn edits() -> impl Strategy<Value = Vec<(Index, Vec<u8>, usize)>> {
+    let byte = prop_oneof![0..8u8, Just(0xff), any::<u8>()];
+    let huge_number = Just([[0xff; 9].as_slice(), &[1]].concat());
+    vec((any::<Index>(), prop_oneof![4 => vec(byte, 0..3), 1 => huge_number], 0..3usize), 1..3)
+}
+
+fn mangle(bytes: &[u8], edits: Vec<(Index, Vec<u8>, usize)>) -> Vec<u8> {
+    let mut bytes = bytes.to_vec();
+    for (at, inserted, removed) in edits {
+        let at = at.index(bytes.len());
+        bytes.splice(at..bytes.len().min(at + removed), inserted);
+    }
+    bytes
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases * 20))]
+
+    #[test]
+    fn a_mangled_command_does_no_harm(sweep: bool, edits in edits()) {
+        let (mut replica, write) = with_some_of_everything();
+        replica.now = replica.now + Duration::from_secs(5);
+        let command = match sweep {
+            true => replica.find_chores().remove(0),
+            false => Command::write(&Write { id: request_id(START, 98), ..write.clone() }),
+        };
+        _ = replica.apply(&mangle(&command.stamp(replica.now, START), edits).into());
+        exercise(replica, &write);
+    }
+
+    #[test]
+    fn a_mangled_chunk_with_a_good_checksum_does_no_harm(edits in edits()) {
+        let (mut sender, write) = with_some_of_everything();
+        let chunk = chunks(sender.shard.snapshot(&sender.view), usize::MAX).remove(0);
+        let mut chunk = mangle(&chunk[..chunk.len() - 4], edits);
+        chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
+        let mut receiver = Replica::in_memory();
+        match receiver.shard.install(&chunk.into()) {
+            Ok(()) => exercise(receiver, &write),
+            Err(_) => assert!(receiver.shard.is_idle()),
+        }
+    }
+}
+
+#[test]
+fn chunks_that_are_damaged_missing_or_repeated_are_refused() {
+    let (mut sender, _) = with_some_of_everything();
+    let chunks = chunks(sender.shard.snapshot(&sender.view), 1);
+    let mut shard = Shard::new(Slot(2));
+    for (number, chunk) in chunks.iter().enumerate() {
+        for at in 0..chunk.len() {
+            let mut flipped = chunk.to_vec();
+            flipped[at] ^= 1;
+            assert!(shard.install(&flipped.into()).is_err());
+            assert!(shard.install(&chunk.slice(..at)).is_err());
+        }
+        assert!(chunks.get(number + 1).is_none_or(|next| shard.install(next).is_err()));
+        shard.install(chunk).unwrap();
+        assert!(shard.install(chunk).is_err());
+    }
+}

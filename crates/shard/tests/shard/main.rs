@@ -1,0 +1,13 @@
+//! The shard's promises, tested through its public interface.
+
+mod hostile;
+mod max_age;
+mod model;
+mod reads;
+mod reference;
+mod replica;
+mod request_ids;
+#[cfg(feature = "rocks")]
+mod rocks_damage;
+#[cfg(feature = "rocks")]
+mod rocks_space;

@@ -1,0 +1,176 @@
+//! A replica to which anything may happen at any time, with the log that it recovers from.
+
+use std::mem;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_shard::*;
+use flotilla_types::{Answer, Query, WallTime};
+
+use super::steps::Disturbance;
+use crate::replica::{Outcome, chunks, finish};
+
+pub type Appends = Vec<(Bytes, Bytes, u64, Bytes)>;
+
+pub struct Subject<'a> {
+    engine: &'a dyn Engine,
+    view: Arc<dyn View>,
+    shard: Shard,
+    log: Vec<(Bytes, Outcome)>,
+    stage: Stage,
+    /// With the length of the log when it was taken.
+    snapshot: Option<(SnapshotReader, usize)>,
+    lookups: Vec<(Read, Answer)>,
+    pub checkpoint_during_fetch: bool,
+}
+
+enum Stage {
+    Idle,
+    Frozen(Checkpoint),
+    Committed,
+}
+
+impl<'a> Subject<'a> {
+    pub fn new(engine: &'a dyn Engine) -> Subject<'a> {
+        Subject {
+            engine,
+            view: engine.view(),
+            shard: Shard::new(Slot(254)),
+            log: Vec::new(),
+            stage: Stage::Idle,
+            snapshot: None,
+            lookups: Vec::new(),
+            checkpoint_during_fetch: false,
+        }
+    }
+
+    pub fn apply(&mut self, command: &Bytes) -> (Outcome, Appends) {
+        let (outcome, appends) = self.run(command);
+        self.log.push((command.clone(), outcome.clone()));
+        (outcome, appends)
+    }
+
+    /// Checks the answer now, and again from a lookup that waits while the shard moves on.
+    pub fn expect(&mut self, query: &Query, answer: &Answer) {
+        assert_eq!(
+            &finish(self.shard.read(query.clone(), &self.view)).unwrap(),
+            answer,
+            "{query:?}"
+        );
+        self.lookups.push((self.shard.read(query.clone(), &self.view), answer.clone()));
+    }
+
+    pub fn chores(&mut self, now: WallTime) -> Vec<Command> {
+        self.shard.chores(now, &self.view).run().unwrap()
+    }
+
+    pub fn digest(&mut self) -> u128 {
+        self.shard.snapshot(&self.view).digest(|_| {}).unwrap()
+    }
+
+    pub fn disturb(&mut self, disturbance: Disturbance) {
+        match disturbance {
+            Disturbance::AdvanceCheckpoint => self.advance_checkpoint(),
+            Disturbance::Restart => self.restart(),
+            Disturbance::TakeSnapshot => {
+                self.snapshot = Some((self.shard.snapshot(&self.view), self.log.len()));
+            }
+            Disturbance::InstallSnapshot { chunk_bytes, checkpoint_every } => {
+                self.install_snapshot(chunk_bytes, checkpoint_every);
+            }
+            Disturbance::RunLookups => {
+                self.lookups
+                    .drain(..)
+                    .for_each(|(read, answer)| assert_eq!(finish(read), Ok(answer)));
+            }
+        }
+    }
+
+    fn run(&mut self, command: &Bytes) -> (Outcome, Appends) {
+        let mut appends = Appends::new();
+        for _ in 0..2 {
+            let copy = Bytes::copy_from_slice;
+            let mut note = |partition: &[u8], log: &[u8], position, record: &[u8]| {
+                appends.push((copy(partition), copy(log), position, copy(record)));
+            };
+            let fetch = match self.shard.apply(command, &self.view, &mut note) {
+                Applied::Done(outcome) => return (outcome, appends),
+                Applied::Needs(fetch) => fetch,
+            };
+            if mem::take(&mut self.checkpoint_during_fetch) {
+                (0..5).for_each(|_| self.advance_checkpoint());
+            }
+            self.shard.supply(fetch.run().unwrap());
+        }
+        panic!("a command needed a second fetch");
+    }
+
+    fn advance_checkpoint(&mut self) {
+        self.stage = match mem::replace(&mut self.stage, Stage::Idle) {
+            Stage::Idle => {
+                let changed = self.shard.buffered_bytes() > 0;
+                let shards = Vec::from_iter(self.shard.freeze());
+                assert_eq!(shards.len(), usize::from(changed));
+                let records = vec![Self::progress(&self.shard, self.log.len())];
+                Stage::Frozen(Checkpoint { shards, records, dropped: Vec::new() })
+            }
+            Stage::Frozen(checkpoint) => {
+                self.view = self.engine.commit(checkpoint).unwrap();
+                Stage::Committed
+            }
+            Stage::Committed => {
+                self.shard.checkpointed();
+                Stage::Idle
+            }
+        };
+    }
+
+    /// The host's record: under the shard's slot, how much of the log the checkpoint covers.
+    fn progress(shard: &Shard, applied: usize) -> (u64, Option<Vec<u8>>) {
+        (shard.slot().0.into(), Some(applied.to_string().into()))
+    }
+
+    fn restart(&mut self) {
+        self.view = self.engine.view();
+        let Stored { mut records, mut shards } = load(&self.view).unwrap();
+        assert!(records.len() <= 1 && shards.len() <= 1, "what was dropped has come back");
+        self.shard = shards.pop().unwrap_or(Shard::new(self.shard.slot()));
+        self.stage = Stage::Idle;
+        let applied =
+            records.pop().map(|(_, text)| str::from_utf8(&text).unwrap().parse().unwrap());
+        self.replay_from(applied.unwrap_or(0));
+    }
+
+    fn install_snapshot(&mut self, chunk_bytes: usize, checkpoint_every: usize) {
+        let Some((reader, applied)) = self.snapshot.take() else { return };
+        let old = self.shard.slot();
+        let mut shard = Shard::new(Slot(old.0 + 1));
+        let chunks = chunks(reader, chunk_bytes);
+        for (number, chunk) in chunks.iter().enumerate() {
+            shard.install(chunk).unwrap();
+            if number % checkpoint_every == 0 && number < 4 * checkpoint_every {
+                let shards = Vec::from_iter(shard.freeze());
+                self.engine.commit(Checkpoint { shards, ..Checkpoint::default() }).unwrap();
+                shard.checkpointed();
+            }
+        }
+        // The shard goes on, and is read, while the last of the snapshot is still in its buffers.
+        let records = vec![Self::progress(&shard, applied), (old.0.into(), None)];
+        let mut shards = Vec::from_iter(shard.freeze());
+        if matches!(self.stage, Stage::Idle) {
+            shards.extend(self.shard.freeze());
+        }
+        self.view = self.engine.commit(Checkpoint { shards, records, dropped: vec![old] }).unwrap();
+        (self.shard, self.stage) = (shard, Stage::Committed);
+        self.replay_from(applied);
+    }
+
+    fn replay_from(&mut self, applied: usize) {
+        // A checkpoint in the middle of a replay would claim the whole log.
+        self.checkpoint_during_fetch = false;
+        for index in applied..self.log.len() {
+            let (command, outcome) = self.log[index].clone();
+            assert_eq!(self.run(&command).0, outcome, "a replay had another outcome");
+        }
+    }
+}

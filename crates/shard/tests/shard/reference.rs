@@ -1,0 +1,177 @@
+//! What a shard means, in the plainest terms: maps in memory, copied to roll back.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
+use flotilla_types::*;
+
+use crate::replica::Outcome;
+
+#[derive(Default)]
+pub struct Reference {
+    pub data: Data,
+    pub time: WallTime,
+    floor: WallTime,
+    outcomes: BTreeMap<RequestId, Outcome>,
+}
+
+#[derive(Clone, Default)]
+pub struct Data {
+    pub counter: u64,
+    items: BTreeMap<(Bytes, Bytes), Item>,
+    pub logs: BTreeMap<(Bytes, Bytes), Log>,
+}
+
+#[derive(Clone, Default)]
+pub struct Log {
+    pub mark: u64,
+    pub max_age: Option<Duration>,
+    pub records: Vec<(WallTime, Record)>,
+}
+
+impl Reference {
+    pub fn stamp(&mut self, time: WallTime, floor: WallTime) {
+        self.time = self.time.max(time);
+        self.floor = self.floor.max(floor);
+    }
+
+    /// Also says whether the write ran now, rather than earlier or never.
+    pub fn write(&mut self, write: &Write) -> (Outcome, bool) {
+        if write.id.time() < self.floor {
+            return (Err(Error::ExpiredRequestId), false);
+        }
+        if let Some(outcome) = self.outcomes.get(&write.id) {
+            return (outcome.clone(), false);
+        }
+        let mut data = self.data.clone();
+        let outcome = data.run(write, self.time);
+        if outcome.is_ok() {
+            self.data = data;
+        }
+        self.outcomes.insert(write.id, outcome.clone());
+        (outcome, true)
+    }
+
+    pub fn read(&self, query: &Query) -> Answer {
+        match query.clone() {
+            Query::Get { partition, key } => {
+                Answer::Item(self.data.items.get(&(partition, key)).cloned())
+            }
+            Query::Scan { partition, start, end, limit } => {
+                let items = self.data.items.iter().filter(|((p, key), _)| {
+                    *p == partition && *key >= start && end.as_ref().is_none_or(|end| key < end)
+                });
+                let mut items = items.map(|(_, item)| item.clone());
+                let (page, _) = page(&mut items, limit, |item| item.key.len() + item.value.len());
+                Answer::Scan(ScanPage { items: page, next: items.next().map(|item| item.key) })
+            }
+            Query::Read { partition, log, range, limit } => {
+                let log = self.data.logs.get(&(partition, log)).cloned().unwrap_or_default();
+                Answer::Log(log.read(range, limit))
+            }
+        }
+    }
+}
+
+impl Data {
+    fn run(&mut self, write: &Write, time: WallTime) -> Outcome {
+        for (guard, Guard { key, condition }) in (0..).zip(&write.guards) {
+            let version =
+                self.items.get(&(write.partition.clone(), key.clone())).map(|i| i.version);
+            match (*condition, version) {
+                (Condition::Absent, None) => {}
+                (Condition::Version(wanted), Some(found)) if wanted == found => {}
+                _ => return Err(Error::GuardFailed { guard, version }),
+            }
+        }
+        write.mutations.iter().map(|m| self.mutate(&write.partition, m.clone(), time)).collect()
+    }
+
+    fn mutate(
+        &mut self,
+        room: &Bytes,
+        mutation: Mutation,
+        time: WallTime,
+    ) -> Result<Effect, Error> {
+        if !matches!(mutation, Mutation::Trim { .. }) {
+            self.counter += 1;
+        }
+        let (mut version, mut counter) = (self.counter, None);
+        match mutation {
+            Mutation::Put { key, value } => {
+                self.items.insert((room.clone(), key.clone()), Item { key, value, version });
+            }
+            Mutation::Delete { key } => _ = self.items.remove(&(room.clone(), key)),
+            Mutation::Increment { key, delta } => {
+                let old = self.items.get(&(room.clone(), key.clone()));
+                let old = old.map_or("0".into(), |item| String::from_utf8_lossy(&item.value));
+                let old: i64 = old.parse().map_err(|_| Error::NotACounter)?;
+                let new = old.checked_add(delta).ok_or(Error::CounterOverflow)?;
+                counter = Some(new);
+                let value = new.to_string().into();
+                self.items.insert((room.clone(), key.clone()), Item { key, value, version });
+            }
+            Mutation::Append { log, record } => {
+                let log = self.logs.entry((room.clone(), log)).or_default();
+                log.records.push((time, Record { position: version, value: record }));
+            }
+            Mutation::Trim { log, before } => {
+                let log = self.logs.entry((room.clone(), log)).or_default();
+                log.trim(before.min(self.counter + 1));
+                version = log.mark;
+            }
+            Mutation::SetMaxAge { log, max_age } => {
+                let log = self.logs.entry((room.clone(), log)).or_default();
+                log.max_age = max_age;
+                version = log.mark;
+            }
+        }
+        Ok(Effect { version, counter })
+    }
+}
+
+impl Log {
+    pub fn trim(&mut self, before: u64) {
+        self.mark = self.mark.max(before);
+        self.records.retain(|(_, record)| record.position >= before);
+    }
+
+    fn read(self, range: LogRange, limit: u32) -> LogPage {
+        let all = self.records.into_iter().map(|(_, record)| record);
+        let size = |record: &Record| record.value.len();
+        let (records, more, reached_below) = match range {
+            LogRange::From(from) => {
+                let (records, more) = page(&mut all.filter(|r| r.position >= from), limit, size);
+                (records, more, from < self.mark)
+            }
+            LogRange::Before(before) => {
+                let mut newest_first = all.rev().filter(|r| r.position < before);
+                let (mut records, more) = page(&mut newest_first, limit, size);
+                records.reverse();
+                (records, more, !more)
+            }
+        };
+        let trimmed_before = (reached_below && self.mark > 1).then_some(self.mark);
+        LogPage { records, trimmed_before, more }
+    }
+}
+
+/// Also says whether a limit ended the page.
+fn page<T>(
+    from: &mut impl Iterator<Item = T>,
+    limit: u32,
+    size: impl Fn(&T) -> usize,
+) -> (Vec<T>, bool) {
+    let limit = if limit == 0 { PAGE_ITEMS } else { limit.min(PAGE_ITEMS) };
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for next in from {
+        bytes += size(&next);
+        page.push(next);
+        if page.len() == limit as usize || bytes > PAGE_BYTES {
+            return (page, true);
+        }
+    }
+    (page, false)
+}

@@ -1,0 +1,146 @@
+//! One shard on one engine, driven the way a host drives it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::*;
+use flotilla_types::*;
+
+pub const START: WallTime = WallTime(1_800_000_000_000);
+pub const WINDOW: Duration = Duration::from_secs(600);
+pub const ROOM: Bytes = Bytes::from_static(b"room");
+pub const LOG: Bytes = Bytes::from_static(b"log");
+
+pub type Outcome = Result<Effects, Error>;
+
+pub struct Replica<E> {
+    pub engine: E,
+    pub view: Arc<dyn View>,
+    pub shard: Shard,
+    pub now: WallTime,
+    pub fetches: usize,
+    ids_made: u64,
+}
+
+impl Replica<MemEngine> {
+    pub fn in_memory() -> Self {
+        Replica::new(MemEngine::new())
+    }
+}
+
+#[cfg(feature = "rocks")]
+pub fn open_rocks(path: &std::path::Path) -> Result<RocksEngine, EngineError> {
+    let reclaim_after = Duration::from_millis(20);
+    RocksEngine::open(
+        path,
+        RocksOptions { cache_bytes: 1 << 20, reclaim_after, ..Default::default() },
+    )
+}
+
+impl<E: Engine> Replica<E> {
+    /// Resumes the engine's shard, if it has one.
+    pub fn new(engine: E) -> Self {
+        let view = engine.view();
+        let shard = load(&view).unwrap().shards.pop().unwrap_or(Shard::new(Slot(1)));
+        Replica { engine, view, shard, now: START, fetches: 0, ids_made: 0 }
+    }
+
+    pub fn apply(&mut self, command: &Bytes) -> Outcome {
+        loop {
+            match self.shard.apply(command, &self.view, &mut |_, _, _, _| {}) {
+                Applied::Done(outcome) => return outcome,
+                Applied::Needs(fetch) => self.shard.supply(fetch.run().unwrap()),
+            }
+            self.fetches += 1;
+        }
+    }
+
+    pub fn propose(&mut self, command: Command) -> Outcome {
+        self.apply(&command.stamp(self.now, self.now - WINDOW))
+    }
+
+    pub fn new_write(&mut self, made: WallTime, mutation: Mutation) -> Write {
+        self.ids_made += 1;
+        let id = request_id(made, self.ids_made);
+        Write { id, partition: ROOM, guards: Vec::new(), mutations: [mutation].into() }
+    }
+
+    pub fn send(&mut self, write: &Write) -> Outcome {
+        self.propose(Command::write(write))
+    }
+
+    /// Takes a millisecond, and returns the version.
+    pub fn write(&mut self, mutation: Mutation) -> u64 {
+        self.now.0 += 1;
+        let write = self.new_write(self.now, mutation);
+        self.send(&write).unwrap()[0].version
+    }
+
+    pub fn read(&self, query: Query) -> Answer {
+        finish(self.shard.read(query, &self.view)).unwrap()
+    }
+
+    pub fn positions(&self) -> Vec<u64> {
+        let Answer::Log(page) = self.read(read_log(LogRange::From(0), 0)) else { panic!() };
+        page.records.iter().map(|record| record.position).collect()
+    }
+
+    pub fn checkpoint(&mut self) {
+        let shards = self.shard.freeze().into_iter().collect();
+        self.view = self.engine.commit(Checkpoint { shards, ..Checkpoint::default() }).unwrap();
+        self.shard.checkpointed();
+    }
+
+    pub fn reload(&mut self) {
+        self.checkpoint();
+        self.shard = load(&self.view).unwrap().shards.pop().unwrap();
+    }
+
+    pub fn find_chores(&mut self) -> Vec<Command> {
+        self.shard.chores(self.now, &self.view).run().unwrap()
+    }
+
+    /// Lets time pass, doing each chore when it is due. Returns how many there were.
+    pub fn wait(&mut self, span: Duration) -> usize {
+        let (end, mut chores) = (self.now + span, 0);
+        while let Some(due) = self.shard.chores_due().filter(|&due| due <= end) {
+            self.now = self.now.max(due);
+            let commands = self.find_chores();
+            assert!(!commands.is_empty(), "a chore was due");
+            commands.into_iter().for_each(|command| _ = self.propose(command).unwrap());
+            chores += 1;
+        }
+        self.now = end;
+        chores
+    }
+}
+
+pub fn finish(read: Read) -> Result<Answer, EngineError> {
+    match read {
+        Read::Ready(answer) => Ok(answer),
+        Read::Deferred(lookup) => lookup.run(),
+    }
+}
+
+pub fn request_id(made: WallTime, serial: u64) -> RequestId {
+    let mut random = [0; 10];
+    random[2..].copy_from_slice(&serial.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes());
+    RequestId::from_parts(made, &random)
+}
+
+pub fn append(bytes: usize) -> Mutation {
+    Mutation::Append { log: LOG, record: vec![7; bytes].into() }
+}
+
+pub fn put(key: impl ToString, bytes: usize) -> Mutation {
+    Mutation::Put { key: key.to_string().into(), value: vec![7; bytes].into() }
+}
+
+pub fn read_log(range: LogRange, limit: u32) -> Query {
+    Query::Read { partition: ROOM, log: LOG, range, limit }
+}
+
+pub fn chunks(mut reader: SnapshotReader, max_bytes: usize) -> Vec<Bytes> {
+    std::iter::from_fn(|| reader.next_chunk(max_bytes).unwrap()).collect()
+}

@@ -1,0 +1,103 @@
+//! Space comes back without any further write, and never from under a reader.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use flotilla_shard::{Checkpoint, Engine, RocksEngine};
+use flotilla_types::{LogRange, Mutation};
+use tempfile::TempDir;
+
+use crate::replica::*;
+
+const MB: u64 = 1_000_000;
+
+fn filled_with(mutation: impl Fn(usize) -> Mutation) -> (Replica<RocksEngine>, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    (0..1000).for_each(|number| _ = replica.write(mutation(number)));
+    replica.checkpoint();
+    assert!(replica.engine.stats().disk_bytes > 4 * MB);
+    (replica, directory)
+}
+
+fn eventually(what: &str, holds: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !holds() {
+        assert!(Instant::now() < deadline, "never happened: {what}");
+        thread::sleep(Duration::from_millis(5));
+    }
+}
+
+fn shrinks_below(bytes: u64, engine: &RocksEngine) {
+    eventually("the engine shrinks", || engine.stats().disk_bytes < bytes);
+}
+
+#[test]
+fn overwritten_values_give_their_space_back() {
+    let (mut replica, _directory) = filled_with(|key| put(key, 4000));
+    (0..1000).for_each(|key| _ = replica.write(put(key, 1)));
+    replica.checkpoint();
+    shrinks_below(MB / 5, &replica.engine);
+}
+
+#[test]
+fn deleted_keys_give_their_space_back() {
+    let (mut replica, _directory) = filled_with(|key| put(key, 4000));
+    (0..1000).for_each(|key| _ = replica.write(Mutation::Delete { key: key.to_string().into() }));
+    replica.checkpoint();
+    shrinks_below(MB / 5, &replica.engine);
+}
+
+#[test]
+fn trimmed_records_give_their_space_back_even_across_a_restart() {
+    let (mut replica, directory) = filled_with(|_| append(4000));
+    let reader = replica.view.clone();
+    replica.write(Mutation::Trim { log: LOG, before: 991 });
+    replica.checkpoint();
+    drop((replica, reader));
+
+    let replica = Replica::new(open_rocks(directory.path()).unwrap());
+    shrinks_below(MB / 5, &replica.engine);
+    assert_eq!(replica.positions(), Vec::from_iter(991..=1000));
+}
+
+#[test]
+fn a_dropped_slot_gives_its_space_back() {
+    let (mut replica, _directory) =
+        filled_with(|n| if n % 2 == 0 { append(4000) } else { put(n, 4000) });
+    let dropped = vec![replica.shard.slot()];
+    replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
+    shrinks_below(MB / 5, &replica.engine);
+}
+
+#[test]
+fn expired_request_ids_give_their_space_back() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    (0..100_000).for_each(|_| _ = replica.write(put("key", 1)));
+    replica.checkpoint();
+    assert!(replica.engine.stats().disk_bytes > MB);
+    replica.wait(WINDOW * 2);
+    replica.checkpoint();
+    shrinks_below(MB / 20, &replica.engine);
+}
+
+#[test]
+fn compaction_leaves_what_an_older_snapshot_or_lookup_still_needs() {
+    let (mut replica, _directory) = filled_with(|_| append(4000));
+    let digest = replica.shard.snapshot(&replica.view).digest(|_| {});
+    let answer = replica.read(read_log(LogRange::From(0), 0));
+    let snapshot = replica.shard.snapshot(&replica.view);
+    let lookup = replica.shard.read(read_log(LogRange::From(0), 0), &replica.view);
+
+    replica.write(Mutation::Trim { log: LOG, before: u64::MAX });
+    replica.wait(WINDOW * 2);
+    // Far more checkpoints than level 0 may hold, each spanning the records and the ids.
+    for _ in 0..40 {
+        replica.write(Mutation::Append { log: "zzz".into(), record: vec![0; 200_000].into() });
+        replica.checkpoint();
+    }
+    assert_eq!(snapshot.digest(|_| {}), digest);
+    assert_eq!(finish(lookup), Ok(answer));
+    shrinks_below(9 * MB, &replica.engine);
+}
