@@ -1,0 +1,143 @@
+//! What goes into the host and what comes out.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Command, Lookup};
+use flotilla_types::{
+    Answer, BatchNo, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
+};
+
+use crate::{Done, Job};
+
+/// No frame is larger. Most are a few kilobytes.
+pub const MAX_FRAME_BYTES: usize = 256 << 20;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Identity {
+    pub node: NodeId,
+    pub life: Life,
+}
+
+/// Runs the lanes of a big turn. They share nothing mutable, so any order or overlap will do.
+pub trait Cores {
+    fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync);
+}
+
+/// Runs everything on the caller's thread.
+pub struct OneCore;
+
+impl Cores for OneCore {
+    fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync) {
+        items.iter_mut().for_each(work);
+    }
+}
+
+pub enum Input {
+    Request(Request),
+    /// Ends a watch. No reply follows.
+    Unwatch {
+        shard: ShardId,
+        ticket: Ticket,
+    },
+    /// A session with `peer` begins. No live frame of an earlier session may follow.
+    LinkUp {
+        peer: NodeId,
+        life: Life,
+    },
+    LinkDown {
+        peer: NodeId,
+    },
+    /// Each channel is ordered, but may drop frames. A malformed frame is counted and ignored.
+    Frame {
+        peer: NodeId,
+        channel: Channel,
+        payload: Bytes,
+    },
+    /// Every batch up to this one is durable.
+    Synced(BatchNo),
+    Done(Done),
+    /// The founding map, version 1, creates this node's first replicas.
+    Map(Arc<ClusterMap>),
+    /// Wanted every second or so.
+    FreeSpace {
+        bytes: u64,
+    },
+    /// Hand all leadership over and take no more, for the node is about to stop.
+    Retire,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Channel {
+    Live,
+    /// Catch-up, on a connection of its own so that it cannot delay live frames.
+    Bulk,
+}
+
+/// Says where a reply goes. The host never looks inside.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ticket {
+    pub caller: u64,
+    pub tag: u64,
+}
+
+pub struct Request {
+    pub ticket: Ticket,
+    pub shard: ShardId,
+    pub deadline: Moment,
+    pub operation: Operation,
+}
+
+/// A write or a read gets exactly one reply, though it may come after the deadline.
+pub enum Operation {
+    Write(Command),
+    Read(Query),
+    /// Replies `Watching`, then `Appended` for each record applied to the log from then on, and
+    /// `Failed` when this node stops leading the shard.
+    Watch {
+        partition: Bytes,
+        log: Bytes,
+    },
+}
+
+#[derive(Clone, Debug)]
+pub enum Reply {
+    Written(Written),
+    Answer(Answer),
+    Watching,
+    Appended(Record),
+    Failed(Error),
+}
+
+/// What the driver must do after a turn.
+#[derive(Default)]
+pub struct Output {
+    /// To send at once. What must wait for the disk is held back until [`Input::Synced`].
+    pub frames: Vec<Frame>,
+    /// To append to the shared log and sync.
+    pub batch: Option<(BatchNo, Vec<Bytes>)>,
+    pub release: Option<Release>,
+    pub replies: Vec<(Ticket, Reply)>,
+    /// Confirmed reads that need the engine: run them elsewhere and reply with their answers.
+    pub lookups: Vec<(Ticket, Lookup)>,
+    pub jobs: Vec<Job>,
+    /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
+    pub neighbours_changed: bool,
+}
+
+pub struct Frame {
+    pub peer: NodeId,
+    pub channel: Channel,
+    /// The payload is these, joined.
+    pub parts: Vec<Bytes>,
+}
+
+/// How much of the shared log is still of use.
+#[derive(Clone, Copy, Debug)]
+pub struct Release {
+    /// A restart replays from here, so these batches must stay.
+    pub needed: BatchNo,
+    /// A follower may catch up from here, so these should stay while there is room.
+    pub wanted: BatchNo,
+}

@@ -1,0 +1,53 @@
+//! How fast this node lets itself be caught up.
+//!
+//! The rate climbs steadily while live writes are as quick as usual, and drops by a share when they
+//! are not. It never drops below what it takes to gain on the shards' own growth, so catch-up ends.
+
+use flotilla_types::Moment;
+
+/// Granted on top of the shards' growth, however strained the cluster is.
+const LEAST_BYTES_PER_S: u64 = 4 << 20;
+
+pub struct Budget {
+    most_bytes_per_s: Option<u64>,
+    bytes_per_s: u64,
+    accrued_at: Moment,
+}
+
+impl Budget {
+    pub fn new(most_bytes_per_s: Option<u64>) -> Budget {
+        let bytes_per_s = most_bytes_per_s.unwrap_or(0) / 8;
+        Budget { most_bytes_per_s, bytes_per_s, accrued_at: Moment(0) }
+    }
+
+    /// Call on every beat of a catch-up.
+    pub fn adjust(&mut self, strained: bool, growth_bytes_per_s: u64) {
+        let Some(most) = self.most_bytes_per_s else { return };
+        let rate = if strained { self.bytes_per_s * 2 / 3 } else { self.bytes_per_s + most / 32 };
+        let least = LEAST_BYTES_PER_S.min(most) + growth_bytes_per_s * 3 / 2;
+        self.bytes_per_s = rate.min(most).max(least);
+    }
+
+    /// The bytes earned since the last call. Unused time is not saved up for a burst.
+    pub fn take(&mut self, now: Moment) -> u64 {
+        let elapsed = now - std::mem::replace(&mut self.accrued_at, now);
+        match self.most_bytes_per_s {
+            Some(_) => (self.bytes_per_s as f64 * elapsed.as_secs_f64().min(0.05)).ceil() as u64,
+            None => u64::MAX,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn strain_slows_catch_up_but_never_below_the_shards_growth() {
+        let mut budget = Budget::new(Some(128 << 20));
+        (0..100).for_each(|_| budget.adjust(false, 10 << 20));
+        assert_eq!(budget.bytes_per_s, 128 << 20);
+        (0..100).for_each(|_| budget.adjust(true, 10 << 20));
+        assert_eq!(budget.bytes_per_s, 19 << 20);
+    }
+}

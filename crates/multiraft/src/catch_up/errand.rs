@@ -1,0 +1,111 @@
+//! The disk reads behind catch-up, each yielding about one chunk.
+//!
+//! The shared log has no index of entries. A returning node lacks some of every group's, so one
+//! sequential scan that keeps what is wanted serves them all.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use flotilla_shard::SnapshotReader;
+use flotilla_types::{BatchNo, ShardId};
+use flotilla_wal::{ReadError, Reader};
+
+use crate::entries::Entry;
+use crate::format::frame::{SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader};
+use crate::format::put_section;
+use crate::format::record::{Record, for_each_record};
+use crate::{JobError, Map};
+
+pub const CHUNK_BYTES: usize = 256 << 10;
+/// A scan that finds little still returns after reading this much, so that others get a turn.
+const MAX_SCAN_BYTES: usize = 16 << 20;
+
+pub enum Errand {
+    /// Finds each wanted shard's entries, from the given index on.
+    Scan {
+        from: BatchNo,
+        wanted: Arc<Map<ShardId, u64>>,
+    },
+    Snapshots(VecDeque<Outgoing>),
+}
+
+pub enum ErrandDone {
+    Scanned {
+        found: Map<ShardId, Vec<(u64, Entry)>>,
+        next: BatchNo,
+        at_head: bool,
+    },
+    LogGone {
+        oldest: BatchNo,
+    },
+    /// Sections for the bulk channel, which end the `finished` snapshots.
+    Snapshots {
+        sections: Vec<u8>,
+        finished: Vec<ShardId>,
+        rest: VecDeque<Outgoing>,
+    },
+}
+
+/// A snapshot on its way out.
+pub struct Outgoing {
+    pub header: SnapshotHeader,
+    pub reader: SnapshotReader,
+    pub begun: bool,
+    /// An estimate.
+    pub bytes_left: u64,
+}
+
+impl Errand {
+    pub fn run(self, log: &Reader) -> Result<ErrandDone, JobError> {
+        match self {
+            Errand::Scan { from, wanted } => scan(log, from, &wanted),
+            Errand::Snapshots(queue) => read_snapshots(queue),
+        }
+    }
+}
+
+fn scan(log: &Reader, from: BatchNo, wanted: &Map<ShardId, u64>) -> Result<ErrandDone, JobError> {
+    let mut found = Map::<_, Vec<_>>::default();
+    let (mut next, mut found_bytes, mut scanned_bytes, mut at_head) = (from, 0, 0, false);
+    while found_bytes < CHUNK_BYTES && scanned_bytes < MAX_SCAN_BYTES && !at_head {
+        let batches = match log.read(next, CHUNK_BYTES) {
+            Err(ReadError::Gone { oldest }) => return Ok(ErrandDone::LogGone { oldest }),
+            other => other?,
+        };
+        at_head = batches.is_empty();
+        for (number, batch) in batches {
+            (next, scanned_bytes) = (number.next(), scanned_bytes + batch.len());
+            for_each_record(&batch, |shard, _, record| {
+                if let Record::Entries { first, entries, .. } = record
+                    && let Some(&lowest) = wanted.get(&shard)
+                {
+                    for (index, entry) in (first..).zip(entries.iter()).filter(|it| it.0 >= lowest)
+                    {
+                        found_bytes += entry.weight();
+                        found.entry(shard).or_default().push((index, entry));
+                    }
+                }
+            })?;
+        }
+    }
+    Ok(ErrandDone::Scanned { found, next, at_head })
+}
+
+fn read_snapshots(mut queue: VecDeque<Outgoing>) -> Result<ErrandDone, JobError> {
+    let (mut sections, mut finished) = (Vec::new(), Vec::new());
+    while let Some(outgoing) = queue.front_mut().filter(|_| sections.len() < CHUNK_BYTES) {
+        if !std::mem::replace(&mut outgoing.begun, true) {
+            outgoing.bytes_left = outgoing.reader.estimated_bytes();
+            put_section(&mut sections, SNAPSHOT_BEGIN, &outgoing.header.encode());
+        }
+        if let Some(chunk) = outgoing.reader.next_chunk(CHUNK_BYTES)? {
+            outgoing.bytes_left = outgoing.bytes_left.saturating_sub(chunk.len() as u64);
+            put_section(&mut sections, SNAPSHOT_CHUNK, &chunk);
+        } else {
+            put_section(&mut sections, SNAPSHOT_END, &[]);
+            finished.push(outgoing.header.shard);
+            queue.pop_front();
+        }
+    }
+    Ok(ErrandDone::Snapshots { sections, finished, rest: queue })
+}

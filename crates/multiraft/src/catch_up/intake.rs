@@ -1,0 +1,255 @@
+//! The receiving end of catch-up: granting the budget, and staging snapshots.
+//!
+//! A snapshot is poured into a fresh shard in a fresh slot, and ordinary checkpoints write it out as
+//! it arrives. Only when all of it is durable does one record in the shared log switch the replica
+//! over. A crash before that leaves a slot that nothing refers to, which recovery drops.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_shard::{Frozen, Shard, Slot};
+use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::{Moment, NodeId};
+
+use super::budget::Budget;
+use crate::format::frame::{
+    Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Want,
+};
+use crate::report::CatchUpReport;
+use crate::{Config, Identity, Map};
+
+const GRANT_INTERVAL: Duration = Duration::from_millis(10);
+/// Granted to one peer and not yet received.
+const MAX_CREDIT_BYTES: u64 = 2 << 20;
+/// Senders repeat their want on every beat, so this much silence ends it.
+const WANT_LIFETIME: Duration = Duration::from_millis(600);
+const STAGING_LIFETIME: Duration = Duration::from_secs(5);
+
+pub struct Intake {
+    me: Identity,
+    budget: Budget,
+    /// Grants stop while this much of snapshots is in memory.
+    max_staged_bytes: usize,
+    senders: Map<NodeId, Sender>,
+    /// Received in full, and waiting for the next checkpoint.
+    finished: Vec<Staged>,
+    /// Received in full, and durable when the checkpoint under way is.
+    saving: Vec<Staged>,
+    staged_bytes: usize,
+    saving_bytes: usize,
+    abandoned: Vec<Slot>,
+    next_grant_at: Moment,
+    received: ReceiveRate,
+}
+
+#[derive(Default)]
+struct Sender {
+    grant: Grant,
+    grant_is_news: bool,
+    received_bytes: u64,
+    want: Option<Want>,
+    /// On the awake clock.
+    wanted_at: Moment,
+    /// A sender sends one snapshot at a time.
+    staging: Option<Staged>,
+}
+
+pub type Staged = (SnapshotHeader, Shard);
+
+#[derive(Default)]
+struct ReceiveRate {
+    since_beat: u64,
+    bytes_per_s: f64,
+}
+
+impl Intake {
+    pub fn new(me: Identity, config: &Config) -> Intake {
+        Intake {
+            me,
+            budget: Budget::new(config.catch_up_bytes_per_s),
+            max_staged_bytes: config.checkpoint_bytes,
+            senders: Map::default(),
+            finished: Vec::new(),
+            saving: Vec::new(),
+            staged_bytes: 0,
+            saving_bytes: 0,
+            abandoned: Vec::new(),
+            next_grant_at: Moment::NEVER,
+            received: ReceiveRate::default(),
+        }
+    }
+
+    pub fn begin_session(&mut self, peer: NodeId, stream: u64) {
+        let grant = Grant { stream, ..Grant::default() };
+        self.senders.insert(peer, Sender { grant, ..Sender::default() });
+    }
+
+    pub fn end_session(&mut self, peer: NodeId) {
+        let staging = self.senders.remove(&peer).and_then(|sender| sender.staging);
+        self.abandoned.extend(staging.map(|(_, shard)| shard.slot()));
+    }
+
+    pub fn on_want(&mut self, peer: NodeId, want: Want, now: Moment, awake: Moment) {
+        if let Some(sender) = self.senders.get_mut(&peer) {
+            (sender.want, sender.wanted_at, sender.grant_is_news) = (Some(want), awake, true);
+            self.next_grant_at = self.next_grant_at.min(now);
+        }
+    }
+
+    /// Reads a bulk frame's header. Returns whether it is the next frame of this session.
+    pub fn accept(&mut self, peer: NodeId, input: &mut Decoder) -> Result<bool, Malformed> {
+        let (stream, number) = (input.fixed()?, input.varint()?);
+        let sender = self.senders.get_mut(&peer).filter(|it| it.grant.stream == stream);
+        let Some(sender) = sender else { return Ok(false) };
+        sender.grant_is_news = true;
+        let is_next = number == sender.grant.received_frames + 1;
+        if is_next {
+            sender.grant.received_frames = number;
+            sender.received_bytes += input.0.len() as u64;
+            self.received.since_beat += input.0.len() as u64;
+        }
+        Ok(is_next)
+    }
+
+    pub fn on_snapshot_section(
+        &mut self,
+        peer: NodeId,
+        tag: u8,
+        body: Bytes,
+        new_slot: impl FnOnce() -> Slot,
+    ) -> Result<(), Malformed> {
+        let Some(sender) = self.senders.get_mut(&peer) else { return Ok(()) };
+        // Whatever goes wrong, the snapshot so far is abandoned and the rest of it ignored.
+        let earlier = sender.staging.take();
+        let earlier_slot = earlier.as_ref().map(|(_, shard)| shard.slot());
+        let stage = || match (tag, earlier) {
+            (SNAPSHOT_BEGIN, _) => {
+                let header = SnapshotHeader::decode(&body)?;
+                let member = header.membership.get(header.to);
+                // Only the disk that the group admitted may take up the replica's id.
+                let is_ours =
+                    member.is_some_and(|it| it.id.node == self.me.node && it.life == self.me.life);
+                sender.staging = is_ours.then(|| (header, Shard::new(new_slot())));
+                Ok(false)
+            }
+            (SNAPSHOT_CHUNK, Some((header, mut shard))) => {
+                shard.install(&body)?;
+                self.staged_bytes += body.len();
+                sender.staging = Some((header, shard));
+                Ok(true)
+            }
+            (SNAPSHOT_END, Some(staged)) => {
+                self.finished.push(staged);
+                Ok(true)
+            }
+            (SNAPSHOT_CHUNK | SNAPSHOT_END, None) => Ok(false),
+            _ => Err(Malformed("unknown kind of section")),
+        };
+        let kept = stage();
+        self.abandoned.extend(earlier_slot.filter(|_| kept != Ok(true)));
+        kept.map(drop)
+    }
+
+    pub fn on_beat(&mut self, awake: Moment, beat_interval: Duration, strained: bool) {
+        for sender in self.senders.values_mut() {
+            sender
+                .want
+                .take_if(|_| sender.wanted_at + WANT_LIFETIME.max(3 * beat_interval) <= awake);
+            let stale = sender.staging.take_if(|_| sender.wanted_at + STAGING_LIFETIME <= awake);
+            self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
+        }
+        if self.is_active() {
+            let growth = self.wants().map(|want| want.growth_bytes_per_s).sum();
+            self.budget.adjust(strained || self.wants().any(|want| want.strained), growth);
+        }
+        let rate =
+            std::mem::take(&mut self.received.since_beat) as f64 / beat_interval.as_secs_f64();
+        self.received.bytes_per_s += (rate - self.received.bytes_per_s) / 8.0;
+    }
+
+    /// Shares out the budget among the senders whose need is most urgent, and sends new grants.
+    pub fn grant(&mut self, now: Moment, has_room: bool, mut send: impl FnMut(NodeId, Grant)) {
+        if self.next_grant_at <= now {
+            self.next_grant_at =
+                if self.is_active() { now + GRANT_INTERVAL } else { Moment::NEVER };
+            let earned = self.budget.take(now);
+            if has_room && self.staged_bytes + self.saving_bytes < self.max_staged_bytes {
+                self.share_out(earned);
+            }
+        }
+        for (&peer, sender) in &mut self.senders {
+            if std::mem::take(&mut sender.grant_is_news) {
+                send(peer, sender.grant);
+            }
+        }
+    }
+
+    /// A sender that leaves its credit unused stops being hungry, so it cannot starve the others.
+    fn share_out(&mut self, bytes: u64) {
+        let room = |it: &Sender| {
+            (it.received_bytes + MAX_CREDIT_BYTES).saturating_sub(it.grant.limit_bytes)
+        };
+        let hunger = |it: &Sender| it.want.filter(|_| room(it) > 0).map(|want| want.urgency);
+        let Some(urgency) = self.senders.values().filter_map(hunger).max() else { return };
+        let count = self.senders.values().filter(|it| hunger(it) == Some(urgency)).count();
+        for sender in self.senders.values_mut().filter(|it| hunger(it) == Some(urgency)) {
+            sender.grant.limit_bytes += bytes.div_ceil(count as u64).min(room(sender));
+            sender.grant_is_news = true;
+        }
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.next_grant_at
+    }
+
+    fn wants(&self) -> impl Iterator<Item = Want> {
+        self.senders.values().filter_map(|sender| sender.want)
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.wants().next().is_some()
+    }
+
+    pub fn report(&self) -> Option<CatchUpReport> {
+        self.is_active().then(|| CatchUpReport {
+            shards_left: self.wants().map(|want| want.shards).sum(),
+            bytes_left: self.wants().map(|want| want.bytes).sum(),
+            bytes_per_s: self.received.bytes_per_s as u64,
+        })
+    }
+
+    pub fn staged_bytes(&self) -> usize {
+        self.staged_bytes
+    }
+
+    pub fn has_finished_snapshots(&self) -> bool {
+        !self.finished.is_empty()
+    }
+
+    pub fn has_changes(&self) -> bool {
+        self.staged_bytes > 0 || !self.finished.is_empty() || !self.abandoned.is_empty()
+    }
+
+    pub fn take_abandoned(&mut self) -> Vec<Slot> {
+        std::mem::take(&mut self.abandoned)
+    }
+
+    /// Hands a checkpoint everything staged so far.
+    pub fn freeze(&mut self) -> Vec<Frozen> {
+        self.saving.append(&mut self.finished);
+        self.saving_bytes = std::mem::take(&mut self.staged_bytes);
+        self.shards().filter_map(Shard::freeze).collect()
+    }
+
+    /// Returns the snapshots that the checkpoint has made wholly durable.
+    pub fn on_checkpoint(&mut self) -> Vec<Staged> {
+        self.shards().for_each(Shard::checkpointed);
+        self.saving_bytes = 0;
+        std::mem::take(&mut self.saving)
+    }
+
+    fn shards(&mut self) -> impl Iterator<Item = &mut Shard> {
+        let arriving = self.senders.values_mut().filter_map(|sender| sender.staging.as_mut());
+        arriving.chain(&mut self.finished).chain(&mut self.saving).map(|(_, shard)| shard)
+    }
+}

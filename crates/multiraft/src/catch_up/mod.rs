@@ -1,0 +1,42 @@
+//! Bringing followers up to date without live traffic noticing.
+//!
+//! ```text
+//! sender                                            receiver
+//!   Feed ── Want: how much, how urgent ──(live)──►  Intake, Budget
+//!        ◄─ Grant: up to this many bytes ─(live)──
+//!        ── log entries, snapshot chunks ─(bulk)──► replicas, staged shards
+//! ```
+//!
+//! The receiver grants one budget for both kinds, since it is the one that many senders can swamp.
+
+mod budget;
+mod errand;
+mod feed;
+mod intake;
+mod stream;
+
+use flotilla_types::BatchNo;
+
+pub use self::errand::{Errand, ErrandDone};
+pub use self::feed::Feed;
+pub use self::intake::Intake;
+use crate::format::frame::Urgency;
+
+/// What one follower of one group lacks.
+#[derive(Clone, Copy, Debug)]
+pub struct Need {
+    pub source: Source,
+    pub urgency: Urgency,
+    /// An estimate.
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Source {
+    /// The entries from `index` on, which lie at or after `batch`.
+    Log {
+        index: u64,
+        batch: BatchNo,
+    },
+    Snapshot,
+}

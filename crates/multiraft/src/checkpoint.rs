@@ -1,0 +1,219 @@
+//! Checkpoints: how the shared log is let go of, and the only way into the engine.
+//!
+//! ```text
+//! Idle ─► Saving ─► Syncing ─► Writing ─► Idle
+//!         note where the log stands; save each changed replica, a few every turn
+//!                   wait until the log is durable as far as any of them had written
+//!                              one atomic commit; then replay starts from the noted batch
+//! ```
+//!
+//! A saved replica includes its vote, membership and whole unapplied tail. So afterwards no group,
+//! however idle or stuck, needs anything older from the log.
+
+use std::time::Duration;
+
+use flotilla_shard::{Checkpoint, Frozen, Slot};
+use flotilla_types::{BatchNo, Moment, ShardId};
+
+use crate::catch_up::Intake;
+use crate::entries::LogSpan;
+use crate::format::record::SavedNode;
+use crate::health::Syncs;
+use crate::lane::Lane;
+use crate::{Config, Job, Output, Release};
+
+/// The least time between checkpoints that snapshots or a full disk ask for.
+const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
+
+/// One lane's part in checkpoints.
+#[derive(Default)]
+pub struct LaneChanges {
+    unsaved: Vec<ShardId>,
+    /// Slots go with the checkpoint that begins next, which also saves whatever replaced them.
+    dropped: Vec<Slot>,
+    to_save: Vec<ShardId>,
+    records: Vec<(u64, Option<Vec<u8>>)>,
+    frozen: Vec<Frozen>,
+    /// Shards whose frozen buffers are being written.
+    in_flight: Vec<ShardId>,
+    to_release: Vec<ShardId>,
+}
+
+impl LaneChanges {
+    pub fn note(&mut self, shard: ShardId, unsaved: bool) {
+        self.unsaved.extend(unsaved.then_some(shard));
+    }
+
+    pub fn drop_slot(&mut self, slot: Slot) {
+        self.dropped.push(slot);
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.to_save.is_empty() || !self.to_release.is_empty()
+    }
+
+    pub fn next_to_save(&mut self) -> Option<ShardId> {
+        self.to_save.pop()
+    }
+
+    pub fn next_to_release(&mut self) -> Option<ShardId> {
+        self.to_release.pop()
+    }
+
+    pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {
+        self.records.push((shard.0.into(), Some(record)));
+        self.in_flight.extend(frozen.is_some().then_some(shard));
+        self.frozen.extend(frozen);
+    }
+}
+
+pub struct Checkpointer {
+    stage: Stage,
+    /// Where the checkpoint under way, or else the last one, began.
+    began: BatchNo,
+    retained: Release,
+    next_slot: Slot,
+    /// Log written since `began`, and before it but still needed for replay.
+    new_log_bytes: usize,
+    old_log_bytes: usize,
+    /// When the oldest unsaved change was noticed.
+    changed_at: Option<Moment>,
+    finished_at: Moment,
+}
+
+enum Stage {
+    Idle,
+    Saving { dropped: Vec<Slot> },
+    Syncing { through: BatchNo, checkpoint: Checkpoint },
+    Writing,
+}
+
+/// What decides whether to begin.
+pub struct Pressure {
+    pub buffered_bytes: usize,
+    pub disk_low: bool,
+}
+
+impl Checkpointer {
+    pub fn new(saved: SavedNode, replayed_bytes: usize) -> Checkpointer {
+        Checkpointer {
+            stage: Stage::Idle,
+            began: saved.replay_from,
+            retained: Release { needed: saved.replay_from, wanted: saved.replay_from },
+            next_slot: saved.next_slot,
+            new_log_bytes: replayed_bytes,
+            old_log_bytes: 0,
+            changed_at: None,
+            finished_at: Moment(0),
+        }
+    }
+
+    pub fn new_slot(&mut self) -> Slot {
+        let slot = self.next_slot;
+        self.next_slot = Slot(slot.0.checked_add(1).expect("slots are never reused"));
+        slot
+    }
+
+    pub fn log_span(&self, current: BatchNo) -> LogSpan {
+        LogSpan { oldest: self.retained.wanted, checkpoint: self.began, current }
+    }
+
+    pub fn on_batch(&mut self, payload_bytes: usize) {
+        self.new_log_bytes += flotilla_wal::footprint(payload_bytes) as usize;
+    }
+
+    /// How much log a restart would replay.
+    pub fn replay_bytes(&self) -> usize {
+        self.new_log_bytes + self.old_log_bytes
+    }
+
+    /// Call between turns, when replicas have recorded everything that they have done.
+    pub fn begin_if_due(
+        &mut self,
+        now: Moment,
+        config: &Config,
+        pressure: Pressure,
+        lanes: &mut [Lane],
+        intake: &mut Intake,
+        syncs: &Syncs,
+    ) {
+        let has_changes =
+            |lane: &Lane| !lane.changes.unsaved.is_empty() || !lane.changes.dropped.is_empty();
+        if !matches!(self.stage, Stage::Idle) {
+            return;
+        }
+        if self.new_log_bytes > 0 || intake.has_changes() || lanes.iter().any(has_changes) {
+            self.changed_at.get_or_insert(now);
+        }
+        let Some(changed_at) = self.changed_at else { return };
+        let bytes = self.new_log_bytes.max(pressure.buffered_bytes).max(2 * intake.staged_bytes());
+        let is_hurried = intake.has_finished_snapshots() || pressure.disk_low;
+        let is_due = bytes >= config.checkpoint_bytes
+            || changed_at + config.checkpoint_interval <= now
+            || (is_hurried && self.finished_at + HURRIED_INTERVAL <= now);
+        if !is_due {
+            return;
+        }
+        let mut dropped = intake.take_abandoned();
+        for LaneChanges { unsaved, to_save, dropped: more, .. } in
+            lanes.iter_mut().map(|it| &mut it.changes)
+        {
+            dropped.append(more);
+            *to_save = std::mem::take(unsaved);
+            to_save.sort_unstable();
+            to_save.dedup();
+        }
+        (self.began, self.changed_at) = (syncs.issued.next(), None);
+        self.old_log_bytes = std::mem::take(&mut self.new_log_bytes);
+        self.stage = Stage::Saving { dropped };
+    }
+
+    /// Call once the turn's batch has been issued.
+    pub fn advance(
+        &mut self,
+        lanes: &mut [Lane],
+        intake: &mut Intake,
+        syncs: &Syncs,
+        out: &mut Output,
+    ) {
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
+            Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
+                let (replay_from, must_reach) = (self.began, syncs.issued);
+                let node = SavedNode { replay_from, must_reach, next_slot: self.next_slot };
+                let records = vec![(SavedNode::KEY, Some(node.encode()))];
+                let mut checkpoint = Checkpoint { shards: intake.freeze(), records, dropped };
+                for lane in lanes {
+                    checkpoint.shards.extend(std::mem::take(&mut lane.changes.frozen));
+                    checkpoint.records.extend(std::mem::take(&mut lane.changes.records));
+                }
+                Stage::Syncing { through: must_reach, checkpoint }
+            }
+            stage => stage,
+        };
+        self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
+            Stage::Syncing { through, checkpoint } if through <= syncs.synced => {
+                out.jobs.push(Job::checkpoint(checkpoint));
+                Stage::Writing
+            }
+            stage => stage,
+        };
+    }
+
+    /// `keep_for_followers` holds on to older log, for as long as its cap allows.
+    pub fn on_written(
+        &mut self,
+        now: Moment,
+        lanes: &mut [Lane],
+        keep_for_followers: bool,
+    ) -> Release {
+        assert!(matches!(self.stage, Stage::Writing), "no checkpoint was being written");
+        for lane in lanes {
+            lane.changes.to_release = std::mem::take(&mut lane.changes.in_flight);
+        }
+        (self.stage, self.old_log_bytes, self.finished_at) = (Stage::Idle, 0, now);
+        // One more checkpoint's worth always stays, for a follower whose absence is not yet known.
+        let wanted = if keep_for_followers { self.retained.wanted } else { self.retained.needed };
+        self.retained = Release { needed: self.began, wanted };
+        self.retained
+    }
+}

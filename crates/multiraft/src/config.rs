@@ -1,0 +1,44 @@
+//! The host's settings.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// How often a neighbour hears from this node when there is nothing else to say.
+    pub beat_interval: Duration,
+    /// How long a neighbour may be silent before the groups that it led elect another leader.
+    pub suspect_after: Duration,
+    /// How long a sync may take before this node gives its leadership away.
+    pub disk_stall_after: Duration,
+    pub request_id_window: Duration,
+    /// This much log or buffered state starts a checkpoint, and three times as much stops writes.
+    /// That bounds both memory and replay. The log's cap must be at least eight times as much.
+    pub checkpoint_bytes: usize,
+    /// The longest that a change waits for a checkpoint.
+    pub checkpoint_interval: Duration,
+    /// Applied entries kept in memory for followers that trail, over all groups.
+    pub entry_cache_bytes: usize,
+    /// Entries that one shard may have proposed and not yet applied.
+    pub shard_backlog_bytes: usize,
+    /// The most catch-up traffic that this node asks for. `None` turns the budget off.
+    pub catch_up_bytes_per_s: Option<u64>,
+    /// With less free space than this, writes that need space are refused.
+    pub disk_reserve_bytes: u64,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        Config {
+            beat_interval: Duration::from_millis(125),
+            suspect_after: Duration::from_millis(750),
+            disk_stall_after: Duration::from_secs(1),
+            request_id_window: Duration::from_secs(600),
+            checkpoint_bytes: 64 << 20,
+            checkpoint_interval: Duration::from_secs(30),
+            entry_cache_bytes: 32 << 20,
+            shard_backlog_bytes: 2 << 20,
+            catch_up_bytes_per_s: Some(128 << 20),
+            disk_reserve_bytes: 1 << 30,
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! One replica's Raft core: the `raft` crate, and the rules for driving it safely.
+//!
+//! We drive `Raft` itself, without `RawNode`, `Ready` or ticks. The caller therefore owns every
+//! timer, and the order of writing and sending, which is all in `replica/durability.rs`.
+
+mod storage;
+mod translate;
+
+use std::cell::Cell;
+use std::sync::LazyLock;
+
+use bytes::Bytes;
+use raft::eraftpb::{self, HardState, MessageType};
+use raft::{Progress, ProgressState, Raft, RaftState, StateRole};
+use smallvec::SmallVec;
+
+use self::storage::{Storage, from_raft, to_raft};
+use self::translate::{raft_id, replica_id};
+use crate::entries::{Entries, Entry, EntryId, EntryKind, LogSpan};
+use crate::format::message::{Body, Message};
+use crate::format::record::Vote;
+use crate::membership::{Membership, ReplicaId};
+
+static SILENT: LazyLock<slog::Logger> =
+    LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
+
+pub struct Consensus {
+    raft: Raft<Storage>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Standing {
+    Follower,
+    /// Asking for pre-votes.
+    Sounding,
+    Candidate,
+    Leader,
+}
+
+/// What a leader knows of one follower.
+#[derive(Clone, Copy, Debug)]
+pub struct Follower {
+    /// It has synced the leader's log up to here.
+    pub matched: u64,
+    pub next: u64,
+    pub commit: u64,
+    /// Entries go to it as they are proposed.
+    pub streaming: bool,
+    /// Nothing goes to it until it answers.
+    pub paused: bool,
+}
+
+/// Space for Raft's outgoing messages, lent to each replica in turn so that it stays in the cache.
+#[derive(Default)]
+pub struct Scratch(Vec<eraftpb::Message>);
+
+impl Consensus {
+    pub fn new(
+        id: ReplicaId,
+        vote: Vote,
+        commit: u64,
+        membership: &Membership,
+        entries: Entries,
+    ) -> Consensus {
+        let config = raft::Config {
+            id: raft_id(id),
+            applied: entries.applied(),
+            pre_vote: true,
+            // Without ticks, this only makes a replica that knows a leader ignore candidates.
+            check_quorum: true,
+            // Followers learn of a commit with the next entry, which halves the messages.
+            skip_bcast_commit: true,
+            // Never: it can commit an entry that only the leader holds.
+            batch_append: false,
+            max_inflight_msgs: 32,
+            max_size_per_msg: 256 << 10,
+            ..Default::default()
+        };
+        let (term, vote) = (vote.term, vote.candidate.map_or(0, raft_id));
+        let hard_state = HardState { term, vote, commit, ..Default::default() };
+        let initial = RaftState::new(hard_state, translate::conf_state(membership));
+        let storage = Storage { entries, initial: Cell::new(Some(Box::new(initial))) };
+        Consensus { raft: Raft::new(&config, storage, &SILENT).expect("the settings are valid") }
+    }
+
+    pub fn term(&self) -> u64 {
+        self.raft.term
+    }
+
+    pub fn vote(&self) -> Vote {
+        Vote { term: self.raft.term, candidate: replica_id(self.raft.vote) }
+    }
+
+    pub fn leader(&self) -> Option<ReplicaId> {
+        replica_id(self.raft.leader_id)
+    }
+
+    pub fn standing(&self) -> Standing {
+        match self.raft.state {
+            StateRole::Follower => Standing::Follower,
+            StateRole::PreCandidate => Standing::Sounding,
+            StateRole::Candidate => Standing::Candidate,
+            StateRole::Leader => Standing::Leader,
+        }
+    }
+
+    pub fn commit(&self) -> u64 {
+        self.raft.raft_log.committed
+    }
+
+    /// Until then, a new leader does not know how much of its log is committed.
+    pub fn has_committed_in_term(&self) -> bool {
+        self.raft.commit_to_current_term()
+    }
+
+    /// This node's disk holds the log up to here.
+    pub fn durable(&self) -> u64 {
+        self.raft.raft_log.persisted
+    }
+
+    /// Counts entries that [`Self::take_new_entries`] has yet to move, as does [`Self::holds`].
+    pub fn last(&self) -> EntryId {
+        EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
+    }
+
+    pub fn holds(&self, id: EntryId) -> bool {
+        self.raft.raft_log.match_term(id.index, id.term)
+    }
+
+    pub fn entries(&self) -> &Entries {
+        &self.raft.store().entries
+    }
+
+    pub fn step(&mut self, message: Message) {
+        let last = self.raft.raft_log.last_index();
+        let impossible = match message.body {
+            Body::Ping { commit, .. } => commit > last && message.term >= self.term(),
+            Body::Appended { index, .. } => index > last && message.term == self.term(),
+            _ => false,
+        };
+        let (from, rejected) = (message.from, matches!(message.body, Body::Rejected { .. }));
+        if let Some(message) = translate::inbound(message).filter(|_| !impossible) {
+            self.raft.step(message).expect("only proposals can be refused");
+        }
+        // A stale rejection can leave `next_idx` at or below what is known to match.
+        if rejected && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(from)) {
+            progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    /// Asks for pre-votes. The caller must be a voter: Raft does not check.
+    pub fn campaign(&mut self) {
+        // A sole voter wins at once, and Raft insists that a new leader's log is durable.
+        if self.durable() == self.raft.raft_log.last_index() {
+            let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
+            self.raft.step(hup).expect("only proposals can be refused");
+        }
+    }
+
+    /// Becomes a follower of no one in the same term, and so willing to hear candidates.
+    pub fn stand_down(&mut self) {
+        self.raft.become_follower(self.raft.term, raft::INVALID_ID);
+    }
+
+    /// Appends to the leader's log, from index `last + 1`, and sends to the followers.
+    pub fn propose(&mut self, proposals: impl IntoIterator<Item = (EntryKind, Bytes)>) {
+        assert_eq!(self.standing(), Standing::Leader);
+        let mut entries = SmallVec::<[_; 2]>::new();
+        for (kind, data) in proposals {
+            entries.push(to_raft(Entry { term: 0, kind, data }, 0));
+            if kind == EntryKind::Membership {
+                assert!(self.may_change_membership(), "one change of membership at a time");
+                self.raft.pending_conf_index = self.last().index + entries.len() as u64;
+            }
+        }
+        assert!(self.raft.append_entry(&mut entries), "we set Raft no limit of its own");
+        self.raft.bcast_append();
+    }
+
+    pub fn may_change_membership(&self) -> bool {
+        !self.raft.has_pending_conf() && self.has_committed_in_term()
+    }
+
+    pub fn change_membership(&mut self, old: &Membership, new: &Membership) {
+        let change = translate::conf_change(old, new);
+        self.raft.apply_conf_change(&change).expect("leaders propose only valid steps");
+    }
+
+    /// Moves what Raft has appended into [`Entries`]. Returns the first index that changed.
+    pub fn take_new_entries(&mut self, log: LogSpan) -> Option<u64> {
+        let raft::RaftLog { unstable, store, .. } = &mut self.raft.r.raft_log;
+        let first = unstable.entries.first()?.index;
+        store.entries.overwrite_from(first, log);
+        std::mem::take(&mut unstable.entries)
+            .into_iter()
+            .for_each(|entry| store.entries.push(from_raft(entry)));
+        (unstable.offset, unstable.entries_size) = (store.entries.last() + 1, 0);
+        Some(first)
+    }
+
+    pub fn on_durable(&mut self, through: EntryId) {
+        self.raft.on_persist_entries(through.index, through.term);
+    }
+
+    /// An entry is committed once any majority has synced it, so we apply without waiting for our
+    /// own disk. Raft's `commit_apply` forbids that, hence the field is set directly.
+    pub fn mark_next_applied(&mut self) {
+        let log = &mut self.raft.r.raft_log;
+        log.store.entries.mark_next_applied();
+        log.applied = log.store.entries.applied();
+        assert!(log.applied <= log.committed, "applied an entry that is not committed");
+    }
+
+    pub fn evict(&mut self, replicated: u64, window_bytes: usize) {
+        let durable = self.durable();
+        self.raft.mut_store().entries.evict(replicated, durable, window_bytes);
+    }
+
+    pub fn swap_scratch(&mut self, scratch: &mut Scratch) {
+        std::mem::swap(&mut self.raft.msgs, &mut scratch.0);
+    }
+
+    pub fn take_messages(&mut self, replicated: u64) -> impl Iterator<Item = Message> {
+        self.raft.msgs.drain(..).map(move |message| translate::outbound(message, replicated))
+    }
+
+    /// Whether the last step granted a vote or pre-vote.
+    pub fn just_granted(&self) -> bool {
+        use MessageType::{MsgRequestPreVoteResponse, MsgRequestVoteResponse};
+        self.raft.msgs.last().is_some_and(|message| {
+            matches!(message.msg_type, MsgRequestPreVoteResponse | MsgRequestVoteResponse)
+                && !message.reject
+        })
+    }
+
+    pub fn follower(&self, id: ReplicaId) -> Follower {
+        let progress = self.raft.prs().get(raft_id(id)).expect("Raft tracks every member");
+        Follower {
+            matched: progress.matched,
+            next: progress.next_idx,
+            commit: progress.committed_index,
+            streaming: progress.state == ProgressState::Replicate,
+            paused: progress.is_paused(),
+        }
+    }
+
+    /// Sends `id` nothing more until it answers something.
+    pub fn pause(&mut self, id: ReplicaId) {
+        let progress = self.progress(id);
+        if progress.state == ProgressState::Replicate {
+            progress.become_probe();
+        }
+        progress.pause();
+    }
+
+    /// Sends `id` nothing more, whatever it answers, until [`Self::resume`].
+    pub fn suspend(&mut self, id: ReplicaId) {
+        self.progress(id).become_snapshot(u64::MAX);
+    }
+
+    /// Finds out afresh where the log of `id` ends, starting from what it is known to hold.
+    pub fn resume(&mut self, id: ReplicaId) {
+        let last = self.raft.raft_log.last_index();
+        let progress = self.progress(id);
+        progress.snapshot_failure();
+        progress.become_probe();
+        if progress.matched == 0 {
+            progress.next_idx = last + 1;
+        }
+        self.raft.send_append(raft_id(id));
+    }
+
+    fn progress(&mut self, id: ReplicaId) -> &mut Progress {
+        self.raft.mut_prs().get_mut(raft_id(id)).expect("Raft tracks every member")
+    }
+}

@@ -1,0 +1,76 @@
+//! Shows [`Entries`] to the `raft` crate.
+
+use std::cell::Cell;
+
+use raft::eraftpb::{self, EntryType, Snapshot};
+use raft::{Error, GetEntriesContext, RaftState, StorageError};
+
+use crate::entries::{Entries, Entry, EntryKind};
+
+pub struct Storage {
+    pub entries: Entries,
+    /// Asked for once, so not worth keeping in each of 40,000 replicas.
+    pub initial: Cell<Option<Box<RaftState>>>,
+}
+
+impl raft::Storage for Storage {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(*self.initial.take().expect("asked for only by Raft::new"))
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        if low < self.entries.first_cached() {
+            // Raft then sends nothing, and the replica starts a catch-up.
+            return Err(Error::Store(StorageError::LogTemporarilyUnavailable));
+        }
+        let mut room = max_size.into().unwrap_or(u64::MAX);
+        let fits = |(entry, _): &(&Entry, u64)| {
+            let had_room = room > 0;
+            room = room.saturating_sub(entry.weight() as u64);
+            had_room
+        };
+        let entries = self.entries.from(low).zip(low..high).take_while(fits);
+        Ok(entries.map(|(entry, index)| to_raft(entry.clone(), index)).collect())
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        self.entries.id_at(index).map(|id| id.term).ok_or(Error::Store(StorageError::Compacted))
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.entries.first_known() + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.entries.last())
+    }
+
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
+        // Snapshots travel outside Raft, under the receiver's budget.
+        Err(Error::Store(StorageError::SnapshotTemporarilyUnavailable))
+    }
+}
+
+/// Raft never parses a membership entry's data. The type only stops it from campaigning while one
+/// is committed but unapplied.
+pub fn to_raft(Entry { term, kind, data }: Entry, index: u64) -> eraftpb::Entry {
+    let entry_type = match kind {
+        EntryKind::Command => EntryType::EntryNormal,
+        EntryKind::Membership => EntryType::EntryConfChangeV2,
+    };
+    eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
+}
+
+pub fn from_raft(entry: eraftpb::Entry) -> Entry {
+    let kind = match entry.entry_type {
+        EntryType::EntryNormal => EntryKind::Command,
+        _ => EntryKind::Membership,
+    };
+    Entry { term: entry.term, kind, data: entry.data }
+}

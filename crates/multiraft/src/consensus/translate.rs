@@ -1,0 +1,136 @@
+//! Between our ids, messages and memberships and those of the `raft` crate.
+
+use flotilla_types::NodeId;
+use raft::eraftpb::{
+    self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState,
+    MessageType::*,
+};
+
+use super::storage::{from_raft, to_raft};
+use crate::entries::EntryId;
+use crate::format::message::{Ballot, Body, Message};
+use crate::membership::{Membership, ReplicaId, Role};
+
+pub fn raft_id(id: ReplicaId) -> u64 {
+    u64::from(id.node.0) << 32 | u64::from(id.serial)
+}
+
+pub fn replica_id(id: u64) -> Option<ReplicaId> {
+    (id != 0).then_some(ReplicaId { node: NodeId((id >> 32) as u32), serial: id as u32 })
+}
+
+/// `None` for a message that Raft has no part in.
+pub fn inbound(Message { from, to, term, body }: Message) -> Option<eraftpb::Message> {
+    let mut m = eraftpb::Message { from: raft_id(from), to: raft_id(to), term, ..<_>::default() };
+    m.msg_type = match body {
+        Body::Append { previous, commit, entries, .. } => {
+            (m.log_term, m.index, m.commit) = (previous.term, previous.index, commit);
+            let indexed = entries.into_iter().zip(previous.index + 1..);
+            m.entries = indexed.map(|(entry, index)| to_raft(entry, index)).collect();
+            MsgAppend
+        }
+        Body::Appended { index, commit } => {
+            (m.index, m.commit) = (index, commit);
+            MsgAppendResponse
+        }
+        Body::Rejected { index, hint, commit } => {
+            (m.index, m.commit, m.reject) = (index, commit, true);
+            (m.log_term, m.reject_hint) = (hint.term, hint.index);
+            MsgAppendResponse
+        }
+        Body::Ping { commit, .. } => {
+            m.commit = commit;
+            MsgHeartbeat
+        }
+        Body::Pong { commit } => {
+            m.commit = commit;
+            MsgHeartbeatResponse
+        }
+        Body::Vote { ballot, last, commit } => {
+            (m.log_term, m.index) = (last.term, last.index);
+            (m.commit_term, m.commit) = (commit.term, commit.index);
+            if ballot == Ballot::Handover {
+                m.context = raft::CAMPAIGN_TRANSFER.into();
+            }
+            if ballot == Ballot::Trial { MsgRequestPreVote } else { MsgRequestVote }
+        }
+        Body::Voted { ballot, granted, commit } => {
+            (m.commit_term, m.commit, m.reject) = (commit.term, commit.index, !granted);
+            if ballot == Ballot::Trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
+        }
+        Body::TakeOver => MsgTimeoutNow,
+        _ => return None,
+    };
+    Some(m)
+}
+
+pub fn outbound(m: eraftpb::Message, replicated: u64) -> Message {
+    let at = EntryId { term: m.log_term, index: m.index };
+    let commit = EntryId { term: m.commit_term, index: m.commit };
+    let vote = |ballot| Body::Vote { ballot, last: at, commit };
+    let voted = |ballot| Body::Voted { ballot, granted: !m.reject, commit };
+    let body = match m.msg_type {
+        MsgAppend => {
+            let entries = m.entries.into_iter().map(from_raft).collect();
+            Body::Append { previous: at, commit: m.commit, replicated, entries }
+        }
+        MsgAppendResponse if m.reject => {
+            let hint = EntryId { term: m.log_term, index: m.reject_hint };
+            Body::Rejected { index: m.index, hint, commit: m.commit }
+        }
+        MsgAppendResponse => Body::Appended { index: m.index, commit: m.commit },
+        MsgHeartbeatResponse => Body::Pong { commit: m.commit },
+        MsgRequestPreVote => vote(Ballot::Trial),
+        MsgRequestVote if m.context.is_empty() => vote(Ballot::Election),
+        MsgRequestVote => vote(Ballot::Handover),
+        MsgRequestPreVoteResponse => voted(Ballot::Trial),
+        MsgRequestVoteResponse => voted(Ballot::Election),
+        other => unreachable!("nothing that we feed Raft makes it send {other:?}"),
+    };
+    let [from, to] = [m.from, m.to].map(|id| replica_id(id).expect("Raft addresses its messages"));
+    Message { from, to, term: m.term, body }
+}
+
+pub fn conf_state(membership: &Membership) -> ConfState {
+    let ids = |roles: &[Role]| {
+        let members = membership.members.iter().filter(|member| roles.contains(&member.role));
+        members.map(|member| raft_id(member.id)).collect()
+    };
+    let old_half: &[Role] =
+        if membership.is_joint() { &[Role::Voter, Role::Outgoing] } else { &[] };
+    ConfState {
+        voters: ids(&[Role::Voter, Role::Incoming]),
+        voters_outgoing: ids(old_half),
+        learners: ids(&[Role::Learner]),
+        learners_next: ids(&[Role::Outgoing]),
+        ..Default::default()
+    }
+}
+
+/// The step from `old` to `new`: into or out of a joint configuration, or one learner more or less.
+pub fn conf_change(old: &Membership, new: &Membership) -> ConfChangeV2 {
+    let mut change = ConfChangeV2::default();
+    if old.is_joint() {
+        return change;
+    }
+    if new.is_joint() {
+        change.transition = ConfChangeTransition::Explicit;
+    }
+    let mut push = |change_type, id| {
+        change.changes.push(ConfChangeSingle {
+            change_type,
+            node_id: raft_id(id),
+            ..<_>::default()
+        })
+    };
+    for member in new.members.iter().filter(|&member| old.get(member.id) != Some(member)) {
+        match member.role {
+            Role::Voter | Role::Incoming => push(ConfChangeType::AddNode, member.id),
+            Role::Learner | Role::Outgoing => push(ConfChangeType::AddLearnerNode, member.id),
+        }
+    }
+    for member in old.members.iter().filter(|member| new.get(member.id).is_none()) {
+        push(ConfChangeType::RemoveNode, member.id);
+    }
+    change
+}

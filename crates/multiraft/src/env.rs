@@ -1,0 +1,64 @@
+//! What a replica may know of its node during one turn.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+
+use flotilla_placement::ClusterMap;
+use flotilla_shard::View;
+use flotilla_types::{BatchNo, Moment, NodeId, ShardId, WallTime};
+
+use crate::entries::LogSpan;
+use crate::health::Health;
+use crate::membership::Member;
+use crate::peers::Peers;
+use crate::{Config, Identity};
+
+/// The same for all lanes, and fixed for the turn.
+pub struct Env<'a> {
+    pub config: &'a Config,
+    pub me: Identity,
+    pub seed: u64,
+    pub now: Moment,
+    pub wall: WallTime,
+    pub peers: &'a Peers,
+    pub map: Option<&'a ClusterMap>,
+    pub view: &'a Arc<dyn View>,
+    pub log: LogSpan,
+    pub synced: BatchNo,
+    pub health: Health,
+    /// Checkpoints are falling behind, so new writes are refused.
+    pub backlogged: bool,
+    /// How many bytes of applied entries each replica may cache.
+    pub entry_window_bytes: usize,
+    /// Requests that this node serves in a second.
+    pub load: u64,
+    /// Whoever takes this may move its leadership to even out load. One at a time avoids overshoot.
+    pub shed_permit: &'a AtomicBool,
+    /// Set when peers, health or the map have changed, and every replica must look again.
+    pub review: Option<&'a Review>,
+}
+
+pub struct Review {
+    /// Peers that must be told where each shared group stands.
+    pub resync: Vec<NodeId>,
+}
+
+impl Env<'_> {
+    /// `None` if `member` is out of reach.
+    pub fn health_of(&self, member: &Member) -> Option<Health> {
+        if member.id.node == self.me.node {
+            return (member.life == self.me.life).then_some(self.health);
+        }
+        self.peers.holding(member).map(|peer| peer.beat.health)
+    }
+
+    pub fn is_up(&self, member: &Member) -> bool {
+        self.health_of(member).is_some()
+    }
+
+    /// Where the map wants `shard`, in order of preference for leadership.
+    pub fn target(&self, shard: ShardId) -> &[NodeId] {
+        let known = |map: &&ClusterMap| shard.0 < map.shard_count() || shard == ShardId::DIRECTORY;
+        self.map.filter(known).map_or(&[], |map| map.replicas(shard))
+    }
+}

@@ -1,0 +1,183 @@
+//! What nodes say to each other. The link adds a length and a checksum.
+//!
+//! ```text
+//! live frame   number, flags, health, wall clock, load, map version, [want], [grant], sections
+//! bulk frame   stream: 8 bytes, number, sections
+//! ```
+//!
+//! Every live frame is also a beat. Bulk frames hold lanes' sections and snapshots.
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{ShardId, WallTime};
+
+use super::counter;
+use crate::entries::EntryId;
+use crate::health::Health;
+use crate::membership::{Membership, ReplicaId};
+
+/// Section tags of a snapshot: its header, any number of chunks, then an empty end.
+pub const SNAPSHOT_BEGIN: u8 = 0x80;
+pub const SNAPSHOT_CHUNK: u8 = 0x81;
+pub const SNAPSHOT_END: u8 = 0x82;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LiveHeader {
+    /// Counts from 1 in each session, so that a dropped frame shows.
+    pub number: u64,
+    /// The sender has heard from the receiver lately. It exposes one-way partitions.
+    pub hears_you: bool,
+    /// The sender may have missed something, and asks to hear about all shared groups again.
+    pub resync: bool,
+    pub beat: Beat,
+    pub want: Option<Want>,
+    pub grant: Option<Grant>,
+}
+
+/// How the sender is.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Beat {
+    pub health: Health,
+    pub wall: WallTime,
+    /// Requests served in a second.
+    pub load: u64,
+    pub map_version: u64,
+}
+
+/// The sender has catch-up data for the receiver.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Want {
+    pub shards: u64,
+    pub bytes: u64,
+    /// Of the shard most at risk.
+    pub urgency: Urgency,
+    /// How fast those shards grow. Catch-up must outrun this to finish.
+    pub growth_bytes_per_s: u64,
+    /// The sender's writes are slower than usual.
+    pub strained: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// The replica is only moving.
+    #[default]
+    Spare,
+    /// One more failure would stop the shard.
+    AtRisk,
+    /// The shard cannot commit until this replica has caught up.
+    Stalled,
+}
+
+/// Leave to send on the bulk channel. Cumulative, so a lost grant costs nothing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Grant {
+    /// Drawn for each session, so that a late frame of an earlier one is not taken for new.
+    pub stream: u64,
+    pub received_frames: u64,
+    pub limit_bytes: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct SnapshotHeader {
+    pub shard: ShardId,
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    /// The sending leader's.
+    pub term: u64,
+    pub applied: EntryId,
+    pub membership: Membership,
+}
+
+impl LiveHeader {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let flags = [self.hears_you, self.resync, self.want.is_some(), self.grant.is_some()];
+        let beat = self.beat;
+        let fields = [
+            self.number,
+            pack(flags),
+            beat.health.pack(),
+            beat.wall.0,
+            beat.load,
+            beat.map_version,
+        ];
+        fields.into_iter().for_each(|field| out.varint(field));
+        if let Some(Want { shards, bytes, urgency, growth_bytes_per_s, strained }) = self.want {
+            let fields = [shards, bytes, urgency as u64, growth_bytes_per_s, strained.into()];
+            fields.into_iter().for_each(|field| out.varint(field));
+        }
+        if let Some(grant) = self.grant {
+            out.fixed(grant.stream);
+            out.varint(grant.received_frames);
+            out.varint(grant.limit_bytes);
+        }
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<LiveHeader, Malformed> {
+        let number = counter(input)?;
+        let [hears_you, resync, has_want, has_grant] = unpack(input.varint()?);
+        let beat = Beat {
+            health: Health::unpack(input.varint()?),
+            wall: WallTime(input.varint()?),
+            load: input.varint32()?.into(),
+            map_version: input.varint()?,
+        };
+        let want = has_want.then(|| Want::decode(input)).transpose()?;
+        let grant = has_grant.then(|| Grant::decode(input)).transpose()?;
+        Ok(LiveHeader { number, hears_you, resync, beat, want, grant })
+    }
+}
+
+impl Want {
+    fn decode(input: &mut Decoder) -> Result<Want, Malformed> {
+        const URGENCIES: [Urgency; 3] = [Urgency::Spare, Urgency::AtRisk, Urgency::Stalled];
+        Ok(Want {
+            shards: input.varint32()?.into(),
+            bytes: input.varint()?.min(1 << 50),
+            urgency: *URGENCIES.get(usize::from(input.byte()?)).ok_or(Malformed("bad urgency"))?,
+            growth_bytes_per_s: input.varint()?.min(1 << 40),
+            strained: input.byte()? != 0,
+        })
+    }
+}
+
+impl Grant {
+    fn decode(input: &mut Decoder) -> Result<Grant, Malformed> {
+        let stream = input.fixed()?;
+        Ok(Grant { stream, received_frames: input.varint()?, limit_bytes: input.varint()? })
+    }
+}
+
+impl SnapshotHeader {
+    pub fn encode(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.varint(self.shard.0.into());
+        self.from.encode(&mut out);
+        self.to.encode(&mut out);
+        out.varint(self.term);
+        self.applied.encode(&mut out);
+        self.membership.encode(&mut out);
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<SnapshotHeader, Malformed> {
+        let input = &mut Decoder(bytes);
+        let header = SnapshotHeader {
+            shard: ShardId(input.varint32()?),
+            from: ReplicaId::decode(input)?,
+            to: ReplicaId::decode(input)?,
+            term: counter(input)?,
+            applied: EntryId::decode(input)?,
+            membership: Membership::decode(input)?,
+        };
+        let sound = header.applied.index > 0 && (1..=header.term).contains(&header.applied.term);
+        sound.then_some(header).ok_or(Malformed("a snapshot's position is impossible"))
+    }
+}
+
+/// The first flag is the lowest bit.
+pub fn pack<const N: usize>(flags: [bool; N]) -> u64 {
+    flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u64::from(flag))
+}
+
+pub fn unpack<const N: usize>(bits: u64) -> [bool; N] {
+    std::array::from_fn(|bit| bits >> bit & 1 == 1)
+}

@@ -1,0 +1,229 @@
+//! What the replicas of one group say to each other.
+//!
+//! ```text
+//! shard, sender's serial, receiver's serial, term, tag: u8, the body's fields in order
+//! ```
+//!
+//! The link supplies both node ids. The decoder admits only what we send, because the `raft`
+//! crate trusts its input.
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{NodeId, ShardId};
+use smallvec::SmallVec;
+
+use super::{EncodedEntries, counter, put_entries};
+use crate::entries::{Entry, EntryId, EntryKind};
+use crate::membership::{Membership, ReplicaId};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Message {
+    pub from: ReplicaId,
+    pub to: ReplicaId,
+    pub term: u64,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Body {
+    /// Every follower in touch has the entries up to `replicated`, so no one need cache them.
+    Append {
+        previous: EntryId,
+        commit: u64,
+        replicated: u64,
+        entries: SmallVec<[Entry; 1]>,
+    },
+    Appended {
+        index: u64,
+        commit: u64,
+    },
+    /// The follower's log does not hold the entry at `index`, but may agree up to `hint`.
+    Rejected {
+        index: u64,
+        hint: EntryId,
+        commit: u64,
+    },
+    /// Sent only when a follower may have missed something, never to show that the leader lives.
+    Ping {
+        commit: u64,
+        replicated: u64,
+    },
+    Pong {
+        commit: u64,
+    },
+    Vote {
+        ballot: Ballot,
+        last: EntryId,
+        commit: EntryId,
+    },
+    Voted {
+        ballot: Ballot,
+        granted: bool,
+        commit: EntryId,
+    },
+    /// The leader hands over: campaign now.
+    TakeOver,
+    /// The sender does not lead, so a replica that thought so must find another leader.
+    NotLeading,
+    /// Has any later term begun? Rounds count up within a leader's term, so none is reused.
+    Confirm {
+        round: u64,
+    },
+    Confirmed {
+        round: u64,
+    },
+    /// The node does not hold the replica that was addressed.
+    Absent,
+    /// The receiver's removal from the group has committed.
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ballot {
+    /// A pre-vote: would you? It changes nobody's term.
+    Trial,
+    Election,
+    /// An election that the leader asked for, so its followers take part.
+    Handover,
+}
+
+impl Message {
+    pub fn reply(&self, term: u64, body: Body) -> Message {
+        Message { from: self.to, to: self.from, term, body }
+    }
+
+    pub fn encode(&self, shard: ShardId, out: &mut Vec<u8>) {
+        out.varint(shard.0.into());
+        out.varint(self.from.serial.into());
+        out.varint(self.to.serial.into());
+        out.varint(self.term);
+        let mut put = |tag: u8, fields: &[u64]| {
+            out.push(tag);
+            fields.iter().for_each(|&field| out.varint(field));
+        };
+        match self.body {
+            Body::Append { previous, commit, replicated, ref entries } => {
+                put(0, &[previous.term, previous.index, commit, replicated]);
+                put_entries(out, entries.iter());
+            }
+            Body::Appended { index, commit } => put(1, &[index, commit]),
+            Body::Rejected { index, hint, commit } => {
+                put(2, &[index, hint.term, hint.index, commit])
+            }
+            Body::Ping { commit, replicated } => put(3, &[commit, replicated]),
+            Body::Pong { commit } => put(4, &[commit]),
+            Body::Vote { ballot, last, commit } => {
+                put(5, &[ballot as u64, last.term, last.index, commit.term, commit.index])
+            }
+            Body::Voted { ballot, granted, commit } => {
+                put(6, &[ballot as u64, granted.into(), commit.term, commit.index])
+            }
+            Body::TakeOver => put(7, &[]),
+            Body::NotLeading => put(8, &[]),
+            Body::Confirm { round } => put(9, &[round]),
+            Body::Confirmed { round } => put(10, &[round]),
+            Body::Absent => put(11, &[]),
+            Body::Removed => put(12, &[]),
+        }
+    }
+
+    pub fn decode(
+        input: &mut Decoder,
+        sender: NodeId,
+        receiver: NodeId,
+    ) -> Result<(ShardId, Message), Malformed> {
+        let shard = ShardId(input.varint32()?);
+        let from = ReplicaId { node: sender, serial: input.varint32()? };
+        let to = ReplicaId { node: receiver, serial: input.varint32()? };
+        let term = counter(input)?;
+        if term == 0 {
+            return Err(Malformed("terms start at 1"));
+        }
+        let body = match input.byte()? {
+            0 => decode_append(input, term)?,
+            1 => Body::Appended { index: counter(input)?, commit: counter(input)? },
+            2 => Body::Rejected {
+                index: counter(input)?,
+                hint: EntryId::decode(input)?,
+                commit: counter(input)?,
+            },
+            3 => Body::Ping { commit: counter(input)?, replicated: counter(input)? },
+            4 => Body::Pong { commit: counter(input)? },
+            5 => Body::Vote {
+                ballot: Ballot::decode(input)?,
+                last: EntryId::decode(input)?,
+                commit: EntryId::decode(input)?,
+            },
+            6 => Body::Voted {
+                ballot: Ballot::decode(input)?,
+                granted: input.byte()? != 0,
+                commit: EntryId::decode(input)?,
+            },
+            7 => Body::TakeOver,
+            8 => Body::NotLeading,
+            9 => Body::Confirm { round: input.varint()? },
+            10 => Body::Confirmed { round: input.varint()? },
+            11 => Body::Absent,
+            12 => Body::Removed,
+            _ => return Err(Malformed("unknown kind of message")),
+        };
+        Ok((shard, Message { from, to, term, body }))
+    }
+}
+
+fn decode_append(input: &mut Decoder, term: u64) -> Result<Body, Malformed> {
+    let (previous, commit, replicated) =
+        (EntryId::decode(input)?, counter(input)?, counter(input)?);
+    let entries: SmallVec<[Entry; 1]> = EncodedEntries::decode(input)?.iter().collect();
+    let terms = entries.iter().map(|entry| entry.term);
+    if ![1, previous.term].into_iter().chain(terms).chain([term]).is_sorted() {
+        return Err(Malformed("an append's terms are out of order"));
+    }
+    for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Membership) {
+        Membership::decode(&mut Decoder(&entry.data))?;
+    }
+    Ok(Body::Append { previous, commit, replicated, entries })
+}
+
+impl Ballot {
+    fn decode(input: &mut Decoder) -> Result<Ballot, Malformed> {
+        let ballots = [Ballot::Trial, Ballot::Election, Ballot::Handover];
+        ballots.get(usize::from(input.byte()?)).copied().ok_or(Malformed("unknown ballot"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use smallvec::smallvec;
+
+    use super::*;
+
+    #[test]
+    fn every_message_round_trips() {
+        let id = EntryId { term: 2, index: 300 };
+        let entry = Entry { term: 3, kind: EntryKind::Command, data: Bytes::from_static(b"hi") };
+        let bodies = [
+            Body::Append { previous: id, commit: 9, replicated: 8, entries: smallvec![entry] },
+            Body::Appended { index: 1, commit: 2 },
+            Body::Rejected { index: 1, hint: id, commit: 2 },
+            Body::Ping { commit: 1, replicated: 2 },
+            Body::Pong { commit: 1 },
+            Body::Vote { ballot: Ballot::Handover, last: id, commit: EntryId::default() },
+            Body::Voted { ballot: Ballot::Trial, granted: true, commit: id },
+            Body::TakeOver,
+            Body::NotLeading,
+            Body::Confirm { round: 4 },
+            Body::Confirmed { round: 5 },
+            Body::Absent,
+            Body::Removed,
+        ];
+        let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
+        for body in bodies {
+            let message = Message { from, to, term: 3, body };
+            let mut bytes = Vec::new();
+            message.encode(ShardId(7), &mut bytes);
+            let decoded = Message::decode(&mut Decoder(&bytes), from.node, to.node);
+            assert_eq!(decoded, Ok((ShardId(7), message)));
+        }
+    }
+}

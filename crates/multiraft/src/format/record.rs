@@ -1,0 +1,251 @@
+//! What the host keeps on disk: records in the shared log, and saved replicas in checkpoints.
+//!
+//! ```text
+//! record   shard, the replica's serial, tag: u8, then
+//!   0 start      saved replica
+//!   1 vote       term, node, serial            (0, 0 for no vote)
+//!   2 entries    first index, commit, entries  (they replace any from that index on)
+//!   3 removed
+//!
+//! saved    serial, as_of, then nothing for a removed replica, or
+//!          slot, term, vote, commit, applied (term, index), membership, unapplied entries
+//!
+//! node     replay_from, must_reach, next_slot
+//! ```
+
+use bytes::Bytes;
+use flotilla_shard::Slot;
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{BatchNo, NodeId, ShardId};
+
+use super::{EncodedEntries, counter, put_entries, sections};
+use crate::entries::{Entries, Entry, EntryId};
+use crate::membership::{Membership, ReplicaId};
+
+/// A promise that must outlive a crash: the latest term seen, and who got the vote in it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Vote {
+    pub term: u64,
+    pub candidate: Option<ReplicaId>,
+}
+
+/// Everything that Raft needs to resume a replica.
+#[derive(Debug)]
+pub struct Image {
+    pub slot: Slot,
+    pub vote: Vote,
+    pub commit: u64,
+    /// As of the applied entry, like the state in `slot`.
+    pub membership: Membership,
+    pub entries: Entries,
+}
+
+/// An [`Image`] that borrows from a running replica.
+pub struct ImageRef<'a> {
+    pub slot: Slot,
+    pub vote: Vote,
+    pub commit: u64,
+    pub membership: &'a Membership,
+    pub entries: &'a Entries,
+}
+
+/// A shard's record in a checkpoint.
+#[derive(Debug)]
+pub struct Saved {
+    pub serial: u32,
+    /// It reflects this shard's records up to this batch, so replay skips them. That lets a
+    /// checkpoint save each replica at a different moment.
+    pub as_of: BatchNo,
+    /// `None` is a tombstone: no replica up to `serial` may return here.
+    pub image: Option<Image>,
+}
+
+/// The node's own record in a checkpoint.
+#[derive(Clone, Copy, Debug)]
+pub struct SavedNode {
+    pub replay_from: BatchNo,
+    /// Synced before the checkpoint was published, so a log that ends sooner is damaged.
+    pub must_reach: BatchNo,
+    pub next_slot: Slot,
+}
+
+#[derive(Debug)]
+pub enum Record<'a> {
+    /// The replica begins, or begins again from a snapshot already durable in its slot.
+    Start(Box<Image>),
+    Vote(Vote),
+    Entries {
+        first: u64,
+        commit: u64,
+        entries: EncodedEntries<'a>,
+    },
+    Removed,
+}
+
+/// Appends records about one replica.
+pub struct RecordWriter<'a> {
+    pub out: &'a mut Vec<u8>,
+    pub shard: ShardId,
+    pub serial: u32,
+}
+
+impl<'a> RecordWriter<'a> {
+    pub fn start(self, image: ImageRef) {
+        image.encode(self.begin(0));
+    }
+
+    pub fn vote(self, vote: Vote) {
+        vote.encode(self.begin(1));
+    }
+
+    pub fn entries<'e>(
+        self,
+        first: u64,
+        commit: u64,
+        entries: impl ExactSizeIterator<Item = &'e Entry>,
+    ) {
+        let out = self.begin(2);
+        out.varint(first);
+        out.varint(commit);
+        put_entries(out, entries);
+    }
+
+    pub fn removed(self) {
+        self.begin(3);
+    }
+
+    fn begin(self, tag: u8) -> &'a mut Vec<u8> {
+        self.out.varint(self.shard.0.into());
+        self.out.varint(self.serial.into());
+        self.out.push(tag);
+        self.out
+    }
+}
+
+impl<'a> Record<'a> {
+    /// Also gives the shard and the serial of the replica that wrote it.
+    pub fn decode(input: &mut Decoder<'a>) -> Result<(ShardId, u32, Record<'a>), Malformed> {
+        let (shard, serial) = (ShardId(input.varint32()?), input.varint32()?);
+        let record = match input.byte()? {
+            0 => Record::Start(Box::new(Image::decode(input)?)),
+            1 => Record::Vote(Vote::decode(input)?),
+            2 => Record::Entries {
+                first: counter(input)?,
+                commit: counter(input)?,
+                entries: EncodedEntries::decode(input)?,
+            },
+            3 => Record::Removed,
+            _ => return Err(Malformed("unknown kind of record")),
+        };
+        Ok((shard, serial, record))
+    }
+}
+
+impl Vote {
+    fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.term);
+        self.candidate.unwrap_or(ReplicaId { node: NodeId(0), serial: 0 }).encode(out);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Vote, Malformed> {
+        let term = counter(input)?;
+        Ok(Vote { term, candidate: Some(ReplicaId::decode(input)?).filter(|id| id.serial != 0) })
+    }
+}
+
+impl ImageRef<'_> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.varint(self.slot.0.into());
+        self.vote.encode(out);
+        out.varint(self.commit);
+        self.entries.applied_id().encode(out);
+        self.membership.encode(out);
+        put_entries(out, self.entries.from(self.entries.applied() + 1));
+    }
+}
+
+impl Image {
+    fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
+        let (slot, vote, commit) = (Slot(input.varint32()?), Vote::decode(input)?, counter(input)?);
+        let mut entries = Entries::new(EntryId::decode(input)?);
+        let membership = Membership::decode(input)?;
+        EncodedEntries::decode(input)?.iter().for_each(|entry| entries.push(entry));
+        Ok(Image { slot, vote, commit, membership, entries })
+    }
+}
+
+impl Saved {
+    pub fn encode(serial: u32, as_of: BatchNo, image: Option<ImageRef>) -> Vec<u8> {
+        let mut out = Vec::with_capacity(96);
+        out.varint(serial.into());
+        out.varint(as_of.0);
+        image.inspect(|image| image.encode(&mut out));
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<Saved, Malformed> {
+        let input = &mut Decoder(bytes);
+        let (serial, as_of) = (input.varint32()?, BatchNo(input.varint()?));
+        let image = (!input.is_empty()).then(|| Image::decode(input)).transpose()?;
+        Ok(Saved { serial, as_of, image })
+    }
+}
+
+impl SavedNode {
+    /// Shards' records go by their ids, which all lie below this.
+    pub const KEY: u64 = 1 << 32;
+    pub const NEW: SavedNode =
+        SavedNode { replay_from: BatchNo(1), must_reach: BatchNo(0), next_slot: Slot(0) };
+
+    pub fn encode(self) -> Vec<u8> {
+        let mut out = Vec::new();
+        out.varint(self.replay_from.0);
+        out.varint(self.must_reach.0);
+        out.varint(self.next_slot.0.into());
+        out
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<SavedNode, Malformed> {
+        let input = &mut Decoder(bytes);
+        let (replay_from, must_reach) = (BatchNo(input.varint()?), BatchNo(input.varint()?));
+        Ok(SavedNode { replay_from, must_reach, next_slot: Slot(input.varint32()?) })
+    }
+}
+
+/// Calls `visit` with each record of a batch, its shard and its replica's serial.
+pub fn for_each_record<'a>(
+    batch: &'a [u8],
+    mut visit: impl FnMut(ShardId, u32, Record<'a>),
+) -> Result<(), Malformed> {
+    for (_lane, section) in sections(batch)? {
+        let mut input = Decoder(section);
+        while !input.is_empty() {
+            let (shard, serial, record) = Record::decode(&mut input)?;
+            visit(shard, serial, record);
+        }
+    }
+    Ok(())
+}
+
+/// One line of text for each record in a batch of the shared log.
+pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
+    let mut lines = Vec::new();
+    for_each_record(payload, |shard, serial, record| {
+        let what = match record {
+            Record::Start(image) => {
+                format!("starts after entry {} in slot {}", image.entries.applied(), image.slot.0)
+            }
+            Record::Vote(Vote { term, candidate: None }) => format!("enters term {term}"),
+            Record::Vote(Vote { term, candidate: Some(candidate) }) => {
+                format!("votes for node {} in term {term}", candidate.node)
+            }
+            Record::Entries { first, commit, entries } => {
+                let (count, bytes) = (entries.count, entries.bytes.len());
+                format!("{count} entries from {first}, {bytes} bytes, commit {commit}")
+            }
+            Record::Removed => "is removed".into(),
+        };
+        lines.push(format!("shard {shard} replica {serial}: {what}"));
+    })?;
+    Ok(lines)
+}

@@ -1,0 +1,169 @@
+//! Sorts each input to the lane or the part of the node that it concerns.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Shard, View};
+use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::{Life, NodeId, Now, ShardId};
+
+use super::{Host, Session};
+use crate::format::frame::LiveHeader;
+use crate::format::{lane_of, sections};
+use crate::job::Finished;
+use crate::lane::Birth;
+use crate::membership::Membership;
+use crate::replica::Event;
+use crate::{Channel, Input};
+
+impl Host {
+    /// Queues `input` for the next [`Self::turn`].
+    pub fn handle(&mut self, now: Now, input: Input) {
+        self.vitals.now = now;
+        match input {
+            Input::Request(request) => self.push(request.shard, Event::Request(request)),
+            Input::Unwatch { shard, ticket } => self.push(shard, Event::Unwatch(ticket)),
+            Input::LinkUp { peer, life } => self.begin_session(peer, life),
+            Input::LinkDown { peer } => self.end_session(peer),
+            Input::Frame { peer, channel, payload } => {
+                self.counters.frames_received += 1;
+                let outcome = match channel {
+                    Channel::Live => self.on_live_frame(peer, &payload),
+                    Channel::Bulk => self.on_bulk_frame(peer, &payload),
+                };
+                self.counters.bad_frames += u64::from(outcome.is_err());
+            }
+            Input::Synced(batch) => {
+                self.syncs.on_synced(batch);
+                self.lanes.iter_mut().for_each(|lane| lane.on_synced(batch));
+            }
+            Input::Done(done) => self.on_done(done.0),
+            Input::Map(map) => self.on_map(map),
+            Input::FreeSpace { bytes } => self.vitals.free_bytes = bytes,
+            Input::Retire => self.vitals.told_to_retire = true,
+        }
+    }
+
+    fn push(&mut self, shard: ShardId, event: Event) {
+        self.lanes[lane_of(shard)].push(shard, event);
+    }
+
+    fn begin_session(&mut self, peer: NodeId, life: Life) {
+        self.end_session(peer);
+        self.sessions_begun += 1;
+        let number = self.sessions_begun;
+        self.sessions.insert(peer, Session { number, ..Session::default() });
+        self.peers.on_link_up(peer, life, self.vitals.awake.advance(self.vitals.now.moment));
+        let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
+        self.intake.begin_session(peer, stream);
+    }
+
+    fn end_session(&mut self, peer: NodeId) {
+        if let Some(session) = self.sessions.remove(&peer) {
+            session.feed.abandon(&mut self.lanes);
+            self.intake.end_session(peer);
+            self.peers.on_link_down(peer);
+        }
+    }
+
+    fn on_live_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
+        let Some(Session { link, feed, .. }) = self.sessions.get_mut(&peer) else { return Ok(()) };
+        let mut input = Decoder(payload);
+        let header = LiveHeader::decode(&mut input)?;
+        let sections = sections(input.0)?;
+        if !link.accept(&header) {
+            return Ok(());
+        }
+        let now = self.vitals.now.moment;
+        let awake = self.vitals.awake.advance(now);
+        if self.peers.on_beat(peer, &header, now, awake) {
+            link.resync();
+        }
+        header.want.inspect(|&want| self.intake.on_want(peer, want, now, awake));
+        header.grant.inspect(|&grant| feed.stream.on_grant(grant, now));
+        for (tag, section) in sections {
+            let lane =
+                self.lanes.get_mut(usize::from(tag)).ok_or(Malformed("unknown kind of section"))?;
+            lane.push_section(peer, Channel::Live, payload.slice_ref(section));
+        }
+        Ok(())
+    }
+
+    fn on_bulk_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
+        let mut input = Decoder(payload);
+        if !self.intake.accept(peer, &mut input)? {
+            return Ok(());
+        }
+        self.counters.catch_up_bytes_received += input.0.len() as u64;
+        let mut outcome = Ok(());
+        for (tag, section) in sections(input.0)? {
+            let section = payload.slice_ref(section);
+            if let Some(lane) = self.lanes.get_mut(usize::from(tag)) {
+                lane.push_section(peer, Channel::Bulk, section);
+            } else {
+                let new_slot = || self.checkpointer.new_slot();
+                outcome =
+                    outcome.and(self.intake.on_snapshot_section(peer, tag, section, new_slot));
+            }
+        }
+        outcome
+    }
+
+    fn on_done(&mut self, finished: Finished) {
+        match finished {
+            Finished::Fetch(shard, slot, fetched) => {
+                self.push(shard, Event::Fetched(slot, fetched))
+            }
+            Finished::Chores(shard, commands) => self.push(shard, Event::Chores(commands)),
+            Finished::Checkpoint(view) => self.on_checkpoint(view),
+            Finished::CatchUp(peer, number, done) => {
+                if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
+                {
+                    let sent =
+                        session.feed.on_errand_done(done, self.vitals.now.moment, &mut self.lanes);
+                    self.counters.snapshots_sent += sent as u64;
+                }
+            }
+        }
+    }
+
+    fn on_checkpoint(&mut self, view: Arc<dyn View>) {
+        self.view = view;
+        self.counters.checkpoints += 1;
+        let is_behind = |&node: &NodeId| {
+            let health = self.peers.up(node).map(|peer| peer.beat.health);
+            health.is_none_or(|it| {
+                it.catching_up || it.congested || it.disk_stalled || it.disk_critical
+            })
+        };
+        let keep_log = self.is_feeding() || self.neighbours.iter().any(is_behind);
+        let now = self.vitals.now.moment;
+        self.release = Some(self.checkpointer.on_written(now, &mut self.lanes, keep_log));
+        for (header, state) in self.intake.on_checkpoint() {
+            self.lanes[lane_of(header.shard)].push_birth(Birth::Snapshot(header, state));
+        }
+    }
+
+    fn on_map(&mut self, map: Arc<ClusterMap>) {
+        if self.map.as_ref().is_some_and(|known| known.version() >= map.version()) {
+            return;
+        }
+        // Only the very disks that `init` saw may create voters out of nothing.
+        if map.version() == 1
+            && map.node(self.me.node).is_some_and(|node| node.life == self.me.life)
+        {
+            for shard in map.shards_on(self.me.node) {
+                let lane = &mut self.lanes[lane_of(shard)];
+                if !lane.has_ever_held(shard) {
+                    let nodes = map.replicas(shard).iter().filter_map(|&node| map.node(node));
+                    let membership = Membership::founding(nodes.map(|node| (node.id, node.life)));
+                    let state = Shard::new(self.checkpointer.new_slot());
+                    lane.push_birth(Birth::Founding(shard, membership, state));
+                }
+            }
+        }
+        (self.map, self.needs_review, self.neighbours_are_stale) = (Some(map), true, true);
+    }
+}

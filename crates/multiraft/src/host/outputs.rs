@@ -1,0 +1,110 @@
+//! Merges what the lanes produced into one log batch and one frame for each peer.
+
+use flotilla_types::Moment;
+
+use super::Host;
+use crate::format::frame::{Beat, Want};
+use crate::format::put_section;
+use crate::outbox::recycle;
+use crate::{Channel, Frame, Job, Output};
+
+impl Host {
+    pub(super) fn collect(&mut self, awake: Moment, out: &mut Output) {
+        self.issue_batch(awake, out);
+        out.release = self.release.take().or(out.release);
+        // Older held messages go first, to keep each replica's in order.
+        self.sessions.values_mut().for_each(|session| session.link.release(self.syncs.synced));
+        for (lane, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
+            out.replies.append(&mut lane.replies);
+            out.lookups.append(&mut lane.lookups);
+            out.jobs.append(&mut lane.jobs);
+            self.neighbours_are_stale |= std::mem::take(&mut lane.membership_changed);
+            for (shard, to, need) in lane.needs.drain(..) {
+                if let Some(session) = self.sessions.get_mut(&to.node) {
+                    session.feed.update(shard, to, need);
+                }
+            }
+            for peer in lane.addressed.drain(..) {
+                let routes = lane.messages.get_mut(&peer).expect("it was addressed");
+                // Without a session they are dropped. The next one begins with a resync.
+                if let Some(session) = self.sessions.get_mut(&peer) {
+                    let [now, after_sync, bulk] = &*routes;
+                    if !now.is_empty() {
+                        put_section(&mut session.link.outgoing, tag, now);
+                    }
+                    if !after_sync.is_empty() {
+                        session
+                            .link
+                            .hold(self.syncs.issued, |held| put_section(held, tag, after_sync));
+                    }
+                    if !bulk.is_empty() {
+                        put_section(&mut session.feed.stream.outgoing, tag, bulk);
+                    }
+                }
+                routes.iter_mut().for_each(recycle);
+            }
+        }
+    }
+
+    fn issue_batch(&mut self, awake: Moment, out: &mut Output) {
+        let bytes: usize = self.lanes.iter().map(|lane| lane.out.records.len()).sum();
+        if bytes == 0 {
+            return;
+        }
+        let mut batch = Vec::with_capacity(bytes + 6 * self.lanes.len());
+        for (records, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out.records).zip(0..) {
+            if !records.is_empty() {
+                put_section(&mut batch, tag, records);
+                recycle(records);
+            }
+        }
+        self.checkpointer.on_batch(batch.len());
+        let unsent = out.batch.replace((self.syncs.issue(awake), vec![batch.into()]));
+        assert!(unsent.is_none(), "the last turn's batch was never taken");
+    }
+
+    pub(super) fn catch_up(&mut self, is_beat: bool, out: &mut Output) {
+        let now = self.vitals.now.moment;
+        let traffic = &self.vitals.traffic;
+        let leaders: u64 = self.lanes.iter().map(|lane| lane.out.counters.leaders).sum();
+        for (&peer, session) in &mut self.sessions {
+            let feed = &mut session.feed;
+            session.link.want = feed.want(now, is_beat, &mut self.lanes).map(|want| Want {
+                growth_bytes_per_s: traffic.proposed_bytes_per_s * want.shards / leaders.max(1),
+                strained: traffic.strained,
+                ..want
+            });
+            let send = |parts| out.frames.push(Frame { peer, channel: Channel::Bulk, parts });
+            feed.stream.take_frames(now, send);
+            let errand = feed.next_errand(now, &mut self.lanes, &self.view);
+            out.jobs.extend(errand.map(|errand| Job::catch_up(peer, session.number, errand)));
+        }
+        // Catch-up yields well before live entries would have to.
+        let is_keeping_up =
+            (self.counters.unflushed_bytes as usize) < 2 * self.config.checkpoint_bytes;
+        let has_room = is_keeping_up && !self.vitals.health.disk_critical;
+        self.intake.grant(now, has_room, |peer, grant| {
+            if let Some(session) = self.sessions.get_mut(&peer) {
+                session.link.grant = Some(grant);
+            }
+        });
+    }
+
+    pub(super) fn send_frames(&mut self, is_beat: bool, out: &mut Output) {
+        let now = self.vitals.now;
+        let beat = Beat {
+            health: self.vitals.health,
+            wall: now.wall,
+            load: self.vitals.traffic.requests_per_s.min(u32::MAX.into()),
+            map_version: self.map.as_ref().map_or(0, |map| map.version()),
+        };
+        let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
+        for (&peer, session) in &mut self.sessions {
+            let hears = self.peers.hears(peer);
+            if let Some(parts) = session.link.take_frame(now.moment, quiet_since, hears, beat) {
+                out.frames.push(Frame { peer, channel: Channel::Live, parts });
+                self.counters.frames_sent += 1;
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What the host can be asked.
+
+use std::collections::BTreeSet;
+
+use flotilla_placement::NodeState;
+use flotilla_types::{NodeId, ShardId};
+
+use super::{Host, env};
+use crate::format::lane_of;
+use crate::lane::Lane;
+use crate::report::{Counters, PeerReport, Report, ShardReport};
+
+impl Host {
+    /// The nodes to keep links to: those that share a group with this one, or are meant to.
+    pub fn neighbours(&self) -> Vec<NodeId> {
+        self.neighbours.clone()
+    }
+
+    pub fn counters(&self) -> Counters {
+        let mut counters = self.counters;
+        self.lanes.iter().for_each(|lane| counters += &lane.out.counters);
+        counters
+    }
+
+    pub fn peers(&self) -> Vec<PeerReport> {
+        self.peers.report(self.vitals.awake.now())
+    }
+
+    /// Walks every replica, so it is for operators and not for every turn.
+    pub fn report(&self) -> Report {
+        let env = env!(self, None);
+        let mut report = Report {
+            counters: self.counters(),
+            map_version: env.map.map_or(0, |map| map.version()),
+            peers: self.peers(),
+            disk_full: env.health.disk_low,
+            disk_stalled: env.health.disk_stalled,
+            catch_up: self.intake.report(),
+            ..Report::default()
+        };
+        for (_, replica) in self.lanes.iter().flat_map(Lane::replicas) {
+            replica.add_to_report(&env, &mut report);
+        }
+        report
+    }
+
+    pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
+        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.report())
+    }
+
+    /// Returns whether they have changed.
+    pub(super) fn find_neighbours(&mut self) -> bool {
+        let Some(map) = self.map.as_deref() else { return false };
+        let env = env!(self, None);
+        let mut nodes = BTreeSet::new();
+        for (shard, replica) in self.lanes.iter().flat_map(Lane::replicas) {
+            nodes.extend(replica.membership().members.iter().map(|member| member.id.node));
+            nodes.extend(env.target(shard));
+        }
+        map.shards_on(self.me.node).for_each(|shard| nodes.extend(map.replicas(shard)));
+        let is_gone = |node| map.node(node).is_some_and(|it| it.state == NodeState::Removed);
+        let found: Vec<_> =
+            nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
+        self.neighbours_are_stale = false;
+        std::mem::replace(&mut self.neighbours, found) != self.neighbours
+    }
+}

@@ -1,0 +1,89 @@
+//! Work that touches the disk, and so must happen off the host's thread.
+
+use std::sync::Arc;
+
+use flotilla_shard::{
+    Checkpoint, Chores, Command, Engine, EngineError, Fetch, Fetched, Slot, View,
+};
+use flotilla_types::codec::Malformed;
+use flotilla_types::{NodeId, ShardId};
+use flotilla_wal::{ReadError, Reader};
+
+use crate::catch_up::{Errand, ErrandDone};
+
+/// At most one checkpoint, one errand for each peer, and two jobs for each replica are out at once.
+pub struct Job(Work);
+
+/// To hand back as [`Input::Done`](crate::Input::Done).
+pub struct Done(pub(crate) Finished);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JobKind {
+    /// Short, and a shard is waiting for it.
+    Fetch,
+    Checkpoint,
+    Background,
+}
+
+/// The node cannot carry on after any of these.
+#[derive(Debug, thiserror::Error)]
+pub enum JobError {
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error(transparent)]
+    Log(#[from] ReadError),
+    #[error("a batch of the shared log passed its checksum but holds {0}")]
+    Malformed(#[from] Malformed),
+}
+
+enum Work {
+    Fetch(ShardId, Slot, Fetch),
+    Chores(ShardId, Chores),
+    Checkpoint(Checkpoint),
+    /// For a peer, in the given session.
+    CatchUp(NodeId, u64, Errand),
+}
+
+pub(crate) enum Finished {
+    Fetch(ShardId, Slot, Fetched),
+    Chores(ShardId, Vec<Command>),
+    Checkpoint(Arc<dyn View>),
+    CatchUp(NodeId, u64, ErrandDone),
+}
+
+impl Job {
+    pub(crate) fn fetch(shard: ShardId, slot: Slot, fetch: Fetch) -> Job {
+        Job(Work::Fetch(shard, slot, fetch))
+    }
+
+    pub(crate) fn chores(shard: ShardId, chores: Chores) -> Job {
+        Job(Work::Chores(shard, chores))
+    }
+
+    pub(crate) fn checkpoint(checkpoint: Checkpoint) -> Job {
+        Job(Work::Checkpoint(checkpoint))
+    }
+
+    pub(crate) fn catch_up(peer: NodeId, session: u64, errand: Errand) -> Job {
+        Job(Work::CatchUp(peer, session, errand))
+    }
+
+    pub fn kind(&self) -> JobKind {
+        match self.0 {
+            Work::Fetch(..) => JobKind::Fetch,
+            Work::Checkpoint(_) => JobKind::Checkpoint,
+            Work::Chores(..) | Work::CatchUp(..) => JobKind::Background,
+        }
+    }
+
+    pub fn run(self, engine: &dyn Engine, log: &Reader) -> Result<Done, JobError> {
+        Ok(Done(match self.0 {
+            Work::Fetch(shard, slot, fetch) => Finished::Fetch(shard, slot, fetch.run()?),
+            Work::Chores(shard, chores) => Finished::Chores(shard, chores.run()?),
+            Work::Checkpoint(checkpoint) => Finished::Checkpoint(engine.commit(checkpoint)?),
+            Work::CatchUp(peer, session, errand) => {
+                Finished::CatchUp(peer, session, errand.run(log)?)
+            }
+        }))
+    }
+}

@@ -1,0 +1,322 @@
+//! A sixteenth of a node's replicas. Lanes share nothing mutable, so a big turn runs them in parallel.
+//!
+//! A lane's work is proportional to the replicas that something has happened to. It gathers their
+//! events, sorts them by shard, and visits each of those replicas once.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use bytes::Bytes;
+use flotilla_shard::{Shard, Slot};
+use flotilla_types::codec::Decoder;
+use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
+use smallvec::SmallVec;
+
+use crate::checkpoint::LaneChanges;
+use crate::consensus::Scratch;
+use crate::env::Env;
+use crate::format::frame::SnapshotHeader;
+use crate::format::message::{Body, Message};
+use crate::format::record::Saved;
+use crate::membership::Membership;
+use crate::outbox::Outbox;
+use crate::replica::{Event, Footprint, Replica, answer_absent};
+use crate::report::Counters;
+use crate::{Channel, Map};
+
+/// Timers fall on this grid, so that many groups share a turn.
+const TIMER_GRID_MICROS: u64 = 5000;
+/// Replicas that one turn saves or releases, so that a checkpoint never makes a long turn.
+const CHECKPOINT_STRIDE: usize = 64;
+/// In `visits`, for a visit with no event.
+const NO_EVENT: u32 = u32::MAX;
+
+#[derive(Default)]
+#[repr(align(128))] // Keeps lanes off each other's cache lines.
+pub struct Lane {
+    seats: Map<ShardId, Box<Seat>>,
+    graves: Map<ShardId, Grave>,
+    births: Vec<Birth>,
+    sections: Vec<(NodeId, Channel, Bytes)>,
+    events: Vec<Option<Event>>,
+    /// Shards to visit, each with an index into `events`.
+    visits: Vec<(ShardId, u32)>,
+    /// Stale entries are left in, and skipped when they differ from the seat's `wake_at`.
+    timers: BinaryHeap<Reverse<(Moment, ShardId)>>,
+    awaiting_sync: VecDeque<(BatchNo, ShardId)>,
+    scratch: Scratch,
+    pub changes: LaneChanges,
+    pub out: Outbox,
+}
+
+struct Seat {
+    replica: Replica,
+    wake_at: Moment,
+    footprint: Footprint,
+    /// It has changed since it was last saved, and `changes` knows.
+    unsaved: bool,
+}
+
+/// No replica up to `serial` may return here.
+#[derive(Clone, Copy)]
+pub struct Grave {
+    pub serial: u32,
+    pub as_of: BatchNo,
+}
+
+pub enum Birth {
+    Founding(ShardId, Membership, Shard),
+    /// The state is durable already.
+    Snapshot(SnapshotHeader, Shard),
+}
+
+impl Lane {
+    pub fn push(&mut self, shard: ShardId, event: Event) {
+        self.visits.push((shard, self.events.len() as u32));
+        self.events.push(Some(event));
+    }
+
+    pub fn push_section(&mut self, peer: NodeId, channel: Channel, section: Bytes) {
+        self.sections.push((peer, channel, section));
+    }
+
+    pub fn push_birth(&mut self, birth: Birth) {
+        self.births.push(birth);
+    }
+
+    pub fn seat(&mut self, shard: ShardId, replica: Replica, unsaved: bool) {
+        let footprint = replica.footprint();
+        account(&mut self.out.counters, Footprint::default(), footprint);
+        self.out.counters.replicas += 1;
+        self.seats
+            .insert(shard, Box::new(Seat { replica, wake_at: Moment::NEVER, footprint, unsaved }));
+        self.visits.push((shard, NO_EVENT));
+        self.changes.note(shard, unsaved);
+    }
+
+    pub fn mark_grave(&mut self, shard: ShardId, grave: Grave, unsaved: bool) {
+        self.graves.insert(shard, grave);
+        self.changes.note(shard, unsaved);
+    }
+
+    pub fn has_ever_held(&self, shard: ShardId) -> bool {
+        self.seats.contains_key(&shard) || self.graves.contains_key(&shard)
+    }
+
+    pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
+        self.seats.get(&shard).map(|seat| &seat.replica)
+    }
+
+    pub fn replica_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
+        self.seats.get_mut(&shard).map(|seat| &mut seat.replica)
+    }
+
+    pub fn replicas(&self) -> impl Iterator<Item = (ShardId, &Replica)> {
+        self.seats.iter().map(|(&shard, seat)| (shard, &seat.replica))
+    }
+
+    /// When [`Self::run`] next has something to do. `Moment(0)` if it has now.
+    pub fn wake_at(&self) -> Moment {
+        let is_idle = self.visits.is_empty() && self.sections.is_empty() && self.births.is_empty();
+        if !is_idle || self.changes.has_work() {
+            return Moment(0);
+        }
+        self.timers.peek().map_or(Moment::NEVER, |Reverse((moment, _))| *moment)
+    }
+
+    /// Roughly how many visits the next run will make.
+    pub fn workload(&self, reviewing: bool) -> usize {
+        let messages: usize = self.sections.iter().map(|(_, _, bytes)| bytes.len() / 64).sum();
+        let everyone = if reviewing { self.seats.len() } else { 0 };
+        let saves = if self.changes.has_work() { CHECKPOINT_STRIDE } else { 0 };
+        self.visits.len() + self.births.len() + messages + everyone + saves
+    }
+
+    pub fn on_synced(&mut self, synced: BatchNo) {
+        while let Some((_, shard)) = self.awaiting_sync.pop_front_if(|(batch, _)| *batch <= synced)
+        {
+            self.visits.push((shard, NO_EVENT));
+        }
+    }
+
+    pub fn run(&mut self, env: &Env) {
+        for birth in std::mem::take(&mut self.births) {
+            self.deliver(birth, env);
+        }
+        self.decode_sections(env.me.node);
+        self.fire_timers(env.now);
+        if env.review.is_some() {
+            self.visits.extend(self.seats.keys().map(|&shard| (shard, NO_EVENT)));
+        }
+        let mut visits = std::mem::take(&mut self.visits);
+        visits.sort_unstable();
+        for visit in visits.chunk_by(|a, b| a.0 == b.0) {
+            self.visit(visit[0].0, visit.iter().map(|&(_, event)| event), env);
+        }
+        visits.clear();
+        self.visits = visits;
+        self.events.clear();
+        self.events.shrink_to(512);
+        self.continue_checkpoint();
+    }
+
+    fn decode_sections(&mut self, me: NodeId) {
+        let mut sections = std::mem::take(&mut self.sections);
+        for (peer, channel, section) in sections.drain(..) {
+            let mut input = Decoder(&section);
+            while !input.is_empty() {
+                let Ok((shard, message)) = Message::decode(&mut input, peer, me) else {
+                    self.out.counters.bad_frames += 1;
+                    break;
+                };
+                self.push(shard, Event::Message(message, channel));
+            }
+        }
+        self.sections = sections;
+    }
+
+    fn fire_timers(&mut self, now: Moment) {
+        while let Some(&Reverse((moment, shard))) = self.timers.peek().filter(|it| it.0.0 <= now) {
+            self.timers.pop();
+            if let Some(seat) = self.seats.get_mut(&shard).filter(|seat| seat.wake_at == moment) {
+                seat.wake_at = Moment::NEVER;
+                self.visits.push((shard, NO_EVENT));
+            }
+        }
+    }
+
+    fn visit(&mut self, shard: ShardId, events: impl Iterator<Item = u32>, env: &Env) {
+        let events = events.filter_map(|index| self.events.get_mut(index as usize)?.take());
+        let out = &mut self.out;
+        let Some(seat) = self.seats.get_mut(&shard) else {
+            return events.for_each(|event| turn_away(shard, event, env, out));
+        };
+        let replica = &mut seat.replica;
+        let progress = replica.progress();
+        replica.begin_visit(&mut self.scratch, env, out);
+        events.for_each(|event| replica.handle(event, env, out));
+        replica.advance(&mut self.scratch, env, out);
+
+        let footprint = replica.footprint();
+        account(&mut out.counters, std::mem::replace(&mut seat.footprint, footprint), footprint);
+        if !seat.unsaved && replica.progress() != progress {
+            seat.unsaved = true;
+            self.changes.note(shard, true);
+        }
+        if replica.awaits_sync_of(env.log.current) {
+            self.awaiting_sync.push_back((env.log.current, shard));
+        }
+        let wake_at = match replica.wake_at(env.now) {
+            soon if soon <= env.now => env.now,
+            later => {
+                Moment(later.0.checked_next_multiple_of(TIMER_GRID_MICROS).unwrap_or(u64::MAX))
+            }
+        };
+        if wake_at < seat.wake_at {
+            seat.wake_at = wake_at;
+            self.timers.push(Reverse((wake_at, shard)));
+        }
+        if replica.is_removed() {
+            let removed = self.unseat(shard, env).expect("just visited");
+            removed.records(&mut self.out).removed();
+            let grave = Grave { serial: removed.id().serial, as_of: env.log.current };
+            self.mark_grave(shard, grave, true);
+        }
+    }
+
+    fn deliver(&mut self, birth: Birth, env: &Env) {
+        self.out.membership_changed = true;
+        match birth {
+            Birth::Founding(shard, _, _) if self.has_ever_held(shard) => {}
+            Birth::Founding(shard, membership, state) => {
+                let replica = Replica::found(shard, membership, state, env, &mut self.out);
+                self.seat(shard, replica, true);
+            }
+            Birth::Snapshot(header, state) => self.install(header, state, env),
+        }
+    }
+
+    fn install(&mut self, header: SnapshotHeader, state: Shard, env: &Env) {
+        let SnapshotHeader { shard, from, to, term, applied, .. } = header;
+        let is_buried = self.graves.get(&shard).is_some_and(|grave| grave.serial >= to.serial);
+        if is_buried || self.replica(shard).is_some_and(|it| !it.is_superseded_by(&header)) {
+            self.changes.drop_slot(state.slot());
+        } else {
+            let earlier = self.unseat(shard, env);
+            let replica =
+                Replica::from_snapshot(&header, state, earlier.as_ref(), env, &mut self.out);
+            self.graves.remove(&shard);
+            self.seat(shard, replica, true);
+            self.out.counters.snapshots_installed += 1;
+        }
+        // The sender is answered as if it had asked whether we hold the snapshot's last entry.
+        let (commit, entries) = (applied.index, SmallVec::new());
+        let body = Body::Append { previous: applied, commit, replicated: 0, entries };
+        self.push(shard, Event::Message(Message { from, to, term, body }, Channel::Bulk));
+    }
+
+    fn unseat(&mut self, shard: ShardId, env: &Env) -> Option<Replica> {
+        let Seat { mut replica, footprint, .. } = *self.seats.remove(&shard)?;
+        replica.close(env, &mut self.out);
+        account(&mut self.out.counters, footprint, Footprint::default());
+        self.out.counters.replicas -= 1;
+        self.out.membership_changed = true;
+        self.drop_slot(replica.state().slot());
+        Some(replica)
+    }
+
+    pub fn drop_slot(&mut self, slot: Slot) {
+        self.changes.drop_slot(slot);
+    }
+
+    fn continue_checkpoint(&mut self) {
+        for _ in 0..CHECKPOINT_STRIDE {
+            if let Some(shard) = self.changes.next_to_release() {
+                if let Some(replica) = self.replica_mut(shard) {
+                    replica.state().checkpointed();
+                }
+            } else if let Some(shard) = self.changes.next_to_save() {
+                self.save(shard);
+            } else {
+                break;
+            }
+        }
+    }
+
+    fn save(&mut self, shard: ShardId) {
+        if let Some(seat) = self.seats.get_mut(&shard) {
+            let frozen = seat.replica.state().freeze();
+            self.changes.saved(shard, seat.replica.save(), frozen);
+            let footprint = seat.replica.footprint();
+            account(
+                &mut self.out.counters,
+                std::mem::replace(&mut seat.footprint, footprint),
+                footprint,
+            );
+            seat.unsaved = false;
+        } else if let Some(grave) = self.graves.get(&shard) {
+            self.changes.saved(shard, Saved::encode(grave.serial, grave.as_of, None), None);
+        }
+    }
+}
+
+/// For a shard with no replica here.
+fn turn_away(shard: ShardId, event: Event, env: &Env, out: &mut Outbox) {
+    match event {
+        Event::Message(message, _) => answer_absent(shard, &message, out),
+        Event::Request(request) => {
+            let leader = env.target(shard).iter().copied().find(|&node| node != env.me.node);
+            out.fail(request.ticket, Error::NotLeader { leader });
+        }
+        _ => {}
+    }
+}
+
+fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
+    let change =
+        |gauge: &mut u64, old: usize, new: usize| *gauge = *gauge + new as u64 - old as u64;
+    change(&mut gauges.leaders, old.leads.into(), new.leads.into());
+    change(&mut gauges.leaderless, old.leaderless.into(), new.leaderless.into());
+    change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
+    change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
+}

@@ -1,0 +1,49 @@
+//! All of a node's Raft groups as one state machine, free of I/O.
+//!
+//! Inputs and the time go into the [`Host`]; log batches, frames, replies and jobs come out. The
+//! server and the simulator drive it alike:
+//!
+//! 1. [`Recovery`] rebuilds it from the last checkpoint and the shared log.
+//! 2. [`Host::handle`] queues what has arrived, and [`Host::turn`] works through it. A turn makes
+//!    at most one log batch, and one live frame for each peer, however many groups took part.
+//! 3. The driver carries out the [`Output`], and sleeps until an input or [`Host::next_turn`].
+//!
+//! Groups are never ticked and send no heartbeats, so an idle one costs only memory.
+//!
+//! From the top down: `host` runs turns and owns what is per node (`peers`, `links`, `health`,
+//! `checkpoint`, `catch_up`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
+//! of one group; `consensus` is the only module that knows the `raft` crate.
+
+mod api;
+mod catch_up;
+mod checkpoint;
+mod config;
+mod consensus;
+mod entries;
+mod env;
+mod format;
+mod health;
+mod host;
+mod job;
+mod lane;
+mod links;
+mod membership;
+mod outbox;
+mod peers;
+mod recovery;
+mod replica;
+mod report;
+
+pub use api::{
+    Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, OneCore, Operation, Output, Release,
+    Reply, Request, Ticket,
+};
+pub use config::Config;
+pub use format::record::describe_batch;
+pub use host::Host;
+pub use job::{Done, Job, JobError, JobKind};
+pub use recovery::{Recovery, RecoveryError};
+pub use report::{CatchUpReport, Counters, PeerReport, Report, ShardReport};
+
+/// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
+type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -1,0 +1,186 @@
+//! Who belongs to a group. It changes only through the group's own log.
+//!
+//! A replica joins as a learner, becomes a voter through a joint configuration, and leaves the
+//! same way back. Its id is never used again, so a message for it cannot reach a successor.
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{Life, NodeId};
+use smallvec::SmallVec;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaId {
+    pub node: NodeId,
+    /// Unique within the group, counted from 1. A message to serial 0 is for any replica.
+    pub serial: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Voter,
+    Learner,
+    /// Votes only in the new half of a joint configuration.
+    Incoming,
+    /// Votes only in the old half.
+    Outgoing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Member {
+    pub id: ReplicaId,
+    /// The disk that holds it. No other disk may take up this id.
+    pub life: Life,
+    pub role: Role,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Membership {
+    pub members: SmallVec<[Member; 3]>,
+    next_serial: u32,
+    /// The newest map acted on. A leader that holds an older one must not move the group back.
+    pub map_version: u64,
+}
+
+impl Member {
+    pub fn votes(&self) -> bool {
+        self.role != Role::Learner
+    }
+}
+
+impl Membership {
+    pub fn founding(nodes: impl Iterator<Item = (NodeId, Life)>) -> Membership {
+        let voter = |((node, life), serial)| Member {
+            id: ReplicaId { node, serial },
+            life,
+            role: Role::Voter,
+        };
+        let members: SmallVec<_> = nodes.zip(1..).map(voter).collect();
+        Membership { next_serial: members.len() as u32 + 1, members, map_version: 1 }
+    }
+
+    pub fn get(&self, id: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.id == id)
+    }
+
+    pub fn voters(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| member.votes())
+    }
+
+    pub fn learners(&self) -> impl Iterator<Item = &Member> {
+        self.members.iter().filter(|member| !member.votes())
+    }
+
+    pub fn is_joint(&self) -> bool {
+        self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
+    }
+
+    /// Whether `id` once belonged and never will again.
+    pub fn has_removed(&self, id: ReplicaId) -> bool {
+        id.serial < self.next_serial && self.get(id).is_none()
+    }
+
+    /// Whether the members that `agree` are a majority: of both halves, if joint.
+    pub fn has_quorum(&self, mut agree: impl FnMut(&Member) -> bool) -> bool {
+        let (mut old_lead, mut new_lead) = (0, 0);
+        for member in self.voters() {
+            let vote = if agree(member) { 1 } else { -1 };
+            old_lead += if member.role == Role::Incoming { 0 } else { vote };
+            new_lead += if member.role == Role::Outgoing { 0 } else { vote };
+        }
+        old_lead > 0 && new_lead > 0
+    }
+
+    pub fn with_learner(&self, node: NodeId, life: Life) -> Membership {
+        let mut next = self.clone();
+        let id = ReplicaId { node, serial: self.next_serial };
+        next.members.push(Member { id, life, role: Role::Learner });
+        next.next_serial += 1;
+        next
+    }
+
+    pub fn without_learner(&self, learner: ReplicaId) -> Membership {
+        let mut next = self.clone();
+        next.members.retain(|member| member.id != learner);
+        next
+    }
+
+    pub fn entering_joint(
+        &self,
+        promote: Option<ReplicaId>,
+        demote: Option<ReplicaId>,
+    ) -> Membership {
+        self.with_roles(|member| match Some(member.id) {
+            id if id == promote => Role::Incoming,
+            id if id == demote => Role::Outgoing,
+            _ => member.role,
+        })
+    }
+
+    /// An outgoing voter stays as a learner: peers that have not heard of this change may still
+    /// need its vote. By the time its removal commits, a majority has heard.
+    pub fn leaving_joint(&self) -> Membership {
+        self.with_roles(|member| match member.role {
+            Role::Voter | Role::Incoming => Role::Voter,
+            Role::Learner | Role::Outgoing => Role::Learner,
+        })
+    }
+
+    fn with_roles(&self, role: impl Fn(&Member) -> Role) -> Membership {
+        let mut next = self.clone();
+        next.members.iter_mut().for_each(|member| member.role = role(member));
+        next
+    }
+
+    /// `next_serial, map_version, count, (node, serial, life, role) * count`
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        out.varint(self.next_serial.into());
+        out.varint(self.map_version);
+        out.varint(self.members.len() as u64);
+        for member in &self.members {
+            member.id.encode(out);
+            out.fixed(member.life.0);
+            out.push(member.role as u8);
+        }
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<Membership, Malformed> {
+        const ROLES: [Role; 4] = [Role::Voter, Role::Learner, Role::Incoming, Role::Outgoing];
+        let (next_serial, map_version) = (input.varint32()?, input.varint()?);
+        let mut membership = Membership { members: SmallVec::new(), next_serial, map_version };
+        for _ in 0..input.byte()? {
+            let (id, life) = (ReplicaId::decode(input)?, Life(input.fixed()?));
+            let role = *ROLES.get(usize::from(input.byte()?)).ok_or(Malformed("unknown role"))?;
+            if !(1..next_serial).contains(&id.serial) || membership.get(id).is_some() {
+                return Err(Malformed("a member's id is not its own"));
+            }
+            membership.members.push(Member { id, life, role });
+        }
+        let has_voters = membership.has_quorum(|_| true);
+        has_voters.then_some(membership).ok_or(Malformed("a group has no voters"))
+    }
+}
+
+impl ReplicaId {
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.node.0.into());
+        out.varint(self.serial.into());
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<ReplicaId, Malformed> {
+        Ok(ReplicaId { node: NodeId(input.varint32()?), serial: input.varint32()? })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_joint_quorum_needs_both_halves() {
+        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let grown = old.with_learner(NodeId(4), Life(0));
+        let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[2].id));
+        let quorum = |nodes: &[u32]| joint.has_quorum(|member| nodes.contains(&member.id.node.0));
+        assert!(quorum(&[1, 2]) && quorum(&[1, 3, 4]));
+        assert!(!quorum(&[1, 3]) && !quorum(&[1, 4]) && !quorum(&[3, 4]));
+    }
+}

@@ -1,0 +1,58 @@
+//! What one lane's replicas produce in a turn, for the host to merge with the other lanes'.
+
+use flotilla_shard::Lookup;
+use flotilla_types::{Error, NodeId, ShardId};
+
+use crate::catch_up::Need;
+use crate::format::message::Message;
+use crate::membership::ReplicaId;
+use crate::report::Counters;
+use crate::{Job, Map, Reply, Ticket};
+
+#[derive(Default)]
+pub struct Outbox {
+    /// For this turn's batch of the shared log.
+    pub records: Vec<u8>,
+    /// Encoded messages, by peer and then by [`Route`].
+    pub messages: Map<NodeId, [Vec<u8>; 3]>,
+    /// The peers that `messages` holds anything for.
+    pub addressed: Vec<NodeId>,
+    pub replies: Vec<(Ticket, Reply)>,
+    pub lookups: Vec<(Ticket, Lookup)>,
+    pub jobs: Vec<Job>,
+    /// What followers now need from catch-up, or `None` when they no longer do.
+    pub needs: Vec<(ShardId, ReplicaId, Option<Need>)>,
+    pub membership_changed: bool,
+    pub counters: Counters,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Now,
+    /// Only once everything written so far, this turn's records included, is durable.
+    AfterSync,
+    Bulk,
+}
+
+impl Outbox {
+    pub fn send(&mut self, route: Route, shard: ShardId, message: &Message) {
+        let routes = self.messages.entry(message.to.node).or_default();
+        if routes.iter().all(Vec::is_empty) {
+            self.addressed.push(message.to.node);
+        }
+        message.encode(shard, &mut routes[route as usize]);
+    }
+
+    pub fn fail(&mut self, ticket: Ticket, error: Error) {
+        self.counters.refused += 1;
+        self.replies.push((ticket, Reply::Failed(error)));
+    }
+}
+
+/// Empties a buffer for the next turn, without keeping what one burst made it grow to.
+pub fn recycle(buffer: &mut Vec<u8>) {
+    buffer.clear();
+    if buffer.capacity() > 128 << 10 {
+        *buffer = Vec::new();
+    }
+}

@@ -1,0 +1,115 @@
+//! Liveness, kept for each neighbouring node instead of each group.
+//!
+//! A peer is up while each side hears the other. That only decides when to hold elections: a wrong
+//! guess costs time, never safety.
+
+use std::time::Duration;
+
+use flotilla_types::{Life, Moment, NodeId};
+
+use crate::Map;
+use crate::format::frame::{Beat, LiveHeader};
+use crate::membership::Member;
+use crate::report::PeerReport;
+
+#[derive(Default)]
+pub struct Peers {
+    peers: Map<NodeId, Peer>,
+    /// Something that replicas act on has changed since they last looked.
+    changed: bool,
+}
+
+#[derive(Debug)]
+pub struct Peer {
+    pub life: Life,
+    pub beat: Beat,
+    pub up_since: Option<Moment>,
+    /// On the awake clock.
+    heard_at: Moment,
+    heard: bool,
+    hears_us: bool,
+}
+
+impl Peers {
+    pub fn up(&self, node: NodeId) -> Option<&Peer> {
+        self.peers.get(&node).filter(|peer| peer.up_since.is_some())
+    }
+
+    /// The node that holds `member`, if it is up and still has the member's disk.
+    pub fn holding(&self, member: &Member) -> Option<&Peer> {
+        self.up(member.id.node).filter(|peer| peer.life == member.life)
+    }
+
+    /// Whether the member's node was last seen with another disk.
+    pub fn has_lost(&self, member: &Member) -> bool {
+        self.peers.get(&member.id.node).is_some_and(|peer| peer.life != member.life)
+    }
+
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|peer| peer.heard)
+    }
+
+    pub fn on_link_up(&mut self, node: NodeId, life: Life, awake: Moment) {
+        let beat = Beat::default();
+        let peer =
+            Peer { life, beat, up_since: None, heard_at: awake, heard: false, hears_us: false };
+        self.peers.insert(node, peer);
+        self.changed = true;
+    }
+
+    /// A broken connection is believed at once. If only the link failed, the peer's other
+    /// followers still hear it and will refuse their pre-votes.
+    pub fn on_link_down(&mut self, node: NodeId) {
+        if let Some(peer) = self.peers.get_mut(&node) {
+            peer.heard = false;
+            self.changed |= peer.up_since.take().is_some();
+        }
+    }
+
+    /// Returns whether this brought the peer up.
+    pub fn on_beat(
+        &mut self,
+        node: NodeId,
+        header: &LiveHeader,
+        now: Moment,
+        awake: Moment,
+    ) -> bool {
+        let Some(peer) = self.peers.get_mut(&node) else { return false };
+        let was_up = peer.up_since.is_some();
+        self.changed |= was_up != header.hears_you || peer.beat.health != header.beat.health;
+        (peer.beat, peer.heard_at) = (header.beat, awake);
+        (peer.heard, peer.hears_us) = (true, header.hears_you);
+        peer.up_since = peer.hears_us.then(|| peer.up_since.unwrap_or(now));
+        !was_up && peer.hears_us
+    }
+
+    /// Gives up on silent peers. Returns the time until the next could be given up on.
+    pub fn suspect(&mut self, awake: Moment, suspect_after: Duration) -> Duration {
+        let mut soonest = suspect_after;
+        for peer in self.peers.values_mut().filter(|peer| peer.heard) {
+            let patience = suspect_after.saturating_sub(awake - peer.heard_at);
+            if patience.is_zero() {
+                peer.heard = false;
+                self.changed |= peer.up_since.take().is_some();
+            } else {
+                soonest = soonest.min(patience);
+            }
+        }
+        soonest
+    }
+
+    pub fn take_changed(&mut self) -> bool {
+        std::mem::take(&mut self.changed)
+    }
+
+    pub fn report(&self, awake: Moment) -> Vec<PeerReport> {
+        let report = |(&node, peer): (&NodeId, &Peer)| PeerReport {
+            node,
+            up: peer.up_since.is_some(),
+            life: peer.life,
+            map_version: peer.beat.map_version,
+            silent_for: awake - peer.heard_at,
+        };
+        self.peers.iter().map(report).collect()
+    }
+}

@@ -1,0 +1,185 @@
+//! Rebuilds the host from the last checkpoint and the shared log after it.
+//!
+//! It writes nothing, so being interrupted changes nothing. Replay only rebuilds each replica's
+//! Raft log and vote; committed entries are then applied by ordinary turns.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_shard::{EngineError, Shard, Slot, View};
+use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::{BatchNo, Now, ShardId};
+
+use crate::checkpoint::Checkpointer;
+use crate::entries::LogSpan;
+use crate::format::record::{Record, Saved, SavedNode};
+use crate::format::{LANES, lane_of, sections};
+use crate::health::Syncs;
+use crate::lane::{Grave, Lane};
+use crate::membership::ReplicaId;
+use crate::replica::Replica;
+use crate::{Config, Cores, Host, Identity, Map};
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoveryError {
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error("the checkpoint and the shared log do not fit together: {0}")]
+    Malformed(#[from] Malformed),
+}
+
+pub struct Recovery {
+    config: Config,
+    me: Identity,
+    seed: u64,
+    view: Arc<dyn View>,
+    node: SavedNode,
+    states: Map<Slot, Shard>,
+    lanes: Vec<LaneReplay>,
+    replayed_bytes: usize,
+    error: Option<Malformed>,
+}
+
+#[derive(Default)]
+struct LaneReplay {
+    /// With whether replay has changed it.
+    shards: Map<ShardId, (Saved, bool)>,
+    sections: Vec<(BatchNo, Bytes)>,
+    /// One past the highest slot that the log mentions.
+    next_slot: u32,
+    error: Option<Malformed>,
+}
+
+impl Recovery {
+    /// `seed` should differ at each start.
+    pub fn begin(
+        config: Config,
+        me: Identity,
+        seed: u64,
+        view: Arc<dyn View>,
+    ) -> Result<Recovery, RecoveryError> {
+        let stored = flotilla_shard::load(&view)?;
+        let mut lanes: Vec<_> = (0..LANES).map(|_| LaneReplay::default()).collect();
+        let mut node = SavedNode::NEW;
+        for (key, bytes) in stored.records {
+            if let Ok(shard) = u32::try_from(key).map(ShardId) {
+                lanes[lane_of(shard)].shards.insert(shard, (Saved::decode(&bytes)?, false));
+            } else if key == SavedNode::KEY {
+                node = SavedNode::decode(&bytes)?;
+            }
+        }
+        let states = stored.shards.into_iter().map(|state| (state.slot(), state)).collect();
+        Ok(Recovery { config, me, seed, view, node, states, lanes, replayed_bytes: 0, error: None })
+    }
+
+    pub fn replay_from(&self) -> BatchNo {
+        self.node.replay_from
+    }
+
+    /// A log that ends before this batch has lost synced data.
+    pub fn must_reach(&self) -> BatchNo {
+        self.node.must_reach
+    }
+
+    /// Call with every batch from [`Self::replay_from`] on, in order.
+    pub fn replay(&mut self, number: BatchNo, payload: Bytes) {
+        self.replayed_bytes += flotilla_wal::footprint(payload.len()) as usize;
+        match sections(&payload) {
+            Ok(sections) => {
+                for (tag, section) in sections {
+                    if let Some(lane) = self.lanes.get_mut(usize::from(tag)) {
+                        lane.sections.push((number, payload.slice_ref(section)));
+                    }
+                }
+            }
+            Err(error) => self.error = Some(error),
+        }
+    }
+
+    /// `last` is the last batch in the log, all of which must be durable by now.
+    pub fn finish(
+        mut self,
+        last: BatchNo,
+        now: Now,
+        cores: &impl Cores,
+    ) -> Result<Host, RecoveryError> {
+        let replay_from = self.node.replay_from;
+        cores.for_each(&mut self.lanes, |lane| lane.error = lane.replay(replay_from).err());
+        if let Some(error) = self.error.or(self.lanes.iter().find_map(|lane| lane.error)) {
+            return Err(error.into());
+        }
+        let mut lanes = Vec::new();
+        for replayed in self.lanes {
+            self.node.next_slot.0 = self.node.next_slot.0.max(replayed.next_slot);
+            let mut lane = Lane::default();
+            for (shard, (Saved { serial, as_of, image }, changed)) in replayed.shards {
+                let Some(image) = image else {
+                    lane.mark_grave(shard, Grave { serial, as_of }, changed);
+                    continue;
+                };
+                // The engine knows nothing of a shard that has never been written to.
+                let state =
+                    self.states.remove(&image.slot).unwrap_or_else(|| Shard::new(image.slot));
+                let id = ReplicaId { node: self.me.node, serial };
+                lane.seat(shard, Replica::recovered(shard, id, image, state, as_of), changed);
+            }
+            lanes.push(lane);
+        }
+        // What is left belonged to replicas since removed or replaced, or to unfinished snapshots.
+        self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
+        let checkpointer = Checkpointer::new(self.node, self.replayed_bytes);
+        let disk = (checkpointer, Syncs::new(last), self.view);
+        Ok(Host::new(self.config, self.me, self.seed, now, lanes, disk))
+    }
+}
+
+impl LaneReplay {
+    fn replay(&mut self, from: BatchNo) -> Result<(), Malformed> {
+        let saved_as_of: Map<_, _> = self.shards.iter().map(|(&id, it)| (id, it.0.as_of)).collect();
+        for (batch, section) in std::mem::take(&mut self.sections) {
+            let mut input = Decoder(&section);
+            while !input.is_empty() {
+                let (shard, serial, record) = Record::decode(&mut input)?;
+                if saved_as_of.get(&shard).is_none_or(|&as_of| batch > as_of) {
+                    let log = LogSpan { oldest: from, checkpoint: from, current: batch };
+                    self.replay_record(shard, serial, record, log)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_record(
+        &mut self,
+        shard: ShardId,
+        serial: u32,
+        record: Record,
+        log: LogSpan,
+    ) -> Result<(), Malformed> {
+        let as_of = log.current;
+        if let Record::Start(image) = record {
+            self.next_slot = self.next_slot.max(image.slot.0.saturating_add(1));
+            self.shards.insert(shard, (Saved { serial, as_of, image: Some(*image) }, true));
+            return Ok(());
+        }
+        let stray = Malformed("a record is for a replica that does not exist");
+        let (saved, changed) =
+            self.shards.get_mut(&shard).filter(|it| it.0.serial == serial).ok_or(stray)?;
+        let image = saved.image.as_mut().ok_or(stray)?;
+        (saved.as_of, *changed) = (as_of, true);
+        match record {
+            Record::Start(_) => unreachable!("handled above"),
+            Record::Vote(vote) => image.vote = vote,
+            Record::Removed => saved.image = None,
+            Record::Entries { first, commit, entries } => {
+                if first <= image.commit || first > image.entries.last() + 1 {
+                    return Err(Malformed("a replica's entries do not follow on"));
+                }
+                image.entries.overwrite_from(first, log);
+                entries.iter().for_each(|entry| image.entries.push(entry));
+                image.commit = image.commit.max(commit.min(image.entries.last()));
+            }
+        }
+        Ok(())
+    }
+}

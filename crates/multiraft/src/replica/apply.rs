@@ -1,0 +1,91 @@
+//! Committed entries take effect, in order, and their clients are answered.
+
+use flotilla_shard::{Applied, Fetched, Slot};
+use flotilla_types::codec::Decoder;
+use flotilla_types::{Effects, Error, Written};
+
+use super::Replica;
+use crate::entries::EntryKind;
+use crate::env::Env;
+use crate::format::message::Body;
+use crate::membership::Membership;
+use crate::outbox::Outbox;
+use crate::{Job, Reply};
+
+/// One visit applies no more, so that a shard with a backlog does not hold up the turn.
+const BYTES_PER_VISIT: usize = 256 << 10;
+
+impl Replica {
+    pub(super) fn can_apply(&self) -> bool {
+        self.consensus.entries().applied() < self.consensus.commit()
+            && !self.fetching
+            && !self.removed
+    }
+
+    pub(super) fn apply_committed(&mut self, env: &Env, out: &mut Outbox) {
+        let mut bytes = 0;
+        while self.can_apply() && bytes < BYTES_PER_VISIT {
+            let index = self.consensus.entries().applied() + 1;
+            let entry = self.consensus.entries().from(index).next().expect("it is committed");
+            bytes += entry.weight();
+            if entry.kind == EntryKind::Membership {
+                let next =
+                    Membership::decode(&mut Decoder(&entry.data)).expect("checked on arrival");
+                self.adopt(next, env, out);
+            } else if !entry.data.is_empty() {
+                let watches = self.lead.as_ref().map(|lead| &lead.watches);
+                let mut appended = |partition: &[u8], log: &[u8], position, value: &[u8]| {
+                    watches.inspect(|watches| watches.notify(partition, log, position, value, out));
+                };
+                match self.state.apply(&entry.data, env.view, &mut appended) {
+                    Applied::Done(outcome) => self.answer(index, outcome, env, out),
+                    Applied::Needs(fetch) => {
+                        self.fetching = true;
+                        return out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                    }
+                }
+            }
+            self.consensus.mark_next_applied();
+            out.counters.entries_applied += 1;
+        }
+    }
+
+    pub(super) fn on_fetched(&mut self, slot: Slot, fetched: Fetched) {
+        // A snapshot may have replaced the state that asked.
+        if slot == self.state.slot() {
+            self.state.supply(fetched);
+            self.fetching = false;
+        }
+    }
+
+    /// Proposals end with the leadership that made them, so an index alone identifies one.
+    fn answer(&mut self, index: u64, outcome: Result<Effects, Error>, env: &Env, out: &mut Outbox) {
+        let Some(lead) = &mut self.lead else { return };
+        let Some(proposal) = lead.proposals.pop_front_if(|it| it.index == index) else { return };
+        let (shard, term, leader) = (self.shard, lead.term, env.me.node);
+        let written = |effects| Reply::Written(Written { effects, shard, term, leader });
+        out.replies.push((proposal.ticket, outcome.map_or_else(Reply::Failed, written)));
+        out.counters.writes += 1;
+        out.counters.commit_micros += (env.now - proposal.proposed_at).as_micros() as u64;
+    }
+
+    fn adopt(&mut self, next: Membership, env: &Env, out: &mut Outbox) {
+        out.membership_changed = true;
+        if self.lead.is_some() {
+            let leaving: Vec<_> =
+                self.others().filter(|it| next.get(it.id).is_none()).copied().collect();
+            for member in leaving {
+                self.end_lag(member.id, out);
+                self.tell(member.id, Body::Removed, out);
+            }
+        }
+        self.consensus.change_membership(&self.membership, &next);
+        self.membership = next;
+        self.removed |= self.membership.has_removed(self.id);
+        if self.lead.is_some() && !self.is_voter() {
+            // Raft would carry on leading, and panic at its own removal.
+            self.consensus.stand_down();
+            self.track_leadership(env, out);
+        }
+    }
+}

@@ -1,0 +1,183 @@
+//! Write first, speak after: the rules that keep an acknowledged write from being lost.
+//!
+//! 1. Whatever Raft changed during a visit goes into that turn's batch of the shared log.
+//! 2. A vote, a request for one, or an acknowledgement is held until that batch is synced.
+//! 3. A leader sends entries while its own sync is under way, provided that its term is durable.
+//!    Its copy counts toward a majority only once synced.
+
+use flotilla_shard::Shard;
+use flotilla_types::{BatchNo, Error, ShardId};
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::entries::{Entries, EntryId};
+use crate::env::Env;
+use crate::format::frame::SnapshotHeader;
+use crate::format::message::{Body, Message};
+use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
+use crate::membership::{Membership, ReplicaId};
+use crate::outbox::{Outbox, Route};
+
+/// What a replica has handed to the shared log.
+pub struct Durability {
+    vote: Vote,
+    vote_batch: BatchNo,
+    last_batch: BatchNo,
+    /// The last entry of each batch that is not yet known to be synced.
+    unsynced: SmallVec<[(BatchNo, EntryId); 1]>,
+}
+
+impl Durability {
+    fn new(vote: Vote, batch: BatchNo) -> Durability {
+        Durability { vote, vote_batch: batch, last_batch: batch, unsynced: SmallVec::new() }
+    }
+}
+
+impl Replica {
+    /// A replica read back from the disk, whose last record was in batch `as_of`.
+    pub fn recovered(
+        shard: ShardId,
+        id: ReplicaId,
+        image: Image,
+        state: Shard,
+        as_of: BatchNo,
+    ) -> Self {
+        let disk = Durability::new(image.vote, as_of);
+        Replica::new(shard, id, image, state, disk)
+    }
+
+    /// One of a new cluster's first replicas. All of them begin after the same imaginary entry.
+    pub fn found(
+        shard: ShardId,
+        membership: Membership,
+        state: Shard,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let me = membership.members.iter().find(|member| member.id.node == env.me.node);
+        let id = me.expect("a node founds only its own replicas").id;
+        let entries = Entries::new(EntryId { term: 1, index: 1 });
+        let vote = Vote { term: 1, candidate: None };
+        let image = Image { slot: state.slot(), vote, commit: 1, membership, entries };
+        Replica::start(shard, id, image, state, env, out)
+    }
+
+    /// A replica made from a snapshot whose `state` is already durable. It takes the place of
+    /// `earlier`, and keeps that one's promise if it is the same member.
+    pub fn from_snapshot(
+        header: &SnapshotHeader,
+        state: Shard,
+        earlier: Option<&Replica>,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let promised = earlier.filter(|it| it.id == header.to).map(|it| it.consensus.vote());
+        let vote = promised.filter(|vote| vote.term >= header.term);
+        let image = Image {
+            slot: state.slot(),
+            vote: vote.unwrap_or(Vote { term: header.term, candidate: None }),
+            commit: header.applied.index,
+            membership: header.membership.clone(),
+            entries: Entries::new(header.applied),
+        };
+        Replica::start(header.shard, header.to, image, state, env, out)
+    }
+
+    /// A log that reaches the snapshot must be kept: what follows may have been acknowledged.
+    pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
+        if header.to != self.id {
+            return header.to.serial > self.id.serial;
+        }
+        header.applied.index > self.consensus.commit() && !self.consensus.holds(header.applied)
+    }
+
+    fn start(
+        shard: ShardId,
+        id: ReplicaId,
+        image: Image,
+        state: Shard,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let replica = Replica::recovered(shard, id, image, state, env.log.current);
+        replica.records(out).start(replica.image());
+        replica
+    }
+
+    /// Answers everyone who waits on this replica, before it is removed or replaced.
+    pub fn close(&mut self, env: &Env, out: &mut Outbox) {
+        self.consensus.stand_down();
+        self.track_leadership(env, out);
+        self.waiting.fail_all(Error::NotLeader { leader: None }, out);
+    }
+
+    pub fn records<'a>(&self, out: &'a mut Outbox) -> RecordWriter<'a> {
+        RecordWriter { out: &mut out.records, shard: self.shard, serial: self.id.serial }
+    }
+
+    /// This replica's record for a checkpoint. Call it between visits.
+    pub fn save(&self) -> Vec<u8> {
+        Saved::encode(self.id.serial, self.disk.last_batch, Some(self.image()))
+    }
+
+    /// Changes whenever [`Self::save`] has something new to say that matters.
+    pub fn progress(&self) -> (BatchNo, u64) {
+        (self.disk.last_batch, self.consensus.entries().applied())
+    }
+
+    /// Only a leader acts on its own sync. A follower's acknowledgements are released by the link,
+    /// and it learns of the sync at its next visit.
+    pub fn awaits_sync_of(&self, batch: BatchNo) -> bool {
+        self.lead.is_some() && self.disk.last_batch == batch
+    }
+
+    pub(super) fn has_synced_vote(&self, env: &Env) -> bool {
+        self.disk.vote_batch <= env.synced
+    }
+
+    fn image(&self) -> ImageRef<'_> {
+        ImageRef {
+            slot: self.state.slot(),
+            vote: self.disk.vote,
+            commit: self.consensus.commit(),
+            membership: &self.membership,
+            entries: self.consensus.entries(),
+        }
+    }
+
+    pub(super) fn note_synced(&mut self, synced: BatchNo) {
+        let done = self.disk.unsynced.iter().take_while(|(batch, _)| *batch <= synced).count();
+        if let Some((_, through)) = self.disk.unsynced.drain(..done).next_back() {
+            self.consensus.on_durable(through);
+        }
+    }
+
+    pub(super) fn record_changes(&mut self, env: &Env, out: &mut Outbox) {
+        let batch = env.log.current;
+        let vote = self.consensus.vote();
+        if vote != self.disk.vote {
+            self.records(out).vote(vote);
+            (self.disk.vote, self.disk.vote_batch, self.disk.last_batch) = (vote, batch, batch);
+        }
+        if let Some(first) = self.consensus.take_new_entries(env.log) {
+            // The commit index goes with the entries. So a replica that holds one change of
+            // membership never forgets that the change before it committed.
+            let entries = self.consensus.entries().from(first);
+            self.records(out).entries(first, self.consensus.commit(), entries);
+            self.disk.last_batch = batch;
+            // An earlier sync says nothing about entries that have just been replaced.
+            self.disk.unsynced.retain(|(_, last)| last.index < first);
+            self.disk.unsynced.push((batch, self.consensus.last()));
+        }
+    }
+
+    pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
+        let (vote_synced, all_synced) =
+            (self.has_synced_vote(env), self.disk.last_batch <= env.synced);
+        for message in self.consensus.take_messages(self.replicated) {
+            let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
+            let may_go = all_synced || (is_append && vote_synced);
+            out.send(if may_go { Route::Now } else { Route::AfterSync }, self.shard, &message);
+        }
+    }
+}

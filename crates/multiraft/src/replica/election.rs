@@ -1,0 +1,188 @@
+//! Finding a leader.
+//!
+//! A follower has no timer while its leader's node is up. When that node goes quiet, the survivors
+//! campaign in the order that the map ranks them, so the usual election has one candidate and a
+//! dead node's groups spread over all its neighbours. Pre-votes keep a replica that is merely out
+//! of touch from disturbing a healthy leader.
+
+use std::time::Duration;
+
+use flotilla_types::Moment;
+
+use super::Replica;
+use crate::consensus::Standing;
+use crate::env::Env;
+use crate::format::message::{Ballot, Body, Message};
+use crate::membership::{Member, ReplicaId};
+use crate::outbox::Outbox;
+
+/// Each rank's head start over the next. More than a beat, the most by which two survivors can
+/// differ on when their leader fell silent, plus the time that an election takes.
+const STAGGER: Duration = Duration::from_millis(300);
+/// Doubles with each try. A first pre-vote often comes just before the voter notices the failure.
+const FIRST_RETRY: Duration = Duration::from_millis(40);
+const LONGEST_RETRY: Duration = Duration::from_millis(800);
+/// How long a real election may take, and up to as long again, before another begins.
+const BALLOT_TIME: Duration = Duration::from_millis(500);
+/// How often a replica that the map no longer wants asks whether it has been removed.
+const ORPHAN_INTERVAL: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct Election {
+    campaign_at: Option<Moment>,
+    ask_if_removed_at: Option<Moment>,
+    tries: u8,
+    /// The term that a leader handed over to this replica.
+    handed_term: u64,
+}
+
+impl Election {
+    pub fn wake_at(&self) -> Moment {
+        let timers = [self.campaign_at, self.ask_if_removed_at];
+        timers.into_iter().flatten().min().unwrap_or(Moment::NEVER)
+    }
+
+    pub fn was_handed(&self, term: u64) -> bool {
+        self.handed_term == term
+    }
+}
+
+impl Replica {
+    pub(super) fn seek_leader(&mut self, env: &Env, out: &mut Outbox) {
+        if self.lead.is_some() {
+            return;
+        }
+        if let Some(review) = env.review {
+            for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
+                self.tell(member.id, Body::NotLeading, out);
+            }
+        }
+        match self.consensus.leader() {
+            Some(leader) if env.peers.up(leader.node).is_some() => {
+                self.election = Election::default();
+                return;
+            }
+            Some(_) => self.consensus.stand_down(),
+            None => {}
+        }
+        self.ask_if_removed(env, out);
+        self.campaign_when_due(env);
+        self.track_leadership(env, out);
+    }
+
+    fn campaign_when_due(&mut self, env: &Env) {
+        // Each of these changes only with an event that brings another visit.
+        if !self.is_voter() || env.health.disk_stalled || !self.reaches_quorum(env) {
+            (self.election.campaign_at, self.election.tries) = (None, 0);
+            return;
+        }
+        let due = self.election.campaign_at.unwrap_or_else(|| env.now + STAGGER * self.rank(env));
+        self.election.campaign_at = Some(due);
+        if due > env.now {
+            return;
+        }
+        if self.consensus.standing() == Standing::Candidate && !self.has_synced_vote(env) {
+            // Our requests have not even left yet.
+            return self.await_ballot(env);
+        }
+        self.consensus.campaign();
+        let pause = (FIRST_RETRY * (1 << self.election.tries.min(5))).min(LONGEST_RETRY);
+        self.election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
+        self.election.tries = self.election.tries.saturating_add(1);
+    }
+
+    /// How many voters in reach should campaign before this one.
+    fn rank(&self, env: &Env) -> u32 {
+        let Some(me) = self.membership.get(self.id) else { return 0 };
+        let mine = self.precedence(me, env);
+        let rivals = self.membership.voters().filter(|voter| env.is_up(voter));
+        rivals.filter(|voter| self.precedence(voter, env) < mine).count() as u32
+    }
+
+    /// Lowest first. A node that would rather not lead goes last but still campaigns, since its log
+    /// may be the only one that can win.
+    pub(super) fn precedence(&self, member: &Member, env: &Env) -> impl Ord + use<> {
+        let willing = env.health_of(member).is_some_and(|health| health.is_willing());
+        let place = env.target(self.shard).iter().position(|&node| node == member.id.node);
+        (!willing, place.unwrap_or(usize::MAX), member.id.serial)
+    }
+
+    fn await_ballot(&mut self, env: &Env) {
+        self.election.campaign_at = Some(env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env));
+    }
+
+    pub(super) fn on_vote_request(&mut self, message: Message, env: &Env, out: &mut Outbox) {
+        let Body::Vote { ballot, last, .. } = message.body else { return };
+        let (candidate, term) = (message.from, self.consensus.term());
+        if self.lead.is_some() && ballot == Ballot::Trial {
+            return self.ping(candidate, out);
+        }
+        if self.consensus.leader().is_some_and(|leader| env.peers.up(leader.node).is_none()) {
+            self.consensus.stand_down();
+        }
+        self.consensus.step(message);
+        if self.consensus.leader().is_some() {
+            return;
+        }
+        let (granted, standing) = (self.consensus.just_granted(), self.consensus.standing());
+        if ballot != Ballot::Trial {
+            if granted || self.consensus.term() > term {
+                self.await_ballot(env);
+            }
+        } else if granted {
+            self.make_way_for(candidate, last > self.consensus.last(), env);
+        } else if standing == Standing::Follower && last < self.consensus.last() {
+            // The first in rank cannot win, so there is no point in waiting for it.
+            self.election.campaign_at = Some(env.now);
+        }
+    }
+
+    /// Of two replicas that ask for pre-votes at once, exactly one stops, so the vote is not split.
+    fn make_way_for(&mut self, candidate: ReplicaId, has_better_log: bool, env: &Env) {
+        let precedence = |id| self.membership.get(id).map(|member| self.precedence(member, env));
+        if self.consensus.standing() == Standing::Sounding {
+            if !has_better_log && precedence(self.id) < precedence(candidate) {
+                return;
+            }
+            self.consensus.stand_down();
+        }
+        let not_before = env.now + STAGGER + self.jitter(STAGGER, env);
+        self.election.campaign_at = self.election.campaign_at.max(Some(not_before));
+    }
+
+    pub(super) fn on_voted(&mut self, message: Message, env: &Env) {
+        let term = self.consensus.term();
+        self.consensus.step(message);
+        if self.consensus.standing() == Standing::Candidate && self.consensus.term() > term {
+            self.await_ballot(env);
+        }
+    }
+
+    pub(super) fn on_take_over(&mut self, message: Message, env: &Env) {
+        self.consensus.step(message);
+        if self.consensus.standing() == Standing::Candidate {
+            self.election.handed_term = self.consensus.term();
+            self.await_ballot(env);
+        }
+    }
+
+    pub(super) fn on_not_leading(&mut self, message: &Message) {
+        if self.consensus.leader() == Some(message.from) && message.term >= self.consensus.term() {
+            self.consensus.stand_down();
+        }
+    }
+
+    /// A replica that was away while its group moved may know none of the present members. Any
+    /// message from a removed replica is answered with `Removed`.
+    fn ask_if_removed(&mut self, env: &Env, out: &mut Outbox) {
+        let target = env.target(self.shard);
+        if target.is_empty() || target.contains(&env.me.node) {
+            self.election.ask_if_removed_at = None;
+        } else if self.election.ask_if_removed_at.is_none_or(|due| due <= env.now) {
+            self.election.ask_if_removed_at = Some(env.now + ORPHAN_INTERVAL);
+            for &node in target {
+                self.tell(ReplicaId { node, serial: 0 }, Body::NotLeading, out);
+            }
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Moving leadership on purpose: off an unfit node, back to the preferred one, or to even out load.
+//!
+//! The map deals preferred leaders out evenly, so going home balances by count with no
+//! coordination and nothing to oscillate between. Only a hot shard stays away from a busy home.
+//!
+//! A handover fails no request. The leader stops proposing, finishes what it has begun, and only
+//! then tells its successor to campaign. Requests that arrive meanwhile wait and are redirected.
+
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use flotilla_types::Moment;
+
+use super::Replica;
+use crate::env::Env;
+use crate::format::message::Body;
+use crate::health::Health;
+use crate::membership::{Member, ReplicaId, Role};
+use crate::outbox::Outbox;
+
+const HANDOVER_TIME: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A node must have been up, and a leader have led, this long before leadership moves by choice.
+const STEADY_TIME: Duration = Duration::from_secs(2);
+/// Below this many requests a second, a node's load is not worth evening out.
+const BUSY_LOAD: u64 = 5000;
+
+pub struct Handover {
+    to: ReplicaId,
+    told: bool,
+    pub abandon_at: Moment,
+}
+
+impl Replica {
+    pub(super) fn hand_over(&mut self, env: &Env, out: &mut Outbox) {
+        let lead = self.leading();
+        if lead.handover.take_if(|handover| handover.abandon_at <= env.now).is_some() {
+            lead.next_handover_at = env.now + RETRY_AFTER;
+        }
+        if let Some(to) = self.forced_successor(env) {
+            self.begin_handover(to, env);
+        }
+        let Some(Handover { to, told: false, .. }) = self.leading().handover else { return };
+        let last = self.consensus.last().index;
+        if self.membership.get(to).is_some()
+            && self.consensus.entries().applied() == last
+            && self.consensus.follower(to).matched == last
+        {
+            self.ping(to, out);
+            self.tell(to, Body::TakeOver, out);
+            self.leading().handover.as_mut().expect("just seen").told = true;
+        }
+    }
+
+    fn begin_handover(&mut self, to: ReplicaId, env: &Env) {
+        let lead = self.leading();
+        if lead.handover.is_none() && lead.next_handover_at <= env.now {
+            lead.handover = Some(Handover { to, told: false, abandon_at: env.now + HANDOVER_TIME });
+        }
+    }
+
+    /// The best voter that has caught up, is not on its way out, and is `acceptable`.
+    fn successor(
+        &self,
+        env: &Env,
+        acceptable: impl Fn(&Member, Health) -> bool,
+    ) -> Option<ReplicaId> {
+        self.others()
+            .filter(|member| matches!(member.role, Role::Voter | Role::Incoming))
+            .filter(|member| self.is_sound(member, env))
+            .filter(|member| env.health_of(member).is_some_and(|it| acceptable(member, it)))
+            .min_by_key(|member| self.precedence(member, env))
+            .map(|member| member.id)
+    }
+
+    fn forced_successor(&self, env: &Env) -> Option<ReplicaId> {
+        let misplaced = self.lead.as_ref().is_some_and(|lead| lead.misplaced);
+        if env.health.is_unfit()
+            && let Some(to) = self.successor(env, |_, it| !it.is_unfit())
+        {
+            Some(to)
+        } else if misplaced && self.is_in_the_way(env) {
+            let target = env.target(self.shard);
+            self.successor(env, |member, _| {
+                target.contains(&member.id.node) || self.membership.is_joint()
+            })
+        } else {
+            None
+        }
+    }
+
+    /// Looks for a better place for this leadership, given the shard's requests a second. Returns
+    /// whether to look again soon.
+    pub(super) fn balance(&mut self, load: u64, env: &Env) -> bool {
+        let home = env.target(self.shard).first().copied();
+        let is_steady = |since: Moment| since + STEADY_TIME <= env.now;
+        let peer = |member: &Member| env.peers.holding(member);
+        let is_ready = |member: &Member, health: Health| {
+            health.is_willing() && peer(member).and_then(|it| it.up_since).is_some_and(is_steady)
+        };
+        let load_with_ours = |member: &Member| peer(member).map_or(0, |it| it.beat.load) + load;
+        let is_hot = |percent| env.load >= BUSY_LOAD && load * 100 >= env.load * percent;
+
+        // The gap between these two thresholds keeps a shard that was shed from coming back.
+        let going_home = self.successor(env, |member, health| {
+            let has_room = !is_hot(1) || load_with_ours(member) * 100 <= env.load * 115;
+            Some(member.id.node) == home && is_ready(member, health) && has_room
+        });
+        let shedding = || {
+            let is_far_lighter = |member: &Member| load_with_ours(member) * 130 < env.load * 100;
+            let to =
+                self.successor(env, |it, health| is_ready(it, health) && is_far_lighter(it))?;
+            (is_hot(2) && env.shed_permit.swap(false, Ordering::Relaxed)).then_some(to)
+        };
+        let has_settled = self.lead.as_ref().is_some_and(|lead| is_steady(lead.since));
+        if has_settled && let Some(to) = going_home.or_else(shedding) {
+            self.begin_handover(to, env);
+        }
+        let home_is_willing = self.others().any(|member| {
+            Some(member.id.node) == home && env.health_of(member).is_some_and(Health::is_willing)
+        });
+        home_is_willing || env.health.is_unfit()
+    }
+}

@@ -1,0 +1,204 @@
+//! A leader's side of catching up one follower.
+//!
+//! When a follower needs an entry that is no longer cached, Raft stops sending to it and the
+//! replica files a [`Need`]. The host meets it, within the receiver's budget, from the shared log or
+//! with a snapshot. Meanwhile the cache holds on to the newest entries, and Raft takes over again
+//! when the follower reaches them.
+
+use std::sync::Arc;
+
+use flotilla_shard::{SnapshotReader, View};
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::catch_up::{Need, Source};
+use crate::entries::{Entry, EntryId};
+use crate::env::Env;
+use crate::format::frame::{SnapshotHeader, Urgency};
+use crate::format::message::{Body, Message};
+use crate::membership::ReplicaId;
+use crate::outbox::{Outbox, Route};
+
+/// Only for estimating the time left.
+const TYPICAL_ENTRY_BYTES: u64 = 200;
+
+pub struct Lag {
+    pub to: ReplicaId,
+    /// The last entry sent, or covered by the snapshot. `None` until the snapshot is taken.
+    sent: Option<EntryId>,
+    from_log: bool,
+}
+
+impl Replica {
+    fn lag(&self, id: ReplicaId) -> Option<&Lag> {
+        self.lead.as_ref()?.lags.iter().find(|lag| lag.to == id)
+    }
+
+    fn lag_mut(&mut self, id: ReplicaId) -> Option<&mut Lag> {
+        self.lead.as_mut()?.lags.iter_mut().find(|lag| lag.to == id)
+    }
+
+    pub(super) fn is_lagging(&self, id: ReplicaId) -> bool {
+        self.lag(id).is_some()
+    }
+
+    pub(super) fn awaits_snapshot(&self, id: ReplicaId) -> bool {
+        self.lag(id).is_some_and(|lag| lag.sent.is_none())
+    }
+
+    /// Starts or ends the follower's catch-up, as its position calls for.
+    pub(super) fn feed(&mut self, id: ReplicaId, env: &Env, out: &mut Outbox) {
+        let first_cached = self.consensus.entries().first_cached();
+        if let Some(lag) = self.lag(id) {
+            let matched = self.consensus.follower(id).matched;
+            let installed = !lag.from_log && lag.sent.is_some_and(|sent| matched >= sent.index);
+            if !installed && matched + 1 < first_cached {
+                return;
+            }
+            self.end_lag(id, out);
+        }
+        let follower = self.consensus.follower(id);
+        if follower.next >= first_cached || follower.paused {
+            return;
+        }
+        let entries = self.consensus.entries();
+        let previous = entries.id_at(follower.next - 1);
+        match previous.filter(|_| entries.locate(follower.next).is_some()) {
+            None => self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out),
+            // Entries in flight may have been lost, so go back to what it has acknowledged.
+            Some(_) if follower.streaming && follower.matched + 1 < follower.next => {
+                self.consensus.resume(id);
+                self.feed(id, env, out);
+            }
+            Some(sent) if follower.matched == sent.index => {
+                self.begin_lag(Lag { to: id, sent: Some(sent), from_log: true }, env, out);
+            }
+            // So far this is only a guess at where our logs part.
+            Some(guess) => {
+                self.tell(id, self.append_after(guess, SmallVec::new()), out);
+                self.consensus.pause(id);
+            }
+        }
+    }
+
+    fn begin_lag(&mut self, lag: Lag, env: &Env, out: &mut Outbox) {
+        self.consensus.suspend(lag.to);
+        out.needs.push((self.shard, lag.to, Some(self.need(&lag, env))));
+        self.leading().lags.push(lag);
+    }
+
+    pub(super) fn end_lag(&mut self, id: ReplicaId, out: &mut Outbox) {
+        if self.is_lagging(id) {
+            self.leading().lags.retain(|lag| lag.to != id);
+            out.needs.push((self.shard, id, None));
+            self.consensus.resume(id);
+        }
+    }
+
+    fn need(&self, lag: &Lag, env: &Env) -> Need {
+        let is_sound = |member: &_| self.is_sound(member, env);
+        let urgency = if !self.membership.has_quorum(is_sound) {
+            Urgency::Stalled
+        } else if !self.membership.voters().all(is_sound) {
+            Urgency::AtRisk
+        } else {
+            Urgency::Spare
+        };
+        let entries = self.consensus.entries();
+        let (source, first) = match lag.sent.filter(|_| lag.from_log) {
+            Some(sent) => {
+                let batch = entries.locate(sent.index + 1).unwrap_or_default();
+                (Source::Log { index: sent.index + 1, batch }, sent.index)
+            }
+            None => (Source::Snapshot, 0),
+        };
+        Need { source, urgency, bytes: entries.last().saturating_sub(first) * TYPICAL_ENTRY_BYTES }
+    }
+
+    fn append_after(&self, previous: EntryId, entries: SmallVec<[Entry; 1]>) -> Body {
+        let (commit, replicated) = (self.consensus.commit(), self.replicated);
+        Body::Append { previous, commit, replicated, entries }
+    }
+
+    /// Refreshes each need, and asks again for an acknowledgement that may have been lost. Returns
+    /// whether any follower lags.
+    pub(super) fn nudge_lagging(&self, env: &Env, out: &mut Outbox) -> bool {
+        let lags = self.lead.as_ref().map_or(&[][..], |lead| &lead.lags);
+        for lag in lags {
+            out.needs.push((self.shard, lag.to, Some(self.need(lag, env))));
+            if let Some(sent) = lag.sent {
+                self.tell(lag.to, self.append_after(sent, SmallVec::new()), out);
+            }
+        }
+        !lags.is_empty()
+    }
+
+    pub(super) fn on_absent(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
+        let id = message.from;
+        if self.consensus.leader() == Some(id) {
+            return self.consensus.stand_down();
+        }
+        let is_reachable = self.membership.get(id).is_some_and(|member| env.is_up(member));
+        // A replica that has acknowledged something and is now gone must not be made again.
+        if self.lead.is_some()
+            && is_reachable
+            && !self.is_lagging(id)
+            && self.consensus.follower(id).matched == 0
+        {
+            self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out);
+        }
+    }
+
+    /// The shared log also holds entries that were later replaced. An index and a term identify an
+    /// entry, so those are the ones whose term is not ours.
+    pub(super) fn on_scanned(&mut self, to: ReplicaId, found: Vec<(u64, Entry)>, out: &mut Outbox) {
+        let Some(&Lag { sent: Some(previous), from_log: true, .. }) = self.lag(to) else { return };
+        let (mut last, mut entries) = (previous, SmallVec::new());
+        for (index, entry) in found {
+            let id = EntryId { term: entry.term, index };
+            if index == last.index + 1 && self.consensus.entries().id_at(index) == Some(id) {
+                entries.push(entry);
+                last = id;
+            }
+        }
+        if last != previous {
+            out.send(
+                Route::Bulk,
+                self.shard,
+                &self.message(to, self.append_after(previous, entries)),
+            );
+            self.lag_mut(to).expect("just seen").sent = Some(last);
+        }
+    }
+
+    pub(super) fn on_catch_up_failed(
+        &mut self,
+        to: ReplicaId,
+        log_gone: bool,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if self.is_lagging(to) {
+            self.end_lag(to, out);
+            if log_gone {
+                self.begin_lag(Lag { to, sent: None, from_log: false }, env, out);
+            }
+        }
+    }
+
+    /// Captures the state for `to`, if it still waits for a snapshot.
+    pub fn take_snapshot(
+        &mut self,
+        to: ReplicaId,
+        view: &Arc<dyn View>,
+    ) -> Option<(SnapshotHeader, SnapshotReader)> {
+        let applied = self.consensus.entries().applied_id();
+        self.lag_mut(to).filter(|lag| !lag.from_log)?.sent = Some(applied);
+        // From now on the cache keeps what follows the snapshot.
+        self.replicated = 0;
+        let (shard, from, term) = (self.shard, self.id, self.consensus.term());
+        let membership = self.membership.clone();
+        let header = SnapshotHeader { shard, from, to, term, applied, membership };
+        Some((header, self.state.snapshot(view)))
+    }
+}

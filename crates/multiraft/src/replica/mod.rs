@@ -1,0 +1,266 @@
+//! One member of one group.
+//!
+//! A replica is visited only when something has happened to it. A visit hands it each [`Event`]
+//! and then calls [`Replica::advance`], which does whatever has become possible.
+
+mod apply;
+mod durability;
+mod election;
+mod handover;
+mod lagging;
+mod leadership;
+mod reads;
+mod reconfigure;
+mod replication;
+mod requests;
+mod watches;
+
+use std::hash::BuildHasher;
+use std::time::Duration;
+
+use flotilla_shard::{Command, Fetched, Shard, Slot};
+use flotilla_types::{Moment, ShardId};
+
+use self::durability::Durability;
+use self::election::Election;
+use self::leadership::Leadership;
+use self::requests::Waiting;
+use crate::consensus::{Consensus, Scratch};
+use crate::entries::Entry;
+use crate::env::Env;
+use crate::format::message::{Body, Message};
+use crate::format::record::Image;
+use crate::membership::{Member, Membership, ReplicaId};
+use crate::outbox::{Outbox, Route};
+use crate::report::{Report, ShardReport};
+use crate::{Channel, Request, Ticket};
+
+pub struct Replica {
+    shard: ShardId,
+    id: ReplicaId,
+    consensus: Consensus,
+    /// As of the last applied entry.
+    membership: Membership,
+    state: Shard,
+    /// The next entry cannot be applied until a read of the engine returns.
+    fetching: bool,
+    /// Its removal has committed, and the lane will bury it after this visit.
+    removed: bool,
+    /// Every follower in touch with the leader has the entries up to here.
+    replicated: u64,
+    disk: Durability,
+    election: Election,
+    /// Invariant: present exactly while Raft says that this replica leads.
+    lead: Option<Box<Leadership>>,
+    waiting: Waiting,
+}
+
+pub enum Event {
+    Message(Message, Channel),
+    Request(Request),
+    Unwatch(Ticket),
+    Fetched(Slot, Fetched),
+    Chores(Vec<Command>),
+    /// Entries and their indexes, found in the shared log for a follower that lags.
+    Scanned {
+        to: ReplicaId,
+        entries: Vec<(u64, Entry)>,
+    },
+    /// The catch-up of `to` cannot finish as it was begun.
+    CatchUpFailed {
+        to: ReplicaId,
+        log_gone: bool,
+    },
+}
+
+/// What a replica adds to its node's gauges.
+#[derive(Clone, Copy, Default)]
+pub struct Footprint {
+    pub leads: bool,
+    pub leaderless: bool,
+    pub buffered_bytes: usize,
+    pub cached_bytes: usize,
+}
+
+impl Replica {
+    fn new(shard: ShardId, id: ReplicaId, image: Image, state: Shard, disk: Durability) -> Self {
+        let Image { vote, commit, membership, entries, .. } = image;
+        Replica {
+            shard,
+            id,
+            replicated: 0,
+            consensus: Consensus::new(id, vote, commit, &membership, entries),
+            membership,
+            state,
+            fetching: false,
+            removed: false,
+            disk,
+            election: Election::default(),
+            lead: None,
+            waiting: Waiting::default(),
+        }
+    }
+
+    pub fn begin_visit(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
+        self.consensus.swap_scratch(scratch);
+        self.note_synced(env.synced);
+        self.track_leadership(env, out);
+    }
+
+    pub fn handle(&mut self, event: Event, env: &Env, out: &mut Outbox) {
+        match event {
+            Event::Message(message, channel) => self.on_message(message, channel, env, out),
+            Event::Request(request) => self.on_request(request, env, out),
+            Event::Unwatch(ticket) => self.lead.iter_mut().for_each(|l| l.watches.remove(ticket)),
+            Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
+            Event::Chores(commands) => self.on_chores(commands, env),
+            Event::Scanned { to, entries } => self.on_scanned(to, entries, out),
+            Event::CatchUpFailed { to, log_gone } => {
+                self.on_catch_up_failed(to, log_gone, env, out)
+            }
+        }
+    }
+
+    /// Ends a visit.
+    pub fn advance(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
+        self.keep_quorum(env, out);
+        self.seek_leader(env, out);
+        self.record_changes(env, out);
+        self.apply_committed(env, out);
+        if self.lead.is_some() {
+            self.lead_on(env, out);
+            self.record_changes(env, out);
+        } else {
+            self.turn_waiting_away(env, out);
+        }
+        self.send_messages(env, out);
+        self.consensus.evict(self.replicated, env.entry_window_bytes);
+        self.consensus.swap_scratch(scratch);
+    }
+
+    /// When to visit next, if nothing happens before.
+    pub fn wake_at(&self, now: Moment) -> Moment {
+        if self.can_apply() {
+            return now;
+        }
+        match &self.lead {
+            Some(lead) => lead.wake_at(),
+            None => self.election.wake_at().min(self.waiting.parked_until()),
+        }
+    }
+
+    fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
+        if message.body == Body::Removed {
+            self.removed |= message.to == self.id;
+            return;
+        }
+        if self.membership.has_removed(message.from) {
+            return self.tell(message.from, Body::Removed, out);
+        }
+        if message.to != self.id {
+            return answer_absent(self.shard, &message, out);
+        }
+        match message.body {
+            Body::Append { .. } | Body::Ping { .. } => self.on_leader(message, channel, env),
+            Body::Appended { .. } | Body::Rejected { .. } | Body::Pong { .. } => {
+                self.on_follower(message, out)
+            }
+            Body::Vote { .. } => self.on_vote_request(message, env, out),
+            Body::Voted { .. } => self.on_voted(message, env),
+            Body::TakeOver => self.on_take_over(message, env),
+            Body::NotLeading => self.on_not_leading(&message),
+            Body::Confirm { round } => self.on_confirm(&message, round, out),
+            Body::Confirmed { round } => self.on_confirmed(&message, round),
+            Body::Absent => self.on_absent(&message, env, out),
+            Body::Removed => unreachable!("handled above"),
+        }
+        self.track_leadership(env, out);
+    }
+
+    /// Sends something that promises nothing about our disk.
+    fn tell(&self, to: ReplicaId, body: Body, out: &mut Outbox) {
+        out.send(Route::Now, self.shard, &self.message(to, body));
+    }
+
+    fn message(&self, to: ReplicaId, body: Body) -> Message {
+        Message { from: self.id, to, term: self.consensus.term(), body }
+    }
+
+    fn others(&self) -> impl Iterator<Item = &Member> {
+        self.membership.members.iter().filter(|member| member.id != self.id)
+    }
+
+    fn is_voter(&self) -> bool {
+        self.membership.get(self.id).is_some_and(Member::votes)
+    }
+
+    fn reaches_quorum(&self, env: &Env) -> bool {
+        self.membership.has_quorum(|member| env.is_up(member))
+    }
+
+    /// Below `span`, and different for each node, shard and moment.
+    fn jitter(&self, span: Duration, env: &Env) -> Duration {
+        let random =
+            foldhash::quality::FixedState::with_seed(env.seed).hash_one((self.shard, env.now));
+        Duration::from_micros(random % (span.as_micros() as u64).max(1))
+    }
+
+    pub fn id(&self) -> ReplicaId {
+        self.id
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.removed
+    }
+
+    pub fn membership(&self) -> &Membership {
+        &self.membership
+    }
+
+    pub fn state(&mut self) -> &mut Shard {
+        &mut self.state
+    }
+
+    pub fn footprint(&self) -> Footprint {
+        Footprint {
+            leads: self.lead.is_some(),
+            leaderless: self.consensus.leader().is_none(),
+            buffered_bytes: self.state.buffered_bytes(),
+            cached_bytes: self.consensus.entries().applied_bytes(),
+        }
+    }
+
+    pub fn add_to_report(&self, env: &Env, report: &mut Report) {
+        if self.lead.is_none() || !self.consensus.has_committed_in_term() {
+            return;
+        }
+        report.led.push(self.shard);
+        let sound = self.membership.voters().filter(|voter| self.is_sound(voter, env)).count();
+        if sound < self.membership.voters().count().max(env.target(self.shard).len()) {
+            report.under_replicated.push(self.shard);
+        }
+        if !self.is_placed(env) {
+            report.moving.push(self.shard);
+        }
+    }
+
+    pub fn report(&self) -> ShardReport {
+        ShardReport {
+            leader: self.consensus.leader().map(|leader| leader.node),
+            term: self.consensus.term(),
+            voters: self.membership.voters().map(|member| member.id.node).collect(),
+            learners: self.membership.learners().map(|member| member.id.node).collect(),
+            last_index: self.consensus.last().index,
+            committed: self.consensus.commit(),
+            applied: self.consensus.entries().applied(),
+        }
+    }
+}
+
+/// Tells a leader that it must send a snapshot, or a follower that its leader is no more.
+pub fn answer_absent(shard: ShardId, message: &Message, out: &mut Outbox) {
+    let asks = matches!(message.body, Body::Append { .. } | Body::Ping { .. } | Body::NotLeading);
+    if asks && message.to.serial != 0 {
+        out.send(Route::Now, shard, &message.reply(message.term, Body::Absent));
+    }
+}

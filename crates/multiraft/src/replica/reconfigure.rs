@@ -1,0 +1,89 @@
+//! A leader brings its group's members into line with the map, and replaces those whose disk is gone.
+//!
+//! Each step is chosen afresh from the committed membership, so any leader can carry on from any
+//! point: add a learner, wait until it has caught up, swap it for a voter through a joint
+//! configuration, and remove the learner that the old voter has become.
+
+use bytes::Bytes;
+
+use super::Replica;
+use crate::entries::EntryKind;
+use crate::env::Env;
+use crate::membership::{Member, Membership, Role};
+
+impl Replica {
+    pub(super) fn reconfigure(&mut self, env: &Env) {
+        if !self.leading().misplaced || !self.consensus.may_change_membership() {
+            return;
+        }
+        self.leading().misplaced = !self.is_placed(env);
+        if let Some(mut next) = self.next_membership(env) {
+            next.map_version = next.map_version.max(env.map.map_or(0, |map| map.version()));
+            let mut data = Vec::new();
+            next.encode(&mut data);
+            self.consensus.propose([(EntryKind::Membership, Bytes::from(data))]);
+        }
+    }
+
+    /// Whether the group is exactly where the map wants it.
+    pub(super) fn is_placed(&self, env: &Env) -> bool {
+        let members = &self.membership.members;
+        members.len() == env.target(self.shard).len()
+            && members
+                .iter()
+                .all(|member| member.role == Role::Voter && self.is_wanted(member, env))
+    }
+
+    /// Whether the group could move on if only this replica did not lead it.
+    pub(super) fn is_in_the_way(&self, env: &Env) -> bool {
+        self.membership.get(self.id).is_some_and(|me| {
+            me.role == Role::Outgoing || (self.has_current_map(env) && !self.is_wanted(me, env))
+        })
+    }
+
+    fn has_current_map(&self, env: &Env) -> bool {
+        env.map.is_some_and(|map| map.version() >= self.membership.map_version)
+    }
+
+    fn is_wanted(&self, member: &Member, env: &Env) -> bool {
+        env.target(self.shard).contains(&member.id.node) && !env.peers.has_lost(member)
+    }
+
+    fn next_membership(&self, env: &Env) -> Option<Membership> {
+        let current = &self.membership;
+        if current.is_joint() {
+            return (!self.is_outgoing()).then(|| current.leaving_joint());
+        }
+        if !self.has_current_map(env) {
+            return None;
+        }
+        if let Some(learner) = current.learners().find(|it| !self.is_wanted(it, env)) {
+            return Some(current.without_learner(learner.id));
+        }
+        self.next_swap(env).or_else(|| {
+            let holds = |node| {
+                current.members.iter().any(|it| it.id.node == node && self.is_wanted(it, env))
+            };
+            let mut lacking = env.target(self.shard).iter().filter(|&&node| !holds(node));
+            lacking.find_map(|&node| Some(current.with_learner(node, env.peers.up(node)?.life)))
+        })
+    }
+
+    fn is_outgoing(&self) -> bool {
+        self.membership.get(self.id).is_some_and(|me| me.role == Role::Outgoing)
+    }
+
+    /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
+    fn next_swap(&self, env: &Env) -> Option<Membership> {
+        let current = &self.membership;
+        let promote = current.learners().find(|it| self.is_sound(it, env)).map(|it| it.id);
+        let voters = current.voters().count() + usize::from(promote.is_some());
+        let unwanted = self.others().filter(|it| it.votes() && !self.is_wanted(it, env));
+        let least_useful = unwanted.min_by_key(|it| self.is_sound(it, env)).map(|it| it.id);
+        let demote = least_useful.filter(|_| voters > env.target(self.shard).len());
+        promote.or(demote)?;
+        let joint = current.entering_joint(promote, demote);
+        // Never step into a configuration that could not commit its way out again.
+        joint.has_quorum(|member| self.is_sound(member, env)).then_some(joint)
+    }
+}

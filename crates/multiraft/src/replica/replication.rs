@@ -1,0 +1,120 @@
+//! Keeping followers in step with the leader, without heartbeats.
+
+use super::Replica;
+use crate::Channel;
+use crate::env::{Env, Review};
+use crate::format::message::{Body, Message};
+use crate::health::Health;
+use crate::membership::{Member, ReplicaId};
+use crate::outbox::Outbox;
+
+impl Replica {
+    /// An append or a ping.
+    pub(super) fn on_leader(&mut self, message: Message, channel: Channel, env: &Env) {
+        let (replicated, has_entries) = match &message.body {
+            Body::Append { replicated, entries, .. } => (*replicated, !entries.is_empty()),
+            Body::Ping { replicated, .. } => (*replicated, false),
+            _ => return,
+        };
+        // The host resyncs when the congestion ends. Bulk frames are bounded by our own grants.
+        if has_entries && env.health.congested && channel == Channel::Live {
+            return;
+        }
+        self.replicated = replicated;
+        self.consensus.step(message);
+    }
+
+    /// An answer to an append or a ping.
+    pub(super) fn on_follower(&mut self, message: Message, out: &mut Outbox) {
+        let (from, term) = (message.from, message.term);
+        let is_rejection = matches!(message.body, Body::Rejected { .. });
+        if is_rejection && term == self.consensus.term() && self.is_lagging(from) {
+            // It answers an append from before the catch-up, or a nudge that overtook it.
+            return;
+        }
+        self.consensus.step(message);
+        if self.lead.is_none() && term <= self.consensus.term() {
+            // A late append may have made it believe in us again.
+            self.tell(from, Body::NotLeading, out);
+        }
+    }
+
+    pub(super) fn ping(&self, to: ReplicaId, out: &mut Outbox) {
+        if self.membership.get(to).is_some() {
+            // Only its log up to `matched` is known to be ours.
+            let commit = self.consensus.commit().min(self.consensus.follower(to).matched);
+            self.tell(to, Body::Ping { commit, replicated: self.replicated }, out);
+        }
+    }
+
+    /// Whether `member` is in reach and keeping up.
+    pub(super) fn is_sound(&self, member: &Member, env: &Env) -> bool {
+        let keeps_up = || member.id == self.id || self.consensus.follower(member.id).streaming;
+        env.health_of(member).is_some_and(|health| !health.disk_stalled) && keeps_up()
+    }
+
+    /// A full disk is left behind while the others have room. Otherwise the group accepts only
+    /// writes that free space, and those it must get.
+    fn takes_entries(&self, health: Health, env: &Env) -> bool {
+        let is_left_behind = health.disk_critical && self.has_disk_room(env);
+        !health.congested && !is_left_behind
+    }
+
+    /// Decides how each follower is fed: as entries are proposed, by catch-up, or not at all.
+    pub(super) fn tend_followers(&mut self, env: &Env, out: &mut Outbox) {
+        let mut replicated = self.consensus.commit();
+        for i in 0..self.membership.members.len() {
+            let member = self.membership.members[i];
+            if member.id == self.id {
+                continue;
+            }
+            let Some(health) = env.health_of(&member) else {
+                self.end_lag(member.id, out);
+                self.consensus.pause(member.id);
+                continue;
+            };
+            if self.is_lagging(member.id) || self.takes_entries(health, env) {
+                self.feed(member.id, env, out);
+            } else {
+                self.consensus.pause(member.id);
+            }
+            if !self.awaits_snapshot(member.id) {
+                replicated = replicated.min(self.consensus.follower(member.id).matched);
+            }
+        }
+        self.replicated = replicated;
+    }
+
+    pub(super) fn resync_followers(&mut self, review: &Review, env: &Env, out: &mut Outbox) {
+        let open_round = self.leading().reads.open_round();
+        for member in self.others().filter(|member| env.is_up(member)) {
+            let may_have_missed = review.resync.contains(&member.id.node);
+            let is_idle =
+                !self.consensus.follower(member.id).streaming && !self.is_lagging(member.id);
+            if may_have_missed || is_idle {
+                self.ping(member.id, out);
+            }
+            if let Some(round) = open_round.filter(|_| may_have_missed) {
+                self.tell(member.id, Body::Confirm { round }, out);
+            }
+        }
+    }
+
+    /// Tells followers of the last commit once no further entry is going to, and restarts any that
+    /// are stuck. Returns whether one still has something to learn.
+    pub(super) fn settle_followers(&self, was_busy: bool, env: &Env, out: &mut Outbox) -> bool {
+        let (last, commit) = (self.consensus.last().index, self.consensus.commit());
+        let mut unsettled = false;
+        for member in self.others().filter(|member| !self.is_lagging(member.id)) {
+            let follower = self.consensus.follower(member.id);
+            let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env));
+            if listens && (follower.matched < last || follower.commit < commit) {
+                unsettled = true;
+                if !was_busy || follower.paused || !follower.streaming {
+                    self.ping(member.id, out);
+                }
+            }
+        }
+        unsettled
+    }
+}

@@ -1,0 +1,226 @@
+//! Clients' requests, from their arrival until a write is in the leader's log.
+//!
+//! A replica with no leader parks requests for a moment, so that clients resume the instant that
+//! an election ends, without polling.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flotilla_shard::Command;
+use flotilla_types::{Error, Moment, WallTime, limits};
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::entries::EntryKind;
+use crate::env::Env;
+use crate::membership::Member;
+use crate::outbox::Outbox;
+use crate::{Job, Operation, Request, Ticket};
+
+const PARK_TIME: Duration = Duration::from_secs(1);
+/// Beyond either of these, one shard's further requests are refused as overloaded.
+const MAX_WAITING: usize = 4096;
+const MAX_WAITING_BYTES: usize = 8 << 20;
+/// Chores are due by the wall clock, which may step.
+const LONGEST_CHORE_WAIT: Duration = Duration::from_secs(60);
+
+/// A write in the leader's log whose client awaits the outcome.
+pub struct Proposal {
+    pub index: u64,
+    pub ticket: Ticket,
+    pub proposed_at: Moment,
+    pub deadline: Moment,
+}
+
+/// Requests that wait for a leader to be known, or for room in its backlog.
+#[derive(Default)]
+pub struct Waiting {
+    queue: VecDeque<(Request, Moment)>,
+    bytes: usize,
+}
+
+fn size_of(request: &Request) -> usize {
+    if let Operation::Write(command) = &request.operation { command.len() } else { 0 }
+}
+
+impl Waiting {
+    pub fn push(&mut self, request: Request, now: Moment, out: &mut Outbox) {
+        if self.queue.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {
+            return out.fail(request.ticket, Error::Overloaded);
+        }
+        self.bytes += size_of(&request);
+        self.queue.push_back((request, now));
+    }
+
+    fn pop_if(&mut self, take: impl FnOnce(&Request, Moment) -> bool) -> Option<Request> {
+        let (request, _) = self.queue.pop_front_if(|(request, since)| take(request, *since))?;
+        self.bytes -= size_of(&request);
+        Some(request)
+    }
+
+    pub fn take_all(&mut self) -> impl Iterator<Item = Request> + use<> {
+        std::mem::take(self).queue.into_iter().map(|(request, _)| request)
+    }
+
+    pub fn fail_all(&mut self, error: Error, out: &mut Outbox) {
+        self.take_all().for_each(|request| out.fail(request.ticket, error.clone()));
+    }
+
+    pub fn restart_clock(&mut self, now: Moment) {
+        self.queue.iter_mut().for_each(|(_, since)| *since = now);
+    }
+
+    pub fn parked_until(&self) -> Moment {
+        self.queue.front().map_or(Moment::NEVER, |&(_, since)| since + PARK_TIME)
+    }
+}
+
+/// The voters' wall clocks, combined so that one wrong clock does no harm.
+struct GroupTime {
+    /// A majority's clocks have passed this. It ages records and request ids.
+    passed: WallTime,
+    /// The latest that it plausibly is.
+    latest: WallTime,
+}
+
+impl Replica {
+    pub(super) fn on_request(&mut self, request: Request, env: &Env, out: &mut Outbox) {
+        let Request { ticket, deadline, .. } = request;
+        if deadline <= env.now {
+            return out.fail(ticket, Error::DeadlinePassed);
+        }
+        let Some(lead) = &mut self.lead else { return self.waiting.push(request, env.now, out) };
+        lead.requests += 1;
+        match request.operation {
+            Operation::Write(_) => self.waiting.push(request, env.now, out),
+            Operation::Read(query) => lead.reads.push(ticket, query, deadline, out),
+            Operation::Watch { partition, log } => lead.watches.add(ticket, partition, log, out),
+        }
+    }
+
+    /// On a replica that does not lead.
+    pub(super) fn turn_waiting_away(&mut self, env: &Env, out: &mut Outbox) {
+        if self.waiting.queue.is_empty() {
+            return;
+        }
+        if let Some(leader) = self.consensus.leader() {
+            self.waiting.fail_all(Error::NotLeader { leader: Some(leader.node) }, out);
+        } else if !self.reaches_quorum(env) {
+            self.waiting.fail_all(Error::NoQuorum, out);
+        }
+        while let Some(request) = self.waiting.pop_if(|_, since| since + PARK_TIME <= env.now) {
+            out.fail(request.ticket, Error::NotLeader { leader: None });
+        }
+    }
+
+    /// Proposes waiting writes while the shard's backlog has room, all in one append.
+    pub(super) fn propose_waiting(&mut self, env: &Env, out: &mut Outbox) {
+        if self.waiting.queue.is_empty() {
+            return;
+        }
+        let (time, has_room) = (self.group_time(env), self.has_disk_room(env));
+        let mut backlog = self.consensus.entries().unapplied_bytes();
+        let mut index = self.consensus.last().index;
+        let mut commands = SmallVec::<[Command; 2]>::new();
+        while let Some(request) =
+            self.waiting.pop_if(|_, _| backlog < env.config.shard_backlog_bytes)
+        {
+            let Request { ticket, deadline, operation: Operation::Write(command), .. } = request
+            else {
+                unreachable!("on a leader only writes wait");
+            };
+            if deadline <= env.now {
+                out.fail(ticket, Error::DeadlinePassed);
+            } else if env.backlogged {
+                out.fail(ticket, Error::Overloaded);
+            } else if !has_room && !command.only_frees_space() {
+                out.fail(ticket, Error::DiskFull);
+            } else if command
+                .id()
+                .is_some_and(|id| id.time() > time.latest + limits::REQUEST_ID_LEAD)
+            {
+                out.fail(ticket, Error::FutureRequestId);
+            } else {
+                (index, backlog) = (index + 1, backlog + command.len());
+                out.counters.proposed_bytes += command.len() as u64;
+                let proposal = Proposal { index, ticket, proposed_at: env.now, deadline };
+                self.leading().proposals.push_back(proposal);
+                commands.push(command);
+            }
+        }
+        if !commands.is_empty() {
+            self.propose_commands(commands, time.passed, env);
+        }
+    }
+
+    fn propose_commands(
+        &mut self,
+        commands: impl IntoIterator<Item = Command>,
+        time: WallTime,
+        env: &Env,
+    ) {
+        let floor = time - env.config.request_id_window;
+        let stamped = |command: Command| (EntryKind::Command, command.stamp(time, floor));
+        self.consensus.propose(commands.into_iter().map(stamped));
+        self.leading().proposed = true;
+    }
+
+    /// Whether a majority, and this node for the moment, can store more.
+    pub(super) fn has_disk_room(&self, env: &Env) -> bool {
+        let has_room = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_low);
+        !env.health.disk_critical && self.membership.has_quorum(has_room)
+    }
+
+    fn group_time(&self, env: &Env) -> GroupTime {
+        let clock = |voter: &Member| match voter.id == self.id {
+            true => Some(env.wall),
+            false => env.peers.holding(voter).map(|peer| peer.beat.wall),
+        };
+        let mut clocks: SmallVec<[WallTime; 4]> =
+            self.membership.voters().filter_map(clock).collect();
+        clocks.sort_unstable_by(|a, b| b.cmp(a));
+        let majority = self.membership.voters().count() / 2;
+        let passed = clocks.get(majority).copied().unwrap_or_default();
+        // With two clocks there is no telling which is wrong, so each use takes the harmless one.
+        let latest = clocks.get(usize::from(clocks.len() > 2)).copied().unwrap_or(env.wall);
+        GroupTime { passed, latest }
+    }
+
+    /// Answers requests whose deadline has passed. Returns whether any others remain.
+    pub(super) fn expire_requests(&mut self, env: &Env, out: &mut Outbox) -> bool {
+        for request in self.waiting.take_all() {
+            match request.deadline <= env.now {
+                true => out.fail(request.ticket, Error::DeadlinePassed),
+                false => self.waiting.push(request, env.now, out),
+            }
+        }
+        let has_waiting = !self.waiting.queue.is_empty();
+        let lead = self.leading();
+        lead.proposals.retain(|proposal| {
+            let is_late = proposal.deadline <= env.now;
+            is_late.then(|| out.fail(proposal.ticket, Error::Interrupted)).is_none()
+        });
+        lead.proposals.shrink_to(16);
+        lead.reads.expire(env.now, out) | has_waiting | !lead.proposals.is_empty()
+    }
+
+    /// Has aged records and expired request ids looked for. Returns how soon to ask again.
+    pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
+        let (due, time) = (self.state.chores_due()?, self.group_time(env).passed);
+        if due <= time && !std::mem::replace(&mut self.leading().doing_chores, true) {
+            out.jobs.push(Job::chores(self.shard, self.state.chores(time, env.view)));
+        }
+        Some((due - time).min(LONGEST_CHORE_WAIT))
+    }
+
+    /// Chores that cannot be proposed now are simply found again.
+    pub(super) fn on_chores(&mut self, commands: Vec<Command>, env: &Env) {
+        let Some(lead) = &mut self.lead else { return };
+        lead.doing_chores = false;
+        let is_free = lead.handover.is_none() && !env.backlogged;
+        let backlog = self.consensus.entries().unapplied_bytes();
+        if is_free && !commands.is_empty() && backlog < env.config.shard_backlog_bytes {
+            self.propose_commands(commands, self.group_time(env).passed, env);
+        }
+    }
+}

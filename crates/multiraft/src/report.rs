@@ -1,0 +1,97 @@
+//! What the host tells operators.
+
+use std::time::Duration;
+
+use flotilla_types::{Life, NodeId, ShardId};
+
+macro_rules! counters {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        /// Totals since the start, then gauges from `replicas` on.
+        #[derive(Clone, Copy, Debug, Default)]
+        pub struct Counters {
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl std::ops::AddAssign<&Counters> for Counters {
+            fn add_assign(&mut self, other: &Counters) {
+                $(self.$name += other.$name;)*
+            }
+        }
+    };
+}
+
+counters! {
+    writes,
+    reads,
+    refused,
+    /// Bytes that this node proposed as a leader.
+    proposed_bytes,
+    /// The time from proposal to reply, summed over `writes`.
+    commit_micros,
+    entries_applied,
+    /// Elections won, other than by a handover.
+    elections,
+    /// Leaderships received by a handover.
+    transfers,
+    frames_sent,
+    frames_received,
+    bad_frames,
+    checkpoints,
+    snapshots_sent,
+    snapshots_installed,
+    catch_up_bytes_received,
+    replicas,
+    leaders,
+    /// Replicas here that know of no leader.
+    leaderless,
+    /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
+    unflushed_bytes,
+    /// State that the next checkpoint will take.
+    buffered_bytes,
+    /// Applied entries kept for followers.
+    cached_bytes,
+}
+
+#[derive(Clone, Debug)]
+pub struct PeerReport {
+    pub node: NodeId,
+    pub up: bool,
+    pub life: Life,
+    pub map_version: u64,
+    pub silent_for: Duration,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Report {
+    pub counters: Counters,
+    pub map_version: u64,
+    pub peers: Vec<PeerReport>,
+    /// The shards that this node leads, having committed in its term.
+    pub led: Vec<ShardId>,
+    /// Of those, the ones with a voter missing, down or catching up.
+    pub under_replicated: Vec<ShardId>,
+    /// Of those, the ones whose members are not yet what the map asks for.
+    pub moving: Vec<ShardId>,
+    pub disk_full: bool,
+    pub disk_stalled: bool,
+    pub catch_up: Option<CatchUpReport>,
+}
+
+/// What this node has yet to receive, by its senders' estimates.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CatchUpReport {
+    pub shards_left: u64,
+    pub bytes_left: u64,
+    pub bytes_per_s: u64,
+}
+
+#[derive(Clone, Debug)]
+pub struct ShardReport {
+    pub leader: Option<NodeId>,
+    pub term: u64,
+    pub voters: Vec<NodeId>,
+    pub learners: Vec<NodeId>,
+    pub last_index: u64,
+    pub committed: u64,
+    pub applied: u64,
+}
