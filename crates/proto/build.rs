@@ -7,6 +7,12 @@ use std::{env, fs, io};
 use prost::Message;
 
 const ROOT: &str = "../../proto";
+const PRINTED_AS_JSON: [&str; 4] = [
+    ".flotilla.v1.ClusterStatus",
+    ".flotilla.v1.NodeStatus",
+    ".flotilla.v1.CatchUp",
+    ".flotilla.v1.Location",
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed={ROOT}");
@@ -17,10 +23,11 @@ fn main() -> Result<(), Box<dyn Error>> {
     let descriptors = protox::compile(files, [ROOT])?;
     let out = PathBuf::from(env::var("OUT_DIR")?);
     fs::write(out.join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure()
-        .bytes(".")
-        .include_file("packages.rs")
-        .compile_fds(descriptors)?;
+    let mut builder = tonic_prost_build::configure();
+    for message in PRINTED_AS_JSON {
+        builder = builder.type_attribute(message, "#[derive(serde::Serialize)]");
+    }
+    builder.bytes(".").include_file("packages.rs").compile_fds(descriptors)?;
     Ok(())
 }
 

@@ -1,0 +1,94 @@
+//! A client of the administration service.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_proto::v1;
+use flotilla_proto::v1::admin_client::AdminClient;
+use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_types::NodeId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep_until};
+use tonic::transport::Channel;
+use tonic::{Response, Status};
+
+use crate::dial::{is_refusal, with_channel};
+
+/// A node that has not answered by then may be paused, so the next is asked as well.
+const HEDGE_AFTER: Duration = Duration::from_millis(500);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const ASK_AT_ONCE: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("refused: {0}")]
+    Refused(String),
+    #[error("timed out: {0}")]
+    TimedOut(String),
+}
+
+/// Each call is retried across the addresses until the timeout.
+#[derive(Clone, Debug)]
+pub struct Admin {
+    addrs: Vec<String>,
+    timeout: Duration,
+}
+
+impl Admin {
+    pub fn new(addrs: Vec<String>, timeout: Duration) -> Admin {
+        Admin { addrs, timeout }
+    }
+
+    pub async fn status(&self) -> Result<v1::ClusterStatus, AdminError> {
+        self.ask(|mut node| async move { node.status(v1::StatusRequest {}).await }).await
+    }
+
+    pub async fn locate(&self, partition: Bytes) -> Result<v1::Location, AdminError> {
+        let request = &v1::LocateRequest { partition };
+        self.ask(|mut node| async move { node.locate(request.clone()).await }).await
+    }
+
+    /// Starts a change, and returns a version of the map that has it.
+    pub async fn change_nodes(&self, action: Action, nodes: &[NodeId]) -> Result<u64, AdminError> {
+        let nodes = nodes.iter().map(|node| node.0).collect();
+        let request = &v1::ChangeNodesRequest { action: action.into(), nodes };
+        let reply = self.ask(|mut node| async move { node.change_nodes(request.clone()).await });
+        Ok(reply.await?.map_version)
+    }
+
+    async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(AdminClient<Channel>) -> F,
+    ) -> Result<T, AdminError> {
+        let deadline = Instant::now() + self.timeout;
+        let call = &call;
+        let mut idle: std::collections::VecDeque<_> = self.addrs.iter().collect();
+        let mut asked = FuturesUnordered::new();
+        let mut next_ask = Instant::now();
+        let mut problem = format!("no answer from {}", self.addrs.join(", "));
+        loop {
+            tokio::select! {
+                biased;
+                () = sleep_until(deadline) => return Err(AdminError::TimedOut(problem)),
+                Some((answer, addr)) = asked.next() => match answer {
+                    Ok(reply) => return Ok(reply),
+                    Err(status) if is_refusal(&status) => {
+                        return Err(AdminError::Refused(Status::message(&status).into()));
+                    }
+                    Err(status) => {
+                        problem = Status::message(&status).into();
+                        idle.push_back(addr);
+                        next_ask = Instant::now() + RETRY_PAUSE;
+                    }
+                },
+                () = sleep_until(next_ask), if !idle.is_empty() && asked.len() < ASK_AT_ONCE => {
+                    let addr = idle.pop_front().expect("an address is idle");
+                    let answer = with_channel(addr, self.timeout, |channel| call(AdminClient::new(channel)));
+                    asked.push(async move { (answer.await, addr) });
+                    next_ask = Instant::now() + HEDGE_AFTER;
+                }
+            }
+        }
+    }
+}

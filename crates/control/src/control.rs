@@ -1,0 +1,166 @@
+//! The control plane of one node.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_disk::Disk;
+use flotilla_placement::NodeState;
+use flotilla_proto::v1::admin_server::AdminServer;
+use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
+use flotilla_types::{Life, NodeId};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tonic::Status;
+use tonic::service::Routes;
+
+use crate::controller::Inbox;
+use crate::seat::{Seat, SeatError};
+use crate::wire::control_server::ControlServer;
+use crate::{LocalNode, Membership, blocking, controller, join, routes, spread, upkeep, wire};
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Where other nodes and clients reach this one. Its seat is tied to it.
+    pub advertise: String,
+    /// Nodes to ask for a cluster. It may include this one.
+    pub join: Vec<String>,
+    /// Empty if none was given.
+    pub rack: String,
+    /// How long a neighbour may be silent before its replicas are rebuilt elsewhere.
+    pub dead_after: Duration,
+}
+
+/// Why the node cannot start, or must stop.
+#[derive(Debug, thiserror::Error)]
+pub enum ControlError {
+    #[error(
+        "this data directory belongs to node {node} at {owner}, but this node advertises \
+         {advertise}. A copy cannot join as a second node: advertise {owner}, or start with an \
+         empty directory"
+    )]
+    Moved { node: NodeId, owner: String, advertise: String },
+    #[error(
+        "node {0} has been removed from its cluster. To use the machine again, start it with an \
+         empty data directory"
+    )]
+    Removed(NodeId),
+    #[error("the membership file is damaged: {0}")]
+    Damaged(String),
+    #[error("the membership file cannot be read: {0}")]
+    Io(io::Error),
+}
+
+/// A cheap handle. Nothing happens until [`run`](Control::run) is polled.
+pub struct Control<L>(pub(crate) Arc<Shared<L>>);
+
+pub(crate) struct Shared<L> {
+    pub settings: Settings,
+    pub life: Life,
+    pub local: L,
+    pub seat: Arc<Seat>,
+    pub inbox: Inbox,
+    /// Nodes that asked for a cluster before there was one, so that `init` can find them.
+    pub waiting: Mutex<BTreeSet<String>>,
+    /// The last member to say that this address has a seat.
+    pub invited_by: Mutex<Option<String>>,
+}
+
+impl<L> Clone for Control<L> {
+    fn clone(&self) -> Self {
+        Control(self.0.clone())
+    }
+}
+
+impl<L: LocalNode> Control<L> {
+    /// Loads the node's membership, if it has one, from its data directory.
+    pub fn open(
+        settings: Settings,
+        life: Life,
+        disk: Arc<dyn Disk>,
+        local: L,
+    ) -> Result<Control<L>, ControlError> {
+        let seat = Arc::new(Seat::open(disk, &settings.advertise)?);
+        if let Some(membership) = seat.membership().filter(is_removed) {
+            return Err(ControlError::Removed(membership.node));
+        }
+        let (inbox, waiting, invited_by) = Default::default();
+        Ok(Control(Arc::new(Shared { settings, life, local, seat, inbox, waiting, invited_by })))
+    }
+
+    /// `None` until the node is founded or has joined. Each map is durable before it appears here.
+    pub fn membership(&self) -> watch::Receiver<Option<Membership>> {
+        self.0.seat.subscribe()
+    }
+
+    /// What a client that has version `since` of the routes needs. `None` without a membership.
+    pub fn routes(&self, since: u64) -> Option<v1::RoutesReply> {
+        let map = self.0.seat.membership()?.map;
+        Some(routes::reply(&map, self.0.seat.deltas(since, map.version())))
+    }
+
+    /// Adds the public `Admin` service, and the internal one.
+    pub fn add_services(&self, routes: Routes) -> Routes {
+        let internal =
+            ControlServer::new(self.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        routes.add_service(internal).add_service(AdminServer::new(self.clone()))
+    }
+
+    /// Joins a cluster, and then plays this node's part in it. Ends only if the node must stop.
+    pub async fn run(&self) -> ControlError {
+        let node = &*self.0;
+        let mut membership = self.membership();
+        tokio::select! {
+            biased;
+            _ = membership.wait_for(Option::is_some) => {}
+            () = join::keep_asking(node) => {}
+        }
+        *node.waiting.lock() = BTreeSet::new();
+        let work =
+            async { tokio::join!(spread::run(node), upkeep::run(node), controller::run(node)) };
+        tokio::select! {
+            biased;
+            _ = membership.wait_for(|now| now.as_ref().is_some_and(is_removed)) => {}
+            _ = work => {}
+        }
+        ControlError::Removed(node.member().node)
+    }
+}
+
+fn is_removed(membership: &Membership) -> bool {
+    membership.state() == NodeState::Removed
+}
+
+impl Membership {
+    pub(crate) fn state(&self) -> NodeState {
+        self.map.node(self.node).expect("a member has a seat").state
+    }
+}
+
+impl<L> Shared<L> {
+    /// For work that only starts once the node is a member.
+    pub fn member(&self) -> Membership {
+        self.seat.membership().expect("a member stays a member")
+    }
+
+    pub fn describe(&self) -> wire::Newcomer {
+        let Settings { advertise, rack, .. } = &self.settings;
+        wire::Newcomer { addr: advertise.clone(), rack: rack.clone(), life: self.life.0 }
+    }
+
+    /// Runs a change of the seat where it may wait for the disk.
+    pub async fn change_seat(
+        &self,
+        change: impl FnOnce(&Seat) -> Result<(), SeatError> + Send + 'static,
+    ) -> Result<(), Status> {
+        let seat = self.seat.clone();
+        blocking(move || change(&seat)).await.map_err(|error| match error {
+            SeatError::Io(_) => {
+                tracing::error!("{error}");
+                Status::unavailable(error.to_string())
+            }
+            _ => Status::failed_precondition(error.to_string()),
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! The one writer of the map, which runs on whichever node leads the directory.
+//!
+//! It keeps no state of its own. For each batch of changes it reads the directory, decides, and
+//! commits one delta under a guard, so it can be interrupted or replaced at any point.
+
+use std::time::Duration;
+
+use flotilla_proto::metadata::pinned;
+use flotilla_types::{Error, ShardId};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::{Mutex, mpsc, oneshot};
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use crate::control::Shared;
+use crate::dial::{call, is_refusal};
+use crate::directory::{self, Head};
+use crate::survey::Survey;
+use crate::wire::change::Kind;
+use crate::{LocalNode, Membership, blocking, policy, spread, wire};
+
+/// Beyond this, changes are turned away; their senders try again.
+const INBOX_CHANGES: usize = 4096;
+/// Nodes that start together are planned for together, and many finished moves make one delta.
+const GATHER_FOR: Duration = Duration::from_millis(400);
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Answered with a version of the map that has the change.
+type Reply = oneshot::Sender<Result<u64, Status>>;
+
+pub(crate) struct Inbox {
+    sender: mpsc::Sender<(Kind, Reply)>,
+    receiver: Mutex<mpsc::Receiver<(Kind, Reply)>>,
+}
+
+impl Default for Inbox {
+    fn default() -> Inbox {
+        let (sender, receiver) = mpsc::channel(INBOX_CHANGES);
+        Inbox { sender, receiver: Mutex::new(receiver) }
+    }
+}
+
+/// Has the controller, wherever it is, make a change, and fetches the map that results.
+pub(crate) async fn submit<L>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
+    let map = node.member().map;
+    let mut candidates =
+        [map.replicas(ShardId::DIRECTORY), map.previous_replicas(ShardId::DIRECTORY)].concat();
+    candidates.sort_unstable();
+    candidates.dedup();
+    // All are asked at once: those that do not lead say so at no cost, and a paused one delays nothing.
+    let mut answers = FuturesUnordered::new();
+    for seat in candidates.into_iter().filter_map(|id| map.node(id)) {
+        let request = pinned(wire::Change { kind: Some(change.clone()) }, map.cluster());
+        let answer =
+            call(&seat.addr, SUBMIT_TIMEOUT, |mut peer| async move { peer.submit(request).await });
+        answers.push(async move { (answer.await, seat) });
+    }
+    while let Some((answer, seat)) = answers.next().await {
+        match answer {
+            Ok(wire::MapVersion { version }) => {
+                if version > node.member().map.version() {
+                    spread::fetch(node, &seat.addr).await?;
+                }
+                return Ok(version);
+            }
+            Err(status) if is_refusal(&status) => return Err(status),
+            Err(_) => {}
+        }
+    }
+    Err(Status::unavailable("the directory has no leader, so the map cannot change"))
+}
+
+/// Queues a change for this node's controller, and waits for its verdict.
+pub(crate) async fn accept<L: LocalNode>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
+    applied_as_leader(node).await.ok_or_else(|| unavailable(Error::NotLeader { leader: None }))?;
+    let (reply, verdict) = oneshot::channel();
+    node.inbox.sender.try_send((change, reply)).map_err(|_| unavailable(Error::Overloaded))?;
+    verdict.await.map_err(|_| unavailable(Error::Interrupted))?
+}
+
+pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
+    let mut inbox = node.inbox.receiver.lock().await;
+    let mut read_at = None;
+    loop {
+        let Ok(Some(first)) = timeout(CHECK_EVERY, inbox.recv()).await else {
+            // An earlier controller may have committed a delta and died before telling anyone.
+            let applied = applied_as_leader(node).await;
+            if applied.is_some() && applied != read_at && catch_up(node).await.is_ok() {
+                read_at = applied;
+            }
+            continue;
+        };
+        sleep(GATHER_FOR).await;
+        let rest = std::iter::from_fn(|| inbox.try_recv().ok()).take(INBOX_CHANGES);
+        let (changes, replies): (Vec<_>, Vec<_>) = [first].into_iter().chain(rest).unzip();
+        let verdicts =
+            decide(node, changes).await.unwrap_or_else(|status| vec![Err(status); replies.len()]);
+        let version = node.member().map.version();
+        for (reply, verdict) in replies.into_iter().zip(verdicts) {
+            reply.send(verdict.map(|()| version)).ok();
+        }
+    }
+}
+
+/// How far the directory has applied, if this node leads it.
+async fn applied_as_leader<L: LocalNode>(node: &Shared<L>) -> Option<u64> {
+    let Membership { node: me, map } = node.member();
+    // A replica here is in the target or among the previous nodes, unless our map is stale.
+    let shard = ShardId::DIRECTORY;
+    if !map.replicas(shard).contains(&me) && !map.previous_replicas(shard).contains(&me) {
+        return None;
+    }
+    let report = node.local.shard_report(shard).await?;
+    (report.leader == Some(me)).then_some(report.applied)
+}
+
+/// Brings this node's map up to the directory's.
+async fn catch_up<L: LocalNode>(node: &Shared<L>) -> Result<Head, Status> {
+    let head = directory::head(&node.local).await.map_err(unavailable)?;
+    if head.version > node.member().map.version() {
+        let (whole, deltas) = directory::history(&node.local).await.map_err(unavailable)?;
+        let advance = node.change_seat(move |seat| seat.advance(whole, deltas));
+        advance.await.map_err(|status| Status::unavailable(status.message()))?;
+    }
+    Ok(head)
+}
+
+async fn decide<L: LocalNode>(
+    node: &Shared<L>,
+    changes: Vec<Kind>,
+) -> Result<Vec<Result<(), Status>>, Status> {
+    let head = catch_up(node).await?;
+    let map = node.member().map;
+    let survey = match changes.iter().any(|change| policy::needs_survey(&map, change)) {
+        true => Survey::take(&map).await,
+        false => Survey::default(),
+    };
+    let decision = blocking(move || policy::decide(&map, &survey, changes)).await;
+    if let Some((delta, next)) = decision.outcome {
+        directory::commit(&node.local, head, &delta, &next).await.map_err(unavailable)?;
+        for seat in &delta.nodes {
+            tracing::info!(
+                version = delta.version,
+                "node {} at {} is {}",
+                seat.id,
+                seat.addr,
+                seat.state.name()
+            );
+        }
+        node.change_seat(move |seat| seat.advance(None, vec![delta])).await?;
+    }
+    Ok(decision
+        .verdicts
+        .into_iter()
+        .map(|verdict| verdict.map_err(Status::failed_precondition))
+        .collect())
+}
+
+fn unavailable(error: Error) -> Status {
+    Status::unavailable(format!("the directory: {error}"))
+}

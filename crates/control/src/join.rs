@@ -1,0 +1,84 @@
+//! How a node with no cluster gets one. It never founds anything: it asks until it is given a seat.
+//!
+//! If its address already has a seat, as after the loss of a disk, any member can hand over the
+//! map, and the directory is not needed. Only a new address needs the directory to make a seat.
+
+use std::time::Duration;
+
+use flotilla_placement::ClusterMap;
+use futures::future::select_ok;
+use rand::seq::SliceRandom;
+use tonic::Status;
+
+use crate::control::Shared;
+use crate::dial::call;
+use crate::wire::change::Kind;
+use crate::{LocalNode, controller, wire};
+
+const ASK_TIMEOUT: Duration = Duration::from_secs(3);
+const ASK_AT_ONCE: usize = 3;
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// Further nodes are not remembered, and have to join after `init`.
+const MAX_WAITING: usize = 10_000;
+const MAX_NAME_BYTES: usize = 300;
+
+/// Returns once the node has a seat.
+pub(crate) async fn keep_asking<L>(node: &Shared<L>) {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        let mut contacts = others_to_join(node);
+        contacts.extend(node.invited_by.lock().take());
+        contacts.shuffle(&mut rand::rng());
+        contacts.truncate(ASK_AT_ONCE);
+        if !contacts.is_empty() {
+            match select_ok(contacts.iter().map(|addr| Box::pin(ask(node, addr)))).await {
+                Ok(_) => return,
+                Err(status) => tracing::debug!("no seat yet: {}", status.message()),
+            }
+        }
+        tokio::time::sleep(pause).await;
+        pause = (pause * 2).min(LONGEST_PAUSE);
+    }
+}
+
+fn others_to_join<L>(node: &Shared<L>) -> Vec<String> {
+    node.settings.join.iter().filter(|&addr| *addr != node.settings.advertise).cloned().collect()
+}
+
+async fn ask<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
+    let me = node.describe();
+    let update = call(addr, ASK_TIMEOUT, |mut peer| async move { peer.join(me).await }).await?;
+    node.change_seat(move |seat| seat.join(ClusterMap::decode(&update.map)?)).await
+}
+
+/// Notes a member to ask. A node that was told whom to join listens to nobody else, since its
+/// address may once have belonged to another cluster.
+pub(crate) fn invited<L>(node: &Shared<L>, by: String) {
+    if others_to_join(node).is_empty() {
+        *node.invited_by.lock() = Some(by);
+    }
+}
+
+/// Answers a node that asks for a seat.
+pub(crate) async fn welcome<L: LocalNode>(
+    node: &Shared<L>,
+    newcomer: wire::Newcomer,
+) -> Result<wire::MapUpdate, Status> {
+    if newcomer.addr.is_empty() || newcomer.addr.len().max(newcomer.rack.len()) > MAX_NAME_BYTES {
+        return Err(Status::invalid_argument(
+            "the address is empty, or it or the rack is too long",
+        ));
+    }
+    let Some(membership) = node.seat.membership() else {
+        let mut waiting = node.waiting.lock();
+        if waiting.len() < MAX_WAITING {
+            waiting.insert(newcomer.addr);
+        }
+        return Err(Status::unavailable("there is no cluster yet"));
+    };
+    if membership.map.node_at(&newcomer.addr).is_none() {
+        controller::submit(node, Kind::Join(newcomer)).await?;
+    }
+    Ok(wire::MapUpdate { map: node.member().map.encode().into(), deltas: Vec::new() })
+}

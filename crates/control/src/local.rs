@@ -1,0 +1,33 @@
+//! What the control plane needs from the node that it runs in.
+
+use std::time::Duration;
+
+use flotilla_multiraft::{PeerReport, Report, ShardReport};
+use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
+
+/// The node's own host. Nothing here is called before the node has a membership.
+pub trait LocalNode: Send + Sync + 'static {
+    /// Never forwarded: fails with [`Error::NotLeader`] unless this node leads the shard.
+    fn write(
+        &self,
+        shard: ShardId,
+        write: Write,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Written, Error>> + Send;
+
+    /// Linearizable, and never forwarded.
+    fn read(
+        &self,
+        shard: ShardId,
+        query: Query,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<Answer, Error>> + Send;
+
+    /// Walks every replica, so it is not called while the cluster is at rest.
+    fn report(&self) -> impl Future<Output = Report> + Send;
+
+    fn shard_report(&self, shard: ShardId) -> impl Future<Output = Option<ShardReport>> + Send;
+
+    /// Cheap, and at most a fraction of a second old.
+    fn peers(&self) -> Vec<PeerReport>;
+}

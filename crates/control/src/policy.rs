@@ -1,0 +1,307 @@
+//! Which changes to the cluster are allowed, and the delta that they add up to. Pure.
+
+use std::collections::BTreeSet;
+
+use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, plan};
+use flotilla_proto::v1::ChangeNodesRequest;
+use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_types::{Life, NodeId, ShardId};
+
+use crate::survey::Survey;
+use crate::wire::{self, change::Kind};
+
+/// When more than one node in this many is down, it is an outage to wait out, not a death to mend.
+const OUTAGE_ONE_IN: usize = 4;
+
+/// A refusal carries its reason.
+type Verdict = Result<(), String>;
+
+pub(crate) struct Decision {
+    /// One for each change.
+    pub verdicts: Vec<Verdict>,
+    /// The delta and the map that it leads to, unless nothing changes.
+    pub outcome: Option<(Delta, ClusterMap)>,
+}
+
+/// Whether deciding on `change` depends on how the nodes are now.
+pub(crate) fn needs_survey(map: &ClusterMap, change: &Kind) -> bool {
+    match change {
+        Kind::Operator(request) => request.action() != Action::Resume,
+        Kind::Silent(id) => map.node(NodeId(*id)).is_some_and(|node| node.state.holds_replicas()),
+        Kind::Join(_) | Kind::Returned(_) | Kind::Settled(_) => false,
+    }
+}
+
+pub(crate) fn decide(map: &ClusterMap, survey: &Survey, changes: Vec<Kind>) -> Decision {
+    let mut draft = Draft { map, survey, nodes: map.nodes().to_vec(), settled: BTreeSet::new() };
+    let verdicts = changes.into_iter().map(|change| draft.consider(change)).collect();
+    Decision { verdicts, outcome: draft.finish() }
+}
+
+/// The map's seats, with the changes accepted so far.
+struct Draft<'a> {
+    map: &'a ClusterMap,
+    survey: &'a Survey,
+    nodes: Vec<NodeInfo>,
+    settled: BTreeSet<ShardId>,
+}
+
+impl Draft<'_> {
+    fn consider(&mut self, change: Kind) -> Verdict {
+        match change {
+            Kind::Join(newcomer) => self.seat(newcomer),
+            Kind::Operator(request) => {
+                let before = self.nodes.clone();
+                return self.obey(&request).inspect_err(|_| self.nodes = before);
+            }
+            Kind::Silent(id) => return self.give_up_on(NodeId(id)),
+            Kind::Returned(id) => {
+                let node = self.node(NodeId(id))?;
+                if node.state == NodeState::Dead {
+                    node.state = NodeState::Active;
+                }
+            }
+            // An older map may have had other targets. The leader will report again.
+            Kind::Settled(settled) if settled.map_version < self.map.moves_version() => {}
+            Kind::Settled(settled) => {
+                let shards = settled.shards.into_iter().map(ShardId);
+                self.settled.extend(shards.filter(|&s| !self.map.previous_replicas(s).is_empty()));
+            }
+        }
+        Ok(())
+    }
+
+    fn node(&mut self, id: NodeId) -> Result<&mut NodeInfo, String> {
+        self.nodes.iter_mut().find(|node| node.id == id).ok_or(format!("there is no node {id}"))
+    }
+
+    fn seat(&mut self, wire::Newcomer { addr, rack, life }: wire::Newcomer) {
+        if !self.nodes.iter().any(|node| node.addr == addr && node.state != NodeState::Removed) {
+            let id = NodeId(self.nodes.len() as u32 + 1);
+            self.nodes.push(NodeInfo {
+                id,
+                addr,
+                rack,
+                life: Life(life),
+                state: NodeState::Active,
+            });
+        }
+    }
+
+    fn give_up_on(&mut self, id: NodeId) -> Verdict {
+        if !self.node(id)?.state.holds_replicas() {
+            return Ok(());
+        }
+        if self.survey.is_up(id) || self.survey.is_heard_by_a_neighbour(id) {
+            return Err(format!("node {id} is alive"));
+        }
+        let holders = || self.map.nodes().iter().filter(|node| node.state.holds_replicas());
+        let down = holders().filter(|node| !self.survey.is_up(node.id)).count();
+        if down > (holders().count() / OUTAGE_ONE_IN).max(1) {
+            return Err(format!("{down} nodes are down, which looks like an outage"));
+        }
+        self.node(id)?.state = NodeState::Dead;
+        Ok(())
+    }
+
+    fn obey(&mut self, request: &ChangeNodesRequest) -> Verdict {
+        use NodeState::*;
+        let mut changed = BTreeSet::new();
+        for &id in &request.nodes {
+            let node = self.node(NodeId(id))?;
+            let state = match (request.action(), node.state) {
+                (Action::Unspecified, _) => return Err("no action was given".into()),
+                (Action::Drain, Active | Drained) => Drained,
+                (Action::Resume, Active | Drained | Leaving) => Active,
+                (Action::Decommission, Removed) => Removed,
+                (Action::Decommission, _) => Leaving,
+                (_, state) => return Err(format!("node {id} is {}", state.name())),
+            };
+            if std::mem::replace(&mut node.state, state) != state {
+                changed.insert(node.id);
+            }
+        }
+        match request.action() {
+            Action::Drain => self.check_drain(&changed),
+            Action::Decommission => self.check_decommission(&changed),
+            _ => Ok(()),
+        }
+    }
+
+    /// A drained node is about to be stopped, so each of its shards must be able to do without it
+    /// and without every other drained node.
+    fn check_drain(&self, drained: &BTreeSet<NodeId>) -> Verdict {
+        let lagging = self.survey.under_replicated();
+        for shard in self.shards_touching(drained) {
+            let target = self.map.replicas(shard);
+            let stays = |id: NodeId| self.nodes[id.0 as usize - 1].state == NodeState::Active;
+            self.check_majority(shard, |id| stays(id) && self.survey.is_up(id))?;
+            let all_up = target.iter().all(|&id| self.survey.is_up(id));
+            if (all_up && lagging.contains(&shard)) || !self.map.previous_replicas(shard).is_empty()
+            {
+                let shard = describe(shard);
+                return Err(format!(
+                    "{shard} is moving or catching up, and could lose its majority; wait for it"
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// A leaving node serves until it is replaced, so its shards need only a majority now, and
+    /// somewhere to go.
+    fn check_decommission(&self, leaving: &BTreeSet<NodeId>) -> Verdict {
+        let needed = self.map.replicas(ShardId::DIRECTORY).len();
+        let remaining =
+            self.nodes.iter().filter(|n| n.state.holds_replicas() && self.survey.is_up(n.id));
+        let remaining = remaining.count();
+        if !leaving.is_empty() && remaining < needed {
+            return Err(format!(
+                "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
+            ));
+        }
+        self.shards_touching(leaving)
+            .try_for_each(|shard| self.check_majority(shard, |id| self.survey.is_up(id)))
+    }
+
+    fn shards_touching(&self, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ShardId> {
+        let map = self.map;
+        map.shards().filter(move |&shard| {
+            map.replicas(shard)
+                .iter()
+                .chain(map.previous_replicas(shard))
+                .any(|id| nodes.contains(id))
+        })
+    }
+
+    fn check_majority(&self, shard: ShardId, counts: impl Fn(NodeId) -> bool) -> Verdict {
+        let target = self.map.replicas(shard);
+        let absent: Vec<_> =
+            target.iter().filter(|&&id| !counts(id)).map(NodeId::to_string).collect();
+        if absent.len() * 2 < target.len() {
+            return Ok(());
+        }
+        let (shard, absent) = (describe(shard), absent.join(" and "));
+        Err(format!("{shard} would have no majority, with node {absent} down or drained"))
+    }
+
+    fn finish(self) -> Option<(Delta, ClusterMap)> {
+        let map = self.map;
+        let changed: Vec<_> =
+            self.nodes.into_iter().filter(|n| map.node(n.id) != Some(n)).collect();
+        let mut delta = match (changed.is_empty(), self.settled.is_empty()) {
+            (true, true) => return None,
+            (true, false) => map.next_delta(),
+            (false, _) => plan(map, changed),
+        };
+        delta.settled = self.settled.into_iter().collect();
+        delta.nodes.extend(departed(&applied(map, &delta)));
+        let next = applied(map, &delta);
+        Some((delta, next))
+    }
+}
+
+fn applied(map: &ClusterMap, delta: &Delta) -> ClusterMap {
+    let mut next = map.clone();
+    next.apply(delta).expect("the delta was made for this map");
+    next
+}
+
+/// Removes the leaving nodes that every group is confirmed to have let go of.
+fn departed(map: &ClusterMap) -> Vec<NodeInfo> {
+    let mut leaving: Vec<_> =
+        map.nodes().iter().filter(|n| n.state == NodeState::Leaving).collect();
+    for shard in map.shards() {
+        let (target, previous) = (map.replicas(shard), map.previous_replicas(shard));
+        leaving.retain(|node| !target.contains(&node.id) && !previous.contains(&node.id));
+    }
+    leaving.into_iter().map(|node| NodeInfo { state: NodeState::Removed, ..node.clone() }).collect()
+}
+
+fn describe(shard: ShardId) -> String {
+    match shard {
+        ShardId::DIRECTORY => "the directory".into(),
+        _ => format!("shard {shard}"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::map;
+
+    /// Decides one change with `down` not answering, and applies the outcome.
+    fn change(map: &mut ClusterMap, down: &[u32], change: Kind) -> Verdict {
+        let up = map.nodes().iter().filter(|node| !down.contains(&node.id.0));
+        let survey = Survey { reports: up.map(|node| (node.id, Default::default())).collect() };
+        let Decision { mut verdicts, outcome } = decide(map, &survey, vec![change]);
+        if let Some((_, next)) = outcome {
+            *map = next;
+        }
+        verdicts.remove(0)
+    }
+
+    fn operator(action: Action, nodes: &[u32]) -> Kind {
+        Kind::Operator(ChangeNodesRequest { action: action.into(), nodes: nodes.to_vec() })
+    }
+
+    fn state(map: &ClusterMap, id: u32) -> NodeState {
+        map.node(NodeId(id)).unwrap().state
+    }
+
+    #[test]
+    fn a_drain_that_could_cost_a_majority_is_refused_whole() {
+        let mut map = map(1, 3);
+        assert!(
+            change(&mut map, &[2], operator(Action::Drain, &[1])).unwrap_err().contains("majority")
+        );
+        assert!(change(&mut map, &[], operator(Action::Drain, &[1, 2])).is_err());
+        assert_eq!(map.version(), 1);
+        change(&mut map, &[], operator(Action::Drain, &[1])).unwrap();
+        assert!(change(&mut map, &[], operator(Action::Drain, &[2])).is_err());
+        change(&mut map, &[], operator(Action::Resume, &[1])).unwrap();
+        change(&mut map, &[], operator(Action::Drain, &[2])).unwrap();
+    }
+
+    #[test]
+    fn a_node_is_removed_only_once_its_present_moves_are_confirmed() {
+        let mut map = map(1, 4);
+        assert!(change(&mut map, &[2], operator(Action::Decommission, &[1])).is_err());
+        change(&mut map, &[], operator(Action::Decommission, &[1])).unwrap();
+        assert!(
+            change(&mut map, &[], operator(Action::Decommission, &[2]))
+                .unwrap_err()
+                .contains("add a node")
+        );
+
+        let shards: Vec<_> = map.moving().map(|shard| shard.0).collect();
+        let settled = |map_version, shards: &[u32]| {
+            Kind::Settled(wire::Settled { map_version, shards: shards.to_vec() })
+        };
+        change(&mut map, &[], settled(1, &shards)).unwrap();
+        change(&mut map, &[], settled(2, &shards[1..])).unwrap();
+        assert_eq!((state(&map, 1), map.moving().len()), (NodeState::Leaving, 1));
+        change(&mut map, &[], settled(2, &shards)).unwrap();
+        assert_eq!(state(&map, 1), NodeState::Removed);
+    }
+
+    #[test]
+    fn a_death_is_mended_but_an_outage_is_waited_out() {
+        let mut map = map(1, 9);
+        assert!(change(&mut map, &[], Kind::Silent(1)).unwrap_err().contains("alive"));
+        assert!(change(&mut map, &[1, 2, 3], Kind::Silent(1)).unwrap_err().contains("outage"));
+        change(&mut map, &[1, 2], Kind::Silent(1)).unwrap();
+        assert_eq!(map.shards_on(NodeId(1)).count(), 0);
+        change(&mut map, &[2], Kind::Returned(1)).unwrap();
+        assert!(map.shards_on(NodeId(1)).count() >= 19);
+    }
+
+    #[test]
+    fn asking_to_join_twice_makes_one_seat() {
+        let mut map = map(1, 3);
+        let join = Kind::Join(wire::Newcomer { addr: "node-4".into(), ..Default::default() });
+        change(&mut map, &[], join.clone()).unwrap();
+        change(&mut map, &[], join).unwrap();
+        assert_eq!((map.version(), map.nodes().len()), (2, 4));
+    }
+}

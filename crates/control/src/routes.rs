@@ -1,0 +1,31 @@
+//! The map as clients see it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use flotilla_placement::{ClusterMap, Delta, NodeState};
+use flotilla_proto::{ROUTE_WIDTH, v1};
+use flotilla_types::ShardId;
+
+/// The routes that `deltas` changed on the way to `map`, or without them every route.
+pub(crate) fn reply(map: &ClusterMap, deltas: Option<Vec<Arc<Delta>>>) -> v1::RoutesReply {
+    let mut shards: BTreeSet<_> = match &deltas {
+        Some(deltas) => deltas.iter().flat_map(|d| &d.targets).map(|&(shard, _)| shard).collect(),
+        None => map.shards().collect(),
+    };
+    shards.remove(&ShardId::DIRECTORY);
+    let route =
+        |&shard| (0..ROUTE_WIDTH).map(move |rank| map.replicas(shard).get(rank).map_or(0, |n| n.0));
+    let nodes = map.nodes().iter().filter(|node| node.state != NodeState::Removed);
+    v1::RoutesReply {
+        cluster_id: map.cluster().0,
+        version: map.version(),
+        shard_count: map.shard_count(),
+        nodes: nodes
+            .map(|n| v1::NodeAddress { id: n.id.0, addr: n.addr.clone(), rack: n.rack.clone() })
+            .collect(),
+        delta: deltas.is_some(),
+        changed: shards.iter().filter(|_| deltas.is_some()).map(|shard| shard.0).collect(),
+        replicas: shards.iter().flat_map(route).collect(),
+    }
+}

@@ -1,0 +1,103 @@
+//! How a new map reaches every node.
+//!
+//! Neighbours' beats already say which version each has, so a node fetches only when one is ahead.
+//! A node that no chain of neighbours joins to the directory has no such news, and asks now and then.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, Delta};
+use flotilla_proto::metadata::pinned;
+use flotilla_types::{NodeId, ShardId};
+use futures::future::join_all;
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use crate::control::Shared;
+use crate::dial::call;
+use crate::seat::Seat;
+use crate::{LocalNode, Membership, wire};
+
+const LOOK_EVERY: Duration = Duration::from_millis(250);
+const POLL_EVERY: Duration = Duration::from_secs(3);
+const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
+    let mut last_poll = Instant::now();
+    let (mut checked_version, mut linked) = (0, true);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        let peers = node.local.peers();
+        let ahead = peers.iter().filter(|peer| peer.up && peer.map_version > map.version());
+        let source = ahead.choose(&mut rand::rng()).and_then(|peer| map.node(peer.node));
+        if let Some(source) = source {
+            if let Err(status) = fetch(node, &source.addr).await {
+                tracing::debug!("fetching the map failed: {}", status.message());
+            }
+        } else if last_poll.elapsed() >= POLL_EVERY {
+            if checked_version != map.version() {
+                (checked_version, linked) = (map.version(), is_linked_to_directory(&map, me));
+            }
+            if !linked || !peers.iter().any(|peer| peer.up) {
+                poll(node, &map, me).await;
+            }
+            last_poll = Instant::now();
+        }
+    }
+}
+
+/// Asks one of the directory's nodes, and, in case those have all been replaced, one other.
+async fn poll<L>(node: &Shared<L>, map: &ClusterMap, me: NodeId) {
+    let directory = map.replicas(ShardId::DIRECTORY).iter().filter_map(|&id| map.node(id));
+    let holders = map.nodes().iter().filter(|seat| seat.state.holds_replicas());
+    let sources = [directory.choose(&mut rand::rng()), holders.choose(&mut rand::rng())];
+    let others = sources.into_iter().flatten().filter(|seat| seat.id != me);
+    join_all(others.map(|seat| fetch(node, &seat.addr)).collect::<Vec<_>>()).await;
+}
+
+fn is_linked_to_directory(map: &ClusterMap, me: NodeId) -> bool {
+    let mut linked = vec![false; map.nodes().len() + 1];
+    let mut apart: BTreeSet<_> = map.shards().map(|shard| map.replicas(shard)).collect();
+    linked[map.replicas(ShardId::DIRECTORY)[0].0 as usize] = true;
+    loop {
+        let before = apart.len();
+        apart.retain(|copyset| {
+            let touches = copyset.iter().any(|node| linked[node.0 as usize]);
+            copyset.iter().for_each(|node| linked[node.0 as usize] |= touches);
+            !touches
+        });
+        if apart.len() == before {
+            return linked[me.0 as usize];
+        }
+    }
+}
+
+/// Brings this node's map up to that of the node at `addr`.
+pub(crate) async fn fetch<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
+    let map = node.member().map;
+    let request = pinned(wire::MapVersion { version: map.version() }, map.cluster());
+    let update =
+        call(addr, FETCH_TIMEOUT, |mut peer| async move { peer.fetch_map(request).await }).await?;
+    if update == wire::MapUpdate::default() {
+        return Ok(());
+    }
+    node.change_seat(move |seat| {
+        let whole =
+            (!update.map.is_empty()).then(|| ClusterMap::decode(&update.map)).transpose()?;
+        let deltas = update.deltas.iter().map(|delta| Delta::decode(delta));
+        seat.advance(whole, deltas.collect::<Result<_, _>>()?)
+    })
+    .await
+}
+
+/// What a node with version `since` lacks of `map`.
+pub(crate) fn update(seat: &Seat, map: &ClusterMap, since: u64) -> wire::MapUpdate {
+    let mut update = wire::MapUpdate::default();
+    match seat.deltas(since, map.version()) {
+        Some(deltas) => update.deltas = deltas.iter().map(|delta| delta.encode().into()).collect(),
+        None => update.map = map.encode().into(),
+    }
+    update
+}

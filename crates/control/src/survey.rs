@@ -1,0 +1,189 @@
+//! How the cluster is now, learnt by asking its nodes. It needs no directory, and a node that does
+//! not answer promptly counts as down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flotilla_multiraft::Report;
+use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
+use flotilla_proto::metadata::pinned;
+use flotilla_proto::v1;
+use flotilla_types::{NodeId, ShardId};
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
+
+use crate::dial::{FAN_OUT, call};
+use crate::{LocalNode, wire};
+
+const PATIENCE: Duration = Duration::from_secs(1);
+/// Answers queue behind each other at the node that asks.
+const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
+
+#[derive(Default)]
+pub(crate) struct Survey {
+    pub reports: BTreeMap<NodeId, wire::NodeReport>,
+}
+
+impl Survey {
+    pub async fn take(map: &ClusterMap) -> Survey {
+        let patience = PATIENCE + PATIENCE_PER_NODE * map.nodes().len() as u32;
+        let asks: Vec<_> = (present(map))
+            .map(|seat| async move {
+                let request = pinned(wire::Empty {}, map.cluster());
+                let report =
+                    call(&seat.addr, patience, |mut n| async move { n.report(request).await });
+                report
+                    .await
+                    .ok()
+                    .filter(|report| report.id == seat.id.0)
+                    .map(|report| (seat.id, report))
+            })
+            .collect();
+        let answers: Vec<_> = stream::iter(asks).buffer_unordered(FAN_OUT).collect().await;
+        Survey { reports: answers.into_iter().flatten().collect() }
+    }
+
+    pub fn is_up(&self, node: NodeId) -> bool {
+        self.reports.contains_key(&node)
+    }
+
+    pub fn is_heard_by_a_neighbour(&self, node: NodeId) -> bool {
+        self.reports.values().any(|report| report.neighbours_up.contains(&node.0))
+    }
+
+    /// As their leaders see it.
+    pub fn under_replicated(&self) -> BTreeSet<ShardId> {
+        self.reports.values().flat_map(|r| &r.under_replicated).copied().map(ShardId).collect()
+    }
+
+    /// The leader of each shard that has one.
+    pub fn leaders(&self) -> BTreeMap<ShardId, NodeId> {
+        self.reports
+            .iter()
+            .flat_map(|(&node, r)| r.led.iter().map(move |&s| (ShardId(s), node)))
+            .collect()
+    }
+
+    pub fn status(&self, map: &ClusterMap) -> v1::ClusterStatus {
+        let (leaders, lagging) = (self.leaders(), self.under_replicated());
+        let count = |test: &dyn Fn(ShardId) -> bool| {
+            (0..map.shard_count()).filter(|&s| test(ShardId(s))).count() as u32
+        };
+        let short = |shard| {
+            // A leader takes a moment to notice that a voter is down.
+            let lacks_a_node = map.replicas(shard).iter().any(|&node| !self.is_up(node));
+            lagging.contains(&shard) || !leaders.contains_key(&shard) || lacks_a_node
+        };
+        let mut moving_off = BTreeMap::<NodeId, u32>::new();
+        for shard in map.moving() {
+            let losers =
+                map.previous_replicas(shard).iter().filter(|n| !map.replicas(shard).contains(n));
+            losers.for_each(|&node| *moving_off.entry(node).or_default() += 1);
+        }
+        let plans = map.survey();
+        let node_status = |seat: &NodeInfo| v1::NodeStatus {
+            moving_off: moving_off.get(&seat.id).copied().unwrap_or(0),
+            ..self.node_status(seat, &plans[seat.id.0 as usize - 1])
+        };
+        v1::ClusterStatus {
+            cluster: map.cluster().to_string(),
+            map_version: map.version(),
+            shards: map.shard_count(),
+            leaderless: count(&|shard| !leaders.contains_key(&shard)),
+            under_replicated: count(&short),
+            moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
+            directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
+            nodes: present(map).map(node_status).collect(),
+        }
+    }
+
+    fn node_status(&self, seat: &NodeInfo, plan: &NodeSurvey) -> v1::NodeStatus {
+        let planned = v1::NodeStatus {
+            id: seat.id.0,
+            addr: seat.addr.clone(),
+            rack: seat.rack.clone(),
+            state: seat.state.name().into(),
+            replicas: plan.replicas,
+            neighbours: plan.neighbours.len() as u32,
+            target_replicas: plan.replicas,
+            ..Default::default()
+        };
+        let Some(report) = self.reports.get(&seat.id) else { return planned };
+        v1::NodeStatus {
+            up: true,
+            replicas: report.replicas,
+            leaders: report.led.iter().filter(|&&shard| shard != ShardId::DIRECTORY.0).count()
+                as u32,
+            neighbours: report.neighbours,
+            map_version: report.map_version,
+            disk_full: report.disk_full,
+            disk_stalled: report.disk_stalled,
+            catch_up: report.catch_up,
+            ..planned
+        }
+    }
+}
+
+fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
+    map.nodes().iter().filter(|seat| seat.state != NodeState::Removed)
+}
+
+/// This node's answer to a survey.
+pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> wire::NodeReport {
+    let (report, directory) = tokio::join!(local.report(), local.shard_report(ShardId::DIRECTORY));
+    let Report { counters, peers, catch_up, .. } = &report;
+    wire::NodeReport {
+        id: me.0,
+        map_version: report.map_version,
+        replicas: (counters.replicas as u32).saturating_sub(directory.is_some().into()),
+        led: report.led.iter().map(|shard| shard.0).collect(),
+        under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
+        neighbours: peers.len() as u32,
+        neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
+        disk_full: report.disk_full,
+        disk_stalled: report.disk_stalled,
+        catch_up: catch_up.as_ref().map(|progress| v1::CatchUp {
+            shards_left: progress.shards_left,
+            bytes_left: progress.bytes_left,
+            bytes_per_s: progress.bytes_per_s,
+            seconds_left: progress.bytes_left.checked_div(progress.bytes_per_s),
+        }),
+    }
+}
+
+/// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the
+/// search ends early only when a second node agrees.
+pub(crate) async fn locate(map: &ClusterMap, shard: ShardId) -> v1::Location {
+    let target = map.replicas(shard);
+    let holders: BTreeSet<_> = target.iter().chain(map.previous_replicas(shard)).collect();
+    let mut asks = FuturesUnordered::new();
+    for seat in holders.into_iter().filter_map(|&id| map.node(id)) {
+        let request = pinned(wire::Shard { id: shard.0 }, map.cluster());
+        let report =
+            call(&seat.addr, PATIENCE, |mut n| async move { n.report_shard(request).await });
+        asks.push(async move { (seat.id.0, report.await.unwrap_or_default()) });
+    }
+    let mut reports = Vec::new();
+    let mut location = v1::Location {
+        shard: shard.0,
+        replicas: target.iter().map(|n| n.0).collect(),
+        ..Default::default()
+    };
+    while let Some((node, report)) = asks.next().await {
+        if report.leader == node && report.term >= location.term {
+            (location.leader, location.term) = (Some(node), report.term);
+            (location.replicas, location.learners) =
+                (report.voters.clone(), report.learners.clone());
+        }
+        reports.push(report);
+        if reports
+            .iter()
+            .filter(|r| (Some(r.leader), r.term) == (location.leader, location.term))
+            .count()
+            > 1
+        {
+            break;
+        }
+    }
+    location
+}
