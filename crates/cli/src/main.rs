@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
 use flotilla::{block_on, commands, exit};
+use flotilla_proto::v1::change_nodes_request::Action;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -20,6 +21,18 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Data(commands::data::Command),
+    /// Found a cluster on running nodes
+    Init(commands::init::Args),
+    /// Show the nodes, and the health of the shards
+    Status(commands::status::StatusArgs),
+    /// Show a partition's shard, leader and replicas
+    Locate(commands::status::LocateArgs),
+    /// Move leadership off nodes, so that they can be stopped unnoticed
+    Drain(commands::retire::Args),
+    /// Undo a drain, or an unfinished decommission
+    Resume(commands::retire::Args),
+    /// Move every replica off nodes, and remove them for good
+    Decommission(commands::retire::Args),
 }
 
 fn main() -> ExitCode {
@@ -29,5 +42,11 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Data(command) => block_on(commands::data::run(command)),
+        Command::Init(args) => block_on(commands::init::run(args)),
+        Command::Status(args) => block_on(commands::status::status(args)),
+        Command::Locate(args) => block_on(commands::status::locate(args)),
+        Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
+        Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
+        Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
     }
 }

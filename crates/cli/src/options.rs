@@ -35,6 +35,10 @@ impl ClientOptions {
         Ok(Client::new(routes, options))
     }
 
+    pub fn admin(&self) -> flotilla_control::Admin {
+        flotilla_control::Admin::new(self.addr.clone(), self.timeout)
+    }
+
     /// Prints a result on stdout: `value` as one line of JSON under `--json`, and otherwise `text`.
     pub fn print(
         &self,

@@ -1,3 +1,6 @@
 //! One module for each command, or family of commands.
 
 pub mod data;
+pub mod init;
+pub mod retire;
+pub mod status;

@@ -1,0 +1,110 @@
+//! `flotilla status` and `flotilla locate`: how the cluster is, and where a partition lives.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use comfy_table::{Table, presets};
+use flotilla_proto::v1::{CatchUp, ClusterStatus, NodeStatus};
+
+use crate::ClientOptions;
+
+#[derive(clap::Args)]
+pub struct StatusArgs {
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(clap::Args)]
+pub struct LocateArgs {
+    partition: String,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn status(StatusArgs { client }: StatusArgs) -> anyhow::Result<()> {
+    let status = client.admin().status().await?;
+    client.print(&status, format_args!("{}\n\n{}", summary(&status), table(&status).trim_fmt()))
+}
+
+pub async fn locate(LocateArgs { partition, client }: LocateArgs) -> anyhow::Result<()> {
+    let location = client.admin().locate(partition.into()).await?;
+    let mut text = format!("shard {} is on nodes {:?}", location.shard, location.replicas);
+    match location.leader {
+        Some(leader) => text += &format!(", led by node {leader} in term {}", location.term),
+        None => text += ", and has no leader",
+    }
+    if !location.learners.is_empty() {
+        text += &format!("; it is being copied to {:?}", location.learners);
+    }
+    client.print(&location, text)
+}
+
+fn summary(status: &ClusterStatus) -> String {
+    let ClusterStatus {
+        cluster, map_version, shards, leaderless, under_replicated, moving, ..
+    } = status;
+    let up = status.nodes.iter().filter(|node| node.up).count();
+    let directory = match status.directory_leader {
+        Some(leader) => format!("the directory is led by node {leader}"),
+        None => "the directory has no leader".into(),
+    };
+    format!(
+        "cluster {cluster}, map version {map_version}: {up} of {} nodes up; {directory}\n\
+         {shards} shards: {leaderless} leaderless, {under_replicated} under-replicated, {moving} moving",
+        status.nodes.len(),
+    )
+}
+
+fn table(status: &ClusterStatus) -> Table {
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    table.set_header([
+        "ID",
+        "ADDRESS",
+        "RACK",
+        "STATE",
+        "REPLICAS",
+        "LEADERS",
+        "NEIGHBOURS",
+        "NOTES",
+    ]);
+    for node in &status.nodes {
+        let state = match (node.state.as_str(), node.up) {
+            ("active", true) => "up".into(),
+            ("active", false) => "DOWN".into(),
+            (state, true) => state.into(),
+            (state, false) => format!("{state}, DOWN"),
+        };
+        table.add_row([
+            node.id.to_string(),
+            node.addr.clone(),
+            node.rack.clone(),
+            state,
+            node.replicas.to_string(),
+            node.leaders.to_string(),
+            node.neighbours.to_string(),
+            notes(node),
+        ]);
+    }
+    table
+}
+
+fn notes(node: &NodeStatus) -> String {
+    let notes = [
+        node.disk_full.then(|| "disk nearly full".into()),
+        node.disk_stalled.then(|| "disk stalled".into()),
+        (node.replicas != node.target_replicas)
+            .then(|| format!("moving to {} replicas", node.target_replicas)),
+        node.catch_up.as_ref().map(catch_up),
+    ];
+    notes.into_iter().flatten().collect::<Vec<String>>().join("; ")
+}
+
+fn catch_up(progress: &CatchUp) -> String {
+    let left =
+        format!("catching up: {} shards, {}", progress.shards_left, ByteSize(progress.bytes_left));
+    let Some(seconds) = progress.seconds_left else { return left };
+    let time = humantime::format_duration(Duration::from_secs(seconds));
+    format!("{left} at {}/s, about {time} left", ByteSize(progress.bytes_per_s))
+}
