@@ -4,13 +4,14 @@ All of a node's replicas write to one log, so that one `fdatasync` serves them a
 opaque batches. It keeps no index of groups or entries: a checkpoint saves every replica's whole unapplied tail, so
 nothing older is needed for replay, and truncation is one number.
 
-Figures were measured on one 32-core virtual machine with ext4, while other jobs kept about ten cores busy. Contenders
-took turns for five rounds; cells give the median and the range. CPU is the whole process's, system calls included.
+Figures were measured on one 32-core virtual machine with ext4 (no journal), while other jobs kept 10-17 cores busy.
+Contenders took turns for five rounds; cells give the median and the range. CPU is the whole process's, system calls included.
 
 ```sh
 cd benchmarks/wal-vs-raft-engine
 cargo run --release -- write-modes --dir /the/disk
 cargo run --release -- logs --dir /the/disk
+cargo run --release -- growth --dir /the/disk
 ```
 
 ## Why our own
@@ -107,6 +108,20 @@ Two first guesses failed their tests before they were committed:
 - A group too large for its segment stretches the file, and stretched files were recycled like any other. Two of them
   as spares broke the cap (284 KiB against 256). They are now deleted instead.
 - Unwanted segments were deleted beyond a quarter of the cap. A load that released about that much at each checkpoint
-  deleted and created files for ever. The log now keeps as much as it has ever needed between two releases.
+  kept deleting and creating files. The log now keeps as much as it has ever needed between two releases.
 
-Restart reads the segments from the checkpoint on, the spares, and only the first group of each older segment.
+## Growing and restarting
+
+Restart reads the segments from the checkpoint on, the spares, and only the first group of each older segment. Here the
+log grows from nothing in paced syncs of 200 KB, with 64 MB to replay, and is then read from its start. The page cache
+is warm throughout; a cold restart was not measured.
+
+| MB kept | Restart ms | Read MB/s | p50 ms | p99 ms | Worst ms | CPU µs a sync |
+|---|---|---|---|---|---|---|
+| 64 | 28 (23-32) | 923 (808-2297) | 0.70 (0.59-1.21) | 3.66 (2.98-5.87) | 6.4 (4.4-12.3) | 828.61 (730.55-1132.64) |
+| 896 | 30 (23-37) | 3972 (3921-5467) | 0.69 (0.58-0.80) | 4.09 (3.88-4.52) | 8.8 (6.4-11.8) | 635.60 (528.85-721.57) |
+
+Restart does not depend on how much is kept. Syncs are much slower here than in the first table, and we guessed that
+the zero-filling was to blame. But in two further rounds each, the p99 was 6.2-6.3 ms as built, 6.1-7.6 ms with no
+zero-filling at all, 7.5-11.3 ms with one sync for a whole segment, and 6.9-9.4 ms with a pause after each step. The
+machine's other work probably hides any difference, so this needs repeating on a quiet one.

@@ -2,6 +2,7 @@
 //!
 //! Contenders take turns, and each row gives the median and the range over the rounds.
 
+mod growth;
 mod logs;
 mod measure;
 mod write_modes;
@@ -16,6 +17,8 @@ enum Comparison {
     Logs,
     /// Buffered against direct writes, on a bare file.
     WriteModes,
+    /// Flotilla's log as it grows and restarts, with little and with much in it.
+    Growth,
 }
 
 #[derive(Parser)]
@@ -31,6 +34,7 @@ struct Args {
 fn main() -> anyhow::Result<()> {
     let args = Args::parse();
     match args.comparison {
+        Comparison::Growth => growth::measure(&args.dir, args.rounds),
         Comparison::Logs => logs::compare(&args.dir, args.rounds),
         Comparison::WriteModes => write_modes::compare(&args.dir, args.rounds),
     }

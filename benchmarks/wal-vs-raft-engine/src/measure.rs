@@ -1,6 +1,6 @@
 //! Times a series of syncs, and prints rounds of them as a Markdown row.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rustix::time::{ClockId, clock_gettime};
 
@@ -21,6 +21,15 @@ fn cpu_micros() -> f64 {
 pub fn round(
     syncs: usize,
     units_per_sync: usize,
+    sync: impl FnMut() -> anyhow::Result<()>,
+) -> anyhow::Result<Round> {
+    paced_round(syncs, units_per_sync, Duration::ZERO, sync)
+}
+
+pub fn paced_round(
+    syncs: usize,
+    units_per_sync: usize,
+    pause: Duration,
     mut sync: impl FnMut() -> anyhow::Result<()>,
 ) -> anyhow::Result<Round> {
     let cpu_before = cpu_micros();
@@ -29,19 +38,23 @@ pub fn round(
         let start = Instant::now();
         sync()?;
         waits.push(start.elapsed().as_secs_f64() * 1e6);
+        std::thread::sleep(pause);
     }
     let cpu = (cpu_micros() - cpu_before) / (syncs * units_per_sync) as f64;
     waits.sort_by(f64::total_cmp);
     Ok(Round { p50: waits[syncs / 2], p99: waits[syncs * 99 / 100], worst: waits[syncs - 1], cpu })
 }
 
+/// The median and the range.
+pub fn summary(mut figures: Vec<f64>, digits: usize) -> String {
+    figures.sort_by(f64::total_cmp);
+    let (median, low, high) = (figures[figures.len() / 2], figures[0], figures[figures.len() - 1]);
+    format!("{median:.digits$} ({low:.digits$}-{high:.digits$})")
+}
+
 pub fn print_row(label: &str, rounds: &[Round]) {
-    let cell = |digits: usize, figure: fn(&Round) -> f64| {
-        let mut all: Vec<f64> = rounds.iter().map(figure).collect();
-        all.sort_by(f64::total_cmp);
-        let (median, low, high) = (all[all.len() / 2], all[0], all[all.len() - 1]);
-        format!("{median:.digits$} ({low:.digits$}-{high:.digits$})")
-    };
+    let cell =
+        |digits, figure: fn(&Round) -> f64| summary(rounds.iter().map(figure).collect(), digits);
     let cells = [
         cell(2, |round| round.p50 / 1e3),
         cell(2, |round| round.p99 / 1e3),
