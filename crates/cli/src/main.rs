@@ -33,6 +33,8 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Put a cluster under load, check its answers and measure it
+    Bench(commands::bench::Args),
 }
 
 fn main() -> ExitCode {
@@ -48,5 +50,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
+        Command::Bench(args) => block_on(commands::bench::run(args)),
     }
 }
