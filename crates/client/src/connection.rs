@@ -17,7 +17,7 @@ use crate::retry::backoff;
 /// Messages on their way to the socket. When it is full, calls wait in the link's outbox.
 const SEND_QUEUE: usize = 16;
 /// A stream is pinged far more often than this. Redialling beats TCP's own backoff after an outage.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 

@@ -102,7 +102,9 @@ impl Follower {
             return Ok(());
         };
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let request = metadata::pinned(self.request.clone(), self.client.cluster());
+        let mut request = metadata::pinned(self.request.clone(), self.client.cluster());
+        // Through a relay, we would be watching the wrong node for silence.
+        request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
         tokio::select! {
             opened = store.follow(request) => match opened {
                 Ok(stream) => self.stream = Some((stream.into_inner(), alive)),

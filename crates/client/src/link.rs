@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::calls::{Calls, Place, Tag};
-use crate::connection::Connection;
+use crate::connection::{Connection, GIVE_UP_AFTER};
 
 /// A node that owes replies is pinged after this much quiet.
 const BUSY_PING_AFTER: Duration = Duration::from_millis(100);
@@ -122,9 +122,11 @@ impl Link {
     }
 
     pub fn attach(&mut self) -> Attachment {
-        let (channel, alive) = self
-            .followers
-            .get_or_insert_with(|| (self.endpoint.connect_lazy(), watch::Sender::new(())));
+        let (channel, alive) = self.followers.get_or_insert_with(|| {
+            // This connection can die alone, unseen by the pings on the other.
+            let endpoint = self.endpoint.clone().http2_keep_alive_interval(IDLE_PING_AFTER);
+            (endpoint.keep_alive_timeout(GIVE_UP_AFTER).connect_lazy(), watch::Sender::new(()))
+        });
         Attachment { channel: channel.clone(), alive: alive.subscribe() }
     }
 
