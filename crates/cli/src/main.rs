@@ -21,6 +21,8 @@ struct Cli {
 enum Command {
     #[command(flatten)]
     Data(commands::data::Command),
+    /// Run a node
+    Node(commands::node::Args),
     /// Found a cluster on running nodes
     Init(commands::init::Args),
     /// Show the nodes, and the health of the shards
@@ -51,5 +53,6 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
         Command::Bench(args) => block_on(commands::bench::run(args)),
+        Command::Node(args) => commands::node::run(args),
     }
 }

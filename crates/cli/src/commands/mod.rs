@@ -3,5 +3,6 @@
 pub mod bench;
 pub mod data;
 pub mod init;
+pub mod node;
 pub mod retire;
 pub mod status;

@@ -1,0 +1,54 @@
+//! `flotilla node`
+
+use std::path::PathBuf;
+
+use flotilla_node::{Config, Options};
+
+use crate::exit::Failure;
+
+const EXAMPLE: &str = "\
+Example, once for each of three nodes, and then `flotilla init --shards 64`:
+  flotilla node --data-dir n1 --listen 127.0.0.1:7400 --http 127.0.0.1:7401 \\
+                --join 127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404
+
+SIGTERM or SIGINT makes the node hand its leadership over and exit. FLOTILLA_LOG=debug logs more.";
+
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct Args {
+    /// Where the node keeps its data. It is created if it is missing
+    #[arg(long, value_name = "DIR")]
+    data_dir: PathBuf,
+    /// The address that serves clients and other nodes
+    #[arg(long, value_name = "ADDR")]
+    listen: String,
+    /// The address at which others reach this node [default: --listen]
+    #[arg(long, value_name = "ADDR")]
+    advertise: Option<String>,
+    /// Some nodes of the cluster, which may include this one
+    #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
+    join: Vec<String>,
+    /// The nodes of a rack may fail together, so a shard's replicas are put in different racks
+    #[arg(long)]
+    rack: Option<String>,
+    /// The address that serves /metrics, /healthz and /readyz
+    #[arg(long, value_name = "ADDR")]
+    http: Option<String>,
+    /// A TOML file, as described in docs/configuration.md
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// Listen beyond loopback, although anyone who can connect can read and change all data
+    #[arg(long)]
+    insecure: bool,
+}
+
+/// Returns only if the arguments are unusable.
+pub fn run(args: Args) -> anyhow::Result<()> {
+    let Args { data_dir, listen, advertise, join, rack, http, config, insecure } = args;
+    let load = |path: PathBuf| {
+        Config::load(&path).map_err(|error| Failure::Usage(format!("{}: {error}", path.display())))
+    };
+    let (config, rack) =
+        (config.map(load).transpose()?.unwrap_or_default(), rack.unwrap_or_default());
+    flotilla_node::run(Options { data_dir, listen, advertise, join, rack, http, insecure, config })
+}

@@ -1,0 +1,188 @@
+//! The configuration file. `docs/configuration.md` describes each key.
+
+use std::path::Path;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use serde::Deserialize;
+
+use crate::link;
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error(transparent)]
+    Read(#[from] std::io::Error),
+    #[error(transparent)]
+    Parse(#[from] toml::de::Error),
+    #[error("{0}")]
+    Invalid(&'static str),
+}
+
+/// A key that is `None` follows from the others.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    memory: ByteSize,
+    log_cap: ByteSize,
+    log_segment: Option<ByteSize>,
+    checkpoint_bytes: Option<ByteSize>,
+    disk_reserve: Option<ByteSize>,
+    catch_up_budget: bool,
+    catch_up_rate: Option<ByteSize>,
+    #[serde(with = "humantime_serde")]
+    checkpoint_interval: Duration,
+    #[serde(with = "humantime_serde")]
+    request_id_window: Duration,
+    #[serde(with = "humantime_serde")]
+    suspect_after: Duration,
+    #[serde(with = "humantime_serde")]
+    disk_stall_after: Duration,
+    #[serde(with = "humantime_serde")]
+    pub(crate) dead_after: Duration,
+    #[serde(with = "humantime_serde")]
+    pub(crate) batch_delay: Option<Duration>,
+    pub(crate) batch_always: bool,
+}
+
+impl Default for Config {
+    fn default() -> Config {
+        let host = flotilla_multiraft::Config::default();
+        Config {
+            memory: ByteSize::gib(2),
+            log_cap: ByteSize::gib(2),
+            log_segment: None,
+            checkpoint_bytes: None,
+            disk_reserve: None,
+            catch_up_budget: true,
+            catch_up_rate: None,
+            checkpoint_interval: host.checkpoint_interval,
+            request_id_window: host.request_id_window,
+            suspect_after: host.suspect_after,
+            disk_stall_after: host.disk_stall_after,
+            dead_after: Duration::from_secs(300),
+            batch_delay: None,
+            batch_always: false,
+        }
+    }
+}
+
+impl Config {
+    pub fn load(path: &Path) -> Result<Config, ConfigError> {
+        Config::parse(&std::fs::read_to_string(path)?)
+    }
+
+    fn parse(text: &str) -> Result<Config, ConfigError> {
+        let config: Config = toml::from_str(text)?;
+        config.check()?;
+        Ok(config)
+    }
+
+    fn check(&self) -> Result<(), ConfigError> {
+        let require = |holds: bool, rule| holds.then_some(()).ok_or(ConfigError::Invalid(rule));
+        let (host, log) = (self.host(), self.log());
+        require(self.memory >= ByteSize::mib(128), "memory must be at least 128 MiB")?;
+        require(self.log_cap >= ByteSize::mib(1), "log_cap must be at least 1 MiB")?;
+        require(
+            (64 << 10..=log.cap_bytes / 8).contains(&log.segment_bytes),
+            "log_segment must be between 64 KiB and an eighth of log_cap",
+        )?;
+        require(
+            (64 << 10..=log.cap_bytes / 8).contains(&(host.checkpoint_bytes as u64)),
+            "checkpoint_bytes must be between 64 KiB and an eighth of log_cap",
+        )?;
+        require(host.catch_up_bytes_per_s != Some(0), "catch_up_rate must be above 0")?;
+        require(self.request_id_window.as_secs() >= 1, "request_id_window must be at least 1s")?;
+        require(self.suspect_after.as_millis() >= 60, "suspect_after must be at least 60ms")?;
+        require(self.disk_stall_after.as_millis() >= 60, "disk_stall_after must be at least 60ms")?;
+        require(self.batch_delay <= Some(Duration::from_millis(20)), "batch_delay is over 20ms")
+    }
+
+    /// One part in `parts` of the memory setting.
+    fn memory_share(&self, parts: u64) -> usize {
+        (self.memory.as_u64() / parts) as usize
+    }
+
+    pub(crate) fn host(&self) -> flotilla_multiraft::Config {
+        let default = flotilla_multiraft::Config::default();
+        let usual_checkpoint = self.memory_share(32).min((self.log_cap.as_u64() / 8) as usize);
+        let catch_up_rate =
+            self.catch_up_rate.map(|rate| rate.as_u64()).or(default.catch_up_bytes_per_s);
+        flotilla_multiraft::Config {
+            beat_interval: self.suspect_after / 6,
+            suspect_after: self.suspect_after,
+            disk_stall_after: self.disk_stall_after,
+            request_id_window: self.request_id_window,
+            checkpoint_bytes: self
+                .checkpoint_bytes
+                .map_or(usual_checkpoint, |c| c.as_u64() as usize),
+            checkpoint_interval: self.checkpoint_interval,
+            entry_cache_bytes: self.memory_share(64),
+            catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),
+            disk_reserve_bytes: self
+                .disk_reserve
+                .map_or(default.disk_reserve_bytes, |r| r.as_u64()),
+            ..default
+        }
+    }
+
+    pub(crate) fn log(&self) -> flotilla_wal::Options {
+        let cap_bytes = self.log_cap.as_u64();
+        let usual = flotilla_wal::Options::default()
+            .segment_bytes
+            .min((cap_bytes / 16).next_multiple_of(4096));
+        let segment_bytes = self.log_segment.map_or(usual, |size| size.as_u64());
+        flotilla_wal::Options { segment_bytes, cap_bytes }
+    }
+
+    pub(crate) fn links(&self) -> link::Limits {
+        let silence = Duration::from_secs(2).max(self.suspect_after * 2);
+        link::Limits { queue_bytes: self.memory_share(256).max(4 << 20), silence }
+    }
+
+    pub(crate) fn engine_cache_bytes(&self) -> usize {
+        self.memory_share(4)
+    }
+
+    /// Of the clients' requests in flight. The largest batch always fits.
+    pub(crate) fn request_bytes(&self) -> usize {
+        self.memory_share(32).max(8 << 20)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn complaint(text: &str) -> String {
+        Config::parse(text).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn an_unknown_key_is_refused_by_name() {
+        assert!(complaint("memroy = '1 GiB'").contains("unknown field `memroy`"));
+    }
+
+    #[test]
+    fn sizes_follow_from_memory_and_the_log_cap() {
+        let config = Config::parse("memory = '1 GiB'").unwrap();
+        assert_eq!(config.host().checkpoint_bytes, 32 << 20);
+        assert_eq!(config.engine_cache_bytes(), 256 << 20);
+
+        let config = Config::parse("log_cap = '8 MiB'\ncatch_up_budget = false").unwrap();
+        assert_eq!(config.host().checkpoint_bytes, 1 << 20);
+        assert_eq!(config.log().segment_bytes, 512 << 10);
+        assert_eq!(config.host().catch_up_bytes_per_s, None);
+    }
+
+    #[test]
+    fn a_log_too_small_for_its_checkpoints_is_refused() {
+        assert!(complaint("log_cap = '64 MiB'\ncheckpoint_bytes = '16 MiB'").contains("an eighth"));
+    }
+
+    #[test]
+    fn the_example_in_the_reference_is_the_default() {
+        let reference = include_str!("../../../docs/configuration.md");
+        let example = reference.split("```toml").nth(1).unwrap().split("```").next().unwrap();
+        assert_eq!(Config::parse(example).unwrap(), Config::default());
+    }
+}

@@ -1,0 +1,55 @@
+//! Everything that stops a node, and the one place where it does.
+//!
+//! A node never limps on. After a write or sync has failed, what is on disk is unknown, so the
+//! process ends before it can acknowledge anything more, and the next start trusts only the disk.
+
+use std::io::{self, Write};
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use flotilla_multiraft::{JobError, RecoveryError};
+use flotilla_shard::EngineError;
+
+use crate::data_dir::DataDirError;
+use crate::process;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("cannot use the data directory {}: {}", .0.display(), .1)]
+    DataDir(PathBuf, DataDirError),
+    #[error("cannot listen on {0}: {1}")]
+    Listen(String, io::Error),
+    #[error(
+        "anyone who can reach {0} could read and change all data. Listen on loopback, or pass --insecure"
+    )]
+    Exposed(SocketAddr),
+    #[error("other nodes cannot dial {0}. Say where they can reach this one, with --advertise")]
+    Unreachable(SocketAddr),
+    #[error(transparent)]
+    Control(#[from] flotilla_control::ControlError),
+    #[error("cannot open the state engine: {0}")]
+    OpenEngine(EngineError),
+    #[error("cannot open the shared log: {0}")]
+    OpenLog(#[from] flotilla_wal::OpenError),
+    #[error("cannot recover: {0}")]
+    Recovery(#[from] RecoveryError),
+    #[error("cannot write the shared log: {0}")]
+    WriteLog(#[from] flotilla_wal::WriteError),
+    #[error("a read from the state engine failed: {0}")]
+    Lookup(EngineError),
+    #[error("a checkpoint or other disk job failed: {0}")]
+    Job(#[from] JobError),
+    #[error("the operating system refused a thread, socket or signal handler: {0}")]
+    System(#[from] io::Error),
+}
+
+/// May be called on any thread.
+pub fn stop(failure: impl Into<Failure>) -> ! {
+    writeln!(io::stderr(), "error: {}", failure.into()).ok();
+    process::exit(1)
+}
+
+/// Starts a thread that the node cannot do without.
+pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name.into()).spawn(body).unwrap_or_else(|error| stop(error));
+}

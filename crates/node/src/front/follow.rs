@@ -1,0 +1,157 @@
+//! Streams a log to one follower, in order, with no gap or repeat.
+//!
+//! The follower first joins the log's tail, and then reads the shard up to the present. A record
+//! was applied either before the last of those reads, which then returned it, or after the watch
+//! began, and so reached the tail. A follower is only advanced when its client has room for more.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_control::Membership;
+use flotilla_multiraft::Operation;
+use flotilla_proto::{Response, error_from_status, status_from_error, v1};
+use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tonic::Status;
+
+use super::forward::Hop;
+use super::tail::Tail;
+use super::{Context, DEFAULT_TIMEOUT, Front};
+use crate::clock;
+use crate::host::Call;
+
+/// After this long without a record, an empty reply shows that the stream is alive.
+const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+/// Small enough to count as a short read, and to keep little for a client that stops reading.
+const PAGE_RECORDS: u32 = 100;
+/// Ends a stream, and has the client look for the leader.
+const GO_ELSEWHERE: Error = Error::NotLeader { leader: None };
+
+type Replies = BoxStream<'static, Result<v1::FollowReply, Status>>;
+
+struct Follower {
+    front: Arc<Front>,
+    context: Context,
+    shard: ShardId,
+    /// `from` is the first position that has not been sent.
+    wanted: v1::FollowRequest,
+    tail: watch::Receiver<Tail>,
+    /// Whether the shard may hold records that the tail does not.
+    behind: bool,
+}
+
+impl Front {
+    pub(super) async fn follow(
+        self: &Arc<Self>,
+        context: &Context,
+        membership: &Membership,
+        request: v1::FollowRequest,
+    ) -> Result<Replies, Error> {
+        next_page(&request).validate()?;
+        // The names are kept for long, and would otherwise pin the buffer that they arrived in.
+        let [partition, log] =
+            [&request.partition, &request.log].map(|name| Bytes::copy_from_slice(name));
+        let shard = ShardId::of(&partition, membership.map.shard_count());
+        let wanted = v1::FollowRequest { partition, log, ..request };
+
+        let here = || self.follow_here(context, shard, wanted.clone());
+        let there = |hop| follow_there(hop, wanted.clone());
+        let replies = self.at_leader(context, membership, shard, here, there).await?;
+        let farewell = futures::stream::iter([Err(status_from_error(GO_ELSEWHERE))]);
+        Ok(replies.take_until(self.closing.clone().cancelled_owned()).chain(farewell).boxed())
+    }
+
+    async fn follow_here(
+        self: &Arc<Self>,
+        context: &Context,
+        shard: ShardId,
+        wanted: v1::FollowRequest,
+    ) -> Result<Replies, Error> {
+        self.host.check_running()?;
+        let mut tail =
+            self.tails.subscribe(shard, (wanted.partition.clone(), wanted.log.clone()))?;
+        let settled = tail.wait_for(|tail| tail.begun || tail.ended.is_some());
+        let settled = timeout(clock::until(context.deadline), settled).await;
+        let ended = settled.or(Err(Error::DeadlinePassed))?.or(Err(GO_ELSEWHERE))?.ended.clone();
+        if let Some(error) = ended {
+            return Err(error);
+        }
+        let (front, context) = (self.clone(), context.clone());
+        let follower = Follower { front, context, shard, wanted, tail, behind: true };
+        let replies = futures::stream::try_unfold(Box::new(follower), |mut follower| async {
+            Ok(Some((follower.next_reply().await?, follower)))
+        });
+        Ok(replies.map_err(status_from_error).boxed())
+    }
+}
+
+async fn follow_there(mut hop: Hop, wanted: v1::FollowRequest) -> Result<Replies, Status> {
+    let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
+    let explain = |status| status_from_error(error_from_status(&status).unwrap_or(GO_ELSEWHERE));
+    Ok(replies.map_err(explain).boxed())
+}
+
+fn next_page(wanted: &v1::FollowRequest) -> Query {
+    let v1::FollowRequest { partition, log, from } = wanted.clone();
+    Query::Read { partition, log, range: LogRange::From(from), limit: PAGE_RECORDS }
+}
+
+impl Follower {
+    async fn next_reply(&mut self) -> Result<v1::FollowReply, Error> {
+        if !self.behind {
+            match self.wait_for_tail().await? {
+                Some(records) => return Ok(self.send(records, None)),
+                None => self.behind = true,
+            }
+        }
+        let page = match self.read_page().await {
+            Err(Error::Overloaded) => {
+                sleep(OVERLOAD_PAUSE).await;
+                return Ok(v1::FollowReply::default());
+            }
+            page => page?,
+        };
+        self.behind = page.more;
+        Ok(self.send(page.records, page.trimmed_before))
+    }
+
+    /// Returns no records if none come for a while, and `None` if the tail has moved on too far.
+    async fn wait_for_tail(&mut self) -> Result<Option<Vec<Record>>, Error> {
+        let mut quiet = std::pin::pin!(sleep(SIGN_OF_LIFE));
+        loop {
+            let (records, ended) = {
+                let tail = self.tail.borrow_and_update();
+                (tail.since(self.wanted.from), tail.ended.clone())
+            };
+            if records.as_ref().is_none_or(|records| !records.is_empty()) {
+                return Ok(records);
+            }
+            ended.map_or(Ok(()), Err)?;
+            tokio::select! {
+                changed = self.tail.changed() => changed.or(Err(GO_ELSEWHERE))?,
+                () = &mut quiet => return Ok(records),
+            }
+        }
+    }
+
+    async fn read_page(&mut self) -> Result<LogPage, Error> {
+        let call =
+            Call { tag: 0, shard: self.shard, operation: Operation::Read(next_page(&self.wanted)) };
+        self.context.deadline = clock::moment() + DEFAULT_TIMEOUT;
+        match self.front.call_host(&self.context, call).await? {
+            Response::Answer(Answer::Log(page)) => Ok(page),
+            _ => unreachable!("a read of a log is answered with a page of it"),
+        }
+    }
+
+    fn send(&mut self, records: Vec<Record>, trimmed_before: Option<u64>) -> v1::FollowReply {
+        let trimmed_before = trimmed_before.unwrap_or(0);
+        let past_last = records.last().map_or(0, |record| record.position + 1);
+        self.wanted.from = self.wanted.from.max(trimmed_before).max(past_last);
+        v1::FollowReply { records: records.into_iter().map(Into::into).collect(), trimmed_before }
+    }
+}

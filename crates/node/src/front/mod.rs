@@ -1,0 +1,155 @@
+//! The gRPC front end: checks and admits requests, and gets them to the host or the leader.
+//!
+//! Only the host answers a request, and only as a shard's leader. Routes decide no more than who
+//! is asked, so a stale one costs a redirect and never a wrong answer.
+
+mod follow;
+mod forward;
+mod service;
+mod stream;
+mod tail;
+mod unary;
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use flotilla_control::{Control, Membership};
+use flotilla_multiraft::Operation;
+use flotilla_proto::{Request, metadata};
+use flotilla_shard::Command;
+use flotilla_types::{Error, Moment, ShardId};
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+pub use self::service::services;
+use self::{forward::Forwarder, tail::Tails};
+use crate::admission::Share;
+use crate::clock;
+use crate::host::{Call, HostHandle};
+use crate::local::Local;
+use crate::metrics::Metrics;
+
+/// For calls that name none.
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct Front {
+    host: Arc<HostHandle>,
+    control: Control<Local>,
+    membership: watch::Receiver<Option<Membership>>,
+    metrics: Arc<Metrics>,
+    forwarder: Forwarder,
+    tails: Arc<Tails>,
+    retiring: AtomicBool,
+    /// Once it is cancelled, streams answer what they have taken and end.
+    pub closing: CancellationToken,
+}
+
+/// What a call's connection and headers say.
+#[derive(Clone)]
+struct Context {
+    share: Arc<Share>,
+    deadline: Moment,
+    may_forward: bool,
+}
+
+impl Front {
+    pub fn new(
+        host: Arc<HostHandle>,
+        control: Control<Local>,
+        metrics: Arc<Metrics>,
+        source: Option<IpAddr>,
+    ) -> Front {
+        Front {
+            tails: Arc::new(Tails::new(host.clone())),
+            host,
+            membership: control.membership(),
+            control,
+            metrics,
+            forwarder: Forwarder::new(source),
+            retiring: AtomicBool::new(false),
+            closing: CancellationToken::new(),
+        }
+    }
+
+    /// Whether a load balancer should send calls here, or else why not. A few shards without a
+    /// leader are no reason to stop: other nodes could do no better for them.
+    pub fn readiness(&self) -> Result<(), &'static str> {
+        self.membership().or(Err("not yet part of a cluster"))?;
+        let counters = self.host.status().ok_or("recovering")?.counters;
+        if self.retiring.load(Relaxed) {
+            Err("shutting down")
+        } else if counters.leaderless * 2 > counters.replicas {
+            Err("most replicas here know no leader")
+        } else {
+            Ok(())
+        }
+    }
+
+    pub fn retire(&self) {
+        self.retiring.store(true, Relaxed);
+    }
+
+    fn membership(&self) -> Result<Membership, Error> {
+        self.membership.borrow().clone().ok_or(Error::NotLeader { leader: None })
+    }
+
+    /// Every call comes through here first.
+    fn context<T>(&self, request: &tonic::Request<T>) -> Result<(Context, Membership), Error> {
+        let (headers, membership) = (request.metadata(), self.membership()?);
+        metadata::check_pin(headers, membership.map.cluster())?;
+        let timeout =
+            headers.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
+        // Giving up a little early leaves time to tell the caller whether its write was applied.
+        let timeout = timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
+        let context = Context {
+            share: request.extensions().get().cloned().expect("each connection has a share"),
+            deadline: clock::moment() + timeout,
+            may_forward: !headers.contains_key(metadata::NO_FORWARD),
+        };
+        Ok((context, membership))
+    }
+
+    fn overloaded(&self) -> Error {
+        self.metrics.overloaded.inc();
+        Error::Overloaded
+    }
+}
+
+/// Encodes a write here, to spare the host thread.
+fn call_for(tag: u64, request: Request, shard_count: u32) -> Call {
+    let shard = ShardId::of(request.partition(), shard_count);
+    let operation = match request {
+        Request::Write(write) => Operation::Write(Command::write(&write)),
+        Request::Read(query) => Operation::Read(query),
+    };
+    Call { tag, shard, operation }
+}
+
+/// gRPC's format: up to eight digits and a letter for the unit.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (digits, unit) = text.split_at_checked(text.len().checked_sub(1)?)?;
+    let unit = match unit {
+        "H" => Duration::from_secs(3600),
+        "M" => Duration::from_secs(60),
+        "S" => Duration::from_secs(1),
+        "m" => Duration::from_millis(1),
+        "u" => Duration::from_micros(1),
+        "n" => Duration::from_nanos(1),
+        _ => return None,
+    };
+    Some(unit * digits.parse().ok()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_timeout_is_understood_or_ignored() {
+        assert_eq!(parse_timeout("250m"), Some(Duration::from_millis(250)));
+        assert!(parse_timeout("4294967295H").is_some());
+        assert!(["", "S", "5", "-1S", "9é"].into_iter().all(|text| parse_timeout(text).is_none()));
+    }
+}

@@ -1,0 +1,146 @@
+//! What other threads hold of the host thread: its inbox, and its last published status.
+//!
+//! The inbox needs no bound of its own. Admission bounds the requests, and all else answers
+//! something that the host asked for, or comes a few times a second.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use flotilla_multiraft::{Counters, Host, Input, Operation, PeerReport, Reply, Ticket};
+use flotilla_types::{Answer, Error, Moment};
+use mio::{Registry, Token, Waker};
+use parking_lot::Mutex;
+use tokio::sync::oneshot;
+
+use super::mailbox::{Call, Mailbox, Submission};
+use crate::clock;
+use crate::link::Established;
+
+/// No socket has this token, since node ids start at 1.
+const WAKE: Token = Token(0);
+
+/// Anything but a request. These are all taken at the start of the next turn.
+pub enum Message {
+    Input(Input),
+    Connected(Established),
+    LookedUp(Ticket, Answer),
+    Inspect(Box<dyn FnOnce(&Host) + Send>),
+}
+
+/// Refreshed several times a second.
+#[derive(Clone, Default)]
+pub struct Status {
+    pub counters: Counters,
+    pub peers: Vec<PeerReport>,
+}
+
+pub struct HostHandle {
+    inbox: Mutex<Inbox>,
+    waker: Waker,
+    status: Mutex<Option<Status>>,
+}
+
+#[derive(Default)]
+struct Inbox {
+    messages: Vec<Message>,
+    submissions: VecDeque<Submission>,
+    /// Only then is it worth a system call to wake the host thread.
+    host_is_waiting: bool,
+}
+
+impl HostHandle {
+    pub fn new(registry: &Registry) -> io::Result<HostHandle> {
+        let (inbox, status) = Default::default();
+        Ok(HostHandle { inbox, waker: Waker::new(registry, WAKE)?, status })
+    }
+
+    pub fn send(&self, message: Message) {
+        self.post(|inbox| inbox.messages.push(message));
+    }
+
+    pub fn input(&self, input: Input) {
+        self.send(Message::Input(input));
+    }
+
+    pub fn submit(&self, submission: Submission) {
+        if !submission.calls.is_empty() {
+            self.post(|inbox| inbox.submissions.push_back(submission));
+        }
+    }
+
+    /// Makes one call. If the deadline passes first, a write's outcome is unknown.
+    pub async fn call(
+        &self,
+        call: Call,
+        deadline: Moment,
+        mailbox: Mailbox,
+    ) -> Result<Reply, Error> {
+        let late = match call.operation {
+            Operation::Write(_) => Error::Interrupted,
+            _ => Error::DeadlinePassed,
+        };
+        let mailbox = Arc::new(mailbox);
+        self.submit(Submission { calls: vec![call], deadline, reply_to: mailbox.clone() });
+        let replies = tokio::time::timeout(clock::until(deadline), mailbox.collect()).await;
+        match replies.or(Err(late))?.remove(0) {
+            (_, Reply::Failed(error)) => Err(error),
+            (_, reply) => Ok(reply),
+        }
+    }
+
+    /// Runs `question` on the host thread, between turns. `None` if there is no host yet.
+    pub async fn inspect<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&Host) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.check_running().ok()?;
+        let (sender, answer) = oneshot::channel();
+        self.send(Message::Inspect(Box::new(|host| drop(sender.send(question(host))))));
+        answer.await.ok()
+    }
+
+    /// Until the node has joined a cluster and recovered, it leads nothing.
+    pub fn check_running(&self) -> Result<(), Error> {
+        self.status.lock().as_ref().map(drop).ok_or(Error::NotLeader { leader: None })
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.status.lock().clone()
+    }
+
+    fn post(&self, add: impl FnOnce(&mut Inbox)) {
+        let mut inbox = self.inbox.lock();
+        add(&mut inbox);
+        if std::mem::take(&mut inbox.host_is_waiting) {
+            drop(inbox);
+            self.waker.wake().expect("an event file can always be written");
+        }
+    }
+}
+
+/// The host thread's side.
+impl HostHandle {
+    pub(super) fn publish(&self, host: &Host) {
+        let status = Status { counters: host.counters(), peers: host.peers() };
+        *self.status.lock() = Some(status);
+    }
+
+    /// Returns whether the inbox is empty. If so, whatever comes next wakes the host thread.
+    pub(super) fn prepare_to_wait(&self) -> bool {
+        let mut inbox = self.inbox.lock();
+        inbox.host_is_waiting = inbox.messages.is_empty() && inbox.submissions.is_empty();
+        inbox.host_is_waiting
+    }
+
+    /// Swaps the messages for an empty vector.
+    pub(super) fn take_messages(&self, empty: &mut Vec<Message>) {
+        let mut inbox = self.inbox.lock();
+        inbox.host_is_waiting = false;
+        std::mem::swap(&mut inbox.messages, empty);
+    }
+
+    pub(super) fn take_submission(&self) -> Option<Submission> {
+        self.inbox.lock().submissions.pop_front()
+    }
+}

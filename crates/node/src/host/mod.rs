@@ -1,0 +1,155 @@
+//! The host thread, which feeds the pure host and carries out what it decides.
+//!
+//! It works in turns: take what has arrived, let the host run, and hand out one log batch, one
+//! frame for each peer and one delivery for each caller. It waits for nothing but its next input.
+//! Peers and the disk are heard before clients, and a turn takes only so many requests, so no
+//! load can keep a node from its beats.
+
+mod callers;
+mod handle;
+mod mailbox;
+mod pacing;
+
+use std::io::ErrorKind;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use flotilla_multiraft::{Host, Output, Reply};
+use flotilla_types::Now;
+use mio::{Events, Poll};
+
+use self::callers::Callers;
+pub use self::handle::{HostHandle, Message};
+pub use self::mailbox::{Call, Mailbox, OVERHEAD_BYTES, Submission};
+pub use self::pacing::Pacer;
+use crate::admission::Admission;
+use crate::link::Links;
+use crate::metrics::Metrics;
+use crate::workers::{Crew, Workers};
+use crate::{clock, failure};
+
+/// A turn takes no further submission once the requests that it has cost this much.
+const TURN_COST: usize = 2 << 20;
+/// Chores ride on any turn this long after the last, and get one of their own after twice as long.
+const CHORE_INTERVAL: Duration = Duration::from_millis(100);
+
+pub struct HostThread {
+    pub host: Host,
+    pub handle: Arc<HostHandle>,
+    pub poll: Poll,
+    pub links: Links,
+    pub workers: Workers,
+    pub crew: Crew,
+    pub pacer: Pacer,
+    pub admission: Arc<Admission>,
+    pub metrics: Arc<Metrics>,
+}
+
+impl HostThread {
+    pub fn run(mut self) -> ! {
+        let mut events = Events::with_capacity(256);
+        let (mut callers, mut messages, mut out) = Default::default();
+        let mut last_chores = Instant::now();
+        self.follow_neighbours();
+        self.handle.publish(&self.host);
+        loop {
+            self.wait(&mut events, last_chores + 2 * CHORE_INTERVAL);
+            let (began, now) = (Instant::now(), clock::now());
+
+            self.hear_node_and_peers(began, now, &mut messages, &mut callers);
+            if began - last_chores >= CHORE_INTERVAL {
+                self.do_chores(began, began - last_chores, now, &mut callers);
+                last_chores = began;
+            }
+            self.hear_clients(now, &mut callers);
+            let gap = self.pacer.gap(self.admission.in_flight().requests);
+
+            self.host.turn(now, &self.crew, &mut out);
+            self.carry_out(began, &mut out, &mut callers);
+
+            let took = began.elapsed();
+            self.metrics.turn_seconds.observe(took.as_secs_f64());
+            // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
+            std::thread::sleep(gap.saturating_sub(took));
+        }
+    }
+
+    /// Returns when there is something to do, and at `latest` in any case.
+    fn wait(&mut self, events: &mut Events, latest: Instant) {
+        let timers = clock::until(self.host.next_turn()).min(latest - Instant::now());
+        let idle = !timers.is_zero() && !self.links.has_unread() && self.handle.prepare_to_wait();
+        let mut timeout = if idle { timers } else { Duration::ZERO };
+        while let Err(error) = self.poll.poll(events, Some(timeout)) {
+            if error.kind() != ErrorKind::Interrupted {
+                failure::stop(error);
+            }
+            // The process was paused. See what came meanwhile, before judging anyone silent.
+            timeout = Duration::ZERO;
+        }
+        events.iter().for_each(|event| self.links.note(event));
+    }
+
+    fn hear_node_and_peers(
+        &mut self,
+        began: Instant,
+        now: Now,
+        messages: &mut Vec<Message>,
+        callers: &mut Callers,
+    ) {
+        self.handle.take_messages(messages);
+        for message in messages.drain(..) {
+            match message {
+                Message::Input(input) => self.host.handle(now, input),
+                Message::Connected(connection) => self.links.adopt(connection, began),
+                Message::LookedUp(ticket, answer) => callers.reply(ticket, Reply::Answer(answer)),
+                Message::Inspect(question) => question(&self.host),
+            }
+        }
+        self.links.receive(began).for_each(|input| self.host.handle(now, input));
+    }
+
+    fn hear_clients(&mut self, now: Now, callers: &mut Callers) {
+        let mut cost = 0;
+        while cost < TURN_COST
+            && let Some(submission) = self.handle.take_submission()
+        {
+            cost += submission.calls.iter().map(Call::cost).sum::<usize>();
+            callers.enter(submission, |request| self.host.handle(now, request));
+        }
+    }
+
+    fn do_chores(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
+        self.links.tend(began);
+        self.admission.adapt(elapsed);
+        self.handle.publish(&self.host);
+        callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));
+    }
+
+    fn carry_out(&mut self, began: Instant, out: &mut Output, callers: &mut Callers) {
+        if let Some((number, parts)) = out.batch.take() {
+            self.workers.log.append(number, parts);
+        }
+        if let Some(release) = out.release.take() {
+            self.workers.log.release(release);
+        }
+        let dropped = self.links.send(out.frames.drain(..), began);
+        self.metrics.frames_dropped.inc_by(dropped);
+
+        out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
+        callers.deliver();
+
+        let is_scan = |(ticket, _): &mut (_, _)| callers::cost_of(*ticket) >= mailbox::SCAN_COST;
+        self.workers.scan(out.lookups.extract_if(.., is_scan));
+        self.workers.look_up(out.lookups.drain(..));
+        self.workers.run(&mut out.jobs);
+        if std::mem::take(&mut out.neighbours_changed) {
+            self.follow_neighbours();
+        }
+    }
+
+    fn follow_neighbours(&mut self) {
+        let neighbours = self.host.neighbours();
+        self.pacer.set_neighbours(neighbours.len());
+        self.links.set_neighbours(neighbours);
+    }
+}

@@ -1,0 +1,38 @@
+//! The `--http` port: metrics and health checks.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::http::{StatusCode, header};
+use axum::response::IntoResponse;
+use axum::routing::get;
+use prometheus_client::registry::Registry;
+
+use crate::front::Front;
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+pub fn router(registry: Registry, front: Arc<Front>) -> Router {
+    let registry = Arc::new(registry);
+    Router::new()
+        .route("/metrics", get(move || metrics(registry)))
+        .route("/healthz", get(async || "ok\n"))
+        .route("/readyz", get(move || readiness(front)))
+}
+
+async fn metrics(registry: Arc<Registry>) -> impl IntoResponse {
+    let encode = move || {
+        let mut page = String::new();
+        prometheus_client::encoding::text::encode(&mut page, &registry).map(|()| page).ok()
+    };
+    let page = tokio::task::spawn_blocking(encode).await.ok().flatten();
+    page.map(|page| ([(header::CONTENT_TYPE, OPEN_METRICS)], page))
+        .ok_or(StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+async fn readiness(front: Arc<Front>) -> impl IntoResponse {
+    match front.readiness() {
+        Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}

@@ -1,0 +1,31 @@
+//! A Flotilla node: the threads, sockets and disks around the pure Multi-Raft host.
+//!
+//! ```text
+//!            async runtime                host thread                  other threads
+//! clients ─► listener ─► front ─────────► inbox ─► turn ─► batch ────► log: write and sync
+//!               │      (admission)  ◄─── replies   │ ▲  └─► lookups ─► reads, scans
+//!               │                                  ▼ │  └─► jobs ────► fetches, checkpoint, background
+//!   peers ──────┴─► handshake ─── socket ────────► links
+//! ```
+//!
+//! A write is acknowledged only by the host, which counts this node's copy only when the log
+//! thread reports its sync. Start reading at `node`, and then `host`.
+
+mod admission;
+mod clock;
+mod config;
+mod data_dir;
+mod failure;
+mod front;
+mod host;
+mod http;
+mod link;
+mod listener;
+mod local;
+mod metrics;
+mod node;
+mod process;
+mod workers;
+
+pub use config::{Config, ConfigError};
+pub use node::{Options, run};

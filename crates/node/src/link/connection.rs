@@ -1,0 +1,145 @@
+//! One non-blocking socket that carries frames, and the queue of those waiting to go out.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::time::Instant;
+
+use bytes::{Buf, Bytes};
+use mio::event::Event;
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+
+use super::frame::{self, Splitter};
+
+/// The most pieces that Linux takes in one write.
+const PIECES_PER_WRITE: usize = 1024;
+
+/// Frames that no socket has taken yet. When it is full, new frames are dropped whole.
+pub struct Outbox {
+    pieces: VecDeque<Bytes>,
+    bytes: usize,
+    limit_bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(limit_bytes: usize) -> Outbox {
+        Outbox { pieces: VecDeque::new(), bytes: 0, limit_bytes }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty()
+    }
+
+    /// Returns whether there was room. One frame may overshoot, so that any size can be sent.
+    pub fn push(&mut self, parts: Vec<Bytes>) -> bool {
+        if self.bytes >= self.limit_bytes {
+            return false;
+        }
+        for piece in [frame::header(&parts)].into_iter().chain(parts).filter(|p| !p.is_empty()) {
+            self.bytes += piece.len();
+            self.pieces.push_back(piece);
+        }
+        true
+    }
+
+    fn consume(&mut self, mut bytes: usize) {
+        self.bytes -= bytes;
+        while let Some(piece) = self.pieces.pop_front_if(|piece| piece.len() <= bytes) {
+            bytes -= piece.len();
+        }
+        if let Some(piece) = self.pieces.front_mut() {
+            piece.advance(bytes);
+        }
+    }
+}
+
+/// Readiness is edge-triggered, so the connection remembers it. Any error ends the connection.
+pub struct Connection {
+    socket: TcpStream,
+    splitter: Splitter,
+    readable: bool,
+    writable: bool,
+    hung_up: bool,
+    pub last_read: Instant,
+    pub last_written: Instant,
+}
+
+impl Connection {
+    pub fn open(
+        socket: std::net::TcpStream,
+        registry: &Registry,
+        token: Token,
+        now: Instant,
+    ) -> io::Result<Connection> {
+        let mut socket = TcpStream::from_std(socket);
+        registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
+        Ok(Connection {
+            socket,
+            splitter: Splitter::default(),
+            readable: true,
+            writable: true,
+            hung_up: false,
+            last_read: now,
+            last_written: now,
+        })
+    }
+
+    pub fn note(&mut self, event: &Event) {
+        self.hung_up |= event.is_read_closed() || event.is_error();
+        self.readable |= event.is_readable() || self.hung_up;
+        self.writable |= event.is_writable();
+    }
+
+    /// Whether bytes may be waiting that no further event will announce.
+    pub fn has_unread(&self) -> bool {
+        self.readable
+    }
+
+    /// Reads at most `budget_bytes`, by way of `scratch`, and delivers the frames that this completes.
+    pub fn read(
+        &mut self,
+        scratch: &mut [u8],
+        budget_bytes: usize,
+        now: Instant,
+        mut deliver: impl FnMut(Bytes),
+    ) -> io::Result<()> {
+        let mut total = 0;
+        while self.readable && total < budget_bytes {
+            match self.socket.read(scratch) {
+                Ok(0) => {
+                    return Err(io::Error::new(ErrorKind::UnexpectedEof, "closed by the peer"));
+                }
+                Ok(length) => {
+                    // A short read emptied the socket, and asking again would double the system
+                    // calls. But a hang-up that came with the data is announced only once.
+                    self.readable = length == scratch.len() || self.hung_up;
+                    self.last_read = now;
+                    total += length;
+                    self.splitter
+                        .feed(&scratch[..length], &mut deliver)
+                        .map_err(|error| io::Error::new(ErrorKind::InvalidData, error))?;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.readable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes as much of `outbox` as the socket takes.
+    pub fn write(&mut self, outbox: &mut Outbox, now: Instant) -> io::Result<()> {
+        while self.writable && !outbox.is_empty() {
+            let pieces: Vec<_> =
+                outbox.pieces.iter().take(PIECES_PER_WRITE).map(|p| IoSlice::new(p)).collect();
+            match self.socket.write_vectored(&pieces) {
+                Ok(length) => {
+                    outbox.consume(length);
+                    self.last_written = now;
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.writable = false,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,120 @@
+//! Makes and accepts connections on the async runtime, so that the host thread only ever sees
+//! sockets that have passed the handshake.
+
+use std::io;
+use std::net::{IpAddr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_multiraft::Channel;
+use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_types::NodeId;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::runtime::Handle;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::handshake::{self, Greeting, HandshakeError, Member};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// About the longest that a restarted or healed peer waits for the next attempt.
+const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+/// For one attempt to connect, and again for its handshake. An idle path can take seconds to wake.
+const PATIENCE: Duration = Duration::from_secs(4);
+
+/// A non-blocking socket whose next byte starts a frame.
+pub struct Established {
+    pub socket: std::net::TcpStream,
+    pub theirs: Greeting,
+    pub we_dialled: bool,
+}
+
+/// Keeps trying until it succeeds or is dropped.
+pub type Dial = AbortOnDropHandle<()>;
+
+pub struct Connector {
+    pub us: Member,
+    /// Where outgoing connections come from, so that a firewall can tell nodes apart.
+    pub source: Option<IpAddr>,
+    pub runtime: Handle,
+    /// Looks a node up in the newest map.
+    pub seat_of: Box<dyn Fn(NodeId) -> Option<NodeInfo> + Send + Sync>,
+    pub deliver: Box<dyn Fn(Established) + Send + Sync>,
+}
+
+impl Connector {
+    pub async fn accept(&self, mut stream: TcpStream) -> Result<(), HandshakeError> {
+        // A node that our map does not show yet is welcome: its own map is newer.
+        let is_removed =
+            |node| (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed);
+        let answered = timeout(PATIENCE, handshake::answer(&mut stream, self.us, is_removed)).await;
+        let theirs = answered.map_err(io::Error::from)??;
+        (self.deliver)(Established { socket: stream.into_std()?, theirs, we_dialled: false });
+        Ok(())
+    }
+
+    pub(super) fn dial(self: &Arc<Self>, to: NodeId, channel: Channel, session: u64) -> Dial {
+        let connector = self.clone();
+        let ours = Greeting { from: self.us, to, channel, session };
+        Dial::new(self.runtime.spawn(async move { connector.keep_trying(ours).await }))
+    }
+
+    async fn keep_trying(&self, ours: Greeting) {
+        let (mut pause, mut warned) = (FIRST_PAUSE, false);
+        loop {
+            // Pausing first, and at random, keeps two nodes from dialling each other in step.
+            sleep(pause.mul_f64(rand::random_range(0.1..1.0))).await;
+            match self.try_once(ours).await {
+                Ok(established) => return (self.deliver)(established),
+                Err(HandshakeError::Io(error)) => {
+                    tracing::debug!(peer = %ours.to, %error, "no link")
+                }
+                Err(_) if warned => {}
+                Err(error) => {
+                    tracing::warn!(peer = %ours.to, %error, "link refused");
+                    warned = true;
+                }
+            }
+            pause = (pause * 2).min(LONGEST_PAUSE);
+        }
+    }
+
+    async fn try_once(&self, ours: Greeting) -> Result<Established, HandshakeError> {
+        let seat = (self.seat_of)(ours.to).ok_or(io::Error::other("not in the map"))?;
+        let mut stream = self.connect(&seat.addr).await?;
+        let offered = timeout(PATIENCE, handshake::offer(&mut stream, ours)).await;
+        let theirs = offered.map_err(io::Error::from)??;
+        Ok(Established { socket: stream.into_std()?, theirs, we_dialled: true })
+    }
+
+    /// Overlaps attempts, since the kernel would wait a second or more before repeating a lost one.
+    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+        let targets: Vec<SocketAddr> = tokio::net::lookup_host(address).await?.collect();
+        let mut attempts = FuturesUnordered::new();
+        let mut refusals = 0;
+        for &target in targets.iter().cycle() {
+            attempts.push(timeout(PATIENCE, self.connect_to(target)));
+            match timeout(LONGEST_PAUSE, attempts.next()).await {
+                Ok(Some(Ok(Ok(stream)))) => return Ok(stream),
+                Ok(Some(Ok(Err(error)))) if refusals + 1 >= targets.len() => return Err(error),
+                Ok(Some(Ok(Err(_)))) => refusals += 1,
+                Ok(_) => break,
+                Err(_still_waiting) => {}
+            }
+        }
+        Err(io::ErrorKind::TimedOut.into())
+    }
+
+    async fn connect_to(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+        if let Some(source) = self.source.filter(|source| source.is_ipv4() == target.is_ipv4()) {
+            // The port that this takes may be one that a restarting node wants to listen on.
+            socket.set_reuseaddr(true)?;
+            socket.bind(SocketAddr::new(source, 0))?;
+        }
+        socket.set_nodelay(true)?;
+        socket.connect(target).await
+    }
+}

@@ -1,0 +1,179 @@
+//! Two nodes' links over real loopback sockets, driven by hand as the host thread would.
+
+use std::io::Write;
+use std::net::SocketAddr;
+use std::sync::mpsc;
+
+use bytes::Bytes;
+use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_types::{ClusterId, Life};
+use mio::{Events, Poll};
+use tokio::net::TcpListener;
+use tokio::runtime::Runtime;
+
+use super::*;
+
+const LIMITS: Limits = Limits { queue_bytes: 1 << 20, silence: Duration::from_secs(2) };
+
+#[derive(Debug, PartialEq)]
+enum Heard {
+    Up(Life),
+    Down,
+    Frame(Channel, Bytes),
+}
+
+struct Side {
+    links: Links,
+    poll: Poll,
+    established: mpsc::Receiver<Established>,
+    heard: Vec<Heard>,
+    peer: NodeId,
+}
+
+struct Pair {
+    sides: [Side; 2],
+    now: Instant,
+    _runtime: Runtime,
+}
+
+impl Side {
+    fn new(node: u32, listener: TcpListener, peer_address: SocketAddr, runtime: &Runtime) -> Side {
+        let (sender, established) = mpsc::channel();
+        let connector = Arc::new(Connector {
+            us: Member { cluster: ClusterId(1), node: NodeId(node), life: Life(node.into()) },
+            source: Some(peer_address.ip()),
+            runtime: runtime.handle().clone(),
+            seat_of: Box::new(move |id| {
+                let (addr, rack) = (peer_address.to_string(), String::new());
+                Some(NodeInfo { id, addr, rack, life: Life(0), state: NodeState::Active })
+            }),
+            deliver: Box::new(move |connection| drop(sender.send(connection))),
+        });
+        let acceptor = connector.clone();
+        runtime.spawn(async move {
+            while let Ok((stream, _)) = listener.accept().await {
+                acceptor.accept(stream).await.ok();
+            }
+        });
+        let poll = Poll::new().unwrap();
+        let links = Links::new(connector, poll.registry().try_clone().unwrap(), LIMITS);
+        Side { links, poll, established, heard: Vec::new(), peer: NodeId(3 - node) }
+    }
+
+    fn dial(&mut self) {
+        self.links.set_neighbours([self.peer]);
+    }
+
+    fn send(&mut self, channel: Channel, payload: impl Into<Bytes>, now: Instant) -> bool {
+        self.links.send([Frame { peer: self.peer, channel, parts: vec![payload.into()] }], now) == 0
+    }
+
+    fn turn(&mut self, now: Instant) {
+        let mut events = Events::with_capacity(8);
+        self.poll.poll(&mut events, Some(Duration::from_millis(1))).unwrap();
+        events.iter().for_each(|event| self.links.note(event));
+        self.established.try_iter().for_each(|connection| self.links.adopt(connection, now));
+        self.heard.extend(self.links.receive(now).map(|input| match input {
+            Input::LinkUp { life, .. } => Heard::Up(life),
+            Input::Frame { channel, payload, .. } => Heard::Frame(channel, payload),
+            _ => Heard::Down,
+        }));
+        self.links.send([], now);
+    }
+}
+
+impl Pair {
+    fn new() -> Pair {
+        let runtime = Runtime::new().unwrap();
+        let [one, two] =
+            [(); 2].map(|_| runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap());
+        let [to_one, to_two] = [&one, &two].map(|listener| listener.local_addr().unwrap());
+        let sides = [Side::new(1, one, to_two, &runtime), Side::new(2, two, to_one, &runtime)];
+        Pair { sides, now: Instant::now(), _runtime: runtime }
+    }
+
+    fn linked() -> Pair {
+        let mut pair = Pair::new();
+        pair.sides[1].dial();
+        pair.expect([&[Heard::Up(Life(2))], &[Heard::Up(Life(1))]]);
+        pair
+    }
+
+    /// Runs both sides until they have heard just this.
+    fn expect(&mut self, expected: [&[Heard]; 2]) {
+        let give_up = Instant::now() + Duration::from_secs(20);
+        let waiting = |sides: &[Side; 2]| (0..2).any(|i| sides[i].heard.len() < expected[i].len());
+        while waiting(&self.sides) && Instant::now() < give_up {
+            self.sides.iter_mut().for_each(|side| side.turn(self.now));
+        }
+        for (side, expected) in self.sides.iter_mut().zip(expected) {
+            assert_eq!(std::mem::take(&mut side.heard), expected);
+        }
+    }
+}
+
+#[test]
+fn frames_cross_both_ways_on_both_channels() {
+    let mut pair = Pair::linked();
+    let large = Bytes::from_iter((0..9_000_000u32).map(|i| (i % 251) as u8));
+    for channel in [Channel::Live, Channel::Bulk] {
+        assert!(pair.sides[0].send(channel, "small", pair.now));
+        assert!(pair.sides[1].send(channel, large.clone(), pair.now));
+        let (large, small) = (large.clone(), "small".into());
+        pair.expect([&[Heard::Frame(channel, large)], &[Heard::Frame(channel, small)]]);
+    }
+}
+
+#[test]
+fn simultaneous_dials_settle_on_one_connection_in_any_order() {
+    for reversed in [[false, false], [false, true], [true, false], [true, true]] {
+        let mut pair = Pair::new();
+        pair.sides.iter_mut().for_each(Side::dial);
+        for (side, reversed) in pair.sides.iter_mut().zip(reversed) {
+            let mut both: Vec<_> = side.established.iter().take(2).collect();
+            both.sort_by_key(|connection| connection.we_dialled != reversed);
+            both.into_iter().for_each(|connection| side.links.adopt(connection, pair.now));
+            side.links.inputs.clear();
+        }
+        pair.sides[0].send(Channel::Live, "settled", pair.now);
+        pair.expect([&[], &[Heard::Frame(Channel::Live, "settled".into())]]);
+    }
+}
+
+#[test]
+fn a_closed_connection_is_reported_after_its_last_frame_and_dialled_again() {
+    let mut pair = Pair::linked();
+    pair.sides[0].send(Channel::Live, "last words", pair.now);
+    pair.sides[0].links.sessions.clear();
+    let last_words = Heard::Frame(Channel::Live, "last words".into());
+    pair.expect([&[Heard::Up(Life(2))], &[last_words, Heard::Down, Heard::Up(Life(1))]]);
+}
+
+#[test]
+fn a_silent_connection_is_replaced() {
+    let mut pair = Pair::linked();
+    pair.now += LIMITS.silence * 2;
+    pair.sides[1].links.tend(pair.now);
+    pair.expect([&[Heard::Down, Heard::Up(Life(2))], &[Heard::Down, Heard::Up(Life(1))]]);
+}
+
+#[test]
+fn a_peer_that_stops_reading_loses_whole_frames_and_keeps_the_rest_in_order() {
+    let mut pair = Pair::linked();
+    let payloads = (0..=255).map(|number| Bytes::from(vec![number; 300_001]));
+    let queued: Vec<_> = payloads
+        .filter(|payload| pair.sides[0].send(Channel::Live, payload.clone(), pair.now))
+        .map(|payload| Heard::Frame(Channel::Live, payload))
+        .collect();
+    assert!(queued.len() < 256, "the queue is bounded");
+    pair.expect([&[], &queued]);
+}
+
+#[test]
+fn garbage_ends_the_session_and_nothing_else() {
+    let mut pair = Pair::new();
+    pair.sides[1].dial();
+    let mut vandal = pair.sides[1].established.recv().unwrap();
+    vandal.socket.write_all(&[0xff; 64]).unwrap();
+    pair.expect([&[Heard::Up(Life(2)), Heard::Down], &[]]);
+}

@@ -1,0 +1,108 @@
+//! The `--listen` port, which serves both gRPC and links from other nodes.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use hyper::server::conn::http2;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tonic::service::Routes;
+use tonic::transport::server::Connected;
+
+use crate::admission::{Admission, Share};
+use crate::link::{self, Connector, HandshakeError};
+
+/// How long a new connection may stay silent.
+const FIRST_BYTE: Duration = Duration::from_secs(10);
+/// Room for all of a large cluster's nodes or clients to connect at once.
+const BACKLOG: u32 = 4096;
+
+pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+pub struct Listener {
+    pub routes: Routes,
+    pub admission: Arc<Admission>,
+    /// Empty until the host runs. Other nodes are hung up on meanwhile, and dial again.
+    pub connector: Arc<OnceLock<Arc<Connector>>>,
+    /// Asks clients to finish their calls and go.
+    pub closing: CancellationToken,
+    pub clients: TaskTracker,
+}
+
+impl Listener {
+    pub async fn run(self, socket: TcpListener) {
+        let listener = Arc::new(self);
+        while let Some(accepted) = listener.closing.run_until_cancelled(socket.accept()).await {
+            match accepted {
+                Ok((stream, from)) => {
+                    let listener = listener.clone();
+                    tokio::spawn(async move {
+                        if let Err(error) = listener.serve(stream).await {
+                            tracing::debug!(%from, %error, "connection ended");
+                        }
+                    });
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+            }
+        }
+    }
+
+    async fn serve(&self, stream: TcpStream) -> Result<(), HandshakeError> {
+        stream.set_nodelay(true)?;
+        let mut first = [0];
+        tokio::time::timeout(FIRST_BYTE, stream.peek(&mut first))
+            .await
+            .map_err(io::Error::from)??;
+        if first[0] != link::MAGIC[0] {
+            let served = self.clients.track_future(self.serve_client(stream)).await;
+            return served.map_err(|error| io::Error::other(error).into());
+        }
+        match self.connector.get() {
+            Some(connector) => connector.accept(stream).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn serve_client(&self, stream: TcpStream) -> hyper::Result<()> {
+        let (share, addresses) =
+            (Arc::new(Share::new(self.admission.clone())), stream.connect_info());
+        let routes = TowerToHyperService::new(self.routes.clone());
+        let service = service_fn(move |mut request| {
+            request.extensions_mut().insert(share.clone());
+            request.extensions_mut().insert(addresses.clone());
+            routes.call(request)
+        });
+        let connection = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .auto_date_header(false)
+            .keep_alive_interval(Duration::from_secs(60))
+            .initial_connection_window_size(4 << 20)
+            .initial_stream_window_size(2 << 20)
+            .max_frame_size(256 << 10)
+            // Each follower is a stream, and one that stops reading keeps its buffer full.
+            .max_concurrent_streams(8192)
+            .max_pending_accept_reset_streams(8192)
+            .max_send_buf_size(128 << 10)
+            .serve_connection(TokioIo::new(stream), service);
+        let mut connection = std::pin::pin!(connection);
+        if let Some(ended) = self.closing.run_until_cancelled(connection.as_mut()).await {
+            return ended;
+        }
+        connection.as_mut().graceful_shutdown();
+        connection.await
+    }
+}

@@ -1,0 +1,61 @@
+//! This node, as the control plane sees it. Its calls skip admission, so load cannot starve them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_control::LocalNode;
+use flotilla_multiraft::{Host, Operation, PeerReport, Reply, Report, ShardReport};
+use flotilla_shard::Command;
+use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
+
+use crate::clock;
+use crate::host::{Call, HostHandle, Mailbox};
+
+pub struct Local(pub Arc<HostHandle>);
+
+impl Local {
+    async fn call(
+        &self,
+        shard: ShardId,
+        operation: Operation,
+        timeout: Duration,
+    ) -> Result<Reply, Error> {
+        self.0.check_running()?;
+        let call = Call { tag: 0, shard, operation };
+        self.0.call(call, clock::moment() + timeout, Mailbox::default()).await
+    }
+}
+
+impl LocalNode for Local {
+    async fn write(
+        &self,
+        shard: ShardId,
+        write: Write,
+        timeout: Duration,
+    ) -> Result<Written, Error> {
+        write.validate()?;
+        match self.call(shard, Operation::Write(Command::write(&write)), timeout).await? {
+            Reply::Written(written) => Ok(written),
+            other => unreachable!("a write got {other:?}"),
+        }
+    }
+
+    async fn read(&self, shard: ShardId, query: Query, timeout: Duration) -> Result<Answer, Error> {
+        match self.call(shard, Operation::Read(query), timeout).await? {
+            Reply::Answer(answer) => Ok(answer),
+            other => unreachable!("a read got {other:?}"),
+        }
+    }
+
+    async fn report(&self) -> Report {
+        self.0.inspect(Host::report).await.unwrap_or_default()
+    }
+
+    async fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
+        self.0.inspect(move |host| host.shard_report(shard)).await?
+    }
+
+    fn peers(&self) -> Vec<PeerReport> {
+        self.0.status().unwrap_or_default().peers
+    }
+}

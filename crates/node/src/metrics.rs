@@ -1,0 +1,151 @@
+//! What `/metrics` exports. Nothing is labelled by shard or by peer, so the output stays small.
+
+use std::fmt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use flotilla_multiraft::Counters;
+use prometheus_client::collector::Collector;
+use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::counter::{ConstCounter, Counter};
+use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::registry::Registry;
+
+use crate::admission::Admission;
+use crate::host::HostHandle;
+use crate::process;
+
+/// What the node's own threads count. The host keeps its own counters.
+pub struct Metrics {
+    pub turn_seconds: Histogram,
+    pub fsync_seconds: Histogram,
+    pub fsyncs: Counter,
+    pub log_written_bytes: Counter,
+    pub frames_dropped: Counter,
+    pub overloaded: Counter,
+    pub forwarded: Counter,
+    pub log_bytes: Gauge,
+    pub disk_free_bytes: Gauge,
+}
+
+impl Default for Metrics {
+    fn default() -> Metrics {
+        let from_50_microseconds = || Histogram::new(exponential_buckets(50e-6, 2.0, 17));
+        Metrics {
+            turn_seconds: from_50_microseconds(),
+            fsync_seconds: from_50_microseconds(),
+            fsyncs: Counter::default(),
+            log_written_bytes: Counter::default(),
+            frames_dropped: Counter::default(),
+            overloaded: Counter::default(),
+            forwarded: Counter::default(),
+            log_bytes: Gauge::default(),
+            disk_free_bytes: Gauge::default(),
+        }
+    }
+}
+
+/// Gathers every metric when it is scraped.
+pub struct Exporter {
+    pub metrics: Arc<Metrics>,
+    pub host: Arc<HostHandle>,
+    pub admission: Arc<Admission>,
+    pub engine_path: PathBuf,
+}
+
+impl Exporter {
+    /// Encoding the registry reads a directory, so it may wait for the disk.
+    pub fn into_registry(self) -> Registry {
+        let mut registry = Registry::default();
+        registry.register_collector(Box::new(self));
+        registry
+    }
+
+    #[rustfmt::skip]
+    fn encode_node(&self, out: &mut Page) -> fmt::Result {
+        let (own, load) = (&self.metrics, self.admission.in_flight());
+        out.add("flotilla_turn_seconds", "Time that a turn of the host took", &own.turn_seconds)?;
+        out.add("flotilla_fsync_seconds", "Time to write and sync the shared log", &own.fsync_seconds)?;
+        out.add("flotilla_fsyncs", "Syncs of the shared log", &own.fsyncs)?;
+        out.add("flotilla_log_written_bytes", "Bytes appended to the shared log", &own.log_written_bytes)?;
+        out.add("flotilla_frames_dropped", "Frames that found no link or a full queue", &own.frames_dropped)?;
+        out.add("flotilla_overloaded", "Requests refused by admission control", &own.overloaded)?;
+        out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
+        out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
+        out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
+        out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", bytes_in(&self.engine_path))?;
+        out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
+        out.gauge("flotilla_request_bytes_in_flight", "Bytes charged for those requests", load.bytes as u64)?;
+        out.gauge("process_resident_memory_bytes", "Resident memory", process::resident_bytes().unwrap_or(0))?;
+        out.add("process_cpu_seconds", "User and system time", &ConstCounter::new(process::cpu_seconds()))
+    }
+}
+
+#[rustfmt::skip]
+fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
+    out.counter("flotilla_writes", "Writes served as leader", host.writes)?;
+    out.counter("flotilla_reads", "Reads served as leader", host.reads)?;
+    out.counter("flotilla_refused", "Requests that the host refused or redirected", host.refused)?;
+    out.counter("flotilla_proposed_bytes", "Bytes proposed as leader", host.proposed_bytes)?;
+    out.counter("flotilla_commit_microseconds", "Time from proposal to reply, over all writes", host.commit_micros)?;
+    out.counter("flotilla_entries_applied", "Raft entries applied, in any role", host.entries_applied)?;
+    out.counter("flotilla_elections", "Elections won, other than by a handover", host.elections)?;
+    out.counter("flotilla_transfers", "Leaderships received by a handover", host.transfers)?;
+    out.counter("flotilla_frames_sent", "Frames sent to other nodes", host.frames_sent)?;
+    out.counter("flotilla_frames_received", "Frames received from other nodes", host.frames_received)?;
+    out.counter("flotilla_bad_frames", "Frames dropped as malformed", host.bad_frames)?;
+    out.counter("flotilla_checkpoints", "Checkpoints written", host.checkpoints)?;
+    out.counter("flotilla_snapshots_sent", "Snapshots sent", host.snapshots_sent)?;
+    out.counter("flotilla_snapshots_installed", "Snapshots installed", host.snapshots_installed)?;
+    out.counter("flotilla_catch_up_received_bytes", "Bytes received to catch up", host.catch_up_bytes_received)?;
+    out.gauge("flotilla_replicas", "Replicas on this node", host.replicas)?;
+    out.gauge("flotilla_leaders", "Shards that this node leads", host.leaders)?;
+    out.gauge("flotilla_leaderless", "Replicas on this node that know no leader", host.leaderless)?;
+    out.gauge("flotilla_buffered_bytes", "State that the next checkpoint will take", host.buffered_bytes)?;
+    out.gauge("flotilla_cached_entry_bytes", "Applied entries kept for followers", host.cached_bytes)?;
+    out.gauge("flotilla_unflushed_bytes", "Log or state that awaits a checkpoint", host.unflushed_bytes)
+}
+
+impl Collector for Exporter {
+    fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
+        let (mut out, status) = (Page(encoder), self.host.status().unwrap_or_default());
+        let up = status.peers.iter().filter(|peer| peer.up).count();
+        out.gauge("flotilla_peers", "Nodes that this one is linked to", status.peers.len() as u64)?;
+        out.gauge("flotilla_peers_up", "Those of them that it hears from", up as u64)?;
+        encode_host(&status.counters, &mut out)?;
+        self.encode_node(&mut out)
+    }
+}
+
+impl fmt::Debug for Exporter {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Exporter").finish_non_exhaustive()
+    }
+}
+
+struct Page<'a>(DescriptorEncoder<'a>);
+
+impl Page<'_> {
+    fn add(&mut self, name: &str, help: &str, metric: &impl EncodeMetric) -> fmt::Result {
+        metric.encode(self.0.encode_descriptor(name, help, None, metric.metric_type())?)
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.add(name, help, &ConstCounter::new(value))
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
+        self.add(name, help, &ConstGauge::new(value as i64))
+    }
+}
+
+/// Files that vanish while they are being counted are skipped.
+fn bytes_in(directory: &Path) -> u64 {
+    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
+    let size = |entry: std::fs::DirEntry| {
+        let metadata = entry.metadata().ok()?;
+        Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { metadata.len() })
+    };
+    entries.filter_map(size).sum()
+}

@@ -1,0 +1,123 @@
+//! The log thread. All the batches that gather during one sync share the next.
+//!
+//! Its queue needs no bound of its own: the host stops taking writes when too much is unflushed.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
+use flotilla_disk::Disk;
+use flotilla_multiraft::{Input, Release};
+use flotilla_types::BatchNo;
+use flotilla_wal::Wal;
+use tokio::sync::oneshot;
+
+use crate::failure;
+use crate::host::HostHandle;
+use crate::metrics::Metrics;
+
+/// Free space is measured this often when idle, and ten times as often while writing.
+const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+
+enum Order {
+    Append(BatchNo, Vec<Bytes>),
+    Release(Release),
+    Seal(oneshot::Sender<()>),
+}
+
+#[derive(Clone)]
+pub struct Log(Sender<Order>);
+
+struct LogThread {
+    wal: Wal,
+    disk: Arc<dyn Disk>,
+    host: Arc<HostHandle>,
+    metrics: Arc<Metrics>,
+}
+
+impl Log {
+    pub fn start(
+        wal: Wal,
+        disk: Arc<dyn Disk>,
+        host: Arc<HostHandle>,
+        metrics: Arc<Metrics>,
+    ) -> Log {
+        let (sender, orders) = crossbeam_channel::unbounded();
+        let thread = LogThread { wal, disk, host, metrics };
+        thread.measure_space();
+        failure::spawn("log", move || thread.run(orders));
+        Log(sender)
+    }
+
+    /// The host is told `Synced` once the batch is durable, and never otherwise.
+    pub fn append(&self, number: BatchNo, parts: Vec<Bytes>) {
+        self.0.send(Order::Append(number, parts)).expect("the log thread outlives its queue");
+    }
+
+    pub fn release(&self, release: Release) {
+        self.0.send(Order::Release(release)).expect("the log thread outlives its queue");
+    }
+
+    /// Marks the last batch as complete, so that damage to it is not taken for a torn write.
+    pub async fn seal(&self) {
+        let (done, sealed) = oneshot::channel();
+        self.0.send(Order::Seal(done)).expect("the log thread outlives its queue");
+        sealed.await.ok();
+    }
+}
+
+impl LogThread {
+    fn run(mut self, orders: Receiver<Order>) {
+        let mut measured = Instant::now();
+        loop {
+            match orders.recv_timeout(SPACE_INTERVAL) {
+                Ok(first) => self.commit([first].into_iter().chain(orders.try_iter())),
+                Err(RecvTimeoutError::Timeout) => {}
+                Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if measured.elapsed() > SPACE_INTERVAL / 10 {
+                self.measure_space();
+                measured = Instant::now();
+            }
+        }
+    }
+
+    fn commit(&mut self, orders: impl Iterator<Item = Order>) {
+        let mut appended = false;
+        for order in orders {
+            match order {
+                Order::Append(number, parts) => {
+                    self.wal.append(number, &parts);
+                    self.metrics
+                        .log_written_bytes
+                        .inc_by(parts.iter().map(|p| p.len() as u64).sum());
+                    appended = true;
+                }
+                Order::Release(Release { needed, wanted }) => self.wal.release(needed, wanted),
+                Order::Seal(done) => {
+                    self.wal.seal().unwrap_or_else(|error| failure::stop(error));
+                    done.send(()).ok();
+                }
+            }
+        }
+        if appended {
+            let began = Instant::now();
+            let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
+            self.host.input(Input::Synced(synced));
+            self.metrics.fsyncs.inc();
+            self.metrics.fsync_seconds.observe(began.elapsed().as_secs_f64());
+        }
+    }
+
+    fn measure_space(&self) {
+        self.metrics.log_bytes.set(self.wal.disk_bytes() as i64);
+        match self.disk.free_bytes() {
+            Ok(bytes) => {
+                self.metrics.disk_free_bytes.set(bytes as i64);
+                self.host.input(Input::FreeSpace { bytes });
+            }
+            Err(error) => tracing::debug!(%error, "cannot measure free space"),
+        }
+    }
+}

@@ -1,0 +1,83 @@
+//! The threads that wait for the disk, so that the host thread never does.
+//!
+//! Each kind of work has its own threads, so a slow kind cannot hold up a quick one. Results go
+//! back through the host's inbox, and any error stops the node.
+
+mod cores;
+mod log;
+mod pool;
+
+use std::sync::Arc;
+
+use flotilla_multiraft::{Input, Job, JobKind, Ticket};
+use flotilla_shard::{Engine, Lookup};
+
+pub use self::cores::Crew;
+pub use self::log::Log;
+use self::pool::{Pool, Settings};
+use crate::failure::{self, Failure};
+use crate::host::{HostHandle, Message};
+
+/// More threads than most nodes have cores, since cold reads leave them waiting.
+const READS: Settings = Settings { name: "read", max_threads: 8, niceness: 0 };
+const FETCHES: Settings = Settings { name: "fetch", max_threads: 4, niceness: 0 };
+const SCANS: Settings = Settings { name: "scan", max_threads: 2, niceness: 5 };
+const CHECKPOINTS: Settings = Settings { name: "checkpoint", max_threads: 1, niceness: 5 };
+const BACKGROUND: Settings = Settings { name: "background", max_threads: 2, niceness: 5 };
+
+pub struct Workers {
+    pub log: Log,
+    reads: Pool<(Ticket, Lookup)>,
+    scans: Pool<(Ticket, Lookup)>,
+    jobs: [(JobKind, Pool<Job>); 3],
+}
+
+impl Workers {
+    pub fn new(
+        log: Log,
+        reader: flotilla_wal::Reader,
+        engine: Arc<dyn Engine>,
+        host: Arc<HostHandle>,
+    ) -> Workers {
+        let lookups = |settings| {
+            let host = host.clone();
+            Pool::new(settings, move |(ticket, lookup): (Ticket, Lookup)| match lookup.run() {
+                // Going by way of the host lets the answer share a message with the turn's others.
+                Ok(answer) => host.send(Message::LookedUp(ticket, answer)),
+                Err(error) => failure::stop(Failure::Lookup(error)),
+            })
+        };
+        let jobs = |settings| {
+            let (host, engine, reader) = (host.clone(), engine.clone(), reader.clone());
+            Pool::new(settings, move |job: Job| match job.run(&*engine, &reader) {
+                Ok(done) => host.input(Input::Done(done)),
+                Err(error) => failure::stop(error),
+            })
+        };
+        Workers {
+            log,
+            reads: lookups(READS),
+            scans: lookups(SCANS),
+            jobs: [
+                (JobKind::Fetch, jobs(FETCHES)),
+                (JobKind::Checkpoint, jobs(CHECKPOINTS)),
+                (JobKind::Background, jobs(BACKGROUND)),
+            ],
+        }
+    }
+
+    pub fn look_up(&self, lookups: impl Iterator<Item = (Ticket, Lookup)>) {
+        self.reads.submit(lookups);
+    }
+
+    pub fn scan(&self, lookups: impl Iterator<Item = (Ticket, Lookup)>) {
+        self.scans.submit(lookups);
+    }
+
+    /// Takes all of `jobs`.
+    pub fn run(&self, jobs: &mut Vec<Job>) {
+        for (kind, pool) in &self.jobs {
+            pool.submit(jobs.extract_if(.., |job| job.kind() == *kind));
+        }
+    }
+}
