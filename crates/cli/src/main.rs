@@ -23,6 +23,8 @@ enum Command {
     Data(commands::data::Command),
     /// Run a node
     Node(commands::node::Args),
+    /// Run a whole cluster on this machine
+    Local(commands::local::Args),
     /// Found a cluster on running nodes
     Init(commands::init::Args),
     /// Show the nodes, and the health of the shards
@@ -35,6 +37,8 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Verify and print a stopped node's log
+    Inspect(commands::inspect::Args),
     /// Put a cluster under load, check its answers and measure it
     Bench(commands::bench::Args),
 }
@@ -46,12 +50,14 @@ fn main() -> ExitCode {
 fn run(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Data(command) => block_on(commands::data::run(command)),
+        Command::Local(args) => block_on(commands::local::run(args)),
         Command::Init(args) => block_on(commands::init::run(args)),
         Command::Status(args) => block_on(commands::status::status(args)),
         Command::Locate(args) => block_on(commands::status::locate(args)),
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
+        Command::Inspect(args) => commands::inspect::run(args),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Node(args) => commands::node::run(args),
     }

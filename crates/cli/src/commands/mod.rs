@@ -3,6 +3,8 @@
 pub mod bench;
 pub mod data;
 pub mod init;
+pub mod inspect;
+pub mod local;
 pub mod node;
 pub mod retire;
 pub mod status;
