@@ -1,0 +1,59 @@
+#!/usr/bin/env bash
+# Installs what the build lacks, or says what to install. Does nothing if all is there.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
+
+have() { command -v "$1" >/dev/null; }
+
+fail() {
+  printf '%s\n' "$@" >&2
+  exit 1
+}
+
+have_libclang() {
+  [[ -n ${LIBCLANG_PATH:-} ]] || compgen -G '/usr/lib/llvm-*/lib/libclang.so' >/dev/null ||
+    compgen -G '/usr/lib*/libclang.so*' >/dev/null
+}
+
+have_rust() {
+  local found
+  found=$(rustc --version 2>/dev/null | cut -d' ' -f2) || return 1
+  printf '%s\n' "$rust_version" "$found" | sort --version-sort --check=quiet
+}
+
+install_packages() {
+  local root=()
+  ((EUID == 0)) || root=(sudo)
+  echo "Installing $*" >&2
+  "${root[@]}" apt-get update -qq &&
+    "${root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends "$@"
+}
+
+install_rust() {
+  echo "Installing Rust $rust_version" >&2
+  if have rustup; then
+    # For this directory only: other projects keep the toolchain that they have.
+    rustup toolchain install "$rust_version" --profile minimal && rustup override set "$rust_version"
+  else
+    curl --proto '=https' --tlsv1.2 -sSf https://sh.rustup.rs |
+      sh -s -- -y --no-modify-path --profile minimal --default-toolchain "$rust_version"
+  fi
+}
+
+packages=()
+have c++ || packages+=(g++)
+have_libclang || packages+=(libclang-dev)
+have_rust || have rustup || have curl || packages+=(curl ca-certificates)
+if ((${#packages[@]} > 0)); then
+  install_packages "${packages[@]}" ||
+    fail "Some packages are missing. On Debian, as root: apt-get install ${packages[*]}"
+fi
+
+have_rust || install_rust || true
+have_rust || fail "Install Rust $rust_version or later: see https://rustup.rs"
+
+if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
+  rustup component add rustfmt clippy || fail "Install rustfmt and clippy: rustup component add rustfmt clippy"
+fi
