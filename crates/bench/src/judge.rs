@@ -28,8 +28,8 @@ pub type Wrong = &'static str;
 
 pub struct Judge {
     next_stamp: Stamp,
-    /// Each is a place's id, a version and a stamp. Plain numbers, so that unused pages cost nothing.
-    cells: Vec<[u64; 3]>,
+    /// By the hash of a place's id.
+    cells: Vec<(u64, Ack)>,
     /// Writes that were reported as not applied.
     refused: HashSet<Stamp>,
 }
@@ -37,7 +37,9 @@ pub struct Judge {
 impl Judge {
     pub fn new() -> Judge {
         let next_stamp = Stamp::first(&mut rand::rng());
-        Judge { next_stamp, cells: vec![[0; 3]; 1 << CELL_BITS], refused: HashSet::default() }
+        // Not zeros, so that the pages are faulted in now and not during the run.
+        let cells = vec![(u64::MAX, Ack { version: 0, stamp: next_stamp }); 1 << CELL_BITS];
+        Judge { next_stamp, cells, refused: HashSet::default() }
     }
 
     pub fn next_stamp(&mut self) -> Stamp {
@@ -50,15 +52,15 @@ impl Judge {
     }
 
     pub fn newest(&self, place: Place) -> Option<Ack> {
-        let [id, version, stamp] = self.cells[cell(place)];
-        (id == place.id()).then_some(Ack { version, stamp: Stamp(stamp) })
+        let (id, ack) = self.cells[cell(place)];
+        (id == place.id()).then_some(ack)
     }
 
     pub fn on_acknowledged(&mut self, place: Place, ack: Ack) {
         if place.slot != Slot::NewKey
             && self.newest(place).is_none_or(|old| old.version < ack.version)
         {
-            self.cells[cell(place)] = [place.id(), ack.version, ack.stamp.0];
+            self.cells[cell(place)] = (place.id(), ack);
         }
     }
 

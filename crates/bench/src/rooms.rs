@@ -101,7 +101,7 @@ impl Rooms {
     /// `None` if there are no rooms here.
     pub fn popularity(&self) -> Option<Popularity<'_>> {
         let band = WeightedIndex::new(self.bands.iter().map(|(_, weight)| weight)).ok()?;
-        Some(Popularity { rooms: self, band })
+        Some(Popularity { rooms: self, band, drawn: Vec::new() })
     }
 
     fn end_band(&mut self, weight_of_each: f64) {
@@ -115,12 +115,21 @@ impl Rooms {
 pub struct Popularity<'a> {
     rooms: &'a Rooms,
     band: WeightedIndex<f64>,
+    drawn: Vec<u32>,
 }
 
 impl Popularity<'_> {
-    pub fn draw(&self, rng: &mut impl Rng) -> u32 {
-        let (band, _) = &self.rooms.bands[rng.sample(&self.band)];
-        self.rooms.rooms[rng.random_range(band.clone())]
+    pub fn draw(&mut self, rng: &mut impl Rng) -> u32 {
+        if self.drawn.is_empty() {
+            // Many at once, so that the cache misses in the long list of rooms overlap.
+            let Rooms { bands, rooms, .. } = self.rooms;
+            let indexes: [usize; 64] = std::array::from_fn(|_| {
+                let (band, _) = &bands[rng.sample(&self.band)];
+                rng.random_range(band.clone())
+            });
+            self.drawn.extend(indexes.map(|index| rooms[index]));
+        }
+        self.drawn.pop().expect("just refilled")
     }
 }
 
@@ -156,7 +165,7 @@ mod tests {
         let mut rng = SmallRng::seed_from_u64(1);
         let mut top_share = 0.0;
         for rooms in &threads {
-            let popularity = rooms.popularity().unwrap();
+            let mut popularity = rooms.popularity().unwrap();
             let top = (0..100_000).filter(|_| popularity.draw(&mut rng) < 1000).count();
             top_share += top as f64 / 100_000.0 * rooms.weight / total;
         }

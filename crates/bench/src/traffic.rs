@@ -64,7 +64,7 @@ impl<'a> Traffic<'a> {
     }
 
     pub fn next(&mut self, judge: &mut Judge, now: Duration, wall: WallTime) -> (Request, Purpose) {
-        let popularity = self.popularity.as_ref().expect("a thread without rooms has no arrivals");
+        let popularity = self.popularity.as_mut().expect("a thread without rooms has no arrivals");
         let room = popularity.draw(&mut self.rng);
         let key = Slot::Key(self.rng.random_range(0..self.keys));
         let partition = room_name(room);

@@ -61,7 +61,7 @@ pub fn room_name(room: u32) -> Bytes {
 }
 
 impl Place {
-    /// Distinct for each place, and never 0.
+    /// Distinct for each place.
     pub fn id(self) -> u64 {
         let slot = match self.slot {
             Slot::Log => 1,
