@@ -124,6 +124,12 @@ pub struct Output {
     pub jobs: Vec<Job>,
     /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
     pub neighbours_changed: bool,
+    /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
+    /// set its files aside and begin a new life.
+    pub convicted: Option<crate::Conviction>,
+    /// Said once in each boot: the node is durably a full member of all its groups. A strict rejoin
+    /// is then over, and the files of an earlier life are no longer needed.
+    pub healed: bool,
 }
 
 pub struct Frame {

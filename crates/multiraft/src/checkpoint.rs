@@ -14,10 +14,11 @@ use std::time::Duration;
 
 use flotilla_shard::{Checkpoint, Frozen, Slot};
 use flotilla_types::{BatchNo, Moment, ShardId};
+use flotilla_witness::Testimony;
 
 use crate::catch_up::Intake;
 use crate::entries::LogSpan;
-use crate::format::record::SavedNode;
+use crate::format::record::{SavedNode, TESTIMONY_KEY};
 use crate::health::Syncs;
 use crate::lane::Lane;
 use crate::{Config, Job, Output, Release};
@@ -174,13 +175,17 @@ impl Checkpointer {
         lanes: &mut [Lane],
         intake: &mut Intake,
         syncs: &Syncs,
+        testimony: &Testimony,
         out: &mut Output,
     ) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
                 let (replay_from, must_reach) = (self.began, syncs.issued);
                 let node = SavedNode { replay_from, must_reach, next_slot: self.next_slot };
-                let records = vec![(SavedNode::KEY, Some(node.encode()))];
+                let records = vec![
+                    (SavedNode::KEY, Some(node.encode())),
+                    (TESTIMONY_KEY, Some(testimony.encode())),
+                ];
                 let mut checkpoint = Checkpoint { shards: intake.freeze(), records, dropped };
                 for lane in lanes {
                     checkpoint.shards.extend(std::mem::take(&mut lane.changes.frozen));

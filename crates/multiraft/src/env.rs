@@ -25,6 +25,8 @@ pub struct Env<'a> {
     pub view: &'a Arc<dyn View>,
     pub log: LogSpan,
     pub synced: BatchNo,
+    /// The disk may have been restored from a copy.
+    pub suspected: bool,
     pub health: Health,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,

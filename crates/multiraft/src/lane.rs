@@ -229,7 +229,8 @@ impl Lane {
         match birth {
             Birth::Founding(shard, _, _) if self.has_ever_held(shard) => {}
             Birth::Founding(shard, membership, state) => {
-                let replica = Replica::found(shard, membership, state, env, &mut self.out);
+                let mut replica = Replica::found(shard, membership, state, env, &mut self.out);
+                replica.inherit_suspicion(None, env);
                 self.seat(shard, replica, true);
             }
             Birth::Snapshot(header, state) => self.install(header, state, env),
@@ -243,8 +244,9 @@ impl Lane {
             self.changes.drop_slot(state.slot());
         } else {
             let earlier = self.unseat(shard, env);
-            let replica =
+            let mut replica =
                 Replica::from_snapshot(&header, state, earlier.as_ref(), env, &mut self.out);
+            replica.inherit_suspicion(earlier, env);
             self.graves.remove(&shard);
             self.seat(shard, replica, true);
             self.out.counters.snapshots_installed += 1;
@@ -317,6 +319,7 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
         |gauge: &mut u64, old: usize, new: usize| *gauge = *gauge + new as u64 - old as u64;
     change(&mut gauges.leaders, old.leads.into(), new.leads.into());
     change(&mut gauges.leaderless, old.leaderless.into(), new.leaderless.into());
+    change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
     change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
 }

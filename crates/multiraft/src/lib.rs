@@ -39,6 +39,7 @@ pub use api::{
     Reply, Request, Ticket,
 };
 pub use config::Config;
+pub use flotilla_witness::Conviction;
 pub use format::record::describe_batch;
 pub use host::Host;
 pub use job::{Done, Job, JobError, JobKind};

@@ -9,10 +9,11 @@ use bytes::Bytes;
 use flotilla_shard::{EngineError, Shard, Slot, View};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
+use flotilla_witness::{BootId, Gate, Testimony};
 
 use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
-use crate::format::record::{Record, Saved, SavedNode};
+use crate::format::record::{Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
 use crate::format::{LANES, lane_of, sections};
 use crate::health::Syncs;
 use crate::lane::{Grave, Lane};
@@ -34,6 +35,8 @@ pub struct Recovery {
     seed: u64,
     view: Arc<dyn View>,
     node: SavedNode,
+    testimony: Testimony,
+    suspected: bool,
     states: Map<Slot, Shard>,
     lanes: Vec<LaneReplay>,
     replayed_bytes: usize,
@@ -51,7 +54,7 @@ struct LaneReplay {
 }
 
 impl Recovery {
-    /// `seed` should differ at each start.
+    /// `seed` names this boot, so it must be drawn at random.
     pub fn begin(
         config: Config,
         me: Identity,
@@ -61,15 +64,36 @@ impl Recovery {
         let stored = flotilla_shard::load(&view)?;
         let mut lanes: Vec<_> = (0..LANES).map(|_| LaneReplay::default()).collect();
         let mut node = SavedNode::NEW;
+        let mut testimony = Testimony::default();
         for (key, bytes) in stored.records {
             if let Ok(shard) = u32::try_from(key).map(ShardId) {
                 lanes[lane_of(shard)].shards.insert(shard, (Saved::decode(&bytes)?, false));
             } else if key == SavedNode::KEY {
                 node = SavedNode::decode(&bytes)?;
+            } else if key == TESTIMONY_KEY {
+                testimony.merge(&bytes)?;
             }
         }
         let states = stored.shards.into_iter().map(|state| (state.slot(), state)).collect();
-        Ok(Recovery { config, me, seed, view, node, states, lanes, replayed_bytes: 0, error: None })
+        Ok(Recovery {
+            config,
+            me,
+            seed,
+            view,
+            node,
+            testimony,
+            suspected: false,
+            states,
+            lanes,
+            replayed_bytes: 0,
+            error: None,
+        })
+    }
+
+    /// The disk may have been restored from a copy, so each replica must hear from its peers
+    /// before it takes part. Ask for this at every start until [`Output::healed`](crate::Output).
+    pub fn rejoin_strictly(&mut self) {
+        self.suspected = true;
     }
 
     pub fn replay_from(&self) -> BatchNo {
@@ -89,6 +113,8 @@ impl Recovery {
                 for (tag, section) in sections {
                     if let Some(lane) = self.lanes.get_mut(usize::from(tag)) {
                         lane.sections.push((number, payload.slice_ref(section)));
+                    } else if tag == TESTIMONY {
+                        self.error = self.testimony.merge(section).err().or(self.error);
                     }
                 }
             }
@@ -121,15 +147,22 @@ impl Recovery {
                 let state =
                     self.states.remove(&image.slot).unwrap_or_else(|| Shard::new(image.slot));
                 let id = ReplicaId { node: self.me.node, serial };
-                lane.seat(shard, Replica::recovered(shard, id, image, state, as_of), changed);
+                let mut replica = Replica::recovered(shard, id, image, state, as_of);
+                if self.suspected {
+                    replica.rejoin_strictly();
+                }
+                lane.seat(shard, replica, changed);
             }
             lanes.push(lane);
         }
         // What is left belonged to replicas since removed or replaced, or to unfinished snapshots.
         self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes);
-        let disk = (checkpointer, Syncs::new(last), self.view);
-        Ok(Host::new(self.config, self.me, self.seed, now, lanes, disk))
+        let gate = Gate::new(self.testimony, BootId(self.seed), last, now.moment);
+        let disk = (checkpointer, Syncs::new(last), self.view, gate);
+        let mut host = Host::new(self.config, self.me, self.seed, now, lanes, disk);
+        host.suspected = self.suspected;
+        Ok(host)
     }
 }
 

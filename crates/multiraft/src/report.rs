@@ -44,6 +44,8 @@ counters! {
     leaders,
     /// Replicas here that know of no leader.
     leaderless,
+    /// Replicas here whose strict rejoin is not over.
+    rejoining,
     /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
     unflushed_bytes,
     /// State that the next checkpoint will take.

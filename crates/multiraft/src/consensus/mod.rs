@@ -162,6 +162,14 @@ impl Consensus {
         self.raft.become_follower(self.raft.term, raft::INVALID_ID);
     }
 
+    /// Moves on to `term`, if that is later, and grants nobody a vote in it that has none yet.
+    pub fn enter_term_without_vote(&mut self, term: u64) {
+        self.raft.become_follower(term.max(self.raft.term), raft::INVALID_ID);
+        if self.raft.vote == raft::INVALID_ID {
+            self.raft.vote = self.raft.id;
+        }
+    }
+
     /// Appends to the leader's log, from index `last + 1`, and sends to the followers.
     pub fn propose(&mut self, proposals: impl IntoIterator<Item = (EntryKind, Bytes)>) {
         assert_eq!(self.standing(), Standing::Leader);

@@ -75,6 +75,17 @@ pub enum Body {
     Absent,
     /// The receiver's removal from the group has committed.
     Removed,
+    /// The sender is rejoining strictly, and asks where the receiver stands.
+    Enquire {
+        round: u64,
+    },
+    /// The answer. `membership` is as of `commit`.
+    Attest {
+        round: u64,
+        last: EntryId,
+        commit: u64,
+        membership: Box<Membership>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -123,6 +134,11 @@ impl Message {
             Body::Confirmed { round } => put(10, &[round]),
             Body::Absent => put(11, &[]),
             Body::Removed => put(12, &[]),
+            Body::Enquire { round } => put(13, &[round]),
+            Body::Attest { round, last, commit, ref membership } => {
+                put(14, &[round, last.term, last.index, commit]);
+                membership.encode(out);
+            }
         }
     }
 
@@ -164,6 +180,13 @@ impl Message {
             10 => Body::Confirmed { round: input.varint()? },
             11 => Body::Absent,
             12 => Body::Removed,
+            13 => Body::Enquire { round: input.varint()? },
+            14 => Body::Attest {
+                round: input.varint()?,
+                last: EntryId::decode(input)?,
+                commit: counter(input)?,
+                membership: Box::new(Membership::decode(input)?),
+            },
             _ => return Err(Malformed("unknown kind of message")),
         };
         Ok((shard, Message { from, to, term, body }))
@@ -202,6 +225,7 @@ mod tests {
     fn every_message_round_trips() {
         let id = EntryId { term: 2, index: 300 };
         let entry = Entry { term: 3, kind: EntryKind::Command, data: Bytes::from_static(b"hi") };
+        let membership = Membership::founding([(NodeId(1), Default::default())].into_iter());
         let bodies = [
             Body::Append { previous: id, commit: 9, replicated: 8, entries: smallvec![entry] },
             Body::Appended { index: 1, commit: 2 },
@@ -216,6 +240,8 @@ mod tests {
             Body::Confirmed { round: 5 },
             Body::Absent,
             Body::Removed,
+            Body::Enquire { round: 6 },
+            Body::Attest { round: 6, last: id, commit: 7, membership: Box::new(membership) },
         ];
         let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
         for body in bodies {

@@ -12,6 +12,8 @@
 //!
 //! node     replay_from, must_reach, next_slot
 //! ```
+//!
+//! The witness's testimony is one more section of a batch, and one more record of a checkpoint.
 
 use bytes::Bytes;
 use flotilla_shard::Slot;
@@ -21,6 +23,9 @@ use flotilla_types::{BatchNo, NodeId, ShardId};
 use super::{EncodedEntries, counter, put_entries, sections};
 use crate::entries::{Entries, Entry, EntryId};
 use crate::membership::{Membership, ReplicaId};
+
+pub const TESTIMONY: u8 = 0x80;
+pub const TESTIMONY_KEY: u64 = SavedNode::KEY + 1;
 
 /// A promise that must outlive a crash: the latest term seen, and who got the vote in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -217,7 +222,7 @@ pub fn for_each_record<'a>(
     batch: &'a [u8],
     mut visit: impl FnMut(ShardId, u32, Record<'a>),
 ) -> Result<(), Malformed> {
-    for (_lane, section) in sections(batch)? {
+    for (_lane, section) in sections(batch)?.into_iter().filter(|(tag, _)| *tag != TESTIMONY) {
         let mut input = Decoder(section);
         while !input.is_empty() {
             let (shard, serial, record) = Record::decode(&mut input)?;

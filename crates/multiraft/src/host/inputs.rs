@@ -25,18 +25,19 @@ impl Host {
         match input {
             Input::Request(request) => self.push(request.shard, Event::Request(request)),
             Input::Unwatch { shard, ticket } => self.push(shard, Event::Unwatch(ticket)),
-            Input::LinkUp { peer, life } => self.begin_session(peer, life),
-            Input::LinkDown { peer } => self.end_session(peer),
+            Input::LinkUp { peer, life } => self.on_link_up(peer, life),
+            Input::LinkDown { peer } => self.on_link_down(peer),
             Input::Frame { peer, channel, payload } => {
                 self.counters.frames_received += 1;
                 let outcome = match channel {
-                    Channel::Live => self.on_live_frame(peer, &payload),
+                    Channel::Live => self.on_stamped_frame(peer, payload),
                     Channel::Bulk => self.on_bulk_frame(peer, &payload),
                 };
                 self.counters.bad_frames += u64::from(outcome.is_err());
             }
             Input::Synced(batch) => {
                 self.syncs.on_synced(batch);
+                self.gate.on_synced(batch);
                 self.lanes.iter_mut().for_each(|lane| lane.on_synced(batch));
             }
             Input::Done(done) => self.on_done(done.0),
@@ -50,8 +51,7 @@ impl Host {
         self.lanes[lane_of(shard)].push(shard, event);
     }
 
-    fn begin_session(&mut self, peer: NodeId, life: Life) {
-        self.end_session(peer);
+    pub(super) fn begin_session(&mut self, peer: NodeId, life: Life) {
         self.sessions_begun += 1;
         let number = self.sessions_begun;
         self.sessions.insert(peer, Session { number, ..Session::default() });
@@ -60,7 +60,7 @@ impl Host {
         self.intake.begin_session(peer, stream);
     }
 
-    fn end_session(&mut self, peer: NodeId) {
+    pub(super) fn end_session(&mut self, peer: NodeId) {
         if let Some(session) = self.sessions.remove(&peer) {
             session.feed.abandon(&mut self.lanes);
             self.intake.end_session(peer);
@@ -68,7 +68,7 @@ impl Host {
         }
     }
 
-    fn on_live_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
+    pub(super) fn on_live_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
         let Some(Session { link, feed, .. }) = self.sessions.get_mut(&peer) else { return Ok(()) };
         let mut input = Decoder(payload);
         let header = LiveHeader::decode(&mut input)?;

@@ -1,5 +1,6 @@
 //! The host: one node's replicas, and everything that they share.
 
+mod gate;
 mod inputs;
 mod outputs;
 mod status;
@@ -11,7 +12,9 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::View;
 use flotilla_types::{Moment, NodeId, Now};
+use flotilla_witness::Gate;
 
+use self::gate::Healing;
 use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::{Checkpointer, Pressure};
 use crate::env::{Env, Review};
@@ -35,6 +38,10 @@ pub struct Host {
     map: Option<Arc<ClusterMap>>,
     neighbours: Vec<NodeId>,
     neighbours_are_stale: bool,
+    gate: Gate,
+    /// The disk may have been restored from a copy, and the node has not healed since.
+    pub(crate) suspected: bool,
+    healing: Healing,
     peers: Peers,
     sessions: Map<NodeId, Session>,
     sessions_begun: u64,
@@ -87,6 +94,7 @@ macro_rules! env {
             view: &$host.view,
             log: $host.checkpointer.log_span($host.syncs.issued.next()),
             synced: $host.syncs.synced,
+            suspected: $host.suspected,
             health: $host.vitals.health,
             backlogged: $host.counters.unflushed_bytes as usize
                 >= $host.config.checkpoint_bytes * 5 / 2,
@@ -106,7 +114,7 @@ impl Host {
         seed: u64,
         now: Now,
         lanes: Vec<Lane>,
-        (checkpointer, syncs, view): (Checkpointer, Syncs, Arc<dyn View>),
+        (checkpointer, syncs, view, gate): (Checkpointer, Syncs, Arc<dyn View>, Gate),
     ) -> Host {
         let vitals = Vitals {
             now,
@@ -126,6 +134,9 @@ impl Host {
             map: None,
             neighbours: Vec::new(),
             neighbours_are_stale: true,
+            gate,
+            suspected: false,
+            healing: Healing::Underway { check_at: now.moment },
             peers: Peers::default(),
             sessions: Map::default(),
             sessions_begun: 0,
@@ -146,6 +157,9 @@ impl Host {
     /// Works through everything that [`Self::handle`] has queued, and whatever timers are due.
     pub fn turn(&mut self, now: Now, cores: &impl Cores, out: &mut Output) {
         self.vitals.now = now;
+        if !self.tend_gate(out) {
+            return;
+        }
         let awake = self.vitals.awake.advance(now.moment);
         self.next_suspicion_at = now.moment + self.peers.suspect(awake, self.config.suspect_after);
         let is_beat = self.next_beat_at <= now.moment;
@@ -164,7 +178,9 @@ impl Host {
         }
 
         self.collect(awake, out);
-        self.checkpointer.advance(&mut self.lanes, &mut self.intake, &self.syncs, out);
+        let testimony = self.gate.testimony();
+        self.checkpointer.advance(&mut self.lanes, &mut self.intake, &self.syncs, testimony, out);
+        self.check_healing(out);
         self.catch_up(is_beat, out);
         self.send_frames(is_beat, out);
         if self.neighbours_are_stale && (is_beat || review.is_some()) {
@@ -176,7 +192,12 @@ impl Host {
     pub fn next_turn(&self) -> Moment {
         let lanes = self.lanes.iter().map(Lane::wake_at);
         let sessions = self.sessions.values().map(|it| it.link.resync_due().min(it.feed.wake_at()));
-        let own = [self.next_beat_at, self.next_suspicion_at, self.intake.wake_at()];
+        let own = [
+            self.next_beat_at,
+            self.next_suspicion_at,
+            self.intake.wake_at(),
+            self.gate.next_deadline(),
+        ];
         lanes.chain(sessions).chain(own).min().unwrap_or(Moment::NEVER)
     }
 

@@ -5,6 +5,7 @@ use flotilla_types::Moment;
 use super::Host;
 use crate::format::frame::{Beat, Want};
 use crate::format::put_section;
+use crate::format::record::TESTIMONY;
 use crate::outbox::recycle;
 use crate::{Channel, Frame, Job, Output};
 
@@ -19,6 +20,9 @@ impl Host {
             out.lookups.append(&mut lane.lookups);
             out.jobs.append(&mut lane.jobs);
             self.neighbours_are_stale |= std::mem::take(&mut lane.membership_changed);
+            if std::mem::take(&mut lane.dropped_messages) {
+                self.sessions.values_mut().for_each(|session| session.link.resync());
+            }
             for (shard, to, need) in lane.needs.drain(..) {
                 if let Some(session) = self.sessions.get_mut(&to.node) {
                     session.feed.update(shard, to, need);
@@ -48,10 +52,14 @@ impl Host {
 
     fn issue_batch(&mut self, awake: Moment, out: &mut Output) {
         let bytes: usize = self.lanes.iter().map(|lane| lane.out.records.len()).sum();
-        if bytes == 0 {
+        let testimony =
+            self.gate.record(self.vitals.now.moment, self.syncs.issued.next(), bytes > 0);
+        if bytes == 0 && testimony.is_none() {
             return;
         }
-        let mut batch = Vec::with_capacity(bytes + 6 * self.lanes.len());
+        let testimony_bytes = testimony.as_ref().map_or(0, Vec::len);
+        let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (self.lanes.len() + 1));
+        testimony.inspect(|testimony| put_section(&mut batch, TESTIMONY, testimony));
         for (records, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out.records).zip(0..) {
             if !records.is_empty() {
                 put_section(&mut batch, tag, records);
@@ -99,9 +107,11 @@ impl Host {
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
         };
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
+        let mut stamp = None;
         for (&peer, session) in &mut self.sessions {
             let hears = self.peers.hears(peer);
-            if let Some(parts) = session.link.take_frame(now.moment, quiet_since, hears, beat) {
+            if let Some(mut parts) = session.link.take_frame(now.moment, quiet_since, hears, beat) {
+                parts.insert(0, stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone());
                 out.frames.push(Frame { peer, channel: Channel::Live, parts });
                 self.counters.frames_sent += 1;
             }

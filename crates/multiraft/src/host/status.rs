@@ -62,6 +62,7 @@ impl Host {
         let found: Vec<_> =
             nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
         self.neighbours_are_stale = false;
+        self.gate.await_neighbours(found.iter().copied());
         std::mem::replace(&mut self.neighbours, found) != self.neighbours
     }
 }

@@ -135,6 +135,10 @@ impl Replica {
         self.disk.vote_batch <= env.synced
     }
 
+    pub(super) fn has_synced_all(&self, env: &Env) -> bool {
+        self.disk.last_batch <= env.synced
+    }
+
     fn image(&self) -> ImageRef<'_> {
         ImageRef {
             slot: self.state.slot(),
@@ -172,8 +176,7 @@ impl Replica {
     }
 
     pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
-        let (vote_synced, all_synced) =
-            (self.has_synced_vote(env), self.disk.last_batch <= env.synced);
+        let (vote_synced, all_synced) = (self.has_synced_vote(env), self.has_synced_all(env));
         for message in self.consensus.take_messages(self.replicated) {
             let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
             let may_go = all_synced || (is_append && vote_synced);

@@ -72,7 +72,7 @@ impl Replica {
 
     fn campaign_when_due(&mut self, env: &Env) {
         // Each of these changes only with an event that brings another visit.
-        if !self.is_voter() || env.health.disk_stalled || !self.reaches_quorum(env) {
+        if !self.may_lead() || env.health.disk_stalled || !self.reaches_quorum(env) {
             (self.election.campaign_at, self.election.tries) = (None, 0);
             return;
         }
@@ -89,6 +89,10 @@ impl Replica {
         let pause = (FIRST_RETRY * (1 << self.election.tries.min(5))).min(LONGEST_RETRY);
         self.election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
         self.election.tries = self.election.tries.saturating_add(1);
+    }
+
+    fn may_lead(&self) -> bool {
+        self.is_voter() && self.rejoin.is_none()
     }
 
     /// How many voters in reach should campaign before this one.
@@ -159,6 +163,9 @@ impl Replica {
     }
 
     pub(super) fn on_take_over(&mut self, message: Message, env: &Env) {
+        if !self.may_lead() {
+            return;
+        }
         self.consensus.step(message);
         if self.consensus.standing() == Standing::Candidate {
             self.election.handed_term = self.consensus.term();

@@ -11,6 +11,7 @@ mod lagging;
 mod leadership;
 mod reads;
 mod reconfigure;
+mod rejoin;
 mod replication;
 mod requests;
 mod watches;
@@ -24,6 +25,7 @@ use flotilla_types::{Moment, ShardId};
 use self::durability::Durability;
 use self::election::Election;
 use self::leadership::Leadership;
+use self::rejoin::Rejoin;
 use self::requests::Waiting;
 use crate::consensus::{Consensus, Scratch};
 use crate::entries::Entry;
@@ -53,6 +55,7 @@ pub struct Replica {
     /// Invariant: present exactly while Raft says that this replica leads.
     lead: Option<Box<Leadership>>,
     waiting: Waiting,
+    rejoin: Option<Box<Rejoin>>,
 }
 
 pub enum Event {
@@ -78,6 +81,7 @@ pub enum Event {
 pub struct Footprint {
     pub leads: bool,
     pub leaderless: bool,
+    pub rejoining: bool,
     pub buffered_bytes: usize,
     pub cached_bytes: usize,
 }
@@ -98,6 +102,7 @@ impl Replica {
             election: Election::default(),
             lead: None,
             waiting: Waiting::default(),
+            rejoin: None,
         }
     }
 
@@ -123,6 +128,7 @@ impl Replica {
 
     /// Ends a visit.
     pub fn advance(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
+        self.continue_rejoin(env, out);
         self.keep_quorum(env, out);
         self.seek_leader(env, out);
         self.record_changes(env, out);
@@ -143,10 +149,11 @@ impl Replica {
         if self.can_apply() {
             return now;
         }
-        match &self.lead {
+        let wake_at = match &self.lead {
             Some(lead) => lead.wake_at(),
             None => self.election.wake_at().min(self.waiting.parked_until()),
-        }
+        };
+        wake_at.min(self.rejoin.as_ref().map_or(Moment::NEVER, |rejoin| rejoin.wake_at()))
     }
 
     fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
@@ -160,6 +167,9 @@ impl Replica {
         if message.to != self.id {
             return answer_absent(self.shard, &message, out);
         }
+        if !self.rejoin_allows(&message, out) {
+            return;
+        }
         match message.body {
             Body::Append { .. } | Body::Ping { .. } => self.on_leader(message, channel, env),
             Body::Appended { .. } | Body::Rejected { .. } | Body::Pong { .. } => {
@@ -172,6 +182,8 @@ impl Replica {
             Body::Confirm { round } => self.on_confirm(&message, round, out),
             Body::Confirmed { round } => self.on_confirmed(&message, round),
             Body::Absent => self.on_absent(&message, env, out),
+            Body::Enquire { round } => self.on_enquire(message.from, round, env, out),
+            Body::Attest { .. } => self.on_attest(message, env),
             Body::Removed => unreachable!("handled above"),
         }
         self.track_leadership(env, out);
@@ -225,6 +237,7 @@ impl Replica {
         Footprint {
             leads: self.lead.is_some(),
             leaderless: self.consensus.leader().is_none(),
+            rejoining: self.rejoin.is_some(),
             buffered_bytes: self.state.buffered_bytes(),
             cached_bytes: self.consensus.entries().applied_bytes(),
         }

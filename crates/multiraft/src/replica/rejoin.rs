@@ -1,0 +1,175 @@
+//! Strict rejoin: how a replica that may have been restored from a copy takes part again.
+//!
+//! It may have forgotten votes and entries. But it shared each with a majority, so any majority
+//! that leaves it out still knows of them all. In a group of three that means both peers.
+//!
+//! 1. It ignores Raft until such a majority has reported, all of it linked before any was asked.
+//!    Otherwise a leader could still count a forgotten acknowledgement after the first report.
+//! 2. It enters their highest term, with its vote already spent.
+//! 3. Until its own log is as good as the best reported, it votes only for one that is.
+//!
+//! Nothing here is durable but the term and the vote. After a restart it begins again.
+
+use std::time::Duration;
+
+use flotilla_types::Moment;
+use flotilla_types::codec::Decoder;
+
+use super::Replica;
+use crate::entries::{EntryId, EntryKind};
+use crate::env::Env;
+use crate::format::message::{Body, Message};
+use crate::membership::{Member, Membership, ReplicaId};
+use crate::outbox::{Outbox, Route};
+
+/// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub enum Rejoin {
+    Asking(Enquiry),
+    CatchingUp { floor: EntryId },
+}
+
+pub struct Enquiry {
+    /// The newest that anyone knows to be committed, and how far that one had committed.
+    membership: Membership,
+    commit: u64,
+    /// The voters that were in reach when this round began, and whether each has answered it.
+    panel: Vec<(ReplicaId, bool)>,
+    round: u64,
+    ask_at: Moment,
+    term: u64,
+    floor: EntryId,
+}
+
+impl Rejoin {
+    pub fn wake_at(&self) -> Moment {
+        match self {
+            Rejoin::Asking(enquiry) => enquiry.ask_at,
+            Rejoin::CatchingUp { .. } => Moment::NEVER,
+        }
+    }
+}
+
+impl Enquiry {
+    fn has_heard_enough(&self, me: ReplicaId) -> bool {
+        let answered = |member: &Member| self.panel.contains(&(member.id, true));
+        // A group of one or two has no majority without us.
+        self.membership.has_quorum(answered)
+            || self.membership.voters().all(|voter| voter.id == me || answered(voter))
+    }
+}
+
+impl Replica {
+    /// Call before the replica's first visit.
+    pub fn rejoin_strictly(&mut self) {
+        self.rejoin = Some(Box::new(Rejoin::Asking(Enquiry {
+            membership: self.committed_membership(),
+            commit: self.consensus.commit(),
+            panel: Vec::new(),
+            round: 0,
+            ask_at: Moment(0),
+            term: 0,
+            floor: EntryId::default(),
+        })));
+    }
+
+    /// A replica is born a learner. One that is born a voter, on a disk that may have been
+    /// restored, may have lived and voted before.
+    pub fn inherit_suspicion(&mut self, earlier: Option<Replica>, env: &Env) {
+        match earlier.filter(|earlier| earlier.id == self.id) {
+            Some(earlier) => self.rejoin = earlier.rejoin,
+            None if env.suspected && self.is_voter() => self.rejoin_strictly(),
+            None => {}
+        }
+    }
+
+    /// Whether it is a full member, in a group that is not changing.
+    pub fn is_seated(&self) -> bool {
+        self.is_voter() && !self.membership.is_joint()
+    }
+
+    /// Whether Raft may see `message`.
+    pub(super) fn rejoin_allows(&self, message: &Message, out: &mut Outbox) -> bool {
+        match (self.rejoin.as_deref(), &message.body) {
+            (None, _) | (_, Body::Enquire { .. } | Body::Attest { .. }) => true,
+            (Some(Rejoin::Asking(enquiry)), _) => {
+                // The group has moved on, perhaps from every peer that we know.
+                if enquiry.membership.get(message.from).is_none() {
+                    self.tell(message.from, Body::Enquire { round: 0 }, out);
+                }
+                false
+            }
+            (Some(Rejoin::CatchingUp { floor }), Body::Vote { last, .. }) => last >= floor,
+            (Some(Rejoin::CatchingUp { .. }), _) => true,
+        }
+    }
+
+    pub(super) fn continue_rejoin(&mut self, env: &Env, out: &mut Outbox) {
+        let Some(mut rejoin) = self.rejoin.take() else { return };
+        if let Rejoin::Asking(enquiry) = &mut *rejoin {
+            if enquiry.has_heard_enough(self.id) {
+                self.consensus.enter_term_without_vote(enquiry.term);
+                *rejoin = Rejoin::CatchingUp { floor: enquiry.floor };
+                out.dropped_messages = true;
+            } else if env.review.is_some() || enquiry.ask_at <= env.now {
+                self.ask(enquiry, env, out);
+            }
+        }
+        if !matches!(*rejoin, Rejoin::CatchingUp { floor } if self.consensus.last() >= floor) {
+            self.rejoin = Some(rejoin);
+        }
+    }
+
+    fn ask(&self, enquiry: &mut Enquiry, env: &Env, out: &mut Outbox) {
+        let in_reach = enquiry.membership.voters().filter(|it| it.id != self.id && env.is_up(it));
+        let in_reach: Vec<_> = in_reach.map(|voter| voter.id).collect();
+        if !enquiry.panel.iter().map(|(id, _)| id).eq(&in_reach) {
+            enquiry.panel = in_reach.into_iter().map(|id| (id, false)).collect();
+            enquiry.round += 1;
+        }
+        enquiry.ask_at = Moment::NEVER;
+        for &(peer, _) in enquiry.panel.iter().filter(|(_, answered)| !answered) {
+            self.tell(peer, Body::Enquire { round: enquiry.round }, out);
+            enquiry.ask_at = env.now + ASK_AGAIN_AFTER;
+        }
+    }
+
+    /// The answer waits for our disk: a log that nobody turns out to hold could never be matched.
+    pub(super) fn on_enquire(&mut self, from: ReplicaId, round: u64, env: &Env, out: &mut Outbox) {
+        self.record_changes(env, out);
+        let (last, commit) = (self.consensus.last(), self.consensus.commit());
+        let membership = Box::new(self.committed_membership());
+        let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
+        let answer = self.message(from, Body::Attest { round, last, commit, membership });
+        out.send(route, self.shard, &answer);
+    }
+
+    pub(super) fn on_attest(&mut self, message: Message, env: &Env) {
+        let Some(Rejoin::Asking(enquiry)) = self.rejoin.as_deref_mut() else { return };
+        let Body::Attest { round, last, commit, membership } = message.body else { return };
+        enquiry.term = enquiry.term.max(message.term);
+        enquiry.floor = enquiry.floor.max(last);
+        if commit > enquiry.commit {
+            if *membership != enquiry.membership {
+                (enquiry.membership, enquiry.ask_at) = (*membership, env.now);
+            }
+            enquiry.commit = commit;
+        }
+        for (peer, answered) in &mut enquiry.panel {
+            *answered |= *peer == message.from && round == enquiry.round;
+        }
+    }
+
+    fn committed_membership(&self) -> Membership {
+        let entries = self.consensus.entries();
+        let unapplied = (self.consensus.commit() - entries.applied()) as usize;
+        let committed = entries.from(entries.applied() + 1).take(unapplied);
+        match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {
+            Some(change) => {
+                Membership::decode(&mut Decoder(&change.data)).expect("checked on arrival")
+            }
+            None => self.membership.clone(),
+        }
+    }
+}
