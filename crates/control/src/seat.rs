@@ -20,7 +20,7 @@ use tokio::sync::watch;
 
 use crate::{ControlError, wire};
 
-const FILE: &str = "membership";
+pub const MEMBERSHIP_FILE: &str = "membership";
 const FORMAT: u8 = 1;
 /// Whoever is further behind than this many deltas gets the whole map.
 const RECENT_DELTAS: usize = 32;
@@ -67,13 +67,7 @@ pub(crate) struct Seat {
 impl Seat {
     pub fn open(disk: Arc<dyn Disk>, addr: &str) -> Result<Seat, ControlError> {
         let (mut promise, mut membership) = (None, None);
-        let file = read_checked(&*disk, FILE).map_err(|error| match error.kind() {
-            io::ErrorKind::InvalidData => ControlError::Damaged(error.to_string()),
-            _ => ControlError::Io(error),
-        })?;
-        if let Some(bytes) = file {
-            let (round, node, owner, map) =
-                decode(&bytes).map_err(|error| ControlError::Damaged(error.to_string()))?;
+        if let Some((round, node, owner, map)) = load(&*disk)? {
             match (node, owner == addr) {
                 (NodeId(0), true) => promise = Some(Promise { round, map }),
                 (NodeId(0), false) => {}
@@ -201,8 +195,22 @@ impl Seat {
         bytes.varint(node.0.into());
         bytes.blob(self.addr.as_bytes());
         bytes.extend(map.encode());
-        write_atomic(&*self.disk, FILE, &bytes)
+        write_atomic(&*self.disk, MEMBERSHIP_FILE, &bytes)
     }
+}
+
+/// The map in a data directory, for use before the control plane has been opened.
+pub fn stored_map(disk: &dyn Disk) -> Result<Option<ClusterMap>, ControlError> {
+    Ok(load(disk)?.map(|(.., map)| map))
+}
+
+fn load(disk: &dyn Disk) -> Result<Option<(u64, NodeId, String, ClusterMap)>, ControlError> {
+    let file = read_checked(disk, MEMBERSHIP_FILE).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => ControlError::Damaged(error.to_string()),
+        _ => ControlError::Io(error),
+    })?;
+    let decoded = file.map(|bytes| decode(&bytes)).transpose();
+    decoded.map_err(|error| ControlError::Damaged(error.to_string()))
 }
 
 fn decode(bytes: &[u8]) -> Result<(u64, NodeId, String, ClusterMap), Malformed> {
