@@ -1,9 +1,13 @@
 //! The configuration file. `docs/configuration.md` describes each key.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use flotilla_disk::RealDisk;
+use flotilla_witness::{Place, Safeguards};
 use serde::Deserialize;
 
 use crate::link;
@@ -11,7 +15,7 @@ use crate::link;
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error(transparent)]
-    Read(#[from] std::io::Error),
+    Read(#[from] io::Error),
     #[error(transparent)]
     Parse(#[from] toml::de::Error),
     #[error("{0}")]
@@ -27,6 +31,8 @@ pub struct Config {
     log_segment: Option<ByteSize>,
     checkpoint_bytes: Option<ByteSize>,
     disk_reserve: Option<ByteSize>,
+    strict_rejoin: bool,
+    stamp_dir: Option<PathBuf>,
     catch_up_budget: bool,
     catch_up_rate: Option<ByteSize>,
     #[serde(with = "humantime_serde")]
@@ -53,6 +59,8 @@ impl Default for Config {
             log_segment: None,
             checkpoint_bytes: None,
             disk_reserve: None,
+            strict_rejoin: false,
+            stamp_dir: None,
             catch_up_budget: true,
             catch_up_rate: None,
             checkpoint_interval: host.checkpoint_interval,
@@ -132,6 +140,14 @@ impl Config {
             .min((cap_bytes / 16).next_multiple_of(4096));
         let segment_bytes = self.log_segment.map_or(usual, |size| size.as_u64());
         flotilla_wal::Options { segment_bytes, cap_bytes }
+    }
+
+    /// The stamp file is named after the node's address, so that nodes can share a directory.
+    pub(crate) fn safeguards(&self, advertise: &str) -> io::Result<Safeguards> {
+        let disk = self.stamp_dir.as_ref().map(RealDisk::new).transpose()?;
+        let name = format!("{advertise}.stamp");
+        let stamp_file = disk.map(|disk| Place { disk: Arc::new(disk), name });
+        Ok(Safeguards { strict_rejoin: self.strict_rejoin, stamp_file })
     }
 
     pub(crate) fn links(&self) -> link::Limits {

@@ -1,36 +1,40 @@
-//! The data directory: whose it is, which format it has, and that only one process uses it.
+//! The data directory: whose it is, and that only one process uses it.
 //!
 //! ```text
-//! lock       held by the running node
-//! identity   | format version: 4 | life: 8 |, little-endian, in a checksummed file
-//! wal/       the shared log
-//! state/     the engine
+//! lock                    held by the running node
+//! identity, seal, stamp   its life and tripwires, in the witness's custody
+//! membership              the node's seat and map, kept by the control plane
+//! wal/                    the shared log
+//! state/                  the engine
+//! set-aside/              the files of earlier lives, until the node is whole again
 //! ```
-//!
-//! The control plane keeps its own files beside these.
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flotilla_disk::{RealDisk, read_checked, write_atomic};
-use flotilla_types::Life;
+use flotilla_control::{ControlError, MEMBERSHIP_FILE, stored_map};
+use flotilla_disk::{Disk, RealDisk};
+use flotilla_types::{BatchNo, Life, ShardId};
+use flotilla_witness::{Custody, CustodyError, SET_ASIDE, Safeguards, StampFiles, Suspicion};
+use parking_lot::Mutex;
 
-const FORMAT: u32 = 1;
-const IDENTITY: &str = "identity";
 const ENGINE: &str = "state";
+/// What belongs to one life. The seat outlasts it.
+const DATA: [&str; 2] = [flotilla_wal::DIRECTORY, ENGINE];
 
 #[derive(Debug, thiserror::Error)]
 pub enum DataDirError {
     #[error("it is in use by another process. Give each node a directory of its own")]
     InUse,
     #[error(
-        "it has format {0}, and this version reads only format {FORMAT}. It was left untouched"
+        "it cannot be trusted, and a cluster of under three nodes has no majority to refill it. \
+         It was left untouched: restore a backup"
     )]
-    Format(u32),
-    #[error("it holds data, but its identity file is missing or damaged")]
-    Nameless,
+    Irreplaceable,
+    #[error(transparent)]
+    Custody(#[from] CustodyError),
     #[error(transparent)]
     Io(#[from] io::Error),
 }
@@ -40,71 +44,110 @@ pub enum DataDirError {
 pub struct DataDir {
     pub disk: Arc<RealDisk>,
     pub life: Life,
+    /// Why the node must rejoin its groups strictly, as found at the start.
+    pub suspicion: Option<Suspicion>,
+    pub must_reach: BatchNo,
+    custody: Mutex<Custody>,
     _lock: File,
 }
 
 impl DataDir {
-    /// Creates the directory if need be.
-    pub fn open(path: &Path) -> Result<DataDir, DataDirError> {
+    /// Creates the directory if need be. If it was condemned, begins a new life in it.
+    pub fn open(
+        path: &Path,
+        safeguards: &Safeguards,
+    ) -> Result<(DataDir, StampFiles), DataDirError> {
         let disk = Arc::new(RealDisk::new(path)?);
         let lock = File::options().create(true).append(true).open(path.join("lock"))?;
         lock.try_lock().map_err(|error| match error {
             TryLockError::WouldBlock => DataDirError::InUse,
             TryLockError::Error(error) => error.into(),
         })?;
-        let life = match read_checked(&*disk, IDENTITY) {
-            Ok(Some(identity)) => read_life(&identity)?,
-            Ok(None) if !path.join(ENGINE).exists() => begin_life(&disk)?,
-            Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
-            Ok(None) | Err(_) => return Err(DataDirError::Nameless),
+        let (custody, stamps) = match Custody::open(disk.clone(), &DATA, safeguards) {
+            Err(CustodyError::Nameless) => {
+                set_aside(&disk)?;
+                Custody::open(disk.clone(), &DATA, safeguards)?
+            }
+            opened => opened?,
         };
-        Ok(DataDir { disk, life, _lock: lock })
+        let (life, suspicion, must_reach) =
+            (custody.life(), custody.suspicion(), custody.must_reach());
+        let custody = Mutex::new(custody);
+        Ok((DataDir { disk, life, suspicion, must_reach, custody, _lock: lock }, stamps))
     }
 
     pub fn engine_path(&self) -> PathBuf {
         self.disk.root().join(ENGINE)
     }
-}
 
-fn read_life(identity: &[u8]) -> Result<Life, DataDirError> {
-    let (format, life) = identity.split_first_chunk().ok_or(DataDirError::Nameless)?;
-    match u32::from_le_bytes(*format) {
-        FORMAT => Ok(Life(u64::from_le_bytes(life.try_into().or(Err(DataDirError::Nameless))?))),
-        other => Err(DataDirError::Format(other)),
+    /// The node is a full member of all its groups. `refilled` says that this life took over a
+    /// seat: one that founded or joined afresh holds no copy of what was set aside.
+    pub fn on_healed(&self, refilled: bool) -> io::Result<()> {
+        if self.suspicion.is_some() {
+            self.custody.lock().rejoined()?;
+            tracing::info!("every group has been rejoined");
+        }
+        if refilled {
+            match self.disk.remove(SET_ASIDE) {
+                Ok(()) => {
+                    tracing::info!("every shard is whole again, so the old files are deleted")
+                }
+                Err(error) if error.kind() == ErrorKind::NotFound => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
     }
 }
 
-fn begin_life(disk: &RealDisk) -> io::Result<Life> {
-    let life = Life(rand::random());
-    write_atomic(disk, IDENTITY, &[&FORMAT.to_le_bytes()[..], &life.0.to_le_bytes()].concat())?;
-    Ok(life)
+/// Ends the directory's life, so that the next start sets its files aside.
+pub fn condemn(disk: &RealDisk) -> Result<(), DataDirError> {
+    match stored_map(disk) {
+        Ok(Some(map)) if map.replicas(ShardId::DIRECTORY).len() < 3 => {
+            Err(DataDirError::Irreplaceable)
+        }
+        _ => Ok(flotilla_witness::condemn(disk)?),
+    }
+}
+
+fn set_aside(disk: &RealDisk) -> Result<(), DataDirError> {
+    condemn(disk)?;
+    let mut names = DATA.to_vec();
+    if let Err(ControlError::Damaged(_)) = stored_map(disk) {
+        names.push(MEMBERSHIP_FILE);
+    }
+    let kept_in = disk.root().join(flotilla_witness::set_aside(disk, &names)?);
+    tracing::warn!(kept_in = %kept_in.display(), "the old files cannot be trusted, so peers will refill this node");
+    Ok(())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    fn open(path: &Path) -> Result<DataDir, DataDirError> {
+        DataDir::open(path, &Safeguards::default()).map(|(data_dir, _)| data_dir)
+    }
+
     #[test]
     fn a_directory_keeps_its_life_and_admits_one_node_at_a_time() {
         let path = tempfile::tempdir().unwrap();
-        let first = DataDir::open(path.path()).unwrap();
-        assert!(matches!(DataDir::open(path.path()), Err(DataDirError::InUse)));
+        let first = open(path.path()).unwrap();
+        assert!(matches!(open(path.path()), Err(DataDirError::InUse)));
         let life = first.life;
         drop(first);
-        assert_eq!(DataDir::open(path.path()).unwrap().life, life);
+        assert_eq!(open(path.path()).unwrap().life, life);
     }
 
     #[test]
-    fn a_later_format_is_refused() {
-        let path = tempfile::tempdir().unwrap();
-        write_atomic(&RealDisk::new(&path).unwrap(), IDENTITY, &[2, 0, 0, 0, 9]).unwrap();
-        assert!(matches!(DataDir::open(path.path()), Err(DataDirError::Format(2))));
-    }
-
-    #[test]
-    fn data_is_never_given_a_new_identity() {
+    fn data_without_an_identity_is_kept_until_it_has_been_refilled() {
         let path = tempfile::tempdir().unwrap();
         std::fs::create_dir(path.path().join(ENGINE)).unwrap();
-        assert!(matches!(DataDir::open(path.path()), Err(DataDirError::Nameless)));
+        let data_dir = open(path.path()).unwrap();
+        let kept = path.path().join("set-aside/1/state");
+        data_dir.on_healed(false).unwrap();
+        assert!(kept.exists() && !data_dir.engine_path().exists());
+        data_dir.on_healed(true).unwrap();
+        assert!(!kept.exists());
     }
 }

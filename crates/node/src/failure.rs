@@ -2,16 +2,19 @@
 //!
 //! A node never limps on. After a write or sync has failed, what is on disk is unknown, so the
 //! process ends before it can acknowledge anything more, and the next start trusts only the disk.
+//! If it is the disk that cannot be trusted, the node starts a new life instead.
 
 use std::io::{self, Write};
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use flotilla_multiraft::{JobError, RecoveryError};
+use flotilla_control::ControlError;
+use flotilla_multiraft::{Conviction, JobError, RecoveryError};
 use flotilla_shard::EngineError;
+use flotilla_wal::{OpenError, ReadError};
 
 use crate::data_dir::DataDirError;
-use crate::process;
+use crate::{process, rebirth};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -26,11 +29,11 @@ pub enum Failure {
     #[error("other nodes cannot dial {0}. Say where they can reach this one, with --advertise")]
     Unreachable(SocketAddr),
     #[error(transparent)]
-    Control(#[from] flotilla_control::ControlError),
+    Control(#[from] ControlError),
     #[error("cannot open the state engine: {0}")]
     OpenEngine(EngineError),
     #[error("cannot open the shared log: {0}")]
-    OpenLog(#[from] flotilla_wal::OpenError),
+    OpenLog(#[from] OpenError),
     #[error("cannot recover: {0}")]
     Recovery(#[from] RecoveryError),
     #[error("cannot write the shared log: {0}")]
@@ -39,13 +42,45 @@ pub enum Failure {
     Lookup(EngineError),
     #[error("a checkpoint or other disk job failed: {0}")]
     Job(#[from] JobError),
+    #[error("cannot write a stamp file: {0}")]
+    Stamp(io::Error),
+    #[error(transparent)]
+    Convicted(#[from] Conviction),
+    #[error(
+        "another process is already this node, at the advertised address. A copy cannot join as a second node"
+    )]
+    Duplicate,
     #[error("the operating system refused a thread, socket or signal handler: {0}")]
     System(#[from] io::Error),
 }
 
+impl Failure {
+    /// Whether the disk has lost or altered what it once held. An I/O error or a full disk may
+    /// pass with the data intact, so neither counts.
+    fn discredits_disk(&self) -> bool {
+        match self {
+            Failure::OpenEngine(error)
+            | Failure::Lookup(error)
+            | Failure::Recovery(RecoveryError::Engine(error))
+            | Failure::Job(JobError::Engine(error)) => matches!(error, EngineError::Damaged(_)),
+            Failure::Convicted(_)
+            | Failure::Control(ControlError::Damaged(_))
+            | Failure::OpenLog(OpenError::Damaged(_))
+            | Failure::Recovery(RecoveryError::Malformed(_))
+            | Failure::Job(JobError::Malformed(_) | JobError::Log(ReadError::Damaged(_))) => true,
+            _ => false,
+        }
+    }
+}
+
 /// May be called on any thread.
 pub fn stop(failure: impl Into<Failure>) -> ! {
-    writeln!(io::stderr(), "error: {}", failure.into()).ok();
+    let failure = failure.into();
+    writeln!(io::stderr(), "error: {failure}").ok();
+    if failure.discredits_disk() {
+        let Err(obstacle) = rebirth::begin();
+        stop(obstacle);
+    }
     process::exit(1)
 }
 

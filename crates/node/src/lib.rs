@@ -25,6 +25,7 @@ mod local;
 mod metrics;
 mod node;
 mod process;
+mod rebirth;
 mod workers;
 
 pub use config::{Config, ConfigError};

@@ -12,6 +12,7 @@ use flotilla_control::{Control, Membership, Settings};
 use flotilla_multiraft::{Host, Identity, Input, Recovery};
 use flotilla_shard::{Engine, RocksEngine, RocksOptions};
 use flotilla_wal::Wal;
+use flotilla_witness::StampFiles;
 use mio::Poll;
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
@@ -30,7 +31,7 @@ use crate::listener::{self, Listener};
 use crate::local::Local;
 use crate::metrics::{Exporter, Metrics};
 use crate::workers::{Crew, Log, Workers};
-use crate::{Config, clock, http, process};
+use crate::{Config, clock, http, process, rebirth};
 
 /// The longest that a retiring node waits for others to take over its shards.
 const HAND_OVER: Duration = Duration::from_secs(5);
@@ -93,13 +94,16 @@ async fn serve(options: Options) -> Result<(), Failure> {
     if advertise.is_none() && (address.ip().is_unspecified() || address.port() == 0) {
         return Err(Failure::Unreachable(address));
     }
-    let data_dir = DataDir::open(&path).map_err(|error| Failure::DataDir(path, error))?;
+    let advertise = advertise.unwrap_or(listen);
+    let safeguards = config.safeguards(&advertise).map_err(Failure::Stamp)?;
+    let (data_dir, stamps) =
+        DataDir::open(&path, &safeguards).map_err(|error| Failure::DataDir(path, error))?;
+    rebirth::prepare(data_dir.disk.clone());
     let (socket, http) = (bind(address)?, http.map(bind).transpose()?);
 
     let poll = Poll::new()?;
     let host = Arc::new(HostHandle::new(poll.registry())?);
     let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
-    let advertise = advertise.unwrap_or(listen);
     let settings = Settings { advertise, join, rack, dead_after: config.dead_after };
     let control =
         Control::open(settings, data_dir.life, data_dir.disk.clone(), Local(host.clone()))?;
@@ -131,12 +135,13 @@ async fn serve(options: Options) -> Result<(), Failure> {
         tokio::spawn(axum::serve(socket, router).into_future());
     }
     tokio::spawn(async move { failure::stop(control.run().await) });
-    tokio::spawn(node.clone().host_when_member(poll));
+    tokio::spawn(node.clone().host_when_member(poll, stamps));
     tracing::info!(%address, life = %node.data_dir.life, "listening");
 
     tokio::select! {
         _ = terminate.recv() => {}
         _ = interrupt.recv() => {}
+        () = rebirth::when_condemned() => {}
     }
     node.retire(&front, clients).await;
     Ok(())
@@ -162,11 +167,11 @@ fn bind(address: SocketAddr) -> Result<TcpListener, Failure> {
 
 impl Node {
     /// Starts the host thread with the first map, and passes each later one on to it.
-    async fn host_when_member(self: Arc<Self>, poll: Poll) -> Option<()> {
+    async fn host_when_member(self: Arc<Self>, poll: Poll, stamps: StampFiles) -> Option<()> {
         let mut membership = self.membership.clone();
         let first = membership.wait_for(Option::is_some).await.ok()?.clone()?;
         let (node, runtime) = (self.clone(), Handle::current());
-        failure::spawn("host", move || match node.start_host(first, poll, runtime) {
+        failure::spawn("host", move || match node.start_host(first, poll, stamps, runtime) {
             Ok(thread) => thread.run(),
             Err(error) => failure::stop(error),
         });
@@ -178,23 +183,34 @@ impl Node {
 
     /// No other node hears from this one until recovery is complete.
     fn start_host(
-        &self,
+        self: &Arc<Self>,
         Membership { node, map, .. }: Membership,
         poll: Poll,
+        mut stamps: StampFiles,
         runtime: Handle,
     ) -> Result<HostThread, Failure> {
         let (began, life) = (Instant::now(), self.data_dir.life);
         let crew = Crew::new(process::cores().min(8));
         let engine = self.open_engine()?;
         let (mut host, wal) = self.recover(Identity { node, life }, &*engine, &crew)?;
+        stamps.record(wal.last()).map_err(Failure::Stamp)?;
+        let refilled = map.node(node).is_some_and(|seat| seat.life != life);
 
-        let connector = self.connector(Member { cluster: map.cluster(), node, life }, runtime);
+        let us = Member { cluster: map.cluster(), node, life, process: rand::random() };
+        let connector = self.connector(us, runtime.clone());
         let links = Links::new(connector, poll.registry().try_clone()?, self.config.links());
         host.handle(clock::now(), Input::Map(map));
 
         let reader = wal.reader();
-        let start_log =
-            || Log::start(wal, self.data_dir.disk.clone(), self.host.clone(), self.metrics.clone());
+        let start_log = || {
+            Log::start(
+                wal,
+                stamps,
+                self.data_dir.disk.clone(),
+                self.host.clone(),
+                self.metrics.clone(),
+            )
+        };
         let workers = Workers::new(
             self.log.get_or_init(start_log).clone(),
             reader,
@@ -207,11 +223,24 @@ impl Node {
             pacer: Pacer::new(self.config.batch_delay, self.config.batch_always),
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
+            on_healed: self.clone().on_healed(refilled, runtime),
             host,
             poll,
             links,
             workers,
             crew,
+        })
+    }
+
+    fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {
+        Box::new(move || {
+            let node = self.clone();
+            runtime.spawn_blocking(move || {
+                let tidied = node.data_dir.on_healed(refilled);
+                tidied.unwrap_or_else(
+                    |error| tracing::warn!(%error, "cannot tidy the data directory"),
+                );
+            });
         })
     }
 
@@ -234,7 +263,12 @@ impl Node {
     ) -> Result<(Host, Wal), Failure> {
         let mut recovery =
             Recovery::begin(self.config.host(), identity, rand::random(), engine.view())?;
-        let (from, must_reach) = (recovery.replay_from(), recovery.must_reach());
+        if let Some(suspicion) = self.data_dir.suspicion {
+            tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
+            recovery.rejoin_strictly();
+        }
+        let (from, must_reach) =
+            (recovery.replay_from(), recovery.must_reach().max(self.data_dir.must_reach));
         let replay = |number, payload| recovery.replay(number, payload);
         let mut wal =
             Wal::open(self.data_dir.disk.clone(), self.config.log(), from, must_reach, replay)?;
@@ -252,7 +286,14 @@ impl Node {
             seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),
             deliver: Box::new(move |connection| host.send(Message::Connected(connection))),
         };
-        self.connector.get_or_init(|| Arc::new(connector)).clone()
+        let connector = self.connector.get_or_init(|| Arc::new(connector)).clone();
+        let searcher = connector.clone();
+        connector.runtime.spawn(async move {
+            if searcher.finds_a_double().await {
+                failure::stop(Failure::Duplicate);
+            }
+        });
+        connector
     }
 
     fn exporter(&self) -> Exporter {

@@ -147,10 +147,13 @@ impl Custody {
 
 impl Identity {
     fn read(disk: &dyn Disk, data: &[&str]) -> Result<Option<Identity>, CustodyError> {
-        let holds_data = |name: &String| data.contains(&name.as_str()) || name == CONDEMNED;
+        let names = disk.list("")?;
+        if names.iter().any(|name| name == CONDEMNED) {
+            return Err(CustodyError::Nameless);
+        }
         let bytes = match read_checked(disk, IDENTITY) {
             Ok(Some(bytes)) => bytes,
-            Ok(None) if !disk.list("")?.iter().any(holds_data) => return Ok(None),
+            Ok(None) if !names.iter().any(|name| data.contains(&name.as_str())) => return Ok(None),
             Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
             Ok(None) | Err(_) => return Err(CustodyError::Nameless),
         };

@@ -43,6 +43,8 @@ pub struct HostThread {
     pub pacer: Pacer,
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
+    /// Called once the node is a full member of all its groups. It must not block.
+    pub on_healed: Box<dyn Fn()>,
 }
 
 impl HostThread {
@@ -126,6 +128,12 @@ impl HostThread {
     }
 
     fn carry_out(&mut self, began: Instant, out: &mut Output, callers: &mut Callers) {
+        if let Some(conviction) = out.convicted {
+            failure::stop(conviction);
+        }
+        if std::mem::take(&mut out.healed) {
+            (self.on_healed)();
+        }
         if let Some((number, parts)) = out.batch.take() {
             self.workers.log.append(number, parts);
         }

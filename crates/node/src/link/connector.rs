@@ -61,6 +61,12 @@ impl Connector {
         Dial::new(self.runtime.spawn(async move { connector.keep_trying(ours).await }))
     }
 
+    /// Whether dialling our own address reaches another process that claims our seat.
+    pub async fn finds_a_double(&self) -> bool {
+        let ours = Greeting { from: self.us, to: self.us.node, channel: Channel::Live, session: 0 };
+        self.try_once(ours).await.is_ok_and(|found| found.theirs.from.process != self.us.process)
+    }
+
     async fn keep_trying(&self, ours: Greeting) {
         let (mut pause, mut warned) = (FIRST_PAUSE, false);
         loop {

@@ -5,7 +5,8 @@
 //! confirmation, a node waking from a pause would adopt connections that were given up long ago.
 //!
 //! ```text
-//! | "FLOTILLA" | version: 2 | channel: 1 | cluster: 8 | from: 4 | life: 8 | to: 4 | session: 8 | CRC-32: 4 |
+//! | "FLOTILLA" | version: 2 | channel: 1 | cluster: 8 | from: 4 | life: 8 | process: 8 | to: 4 |
+//! | session: 8 | CRC-32: 4 |
 //! ```
 //!
 //! Integers are little-endian. Every version starts with the same two fields.
@@ -21,7 +22,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 pub const MAGIC: &[u8; 8] = b"FLOTILLA";
 const VERSION: u16 = 1;
 const PREFIX_BYTES: usize = MAGIC.len() + 2;
-const GREETING_BYTES: usize = PREFIX_BYTES + 37;
+const GREETING_BYTES: usize = PREFIX_BYTES + 45;
 const CONFIRMED: u8 = 1;
 
 /// Who a node says that it is.
@@ -30,6 +31,8 @@ pub struct Member {
     pub cluster: ClusterId,
     pub node: NodeId,
     pub life: Life,
+    /// Drawn at each start. It tells a node from a copy of it.
+    pub process: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -121,6 +124,7 @@ impl Greeting {
         bytes.put_u64_le(self.from.cluster.0);
         bytes.put_u32_le(self.from.node.0);
         bytes.put_u64_le(self.from.life.0);
+        bytes.put_u64_le(self.from.process);
         bytes.put_u32_le(self.to.0);
         bytes.put_u64_le(self.session);
         bytes.put_u32_le(crc32fast::hash(&bytes));
@@ -146,6 +150,7 @@ impl Greeting {
                 cluster: ClusterId(fields.get_u64_le()),
                 node: NodeId(fields.get_u32_le()),
                 life: Life(fields.get_u64_le()),
+                process: fields.get_u64_le(),
             },
             to: NodeId(fields.get_u32_le()),
             session: fields.get_u64_le(),
@@ -159,8 +164,10 @@ mod tests {
 
     type Outcome = Result<Greeting, HandshakeError>;
 
-    const ONE: Member = Member { cluster: ClusterId(7), node: NodeId(1), life: Life(11) };
-    const TWO: Member = Member { cluster: ClusterId(7), node: NodeId(2), life: Life(22) };
+    const ONE: Member =
+        Member { cluster: ClusterId(7), node: NodeId(1), life: Life(11), process: 1 };
+    const TWO: Member =
+        Member { cluster: ClusterId(7), node: NodeId(2), life: Life(22), process: 2 };
     const HELLO: Greeting =
         Greeting { from: ONE, to: TWO.node, channel: Channel::Bulk, session: 9 };
 

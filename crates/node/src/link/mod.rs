@@ -75,12 +75,17 @@ impl Links {
         self.dial_missing();
     }
 
-    /// Takes over a new connection. A Live one replaces the session, unless it loses a tie.
+    /// Takes over a new connection. A Live one replaces the session, unless it loses a tie or
+    /// comes from a copy of a node that is still running.
     pub fn adopt(&mut self, new: Established, now: Instant) {
-        let Member { node: peer, life, .. } = new.theirs.from;
+        let Member { node: peer, life, process, .. } = new.theirs.from;
         let current = self.sessions.get_mut(&peer);
         if new.theirs.channel == Channel::Bulk {
             return current.map_or((), |session| session.adopt_bulk(new, &self.registry, now));
+        }
+
+        if current.as_ref().is_some_and(|session| session.excludes(process, now)) {
+            return tracing::debug!(%peer, "link refused: another process holds the seat");
         }
 
         // Both sides keep the connection that the lower id dialled, whichever they saw first.

@@ -40,6 +40,7 @@ pub fn peer_of(token: Token) -> NodeId {
 pub struct Session {
     peer: NodeId,
     id: u64,
+    process: u64,
     pub we_dialled: bool,
     pub began: Instant,
     /// When the peer was last a neighbour.
@@ -69,6 +70,7 @@ impl Session {
         Ok(Session {
             peer,
             id: live.theirs.session,
+            process: live.theirs.from.process,
             we_dialled: live.we_dialled,
             began: now,
             last_wanted: now,
@@ -78,6 +80,11 @@ impl Session {
             bulk_out: None,
             queue_bytes,
         })
+    }
+
+    /// Whether `process` must wait for the seat, because another that holds it is still heard.
+    pub fn excludes(&self, process: u64, now: Instant) -> bool {
+        process != self.process && now - self.live.last_read < KEEP_ALIVE
     }
 
     pub fn adopt_bulk(&mut self, bulk: Established, registry: &Registry, now: Instant) {

@@ -40,7 +40,12 @@ impl Side {
     fn new(node: u32, listener: TcpListener, peer_address: SocketAddr, runtime: &Runtime) -> Side {
         let (sender, established) = mpsc::channel();
         let connector = Arc::new(Connector {
-            us: Member { cluster: ClusterId(1), node: NodeId(node), life: Life(node.into()) },
+            us: Member {
+                cluster: ClusterId(1),
+                node: NodeId(node),
+                life: Life(node.into()),
+                process: 0,
+            },
             source: Some(peer_address.ip()),
             runtime: runtime.handle().clone(),
             seat_of: Box::new(move |id| {

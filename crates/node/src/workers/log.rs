@@ -11,9 +11,10 @@ use flotilla_disk::Disk;
 use flotilla_multiraft::{Input, Release};
 use flotilla_types::BatchNo;
 use flotilla_wal::Wal;
+use flotilla_witness::StampFiles;
 use tokio::sync::oneshot;
 
-use crate::failure;
+use crate::failure::{self, Failure};
 use crate::host::HostHandle;
 use crate::metrics::Metrics;
 
@@ -31,6 +32,7 @@ pub struct Log(Sender<Order>);
 
 struct LogThread {
     wal: Wal,
+    stamps: StampFiles,
     disk: Arc<dyn Disk>,
     host: Arc<HostHandle>,
     metrics: Arc<Metrics>,
@@ -39,12 +41,13 @@ struct LogThread {
 impl Log {
     pub fn start(
         wal: Wal,
+        stamps: StampFiles,
         disk: Arc<dyn Disk>,
         host: Arc<HostHandle>,
         metrics: Arc<Metrics>,
     ) -> Log {
         let (sender, orders) = crossbeam_channel::unbounded();
-        let thread = LogThread { wal, disk, host, metrics };
+        let thread = LogThread { wal, stamps, disk, host, metrics };
         thread.measure_space();
         failure::spawn("log", move || thread.run(orders));
         Log(sender)
@@ -104,6 +107,7 @@ impl LogThread {
         if appended {
             let began = Instant::now();
             let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
+            self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
             self.host.input(Input::Synced(synced));
             self.metrics.fsyncs.inc();
             self.metrics.fsync_seconds.observe(began.elapsed().as_secs_f64());
