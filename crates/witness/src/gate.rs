@@ -134,29 +134,25 @@ impl Gate {
         &mut self,
         now: Moment,
         peer: NodeId,
-        mut frame: Bytes,
+        frame: Bytes,
     ) -> Result<Option<Bytes>, Malformed> {
-        let input = &mut Decoder(&frame);
-        let (kind, stamp) = (input.byte()?, Stamp::decode(input)?);
-        let prefix_bytes = frame.len() - input.0.len();
+        let (stamp, payload) = split_frame(&frame)?;
         let Some(session) = self.sessions.get_mut(&peer) else { return Ok(None) };
-        match kind {
-            GREETING if self.testimony.boots.honours(stamp, self.synced) => {
+        match payload {
+            None if self.testimony.boots.honours(stamp, self.synced) => {
                 session.honoured = true;
                 self.awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&peer));
             }
-            GREETING => self.conviction = Some(Conviction { witness: peer, promised: stamp }),
-            STAMPED => {
+            None => self.conviction = Some(Conviction { witness: peer, promised: stamp }),
+            Some(_) => {
                 session.answered = true;
                 if self.testimony.hold(peer, session.life, stamp) {
                     self.unsaved.insert((peer, session.life));
                     self.save_by = self.save_by.min(now + STAMP_PATIENCE);
                 }
             }
-            _ => return Err(Malformed("a frame is neither a greeting nor stamped")),
         }
-        bytes::Buf::advance(&mut frame, prefix_bytes);
-        Ok((kind == STAMPED && self.admits(peer)).then_some(frame))
+        Ok(payload.filter(|_| self.admits(peer)).map(|payload| frame.slice_ref(payload)))
     }
 
     /// Runs the timers, and gives `send` the greetings that are due.
@@ -212,6 +208,16 @@ impl Gate {
         }
         let waiting = !self.is_open() || self.sessions.values().any(|session| !session.answered);
         self.save_by.min(if waiting { self.next_round } else { Moment::NEVER })
+    }
+}
+
+/// A live frame's stamp, and the host's part unless it is a greeting.
+pub fn split_frame(frame: &[u8]) -> Result<(Stamp, Option<&[u8]>), Malformed> {
+    let mut input = Decoder(frame);
+    match (input.byte()?, Stamp::decode(&mut input)?) {
+        (GREETING, stamp) => Ok((stamp, None)),
+        (STAMPED, stamp) => Ok((stamp, Some(input.0))),
+        _ => Err(Malformed("a frame is neither a greeting nor stamped")),
     }
 }
 

@@ -22,6 +22,6 @@ mod tripwires;
 
 pub use boots::{BootId, Boots, Stamp};
 pub use custody::{Custody, CustodyError, SET_ASIDE, Safeguards, Suspicion, condemn, set_aside};
-pub use gate::{Conviction, Gate};
+pub use gate::{Conviction, Gate, split_frame};
 pub use stamp_file::{Place, StampFiles};
 pub use testimony::Testimony;
