@@ -2,7 +2,9 @@
 //!
 //! Requests and bytes in flight are both bounded. The bound on requests follows the node's recent
 //! throughput, so that under overload the queue stays short in time, on a slow machine or a fast
-//! one. A client may hold only a multiple of what is still free (Choudhury and Hahne's dynamic
+//! one. As in CoDel, a queue that soon drains may be longer than one that stays.
+//!
+//! A client may hold only a multiple of what is still free (Choudhury and Hahne's dynamic
 //! threshold), so busy clients level out at equal shares and always leave room for a quiet one.
 
 use std::ops::AddAssign;
@@ -10,9 +12,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-/// The most requests in flight are those that the node gets through in this time.
+use parking_lot::Mutex;
+
+/// Under overload, the requests in flight are those that the node gets through in this time.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
-/// Lets an idle node take a burst, and a sudden load.
+/// The limit is this many times higher until the node has been crowded for `BURST_TIME`, so that
+/// one slow sync makes requests late and does not fail them.
+const BURST_ALLOWANCE: usize = 5;
+const BURST_TIME: Duration = Duration::from_secs(1);
+/// Lets an idle node take a sudden load.
 const LEAST_REQUEST_LIMIT: usize = 4096;
 /// A client alone gets four fifths of each limit.
 const HELD_PER_FREE: usize = 4;
@@ -54,24 +62,39 @@ pub struct Admission {
     byte_limit: usize,
     /// Since the last `adapt`.
     finished: AtomicUsize,
+    trend: Mutex<Trend>,
+}
+
+#[derive(Default)]
+struct Trend {
+    usual_limit: usize,
+    crowded_for: Duration,
 }
 
 impl Admission {
     pub fn new(byte_limit: usize) -> Admission {
-        let (in_flight, finished) = Default::default();
-        Admission { in_flight, request_limit: LEAST_REQUEST_LIMIT.into(), byte_limit, finished }
+        let (in_flight, finished, trend) = Default::default();
+        let request_limit = (LEAST_REQUEST_LIMIT * BURST_ALLOWANCE).into();
+        Admission { in_flight, request_limit, byte_limit, finished, trend }
     }
 
     pub fn in_flight(&self) -> Load {
         self.in_flight.get()
     }
 
-    /// Fits the limit to what was finished in the `elapsed` since the last call. It falls only
-    /// gradually, so that a short stall does not cause refusals afterwards.
+    /// Fits the limit to what happened in the `elapsed` since the last call.
     pub fn adapt(&self, elapsed: Duration) {
+        let Trend { usual_limit, crowded_for } = &mut *self.trend.lock();
         let fitting = self.finished.swap(0, Relaxed) as f64 * QUEUE_TIME.div_duration_f64(elapsed);
-        let least = LEAST_REQUEST_LIMIT.max(self.request_limit.load(Relaxed) * 7 / 8);
-        self.request_limit.store(least.max(fitting as usize), Relaxed);
+        // It falls only gradually, so that a stall does not cause refusals afterwards.
+        *usual_limit = (*usual_limit * 7 / 8).max(fitting as usize).max(LEAST_REQUEST_LIMIT);
+        *crowded_for = if self.in_flight().requests > *usual_limit / 2 {
+            (*crowded_for + elapsed).min(2 * BURST_TIME)
+        } else {
+            crowded_for.saturating_sub(elapsed)
+        };
+        let allowance = if *crowded_for > BURST_TIME { 1 } else { BURST_ALLOWANCE };
+        self.request_limit.store(*usual_limit * allowance, Relaxed);
     }
 }
 
@@ -162,7 +185,7 @@ mod tests {
             assert_eq!(flood(&noisy, bytes), 0);
             assert!(flood(&quiet, bytes) > 5);
             let load = node.in_flight();
-            assert!(load.requests <= LEAST_REQUEST_LIMIT && load.bytes <= 64 << 20);
+            assert!(load.requests <= node.request_limit.load(Relaxed) && load.bytes <= 64 << 20);
         }
     }
 
@@ -180,17 +203,27 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_is_absorbed_but_a_standing_queue_is_cut_back() {
+        let (node, [client]) = clients(usize::MAX >> 8);
+        let burst = flood(&client, 0);
+        assert!(burst > 3 * LEAST_REQUEST_LIMIT);
+        node.adapt(2 * BURST_TIME);
+        client.release(Load { requests: burst, bytes: 0 });
+        assert!(flood(&client, 0) < LEAST_REQUEST_LIMIT);
+    }
+
+    #[test]
     fn the_limit_follows_throughput_up_at_once_and_down_slowly() {
         let (node, [client]) = clients(usize::MAX >> 8);
-        for _ in 0..100 {
-            client.release(Load { requests: flood(&client, 0), bytes: 0 });
+        let limit_after = |elapsed| {
+            node.adapt(elapsed);
+            node.request_limit.load(Relaxed) / BURST_ALLOWANCE
+        };
+        for _ in 0..8000 {
+            assert!(client.gate().admit(0));
+            client.release(Load::one(0));
         }
-        node.adapt(Duration::from_secs(1));
-        assert_eq!(node.request_limit.load(Relaxed), 16_380);
-        node.adapt(Duration::from_secs(1));
-        assert_eq!(node.request_limit.load(Relaxed), 14_332);
-        (0..20).for_each(|_| node.adapt(Duration::from_secs(1)));
-        assert_eq!(node.request_limit.load(Relaxed), LEAST_REQUEST_LIMIT);
+        assert_eq!([(); 3].map(|()| limit_after(QUEUE_TIME)), [8000, 7000, 6125]);
         assert_eq!(node.in_flight(), Load::default());
     }
 }
