@@ -190,7 +190,7 @@ impl Node {
         runtime: Handle,
     ) -> Result<HostThread, Failure> {
         let (began, life) = (Instant::now(), self.data_dir.life);
-        let crew = Crew::new(process::cores().min(8));
+        let crew = Crew::new(process::cores().min(8))?;
         let engine = self.open_engine()?;
         let (mut host, wal) = self.recover(Identity { node, life }, &*engine, &crew)?;
         stamps.record(wal.last()).map_err(Failure::Stamp)?;
