@@ -137,6 +137,8 @@ pub struct Frame {
     pub channel: Channel,
     /// The payload is these, joined.
     pub parts: Vec<Bytes>,
+    /// A mere beat. The peer need not wake for it, as long as its next turn is given it.
+    pub can_wait: bool,
 }
 
 /// How much of the shared log is still of use.

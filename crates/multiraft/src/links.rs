@@ -90,6 +90,15 @@ impl Link {
         }
     }
 
+    /// Whether the next frame will be more than a beat.
+    pub fn has_news(&self, hears_you: bool, health: Health) -> bool {
+        !self.outgoing.is_empty()
+            || self.want.is_some()
+            || self.grant.is_some()
+            || self.ask_resync
+            || self.told != Some((hears_you, health))
+    }
+
     /// Makes a frame if there is anything to say, or nothing was said since `quiet_since`.
     pub fn take_frame(
         &mut self,
@@ -99,11 +108,7 @@ impl Link {
         beat: Beat,
     ) -> Option<Vec<Bytes>> {
         let telling = Some((hears_you, beat.health));
-        let has_news = !self.outgoing.is_empty()
-            || self.want.is_some()
-            || self.grant.is_some()
-            || self.ask_resync
-            || self.told != telling;
+        let has_news = self.has_news(hears_you, beat.health);
         if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
             return None;
         }

@@ -47,7 +47,12 @@ impl Host {
     /// Returns false if the disk is convicted, and the host must do nothing more.
     pub(super) fn tend_gate(&mut self, out: &mut Output) -> bool {
         self.gate.greet(self.vitals.now.moment, |peer, greeting| {
-            out.frames.push(Frame { peer, channel: Channel::Live, parts: vec![greeting] });
+            out.frames.push(Frame {
+                peer,
+                channel: Channel::Live,
+                parts: vec![greeting],
+                can_wait: false,
+            });
         });
         self.admit_peers();
         out.convicted = self.gate.conviction();

@@ -82,7 +82,9 @@ impl Host {
                 strained: traffic.strained,
                 ..want
             });
-            let send = |parts| out.frames.push(Frame { peer, channel: Channel::Bulk, parts });
+            let send = |parts| {
+                out.frames.push(Frame { peer, channel: Channel::Bulk, parts, can_wait: false })
+            };
             feed.stream.take_frames(now, send);
             let errand = feed.next_errand(now, &mut self.lanes, &self.view);
             out.jobs.extend(errand.map(|errand| Job::catch_up(peer, session.number, errand)));
@@ -110,9 +112,10 @@ impl Host {
         let mut stamp = None;
         for (&peer, session) in &mut self.sessions {
             let hears = self.peers.hears(peer);
+            let can_wait = !session.link.has_news(hears, beat.health);
             if let Some(mut parts) = session.link.take_frame(now.moment, quiet_since, hears, beat) {
                 parts.insert(0, stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone());
-                out.frames.push(Frame { peer, channel: Channel::Live, parts });
+                out.frames.push(Frame { peer, channel: Channel::Live, parts, can_wait });
                 self.counters.frames_sent += 1;
             }
         }

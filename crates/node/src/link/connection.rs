@@ -1,7 +1,13 @@
 //! One non-blocking socket that carries frames, and the queue of those waiting to go out.
+//!
+//! An idle node's main cost would be waking for each neighbour's beat. So a socket only wakes its
+//! reader once `WAKE_BYTES` are unread, and a frame that cannot wait is followed by that much
+//! padding. While any of such a frame is unread so is all of its padding, however TCP cuts them up.
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
+use std::os::fd::AsRawFd;
+use std::sync::LazyLock;
 use std::time::Instant;
 
 use bytes::{Buf, Bytes};
@@ -13,6 +19,14 @@ use super::frame::{self, Splitter};
 
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;
+/// More than a few beats.
+const WAKE_BYTES: usize = 256;
+
+/// Empty frames.
+static PADDING: LazyLock<Vec<u8>> = LazyLock::new(|| {
+    let empty = frame::header(&[]);
+    empty.repeat(WAKE_BYTES.div_ceil(empty.len()))
+});
 
 /// Frames that no socket has taken yet. When it is full, new frames are dropped whole.
 pub struct Outbox {
@@ -31,11 +45,13 @@ impl Outbox {
     }
 
     /// Returns whether there was room. One frame may overshoot, so that any size can be sent.
-    pub fn push(&mut self, parts: Vec<Bytes>) -> bool {
+    pub fn push(&mut self, parts: Vec<Bytes>, can_wait: bool) -> bool {
         if self.bytes >= self.limit_bytes {
             return false;
         }
-        for piece in [frame::header(&parts)].into_iter().chain(parts).filter(|p| !p.is_empty()) {
+        let padding = Bytes::from_static(if can_wait { &[] } else { &PADDING });
+        let pieces = [frame::header(&parts)].into_iter().chain(parts).chain([padding]);
+        for piece in pieces.filter(|piece| !piece.is_empty()) {
             self.bytes += piece.len();
             self.pieces.push_back(piece);
         }
@@ -72,6 +88,7 @@ impl Connection {
         now: Instant,
     ) -> io::Result<Connection> {
         let mut socket = TcpStream::from_std(socket);
+        set_low_water_mark(&socket, WAKE_BYTES as libc::c_int)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         Ok(Connection {
             socket,
@@ -88,6 +105,11 @@ impl Connection {
         self.hung_up |= event.is_read_closed() || event.is_error();
         self.readable |= event.is_readable() || self.hung_up;
         self.writable |= event.is_writable();
+    }
+
+    /// Has the next read look for frames that were too small to be announced.
+    pub fn assume_unread(&mut self) {
+        self.readable = true;
     }
 
     /// Whether bytes may be waiting that no further event will announce.
@@ -142,4 +164,14 @@ impl Connection {
         }
         Ok(())
     }
+}
+
+#[expect(unsafe_code, reason = "no library wraps this option")]
+fn set_low_water_mark(socket: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
+    let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to `size` bytes that outlive the call.
+    let status = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size)
+    };
+    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

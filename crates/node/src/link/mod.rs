@@ -30,6 +30,8 @@ use self::{connector::Dial, session::Session};
 const TIE: Duration = Duration::from_millis(500);
 /// A session outlives the need for it by this long, since the peer may still need it.
 const LINGER: Duration = Duration::from_secs(60);
+/// No event announces a lone beat. A turn looks for them unless one has within this time.
+const BEAT_DELAY: Duration = Duration::from_millis(20);
 const SCRATCH_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug)]
@@ -50,6 +52,7 @@ pub struct Links {
     /// One for each neighbour without a session.
     dials: BTreeMap<NodeId, Dial>,
     scratch: Box<[u8]>,
+    looked_for_beats: Instant,
     /// What the host has yet to be told, in order.
     inputs: Vec<Input>,
 }
@@ -64,6 +67,7 @@ impl Links {
             sessions: BTreeMap::new(),
             dials: BTreeMap::new(),
             scratch: vec![0; SCRATCH_BYTES].into(),
+            looked_for_beats: Instant::now(),
             inputs: Vec::new(),
         }
     }
@@ -126,6 +130,10 @@ impl Links {
 
     /// Reads a bounded amount from each socket, and returns what the host must be told.
     pub fn receive(&mut self, now: Instant) -> impl Iterator<Item = Input> {
+        if now - self.looked_for_beats >= BEAT_DELAY {
+            self.sessions.values_mut().for_each(Session::look_for_beats);
+            self.looked_for_beats = now;
+        }
         let mut scratch = std::mem::take(&mut self.scratch);
         self.for_each_session(|peer, session, inputs| {
             session.read(&mut scratch, now, |channel, payload| {
@@ -139,9 +147,9 @@ impl Links {
     /// Queues `frames`, and writes what the sockets will take. Returns how many were dropped.
     pub fn send(&mut self, frames: impl IntoIterator<Item = Frame>, now: Instant) -> u64 {
         let mut dropped = 0;
-        for Frame { peer, channel, parts } in frames {
-            let session = self.sessions.get_mut(&peer);
-            let queued = session.is_some_and(|s| s.queue(channel, parts, &self.connector));
+        for frame in frames {
+            let session = self.sessions.get_mut(&frame.peer);
+            let queued = session.is_some_and(|s| s.queue(frame, &self.connector));
             dropped += u64::from(!queued);
         }
         self.for_each_session(|_, session, _| session.write(now));

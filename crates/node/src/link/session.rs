@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flotilla_multiraft::Channel;
+use flotilla_multiraft::{Channel, Frame};
 use flotilla_types::NodeId;
 use mio::event::Event;
 use mio::{Registry, Token};
@@ -111,6 +111,10 @@ impl Session {
         }
     }
 
+    pub fn look_for_beats(&mut self) {
+        self.live.assume_unread();
+    }
+
     pub fn has_unread(&self) -> bool {
         self.live.has_unread() || self.bulk_in.as_ref().is_some_and(Connection::has_unread)
     }
@@ -135,21 +139,17 @@ impl Session {
     }
 
     /// Returns whether there was room for the frame.
-    pub fn queue(
-        &mut self,
-        channel: Channel,
-        parts: Vec<Bytes>,
-        connector: &Arc<Connector>,
-    ) -> bool {
+    pub fn queue(&mut self, frame: Frame, connector: &Arc<Connector>) -> bool {
         let dial = || BulkOut {
             connection: None,
             outbox: Outbox::new(self.queue_bytes),
             _dial: connector.dial(self.peer, Channel::Bulk, self.id),
         };
-        match channel {
-            Channel::Live => self.live_outbox.push(parts),
-            Channel::Bulk => self.bulk_out.get_or_insert_with(dial).outbox.push(parts),
-        }
+        let outbox = match frame.channel {
+            Channel::Live => &mut self.live_outbox,
+            Channel::Bulk => &mut self.bulk_out.get_or_insert_with(dial).outbox,
+        };
+        outbox.push(frame.parts, frame.can_wait)
     }
 
     /// An error ends the session.
@@ -167,7 +167,7 @@ impl Session {
             return Err(io::Error::new(ErrorKind::TimedOut, "the peer is silent"));
         }
         if now - self.live.last_written > KEEP_ALIVE && self.live_outbox.is_empty() {
-            self.live_outbox.push(Vec::new());
+            self.live_outbox.push(Vec::new(), true);
         }
         self.bulk_out.take_if(|out| {
             out.connection.as_ref().is_some_and(|bulk| now - bulk.last_written > BULK_PATIENCE)

@@ -70,7 +70,10 @@ impl Side {
     }
 
     fn send(&mut self, channel: Channel, payload: impl Into<Bytes>, now: Instant) -> bool {
-        self.links.send([Frame { peer: self.peer, channel, parts: vec![payload.into()] }], now) == 0
+        self.links.send(
+            [Frame { peer: self.peer, channel, parts: vec![payload.into()], can_wait: false }],
+            now,
+        ) == 0
     }
 
     fn turn(&mut self, now: Instant) {
@@ -130,6 +133,27 @@ fn frames_cross_both_ways_on_both_channels() {
 }
 
 #[test]
+fn a_beat_is_fetched_by_a_later_turn_or_when_news_follows() {
+    let mut pair = Pair::linked();
+    let heard = |payload: &'static str| Heard::Frame(Channel::Live, payload.into());
+    let beat = || Frame {
+        peer: NodeId(2),
+        channel: Channel::Live,
+        parts: vec!["beat".into()],
+        can_wait: true,
+    };
+
+    pair.sides[0].links.send([beat()], pair.now);
+    while pair.sides[1].heard.is_empty() {
+        pair.now += BEAT_DELAY;
+        pair.sides[1].turn(pair.now);
+    }
+    pair.sides[0].links.send([beat()], pair.now);
+    pair.sides[0].send(Channel::Live, "news", pair.now);
+    pair.expect([&[], &[heard("beat"), heard("beat"), heard("news")]]);
+}
+
+#[test]
 fn simultaneous_dials_settle_on_one_connection_in_any_order() {
     for reversed in [[false, false], [false, true], [true, false], [true, true]] {
         let mut pair = Pair::new();
@@ -179,6 +203,6 @@ fn garbage_ends_the_session_and_nothing_else() {
     let mut pair = Pair::new();
     pair.sides[1].dial();
     let mut vandal = pair.sides[1].established.recv().unwrap();
-    vandal.socket.write_all(&[0xff; 64]).unwrap();
+    vandal.socket.write_all(&[0xff; 1000]).unwrap();
     pair.expect([&[Heard::Up(Life(2)), Heard::Down], &[]]);
 }
