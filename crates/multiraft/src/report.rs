@@ -97,3 +97,13 @@ pub struct ShardReport {
     pub committed: u64,
     pub applied: u64,
 }
+
+/// What a replica must still know after a crash, once the latest batch has been synced.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Pledge {
+    pub serial: u32,
+    pub term: u64,
+    pub voted_for: Option<NodeId>,
+    pub last_term: u64,
+    pub last_index: u64,
+}

@@ -4,6 +4,7 @@
 //! [`LANES`] holds one lane's messages or records, so that lanes can encode and decode in parallel.
 //! The link's handshake versions frames, and the data directory versions the rest.
 
+pub mod describe;
 pub mod frame;
 pub mod message;
 pub mod record;

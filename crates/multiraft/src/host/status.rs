@@ -3,12 +3,13 @@
 use std::collections::BTreeSet;
 
 use flotilla_placement::NodeState;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_shard::Read;
+use flotilla_types::{NodeId, Query, ShardId};
 
 use super::{Host, env};
 use crate::format::lane_of;
 use crate::lane::Lane;
-use crate::report::{Counters, PeerReport, Report, ShardReport};
+use crate::report::{Counters, PeerReport, Pledge, Report, ShardReport};
 
 impl Host {
     /// The nodes to keep links to: those that share a group with this one, or are meant to.
@@ -46,6 +47,15 @@ impl Host {
 
     pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
         self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.report())
+    }
+
+    pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {
+        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.pledge())
+    }
+
+    /// Reads this node's own copy, however stale. It is for comparing replicas, never for clients.
+    pub fn peek(&self, shard: ShardId, query: Query) -> Option<Read> {
+        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.peek(query, &self.view))
     }
 
     /// Returns whether they have changed.

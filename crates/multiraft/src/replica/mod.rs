@@ -17,10 +17,11 @@ mod requests;
 mod watches;
 
 use std::hash::BuildHasher;
+use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_shard::{Command, Fetched, Shard, Slot};
-use flotilla_types::{Moment, ShardId};
+use flotilla_shard::{Command, Fetched, Read, Shard, Slot, View};
+use flotilla_types::{Moment, Query, ShardId};
 
 use self::durability::Durability;
 use self::election::Election;
@@ -34,7 +35,7 @@ use crate::format::message::{Body, Message};
 use crate::format::record::Image;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
-use crate::report::{Report, ShardReport};
+use crate::report::{Pledge, Report, ShardReport};
 use crate::{Channel, Request, Ticket};
 
 pub struct Replica {
@@ -254,6 +255,21 @@ impl Replica {
         }
         if !self.is_placed(env) {
             report.moving.push(self.shard);
+        }
+    }
+
+    pub fn peek(&self, query: Query, view: &Arc<dyn View>) -> Read {
+        self.state.read(query, view)
+    }
+
+    pub fn pledge(&self) -> Pledge {
+        let (vote, last) = (self.consensus.vote(), self.consensus.last());
+        Pledge {
+            serial: self.id.serial,
+            term: vote.term,
+            voted_for: vote.candidate.map(|candidate| candidate.node),
+            last_term: last.term,
+            last_index: last.index,
         }
     }
 

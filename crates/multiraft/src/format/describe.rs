@@ -1,0 +1,53 @@
+//! Frames as text, for traces.
+
+use flotilla_types::NodeId;
+use flotilla_types::codec::{Decoder, Malformed};
+
+use super::frame::{LiveHeader, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader};
+use super::message::{Body, Message};
+use super::{LANES, sections};
+use crate::Channel;
+
+/// One line for each thing that a frame says. A plain beat says nothing.
+pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, Malformed> {
+    let mut input = Decoder(payload);
+    let mut lines = Vec::new();
+    if channel == Channel::Live {
+        let header = LiveHeader::decode(&mut input)?;
+        let health = header.beat.health;
+        lines.extend((!header.hears_you).then(|| "does not hear you".into()));
+        lines.extend(header.resync.then(|| "asks for a resync".into()));
+        lines.extend((!health.is_willing()).then(|| format!("{health:?}")));
+        lines.extend(header.want.map(|want| format!("{want:?}")));
+        lines.extend(header.grant.map(|grant| format!("{grant:?}")));
+    } else {
+        let (_stream, number) = (input.fixed()?, input.varint()?);
+        lines.push(format!("bulk frame {number}"));
+    }
+    for (tag, section) in sections(input.0)? {
+        match tag {
+            SNAPSHOT_BEGIN => lines.push(format!("{:?}", SnapshotHeader::decode(section)?)),
+            SNAPSHOT_CHUNK => lines.push(format!("{} bytes of the snapshot", section.len())),
+            SNAPSHOT_END => lines.push("the end of the snapshot".into()),
+            lane if usize::from(lane) < LANES => describe_messages(section, &mut lines)?,
+            _ => lines.push(format!("section {tag}, {} bytes", section.len())),
+        }
+    }
+    Ok(lines)
+}
+
+fn describe_messages(section: &[u8], lines: &mut Vec<String>) -> Result<(), Malformed> {
+    let mut input = Decoder(section);
+    while !input.is_empty() {
+        let (shard, Message { from, to, term, body }) =
+            Message::decode(&mut input, NodeId(0), NodeId(0))?;
+        let body = match body {
+            Body::Append { previous, commit, entries, .. } => {
+                format!("Append {} after {previous:?}, commit {commit}", entries.len())
+            }
+            other => format!("{other:?}"),
+        };
+        lines.push(format!("s{shard} #{} to #{} in term {term}: {body}", from.serial, to.serial));
+    }
+    Ok(())
+}
