@@ -131,7 +131,8 @@ impl Consensus {
         &self.raft.store().entries
     }
 
-    pub fn step(&mut self, message: Message) {
+    pub fn step(&mut self, mut message: Message) {
+        skip_committed(&mut message.body, self.commit());
         let last = self.raft.raft_log.last_index();
         let impossible = match message.body {
             Body::Ping { commit, .. } => commit > last && message.term >= self.term(),
@@ -139,12 +140,32 @@ impl Consensus {
             _ => false,
         };
         let (from, rejected) = (message.from, matches!(message.body, Body::Rejected { .. }));
+        let agrees_through = match message.body {
+            Body::Appended { index, .. } => Some(index),
+            Body::Pong { .. } => Some(last),
+            _ => None,
+        };
+        let agrees_through = agrees_through.filter(|_| message.term == self.term());
         if let Some(message) = translate::inbound(message).filter(|_| !impossible) {
             self.raft.step(message).expect("only proposals can be refused");
         }
+        agrees_through.inspect(|&index| self.end_probe(from, index));
         // A stale rejection can leave `next_idx` at or below what is known to match.
         if rejected && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(from)) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
+        }
+    }
+
+    /// Raft ends a probe only when the follower acknowledges something new, which in an idle group
+    /// is never. An answer that shows it where we knew it to be is just as good.
+    fn end_probe(&mut self, id: ReplicaId, index: u64) {
+        let leads = self.standing() == Standing::Leader;
+        let Some(progress) = self.raft.mut_prs().get_mut(raft_id(id)) else { return };
+        if leads && progress.state == ProgressState::Probe && progress.matched == index {
+            progress.become_replicate();
+            if index < self.last().index {
+                self.raft.send_append(raft_id(id));
+            }
         }
     }
 
@@ -280,5 +301,16 @@ impl Consensus {
 
     fn progress(&mut self, id: ReplicaId) -> &mut Progress {
         self.raft.mut_prs().get_mut(raft_id(id)).expect("Raft tracks every member")
+    }
+}
+
+/// Raft throws away the whole of an append that begins below the commit index, new entries too.
+/// A catch-up that overlaps an earlier one would never send those again.
+fn skip_committed(body: &mut Body, commit: u64) {
+    if let Body::Append { previous, entries, .. } = body
+        && (previous.index + 1..previous.index + entries.len() as u64).contains(&commit)
+    {
+        let skipped = entries.drain(..(commit - previous.index) as usize).next_back();
+        *previous = EntryId { term: skipped.expect("at least one").term, index: commit };
     }
 }

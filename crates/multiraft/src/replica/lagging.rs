@@ -52,6 +52,11 @@ impl Replica {
         if let Some(lag) = self.lag(id) {
             let matched = self.consensus.follower(id).matched;
             let installed = !lag.from_log && lag.sent.is_some_and(|sent| matched >= sent.index);
+            // Without their terms, what a scan finds cannot be told from entries since replaced.
+            let next = lag.sent.filter(|_| lag.from_log).map(|sent| sent.index + 1);
+            if next.is_some_and(|next| next < self.consensus.entries().first_known()) {
+                return self.on_catch_up_failed(id, true, env, out);
+            }
             if !installed && matched + 1 < first_cached {
                 return;
             }
