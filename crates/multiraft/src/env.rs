@@ -54,6 +54,14 @@ impl Env<'_> {
         self.peers.holding(member).map(|peer| peer.beat.health)
     }
 
+    /// Whether the member's node, which may be this one, has another disk by now.
+    pub fn has_lost(&self, member: &Member) -> bool {
+        if member.id.node == self.me.node {
+            return member.life != self.me.life;
+        }
+        self.peers.has_lost(member)
+    }
+
     pub fn is_up(&self, member: &Member) -> bool {
         self.health_of(member).is_some()
     }

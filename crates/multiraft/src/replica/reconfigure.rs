@@ -46,7 +46,7 @@ impl Replica {
     }
 
     fn is_wanted(&self, member: &Member, env: &Env) -> bool {
-        env.target(self.shard).contains(&member.id.node) && !env.peers.has_lost(member)
+        env.target(self.shard).contains(&member.id.node) && !env.has_lost(member)
     }
 
     fn next_membership(&self, env: &Env) -> Option<Membership> {
