@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use crate::{ControlError, wire};
 
 pub const MEMBERSHIP_FILE: &str = "membership";
+const FOUNDING_FILE: &str = "founding";
 const FORMAT: u8 = 1;
 /// Whoever is further behind than this many deltas gets the whole map.
 const RECENT_DELTAS: usize = 32;
@@ -62,6 +63,21 @@ pub(crate) struct Seat {
     membership: watch::Sender<Option<Membership>>,
     /// Consecutive, oldest first.
     recent: Mutex<VecDeque<Arc<Delta>>>,
+}
+
+/// The map that this node founded its cluster with, to give its host first at every start.
+///
+/// Only that map creates voters, and a newer one may replace it before they have reached the disk.
+pub fn founding_map(disk: &dyn Disk) -> Result<Option<ClusterMap>, ControlError> {
+    let map = read(disk, FOUNDING_FILE)?.map(|bytes| ClusterMap::decode(&bytes));
+    map.transpose().map_err(|error| ControlError::Damaged(error.to_string()))
+}
+
+fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>, ControlError> {
+    read_checked(disk, name).map_err(|error| match error.kind() {
+        io::ErrorKind::InvalidData => ControlError::Damaged(error.to_string()),
+        _ => ControlError::Io(error),
+    })
 }
 
 impl Seat {
@@ -136,6 +152,9 @@ impl Seat {
         let map =
             promised.map(|promise| promise.map.clone()).or(offered).ok_or(SeatError::Outbid)?;
         let node = map.node_at(&self.addr).ok_or(SeatError::NoSeat)?.id;
+        if map.version() == 1 {
+            write_atomic(&*self.disk, FOUNDING_FILE, &map.encode())?;
+        }
         self.publish(node, map)?;
         *promise = None;
         Ok(())
@@ -205,10 +224,7 @@ pub fn stored_map(disk: &dyn Disk) -> Result<Option<ClusterMap>, ControlError> {
 }
 
 fn load(disk: &dyn Disk) -> Result<Option<(u64, NodeId, String, ClusterMap)>, ControlError> {
-    let file = read_checked(disk, MEMBERSHIP_FILE).map_err(|error| match error.kind() {
-        io::ErrorKind::InvalidData => ControlError::Damaged(error.to_string()),
-        _ => ControlError::Io(error),
-    })?;
+    let file = read(disk, MEMBERSHIP_FILE)?;
     let decoded = file.map(|bytes| decode(&bytes)).transpose();
     decoded.map_err(|error| ControlError::Damaged(error.to_string()))
 }
@@ -277,6 +293,7 @@ mod tests {
         seat.advance(Some(map(5, 3)), vec![delta(2)]).unwrap();
         assert!(seat.advance(None, vec![delta(5)]).is_err());
         assert_eq!(seat.membership().unwrap().map.version(), 3);
+        assert_eq!(founding_map(&*seat.disk).unwrap().unwrap().version(), 1);
         assert_eq!(seat.deltas(1, 3).unwrap().len(), 2);
         assert!(seat.deltas(0, 3).is_none());
     }

@@ -58,7 +58,7 @@ pub enum Input {
     /// Every batch up to this one is durable.
     Synced(BatchNo),
     Done(Done),
-    /// The founding map, version 1, creates this node's first replicas.
+    /// Give the founding map, version 1, first at every start: only it creates replicas from nothing.
     Map(Arc<ClusterMap>),
     /// Wanted every second or so.
     FreeSpace {

@@ -199,7 +199,10 @@ impl Node {
         let us = Member { cluster: map.cluster(), node, life, process: rand::random() };
         let connector = self.connector(us, runtime.clone());
         let links = Links::new(connector, poll.registry().try_clone()?, self.config.links());
-        host.handle(clock::now(), Input::Map(map));
+        let founding = flotilla_control::founding_map(&*self.data_dir.disk)?.map(Arc::new);
+        for map in founding.into_iter().chain([map]) {
+            host.handle(clock::now(), Input::Map(map));
+        }
 
         let reader = wal.reader();
         let start_log = || {
