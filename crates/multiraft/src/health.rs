@@ -12,7 +12,7 @@ use crate::report::Counters;
 pub struct Health {
     /// About to stop, or drained by an operator.
     pub retiring: bool,
-    /// A sync has been under way for too long.
+    /// A sync, or a read that a shard waits for, has been under way for too long.
     pub disk_stalled: bool,
     /// Free space is below the reserve.
     pub disk_low: bool,
@@ -100,6 +100,31 @@ impl Syncs {
 
     pub fn longest_wait(&self, awake: Moment) -> Duration {
         self.issued_at.front().map_or(Duration::ZERO, |&since| awake - since)
+    }
+}
+
+/// The reads of the engine that replicas are waiting for. A disk can hang with no sync under way.
+#[derive(Default)]
+pub struct Fetches {
+    open: usize,
+    progress_at: Moment,
+}
+
+impl Fetches {
+    pub fn begin(&mut self, count: usize, awake: Moment) {
+        if self.open == 0 {
+            self.progress_at = awake;
+        }
+        self.open += count;
+    }
+
+    pub fn end(&mut self, awake: Moment) {
+        (self.open, self.progress_at) = (self.open - 1, awake);
+    }
+
+    /// Since any last ended, so that a long queue which moves is not taken for a stall.
+    pub fn stuck_for(&self, awake: Moment) -> Duration {
+        if self.open > 0 { awake - self.progress_at } else { Duration::ZERO }
     }
 }
 

@@ -12,6 +12,9 @@ use crate::format::frame::{Beat, LiveHeader};
 use crate::membership::Member;
 use crate::report::PeerReport;
 
+/// How long it takes to read what piled up during a pause or a partition.
+const BACKLOG_TIME: Duration = Duration::from_millis(60);
+
 #[derive(Default)]
 pub struct Peers {
     peers: Map<NodeId, Peer>,
@@ -28,6 +31,8 @@ pub struct Peer {
     heard_at: Moment,
     heard: bool,
     hears_us: bool,
+    /// It was silent, or we were, and until then its frames may be old ones.
+    backlog_until: Moment,
 }
 
 impl Peers {
@@ -49,10 +54,27 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| peer.heard)
     }
 
+    /// Whether what `node` seems to be saying now may have been said long ago.
+    pub fn may_be_stale(&self, node: NodeId, now: Moment) -> bool {
+        self.peers.get(&node).is_some_and(|peer| now < peer.backlog_until)
+    }
+
+    /// This process did not run for a while.
+    pub fn on_waking(&mut self, now: Moment) {
+        self.peers.values_mut().for_each(|peer| peer.backlog_until = now + BACKLOG_TIME);
+    }
+
     pub fn on_link_up(&mut self, node: NodeId, life: Life, awake: Moment) {
         let beat = Beat::default();
-        let peer =
-            Peer { life, beat, up_since: None, heard_at: awake, heard: false, hears_us: false };
+        let peer = Peer {
+            life,
+            beat,
+            up_since: None,
+            heard_at: awake,
+            heard: false,
+            hears_us: false,
+            backlog_until: Moment(0),
+        };
         self.peers.insert(node, peer);
         self.changed = true;
     }
@@ -75,6 +97,9 @@ impl Peers {
         awake: Moment,
     ) -> bool {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
+        if !peer.heard && header.number > 1 {
+            peer.backlog_until = now + BACKLOG_TIME;
+        }
         let was_up = peer.up_since.is_some();
         self.changed |= was_up != header.hears_you || peer.beat.health != header.beat.health;
         (peer.beat, peer.heard_at) = (header.beat, awake);

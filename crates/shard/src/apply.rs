@@ -55,7 +55,11 @@ impl Shard {
         };
         self.observe(stamp);
         match &body {
-            Body::Write(batch) => return Applied::Done(self.write(batch, &mut facts, appended)),
+            Body::Write(batch) => {
+                let is_dated = stamp.time != WallTime::UNKNOWN;
+                let time = if is_dated { self.header.time } else { WallTime::UNKNOWN };
+                return Applied::Done(self.write(batch, time, &mut facts, appended));
+            }
             Body::Sweep(sweep) => self.finish_sweep(sweep, &mut facts),
             Body::Jump(count) => {
                 let counter = self.header.counter;
@@ -103,14 +107,20 @@ impl Shard {
     }
 
     #[inline]
-    fn write(&mut self, batch: &Batch, facts: &mut Facts, appended: &mut Appended) -> Outcome {
+    fn write(
+        &mut self,
+        batch: &Batch,
+        time: WallTime,
+        facts: &mut Facts,
+        appended: &mut Appended,
+    ) -> Outcome {
         if let Some(outcome) = facts.first_outcome.take() {
             return outcome;
         }
         let outcome = check_guards(self.slot, batch, facts).and_then(|()| self.plan(batch, facts));
         if let Ok(effects) = &outcome {
             for (&(name, change), effect) in batch.changes.iter().zip(effects) {
-                self.carry_out(batch.partition, name, change, effect);
+                self.carry_out(batch.partition, name, change, effect, time);
                 if let Change::Append(record) = change {
                     appended(batch.partition, name, effect.version, record);
                 }
@@ -165,8 +175,15 @@ impl Shard {
     }
 
     #[inline]
-    fn carry_out(&mut self, partition: &[u8], name: &[u8], change: Change, effect: &Effect) {
-        let (slot, time, version) = (self.slot, self.header.time, effect.version);
+    fn carry_out(
+        &mut self,
+        partition: &[u8],
+        name: &[u8],
+        change: Change,
+        effect: &Effect,
+        time: WallTime,
+    ) {
+        let (slot, version) = (self.slot, effect.version);
         self.header.counter += u64::from(change.takes_a_version());
         let item_key = || keys::item(slot, partition, name);
         let buffer = &mut self.change().active;

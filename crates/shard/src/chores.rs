@@ -137,6 +137,10 @@ fn sweep(
         let records = keys::records(key, mark..u64::MAX);
         view.scan(&records, Direction::Backward, &mut |record, stored| {
             let time = WallTime(values::split(stored)?.0);
+            if time == WallTime::UNKNOWN {
+                // It goes when a later record does.
+                return Ok(true);
+            }
             if time + age > now {
                 next_due = next_due.min((time + age).max(now + PAUSE.max(age / SWEEPS_PER_AGE)));
                 return Ok(false);

@@ -23,6 +23,9 @@ impl Moment {
 }
 
 impl WallTime {
+    /// Stamped on a write when its group's clocks disagree and no majority can be told.
+    pub const UNKNOWN: WallTime = WallTime(0);
+
     pub fn now() -> WallTime {
         WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
     }

@@ -21,7 +21,7 @@ use crate::{Channel, Input};
 impl Host {
     /// Queues `input` for the next [`Self::turn`].
     pub fn handle(&mut self, now: Now, input: Input) {
-        self.vitals.now = now;
+        self.read_clocks(now);
         match input {
             Input::Request(request) => self.push(request.shard, Event::Request(request)),
             Input::Unwatch { shard, ticket } => self.push(shard, Event::Unwatch(ticket)),
@@ -114,6 +114,7 @@ impl Host {
     fn on_done(&mut self, finished: Finished) {
         match finished {
             Finished::Fetch(shard, slot, fetched) => {
+                self.vitals.fetches.end(self.vitals.awake.now());
                 self.push(shard, Event::Fetched(slot, fetched))
             }
             Finished::Chores(shard, commands) => self.push(shard, Event::Chores(commands)),

@@ -18,7 +18,7 @@ use self::gate::Healing;
 use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::{Checkpointer, Pressure};
 use crate::env::{Env, Review};
-use crate::health::{AwakeClock, Health, Syncs, Traffic};
+use crate::health::{AwakeClock, Fetches, Health, Syncs, Traffic};
 use crate::lane::Lane;
 use crate::links::Link;
 use crate::peers::Peers;
@@ -76,6 +76,7 @@ struct Vitals {
     awake: AwakeClock,
     health: Health,
     traffic: Traffic,
+    fetches: Fetches,
     free_bytes: u64,
     told_to_retire: bool,
 }
@@ -121,6 +122,7 @@ impl Host {
             awake: AwakeClock::new(now.moment, config.beat_interval),
             health: Health::default(),
             traffic: Traffic::default(),
+            fetches: Fetches::default(),
             free_bytes: u64::MAX,
             told_to_retire: false,
         };
@@ -156,7 +158,7 @@ impl Host {
 
     /// Works through everything that [`Self::handle`] has queued, and whatever timers are due.
     pub fn turn(&mut self, now: Now, cores: &impl Cores, out: &mut Output) {
-        self.vitals.now = now;
+        self.read_clocks(now);
         if !self.tend_gate(out) {
             return;
         }
@@ -199,6 +201,13 @@ impl Host {
             self.gate.next_deadline(),
         ];
         lanes.chain(sessions).chain(own).min().unwrap_or(Moment::NEVER)
+    }
+
+    fn read_clocks(&mut self, now: Now) {
+        let before = std::mem::replace(&mut self.vitals.now, now);
+        if now.moment - before.moment >= self.config.suspect_after / 2 {
+            self.peers.on_waking(now.moment);
+        }
     }
 
     /// The node's slow housekeeping shares the beat's wake-up.
@@ -254,13 +263,14 @@ impl Host {
         let is_below = |threshold: u64, was_below: bool| {
             self.vitals.free_bytes < threshold + if was_below { threshold / 8 } else { 0 }
         };
+        let disk_wait = self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake));
         Health {
             retiring: self.vitals.told_to_retire
                 || matches!(
                     state,
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
                 ),
-            disk_stalled: self.syncs.longest_wait(awake) >= config.disk_stall_after,
+            disk_stalled: disk_wait >= config.disk_stall_after,
             disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
             disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= 3 * config.checkpoint_bytes,

@@ -7,7 +7,7 @@ use crate::format::frame::{Beat, Want};
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
 use crate::outbox::recycle;
-use crate::{Channel, Frame, Job, Output};
+use crate::{Channel, Frame, Job, JobKind, Output};
 
 impl Host {
     pub(super) fn collect(&mut self, awake: Moment, out: &mut Output) {
@@ -18,6 +18,8 @@ impl Host {
         for (lane, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
             out.replies.append(&mut lane.replies);
             out.lookups.append(&mut lane.lookups);
+            let fetches = lane.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
+            self.vitals.fetches.begin(fetches.count(), awake);
             out.jobs.append(&mut lane.jobs);
             self.neighbours_are_stale |= std::mem::take(&mut lane.membership_changed);
             if std::mem::take(&mut lane.dropped_messages) {

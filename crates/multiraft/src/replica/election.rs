@@ -121,7 +121,8 @@ impl Replica {
         if self.lead.is_some() && ballot == Ballot::Trial {
             return self.ping(candidate, out);
         }
-        if self.consensus.leader().is_some_and(|leader| env.peers.up(leader.node).is_none()) {
+        let is_gone = |leader: ReplicaId| leader != self.id && env.peers.up(leader.node).is_none();
+        if self.consensus.leader().is_some_and(is_gone) {
             self.consensus.stand_down();
         }
         self.consensus.step(message);
@@ -155,6 +156,11 @@ impl Replica {
     }
 
     pub(super) fn on_voted(&mut self, message: Message, env: &Env) {
+        // An old pre-vote would raise our term, and so depose a leader elected since.
+        let is_trial = matches!(message.body, Body::Voted { ballot: Ballot::Trial, .. });
+        if is_trial && env.peers.may_be_stale(message.from.node, env.now) {
+            return;
+        }
         let term = self.consensus.term();
         self.consensus.step(message);
         if self.consensus.standing() == Standing::Candidate && self.consensus.term() > term {
@@ -163,7 +169,8 @@ impl Replica {
     }
 
     pub(super) fn on_take_over(&mut self, message: Message, env: &Env) {
-        if !self.may_lead() {
+        // If the request is stale, the leader gave up waiting long ago and has carried on.
+        if !self.may_lead() || env.peers.may_be_stale(message.from.node, env.now) {
             return;
         }
         self.consensus.step(message);

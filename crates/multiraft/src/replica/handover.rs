@@ -42,14 +42,28 @@ impl Replica {
         }
         let Some(Handover { to, told: false, .. }) = self.leading().handover else { return };
         let last = self.consensus.last().index;
+        // With a stalled disk, what it has begun may never finish.
+        let has_finished = self.consensus.entries().applied() == last || env.health.disk_stalled;
         if self.membership.get(to).is_some()
-            && self.consensus.entries().applied() == last
+            && has_finished
             && self.consensus.follower(to).matched == last
         {
             self.ping(to, out);
             self.tell(to, Body::TakeOver, out);
             self.leading().handover.as_mut().expect("just seen").told = true;
         }
+    }
+
+    /// Whether this leader's disk holds the group up, no handover can end that, and the others could
+    /// elect a leader by themselves.
+    pub(super) fn should_resign(&self, env: &Env) -> bool {
+        let Some(lead) = self.lead.as_ref().filter(|_| env.health.disk_stalled) else {
+            return false;
+        };
+        let can_hand_over = lead.handover.is_some()
+            || (lead.next_handover_at <= env.now && self.forced_successor(env).is_some());
+        let works = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_stalled);
+        !can_hand_over && self.membership.has_quorum(works)
     }
 
     fn begin_handover(&mut self, to: ReplicaId, env: &Env) {

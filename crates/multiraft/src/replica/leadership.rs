@@ -110,10 +110,11 @@ impl Replica {
         self.others().for_each(|member| self.tell(member.id, Body::NotLeading, out));
     }
 
-    /// A leader that cannot reach a majority stops, so that its clients look elsewhere.
+    /// A leader that cannot reach a majority, or is in its way, stops so that clients look elsewhere.
     pub(super) fn keep_quorum(&mut self, env: &Env, out: &mut Outbox) {
         let Some(lead) = &self.lead else { return };
-        if (env.review.is_some() || lead.tick_at <= env.now) && !self.reaches_quorum(env) {
+        let is_due = env.review.is_some() || lead.tick_at <= env.now;
+        if is_due && (!self.reaches_quorum(env) || self.should_resign(env)) {
             self.consensus.stand_down();
             self.track_leadership(env, out);
         }

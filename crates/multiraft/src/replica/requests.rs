@@ -24,6 +24,9 @@ const MAX_WAITING_BYTES: usize = 8 << 20;
 /// Chores are due by the wall clock, which may step.
 const LONGEST_CHORE_WAIT: Duration = Duration::from_secs(60);
 
+/// When the only two clocks in reach differ by more than this, records are left undated.
+const CLOCK_AGREEMENT: Duration = Duration::from_secs(1);
+
 /// A write in the leader's log whose client awaits the outcome.
 pub struct Proposal {
     pub index: u64,
@@ -149,7 +152,12 @@ impl Replica {
             }
         }
         if !commands.is_empty() {
-            self.propose_commands(commands, time.passed, env);
+            // Dated by a slow clock, a record would be trimmed before its time.
+            let is_stale = |member: &Member| env.peers.may_be_stale(member.id.node, env.now);
+            let agreed =
+                time.latest - time.passed <= CLOCK_AGREEMENT && !self.others().any(is_stale);
+            let date = if agreed { time.passed } else { WallTime::UNKNOWN };
+            self.propose_commands(commands, date, time.passed, env);
         }
     }
 
@@ -157,9 +165,10 @@ impl Replica {
         &mut self,
         commands: impl IntoIterator<Item = Command>,
         time: WallTime,
+        passed: WallTime,
         env: &Env,
     ) {
-        let floor = time - env.config.request_id_window;
+        let floor = passed - env.config.request_id_window;
         let stamped = |command: Command| (EntryKind::Command, command.stamp(time, floor));
         self.consensus.propose(commands.into_iter().map(stamped));
         self.leading().proposed = true;
@@ -220,7 +229,8 @@ impl Replica {
         let is_free = lead.handover.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
         if is_free && !commands.is_empty() && backlog < env.config.shard_backlog_bytes {
-            self.propose_commands(commands, self.group_time(env).passed, env);
+            let passed = self.group_time(env).passed;
+            self.propose_commands(commands, passed, passed, env);
         }
     }
 }
