@@ -1,0 +1,217 @@
+//! The promises about time: failover within 5 s, no needless elections, and a cluster that comes to rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use flotilla_placement::NodeState;
+use flotilla_types::{NodeId, ShardId};
+
+use crate::coverage::Rare;
+use crate::dice::{ms, secs};
+use crate::sim::Sim;
+use crate::trace::trace;
+
+const PROMISE: Duration = secs(5);
+/// Probing sooner could reach a leader that is about to be lost, and so prove nothing.
+const FIRST_PROBE: Duration = secs(3);
+const SETTLE_LIMIT: Duration = secs(60);
+const QUIET_SPELL: Duration = secs(2);
+
+impl Sim {
+    /// Checks that every shard with a connected majority takes a write within 5 s of the last failure.
+    /// Returns whether that was every shard.
+    ///
+    /// Probes go only to nodes that already lead, so an idle shard has to fail over by itself.
+    pub fn expect_progress(&mut self) -> bool {
+        loop {
+            let since = self.disturbed_at;
+            self.run_for(since + FIRST_PROBE - self.now());
+            let promised: Vec<_> =
+                self.map.shards().filter(|shard| self.has_majority(*shard)).collect();
+            let mut waiting: BTreeMap<_, _> =
+                promised.iter().map(|shard| (*shard, self.new_append(*shard, "probe"))).collect();
+            let limit = (since + PROMISE - self.now()).max(PROMISE - FIRST_PROBE);
+            self.run_until(ms(100), limit, |sim| {
+                waiting.retain(|_, probe| !sim.is_acknowledged(*probe));
+                for (&shard, &probe) in &waiting {
+                    if let Some(leader) = sim.leader(shard) {
+                        sim.send_to(leader, probe);
+                    }
+                }
+                waiting.is_empty() || sim.disturbed_at != since
+            });
+            if self.disturbed_at != since {
+                continue;
+            }
+            if let Some(&shard) = waiting.keys().find(|shard| self.has_majority(**shard)) {
+                panic!(
+                    "shard {shard} has a majority, but took no write within 5 s: {}",
+                    self.describe(shard)
+                );
+            }
+            let is_hurt =
+                |shard: &&ShardId| self.members(**shard).iter().any(|node| !self.is_healthy(*node));
+            self.coverage.add(Rare::PromiseChecked, promised.iter().filter(is_hurt).count() as u64);
+            return promised.len() == self.map.shards().count();
+        }
+    }
+
+    /// Handing leadership over is allowed, and is not an election.
+    pub fn expect_no_election(&mut self, during: impl FnOnce(&mut Sim)) {
+        let before = self.coverage.count(Rare::Election);
+        during(self);
+        assert_eq!(
+            self.coverage.count(Rare::Election),
+            before,
+            "an election deposed a healthy leader"
+        );
+    }
+
+    pub(crate) fn is_healthy(&self, node: NodeId) -> bool {
+        let machine = &self.machines[node];
+        machine.process.as_ref().is_some_and(|process| process.retire_by.is_none())
+            && !(machine.paused || machine.rebuilding || machine.hung_disk)
+            && machine.slow_disk.is_none()
+            && !self.network.degraded.contains_key(&node)
+    }
+
+    /// Every node that may be a voter of `shard`, as far as anyone knows.
+    fn members(&self, shard: ShardId) -> BTreeSet<NodeId> {
+        let planned = self.map.replicas(shard).iter().chain(self.map.previous_replicas(shard));
+        self.replicas(shard).flat_map(|(_, report)| report.voters).chain(planned.copied()).collect()
+    }
+
+    /// Whether all members but one are healthy and connected, which is a majority in any membership.
+    fn has_majority(&self, shard: ShardId) -> bool {
+        let members = self.members(shard);
+        let works_without = |spare: Option<NodeId>| {
+            let rest = || members.iter().copied().filter(move |node| Some(*node) != spare);
+            rest().all(|a| self.is_healthy(a) && rest().all(|b| self.network.connects(a, b)))
+        };
+        let has_room = members.iter().all(|node| !self.machines[*node].full_disk);
+        let can_spare_one = self.shape.nodes >= 3;
+        has_room
+            && (works_without(None)
+                || can_spare_one && members.iter().any(|node| works_without(Some(*node))))
+    }
+
+    /// Runs until every shard is on the nodes that the map names, caught up, and led by the first of them.
+    pub fn wait_until_settled(&mut self) {
+        if !self.run_until(ms(100), SETTLE_LIMIT, |sim| sim.unsettled().is_none()) {
+            let (shard, why) = self.unsettled().expect("it did not settle");
+            panic!("shard {shard} did not settle, for {why}: {}", self.describe(shard));
+        }
+        trace!(self, Story, "settled");
+        self.note_rebuilt();
+    }
+
+    fn unsettled(&self) -> Option<(ShardId, &'static str)> {
+        self.map
+            .shards()
+            .find_map(|shard| Some((shard, self.unfinished(shard).or_else(|| self.untidy(shard))?)))
+    }
+
+    /// What keeps `shard` from having all of its replicas.
+    fn unfinished(&self, shard: ShardId) -> Option<&'static str> {
+        let target = BTreeSet::from_iter(self.map.replicas(shard));
+        let Some(leader) = self.leader(shard).and_then(|node| self.host(node)?.shard_report(shard))
+        else {
+            return Some("it has no leader");
+        };
+        if !self.map.previous_replicas(shard).is_empty() {
+            return Some("it is still moving");
+        }
+        target.iter().find_map(|node| {
+            match self.host(**node).and_then(|host| host.shard_report(shard)) {
+                None => Some("a replica is missing"),
+                Some(replica)
+                    if BTreeSet::from_iter(&replica.voters) != target
+                        || !replica.learners.is_empty() =>
+                {
+                    Some("its members are not the map's")
+                }
+                Some(replica)
+                    if replica.term != leader.term || replica.applied < leader.last_index =>
+                {
+                    Some("a replica lags")
+                }
+                Some(_) => None,
+            }
+        })
+    }
+
+    fn untidy(&self, shard: ShardId) -> Option<&'static str> {
+        let target = self.map.replicas(shard);
+        let may_lead = |node: &&NodeId| {
+            self.map.node(**node).is_some_and(|info| info.state == NodeState::Active)
+        };
+        if self.replicas(shard).any(|(node, _)| !target.contains(&node)) {
+            Some("a removed replica lingers")
+        } else if target
+            .iter()
+            .find(may_lead)
+            .is_some_and(|first| self.leader(shard) != Some(*first))
+        {
+            Some("its preferred leader does not lead")
+        } else {
+            None
+        }
+    }
+
+    /// Notices when wiped nodes have been made whole, after which another disk may safely be lost.
+    pub(crate) fn note_rebuilt(&mut self) {
+        if self.machines.iter().any(|machine| machine.rebuilding)
+            && self.map.shards().all(|shard| self.unfinished(shard).is_none())
+        {
+            self.coverage.hit(Rare::WipedNodeRebuilt);
+            self.machines.0.iter_mut().for_each(|machine| machine.rebuilding = false);
+        }
+    }
+
+    /// Runs until, for a whole spell, nodes exchange only beats and sync nothing.
+    pub fn wait_until_quiet(&mut self) {
+        let beats = QUIET_SPELL.div_duration_f64(self.shape.config.beat_interval) as u64 + 2;
+        let mut noise = None;
+        for _ in 0..SETTLE_LIMIT.as_secs() / QUIET_SPELL.as_secs() {
+            let before = self.activity();
+            self.run_for(QUIET_SPELL);
+            noise =
+                self.activity().into_iter().zip(before).find_map(|((node, after), (_, before))| {
+                    let [syncs, frames, turns] =
+                        [0, 1, 2].map(|count| after[count] - before[count]);
+                    let links = self.machines[node].running().links.len() as u64;
+                    let quiet =
+                        syncs == 0 && frames <= links * beats && turns <= 3 * (links + 1) * beats;
+                    (!quiet).then(|| {
+                        format!("node {node} made {syncs} syncs, {frames} frames and {turns} turns")
+                    })
+                });
+            if noise.is_none() {
+                break;
+            }
+        }
+        assert!(
+            noise.is_none(),
+            "an idle cluster never went quiet: in {QUIET_SPELL:?}, {}",
+            noise.unwrap_or_default()
+        );
+    }
+
+    fn activity(&self) -> Vec<(NodeId, [u64; 3])> {
+        let running = self
+            .machines
+            .iter()
+            .filter_map(|machine| Some((machine.id, machine.process.as_ref()?)));
+        running
+            .map(|(node, process)| {
+                (node, [process.log.syncs, process.counters.frames_sent, process.turns])
+            })
+            .collect()
+    }
+
+    fn describe(&self, shard: ShardId) -> String {
+        let replicas =
+            self.replicas(shard).map(|(node, report)| format!("\n  n{node}: {report:?}"));
+        format!("its target is {:?}{}", self.map.replicas(shard), replicas.collect::<String>())
+    }
+}

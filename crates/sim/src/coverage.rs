@@ -1,0 +1,76 @@
+//! Counts the rare paths that runs reach, to show that a clean run means something.
+
+macro_rules! rare_paths {
+    ($($name:ident: $description:literal,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Rare { $(#[doc = $description] $name,)* }
+
+        impl Rare {
+            pub const ALL: &[(Rare, &str)] = &[$((Rare::$name, $description),)*];
+        }
+    };
+}
+
+rare_paths! {
+    Fault: "a fault was injected",
+    Election: "a leader was elected",
+    Transfer: "leadership was handed over",
+    Checkpoint: "a checkpoint was published",
+    LogRecycled: "the oldest part of a log was recycled",
+    CatchUp: "a node received catch-up traffic",
+    SnapshotInstalled: "a snapshot was installed",
+    CrashDuringCatchUp: "a node crashed while it was catching up",
+    CrashDuringCheckpoint: "a node crashed with a checkpoint under way",
+    CrashDuringSync: "a node crashed with a sync under way",
+    CrashDuringRecovery: "a node crashed while it recovered",
+    UnsyncedBatchSurvived: "recovery found a batch that was never reported synced",
+    UnsyncedBatchLost: "a crash lost a batch that the host had handed out",
+    DiskError: "a disk error stopped a node",
+    ColdApply: "a write waited for the engine",
+    ColdRead: "a read went to the engine",
+    FrameDropped: "a frame was dropped",
+    OldBulkFrame: "a Bulk frame outlived its session",
+    SessionReplaced: "a session began before the last was seen to end",
+    Interrupted: "a write's outcome was unknown",
+    RetryAnswered: "a retry was given the first outcome",
+    IdExpired: "an expired request id was refused",
+    IdFromFuture: "a request id from the future was refused",
+    GuardFailed: "a guard or an increment failed",
+    NoQuorum: "a request was refused for want of a quorum",
+    Overloaded: "a request was refused for overload",
+    DiskFull: "a write was refused for want of space",
+    DeadlinePassed: "a request was dropped at its deadline",
+    FollowResumed: "a follow stream resumed after a leader failed",
+    ShardMoved: "a shard finished moving",
+    MoveRedirected: "a moving shard was given another target",
+    WipedNodeRebuilt: "a wiped node was rebuilt",
+    PromiseChecked: "a shard with a failed replica took a write within 5 s",
+    ReturnChecked: "a node returned without causing an election",
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Coverage([u64; Rare::ALL.len()]);
+
+impl Default for Coverage {
+    fn default() -> Coverage {
+        Coverage([0; _])
+    }
+}
+
+impl Coverage {
+    pub fn count(&self, path: Rare) -> u64 {
+        self.0[path as usize]
+    }
+
+    pub fn add(&mut self, path: Rare, times: u64) {
+        self.0[path as usize] += times;
+    }
+
+    pub(crate) fn hit(&mut self, path: Rare) {
+        self.add(path, 1);
+    }
+
+    pub(crate) fn hit_if(&mut self, reached: bool, path: Rare) {
+        self.add(path, reached.into());
+    }
+}

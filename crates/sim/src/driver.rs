@@ -1,0 +1,195 @@
+//! What a node does around its host: gives it inputs and turns, and carries out what it asks.
+
+use std::time::Duration;
+
+use flotilla_multiraft::{Done, Input, Job, OneCore, Output, Reply, Ticket};
+use flotilla_shard::Lookup;
+use flotilla_types::{BatchNo, Moment, NodeId};
+
+use crate::check::Tick;
+use crate::clients::Attempt;
+use crate::coverage::Rare;
+use crate::dice::{ms, us};
+use crate::machine::Ending;
+use crate::sim::{Event, Sim};
+use crate::trace::{Detail, trace};
+
+/// Even a turn that does nothing takes this long, so a host that spins cannot stop the clock.
+const SHORTEST_TURN: Duration = us(20);
+
+pub(crate) enum ProcessEvent {
+    Turn,
+    /// Ten times a second: links, free space, and exiting after SIGTERM.
+    Housekeeping,
+    Request(Attempt),
+    Sync,
+    Synced(BatchNo),
+    Job(Job),
+    Done(Done),
+    Lookup {
+        ticket: Ticket,
+        lookup: Lookup,
+        confirmed: Tick,
+    },
+}
+
+impl Sim {
+    /// Plans an event for the process that now runs on `node`.
+    pub(crate) fn plan(&mut self, node: NodeId, delay: Duration, event: ProcessEvent) {
+        let boot = self.machines[node].boots;
+        self.agenda.after(delay, Event::Process { node, boot, event });
+    }
+
+    pub(crate) fn on_process_event(&mut self, node: NodeId, boot: u64, event: ProcessEvent) {
+        use ProcessEvent::*;
+        let machine = &mut self.machines[node];
+        let Some(process) = machine.process.as_mut().filter(|_| machine.boots == boot) else {
+            return;
+        };
+        if machine.paused || (machine.hung_disk && matches!(event, Sync | Job(_) | Lookup { .. })) {
+            return process.held.push_back(event);
+        }
+        match event {
+            Turn if process.turn_at <= self.agenda.now() => self.take_turn(node),
+            Turn => {}
+            Housekeeping => self.keep_house(node),
+            Request(attempt) => self.admit(node, attempt),
+            Sync => self.sync(node),
+            Synced(batch) => self.give(node, Input::Synced(batch)),
+            Job(job) => self.run_job(node, job),
+            Done(done) => self.give(node, Input::Done(done)),
+            Lookup { ticket, lookup, confirmed } => {
+                let answer = lookup.run().expect("an undamaged engine answers");
+                self.on_reply(node, ticket, Reply::Answer(answer), confirmed);
+            }
+        }
+    }
+
+    /// Lets the events that were held happen, in any order: threads wake as they please.
+    pub(crate) fn release_held(&mut self, node: NodeId) {
+        let Some(process) = &mut self.machines[node].process else { return };
+        for event in std::mem::take(&mut process.held) {
+            let in_order = matches!(event, ProcessEvent::Synced(_));
+            let delay = if in_order { Duration::ZERO } else { self.dice.span(us(1), ms(2)) };
+            self.plan(node, delay, event);
+        }
+    }
+
+    pub(crate) fn host_clocks(&mut self, node: NodeId) -> flotilla_types::Now {
+        let started = self.machines[node].running().started;
+        self.clocks(node, started)
+    }
+
+    pub(crate) fn give(&mut self, node: NodeId, input: Input) {
+        let now = self.host_clocks(node);
+        self.machines[node].running().host.handle(now, input);
+        let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
+        self.wake(node, when);
+    }
+
+    fn wake(&mut self, node: NodeId, when: Moment) {
+        let process = self.machines[node].running();
+        if when < process.turn_at {
+            process.turn_at = when;
+            self.plan(node, when - self.now(), ProcessEvent::Turn);
+        }
+    }
+
+    fn take_turn(&mut self, node: NodeId) {
+        let now = self.host_clocks(node);
+        let mut out = Output::default();
+        let process = self.machines[node].running();
+        process.host.turn(now, &OneCore, &mut out);
+        process.turns += 1;
+        process.turn_at = Moment::NEVER;
+        let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
+        self.wake(node, self.now() + idle);
+        self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
+        self.count(node);
+        if self.trace.detail >= Detail::Story {
+            self.trace_replicas(node);
+        }
+
+        if out.neighbours_changed {
+            self.dial(node);
+        }
+        for frame in out.frames {
+            self.send_frame(node, frame);
+        }
+        if let Some((no, parts)) = out.batch {
+            self.append(node, no, parts);
+        }
+        if let Some(release) = out.release {
+            self.machines[node].running().log.release(release);
+        }
+        for job in out.jobs {
+            self.start_job(node, job);
+        }
+        for (ticket, lookup) in out.lookups {
+            self.coverage.hit(Rare::ColdRead);
+            let confirmed = self.history.tick(self.now());
+            let delay = self.dice.span(us(10), self.shape.job_time);
+            self.plan(node, delay, ProcessEvent::Lookup { ticket, lookup, confirmed });
+        }
+        for (ticket, reply) in out.replies {
+            let ended = self.history.tick(self.now());
+            self.on_reply(node, ticket, reply, ended);
+        }
+    }
+
+    fn count(&mut self, node: NodeId) {
+        let process = self.machines[node].running();
+        let new = process.host.counters();
+        let old = std::mem::replace(&mut process.counters, new);
+        assert_eq!(new.bad_frames, 0, "node {node} could not decode a frame that a peer made");
+        self.coverage.add(Rare::Election, new.elections - old.elections);
+        self.coverage.add(Rare::Transfer, new.transfers - old.transfers);
+        self.coverage.add(Rare::Checkpoint, new.checkpoints - old.checkpoints);
+        self.coverage
+            .add(Rare::SnapshotInstalled, new.snapshots_installed - old.snapshots_installed);
+        self.coverage
+            .hit_if(new.catch_up_bytes_received > old.catch_up_bytes_received, Rare::CatchUp);
+    }
+
+    fn keep_house(&mut self, node: NodeId) {
+        let now = self.now();
+        let machine = &mut self.machines[node];
+        let reserve = self.shape.config.disk_reserve_bytes;
+        let bytes = if machine.full_disk { reserve / 2 } else { reserve * 1000 };
+        let process = machine.running();
+        if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
+            return self.end(node, Ending::Exit);
+        }
+        if (now - process.started).subsec_millis() < 100 {
+            self.give(node, Input::FreeSpace { bytes });
+        }
+        self.time_out_links(node);
+        self.dial(node);
+        self.plan(node, ms(100), ProcessEvent::Housekeeping);
+    }
+
+    fn trace_replicas(&mut self, node: NodeId) {
+        for shard in self.map.shards() {
+            let report = self.machines[node].running().host.shard_report(shard);
+            let view = report.as_ref().map(|report| {
+                let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect::<Vec<_>>();
+                let (leader, voters, learners) =
+                    (report.leader.map(|node| node.0), ids(&report.voters), ids(&report.learners));
+                format!(
+                    "term {} leader {leader:?} voters {voters:?} learners {learners:?}",
+                    report.term
+                )
+            });
+            if self.trace.views.insert((node, shard), view.clone()).flatten() != view {
+                let log =
+                    report.map(|report| (report.applied, report.committed, report.last_index));
+                trace!(
+                    self,
+                    Story,
+                    "n{node} s{shard}: {} log {log:?}",
+                    view.as_deref().unwrap_or("gone")
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! Everything that can go wrong, and how it is put right.
+//!
+//! To add a fault: add a variant, say what [`Sim::inject`] and [`Sim::heal`] do with it, and give it a
+//! strike in `scenario.rs`. If it can make a node useless, teach `Sim::is_healthy` about it.
+
+use std::time::Duration;
+
+use flotilla_multiraft::Input;
+use flotilla_types::NodeId;
+
+use crate::coverage::Rare;
+use crate::dice::secs;
+use crate::machine::{DataDirectory, Ending};
+use crate::network::Quality;
+use crate::sim::Sim;
+use crate::trace::trace;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Fault {
+    /// `kill -9`: the page cache survives.
+    Kill(NodeId),
+    /// Unsynced writes are lost or torn, and no peer is told.
+    PowerLoss(NodeId),
+    /// SIGTERM.
+    Retire(NodeId),
+    /// SIGSTOP.
+    Pause(NodeId),
+    /// The node stops, and comes back with an empty disk.
+    Wipe(NodeId),
+    /// The node will crash at a chosen point, and be restarted at once.
+    Trap(NodeId, Trap),
+    /// Nothing arrives in these directions, each (from, to).
+    Cut(Vec<(NodeId, NodeId)>),
+    /// The first node's connection to the second breaks.
+    Reset(NodeId, NodeId),
+    BadNetwork(NodeId, Quality),
+    /// A sync takes up to this long.
+    SlowDisk(NodeId, Duration),
+    HungDisk(NodeId),
+    /// Free space is below the reserve.
+    FullDisk(NodeId),
+    /// The wall clock steps, to be off by this many milliseconds from now on.
+    Clock(NodeId, i64),
+}
+
+/// `everywhere` has the other nodes lose power in the same instant.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Trap {
+    /// After this many more writes, syncs, creations, renames and removals.
+    PowerCut { operations: u64, everywhere: bool },
+    /// One operation fails, after this many more.
+    DiskError { operations: u64 },
+    /// Each checkpoint has two steps: just before the engine commits it, and just after.
+    CheckpointPowerCut { steps: u64, everywhere: bool },
+}
+
+impl Fault {
+    /// Cuts both ways between each of `these` and each of `those`.
+    pub fn partition(these: &[NodeId], those: &[NodeId]) -> Fault {
+        let pairs = directions(these, those).chain(directions(those, these));
+        Fault::Cut(pairs.collect())
+    }
+
+    /// `those` stop hearing `these`.
+    pub fn one_way(these: &[NodeId], those: &[NodeId]) -> Fault {
+        Fault::Cut(directions(these, those).collect())
+    }
+}
+
+fn directions(from: &[NodeId], to: &[NodeId]) -> impl Iterator<Item = (NodeId, NodeId)> {
+    from.iter()
+        .flat_map(move |from| to.iter().map(move |to| (*from, *to)))
+        .filter(|(from, to)| from != to)
+}
+
+impl Sim {
+    /// The fault lasts until it is healed. It is returned for that purpose.
+    pub fn inject(&mut self, fault: Fault) -> Fault {
+        trace!(self, Story, "FAULT {fault:?}");
+        self.coverage.hit(Rare::Fault);
+        self.disturbed_at = self.now();
+        self.faults.push(fault.clone());
+        match fault {
+            Fault::Kill(node) => self.stop(node, Ending::Exit),
+            Fault::PowerLoss(node) => self.stop(node, Ending::PowerLoss),
+            Fault::Retire(node) => self.retire(node),
+            Fault::Pause(node) => self.machines[node].paused = self.host(node).is_some(),
+            Fault::Wipe(node) => self.wipe(node),
+            Fault::Trap(node, trap) => self.arm(node, trap),
+            Fault::Cut(ref directions) => self.network.cuts.extend(directions),
+            Fault::Reset(node, peer) => self.reset(node, peer),
+            Fault::BadNetwork(node, quality) => drop(self.network.degraded.insert(node, quality)),
+            Fault::SlowDisk(node, sync_time) => self.machines[node].slow_disk = Some(sync_time),
+            Fault::HungDisk(node) => self.machines[node].hung_disk = true,
+            Fault::FullDisk(node) => self.machines[node].full_disk = true,
+            Fault::Clock(node, error_ms) => self.machines[node].clock_error_ms = error_ms,
+        }
+        fault
+    }
+
+    pub fn heal(&mut self, fault: &Fault) {
+        trace!(self, Story, "HEAL {fault:?}");
+        self.disturbed_at = self.now();
+        self.faults.retain(|active| active != fault);
+        match *fault {
+            Fault::Kill(node)
+            | Fault::PowerLoss(node)
+            | Fault::Retire(node)
+            | Fault::Wipe(node) => {
+                self.machines[node].wanted = true;
+                self.boot(node);
+            }
+            Fault::Pause(node) => {
+                self.machines[node].paused = false;
+                self.release_held(node);
+            }
+            Fault::Trap(node, _) => self.disarm(node),
+            Fault::Cut(ref directions) => self.network.cuts.retain(|cut| !directions.contains(cut)),
+            Fault::BadNetwork(node, _) => drop(self.network.degraded.remove(&node)),
+            Fault::SlowDisk(node, _) => self.machines[node].slow_disk = None,
+            Fault::HungDisk(node) => {
+                self.machines[node].hung_disk = false;
+                self.release_held(node);
+                self.boot(node);
+            }
+            Fault::FullDisk(node) => self.machines[node].full_disk = false,
+            Fault::Reset(..) | Fault::Clock(..) => {}
+        }
+        self.flush_pipes();
+    }
+
+    pub fn heal_all(&mut self) {
+        while let Some(fault) = self.faults.first().cloned() {
+            self.heal(&fault);
+        }
+    }
+
+    /// A fault that cuts `node` off from every other, though not from clients.
+    pub fn isolation(&self, node: NodeId) -> Fault {
+        Fault::partition(&[node], &self.nodes())
+    }
+
+    pub fn cut_power_everywhere(&mut self) {
+        for node in self.nodes() {
+            self.inject(Fault::PowerLoss(node));
+        }
+    }
+
+    fn stop(&mut self, node: NodeId, ending: Ending) {
+        self.machines[node].wanted = false;
+        self.end(node, ending);
+    }
+
+    fn retire(&mut self, node: NodeId) {
+        let limit = self.now() + secs(2);
+        let machine = &mut self.machines[node];
+        machine.wanted = false;
+        if let Some(process) = &mut machine.process {
+            process.retire_by.get_or_insert(limit);
+            self.give(node, Input::Retire);
+        }
+    }
+
+    fn wipe(&mut self, node: NodeId) {
+        self.stop(node, Ending::PowerLoss);
+        self.machines[node].data = DataDirectory::empty(&mut self.dice);
+        self.machines[node].rebuilding = true;
+        self.send_map(node, self.shape.map_delay);
+    }
+
+    fn arm(&mut self, node: NodeId, trap: Trap) {
+        self.disarm(node);
+        let machine = &mut self.machines[node];
+        machine.trap = Some(trap);
+        match trap {
+            Trap::PowerCut { operations, .. } => machine.data.disk.cut_power_after(operations),
+            Trap::DiskError { operations } => machine.data.disk.fail_after(operations),
+            Trap::CheckpointPowerCut { .. } => {}
+        }
+        if let Trap::PowerCut { operations, .. } | Trap::DiskError { operations } = trap {
+            machine.trap_at = Some(machine.data.disk.operations() + operations);
+        }
+    }
+
+    pub(crate) fn disarm(&mut self, node: NodeId) {
+        const NEVER: u64 = 1 << 60;
+        let machine = &mut self.machines[node];
+        (machine.trap, machine.trap_at) = (None, None);
+        machine.data.disk.cut_power_after(NEVER);
+        machine.data.disk.fail_after(NEVER);
+    }
+
+    /// Whether `node` has a trap that is yet to spring.
+    pub fn is_armed(&self, node: NodeId) -> bool {
+        self.machines[node].trap.is_some()
+    }
+
+    pub(crate) fn spring_trap(&mut self, node: NodeId) {
+        match self.machines[node].trap.expect("only a trap makes a disk fail") {
+            Trap::PowerCut { everywhere, .. } | Trap::CheckpointPowerCut { everywhere, .. } => {
+                for victim in if everywhere { self.nodes() } else { vec![node] } {
+                    self.end(victim, Ending::PowerLoss);
+                }
+            }
+            Trap::DiskError { .. } => {
+                self.coverage.hit(Rare::DiskError);
+                self.end(node, Ending::Exit);
+                self.disarm(node);
+            }
+        }
+    }
+}

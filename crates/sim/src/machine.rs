@@ -1,0 +1,254 @@
+//! A node's hardware, which outlives its processes, and how a process starts and ends on it.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_disk::SimDisk;
+use flotilla_multiraft::{Counters, Host, Identity, Input, OneCore, Recovery};
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Engine, MemEngine};
+use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, WallTime};
+use flotilla_wal::Wal;
+
+use crate::check::{Pledges, Tick};
+use crate::clients::Attempt;
+use crate::coverage::Rare;
+use crate::dice::{Dice, ms};
+use crate::driver::ProcessEvent;
+use crate::faults::Trap;
+use crate::network::Session;
+use crate::shape::Shape;
+use crate::sim::{Event, Sim};
+use crate::storage::LogWriter;
+use crate::trace::trace;
+
+/// Everything that a node has stored.
+pub(crate) struct DataDirectory {
+    pub life: Life,
+    pub disk: Arc<SimDisk>,
+    pub engine: MemEngine,
+    pub map: Option<Arc<ClusterMap>>,
+    /// What the host was told is durable here.
+    pub pledges: Pledges,
+    pub last_handed_out: BatchNo,
+    pub checkpoints: u64,
+}
+
+impl DataDirectory {
+    pub fn empty(dice: &mut Dice) -> DataDirectory {
+        DataDirectory {
+            life: Life(dice.bits()),
+            disk: Arc::new(SimDisk::new(dice.bits())),
+            engine: MemEngine::default(),
+            map: None,
+            pledges: Pledges::default(),
+            last_handed_out: BatchNo(0),
+            checkpoints: 0,
+        }
+    }
+}
+
+pub(crate) struct Machine {
+    pub id: NodeId,
+    pub data: DataDirectory,
+    pub process: Option<Process>,
+    pub boots: u64,
+    /// Whether its supervisor restarts the process when it stops.
+    pub wanted: bool,
+    pub removed: bool,
+    /// It lost its data, and some group may still count its old life as a voter.
+    pub rebuilding: bool,
+    pub paused: bool,
+    pub slow_disk: Option<Duration>,
+    pub hung_disk: bool,
+    pub full_disk: bool,
+    pub trap: Option<Trap>,
+    /// The disk operation that the trap makes fail.
+    pub trap_at: Option<u64>,
+    pub clock_error_ms: i64,
+}
+
+impl Machine {
+    pub fn new(id: NodeId, shape: &Shape, dice: &mut Dice) -> Machine {
+        let skew_ms = shape.clock_skew.as_millis() as u64;
+        Machine {
+            id,
+            data: DataDirectory::empty(dice),
+            process: None,
+            boots: 0,
+            wanted: true,
+            removed: false,
+            rebuilding: false,
+            paused: false,
+            slow_disk: None,
+            hung_disk: false,
+            full_disk: false,
+            trap: None,
+            trap_at: None,
+            clock_error_ms: dice.within(0..=2 * skew_ms) as i64 - skew_ms as i64,
+        }
+    }
+
+    pub fn disk_has_failed(&self) -> bool {
+        self.trap_at.is_some_and(|at| self.data.disk.operations() > at)
+    }
+
+    pub fn running(&mut self) -> &mut Process {
+        self.process.as_mut().expect("events reach only running processes")
+    }
+}
+
+pub(crate) struct Machines(pub Vec<Machine>);
+
+impl Machines {
+    pub fn iter(&self) -> impl Iterator<Item = &Machine> {
+        self.0.iter()
+    }
+}
+
+impl Index<NodeId> for Machines {
+    type Output = Machine;
+    fn index(&self, node: NodeId) -> &Machine {
+        &self.0[node.0 as usize - 1]
+    }
+}
+
+impl IndexMut<NodeId> for Machines {
+    fn index_mut(&mut self, node: NodeId) -> &mut Machine {
+        &mut self.0[node.0 as usize - 1]
+    }
+}
+
+pub(crate) struct Process {
+    pub host: Host,
+    pub log: LogWriter,
+    /// The host's monotonic clock counts from here.
+    pub started: Moment,
+    pub turn_at: Moment,
+    /// When it exits at the latest, after SIGTERM.
+    pub retire_by: Option<Moment>,
+    pub links: BTreeMap<NodeId, Session>,
+    /// Every session that it has had. Their Bulk frames may still arrive.
+    pub sessions: BTreeSet<Session>,
+    /// The requests that are owed a reply, by their ticket's tag.
+    pub pending: BTreeMap<u64, (Attempt, Tick)>,
+    /// Events that came due while it was paused or its disk hung.
+    pub held: VecDeque<ProcessEvent>,
+    pub checkpointing: bool,
+    /// As of the last turn.
+    pub counters: Counters,
+    pub turns: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Ending {
+    /// The page cache survives, and peers see their connections close.
+    Exit,
+    PowerLoss,
+}
+
+impl Sim {
+    /// What `node`'s clocks read, for a process that began at `started`.
+    pub(crate) fn clocks(&self, node: NodeId, started: Moment) -> Now {
+        let wall = self.true_time().0.saturating_add_signed(self.machines[node].clock_error_ms);
+        Now { moment: Moment(self.now().0 - started.0), wall: WallTime(wall) }
+    }
+
+    /// Starts the process, unless it runs already or something keeps it from starting.
+    pub(crate) fn boot(&mut self, node: NodeId) {
+        let machine = &mut self.machines[node];
+        let can_start =
+            machine.wanted && !machine.removed && !machine.hung_disk && machine.process.is_none();
+        let Some(map) = machine.data.map.clone().filter(|_| can_start) else { return };
+        machine.boots += 1;
+        self.disturbed_at = self.now();
+        let Some((host, wal)) = self.recover(node) else {
+            self.coverage.hit(Rare::CrashDuringRecovery);
+            return self.spring_trap(node);
+        };
+        trace!(self, Story, "n{node} starts, with its log at batch {}", wal.last());
+
+        let started = self.now();
+        let data = &mut self.machines[node].data;
+        let recovered = Pledges::of(&host, wal.last(), &self.map);
+        data.pledges.check(node, &recovered);
+        self.coverage.hit_if(wal.last() > data.pledges.batch, Rare::UnsyncedBatchSurvived);
+        self.coverage.hit_if(wal.last() < data.last_handed_out, Rare::UnsyncedBatchLost);
+        (data.last_handed_out, data.pledges) = (wal.last(), recovered);
+        self.machines[node].process = Some(Process {
+            host,
+            log: LogWriter::new(wal),
+            started,
+            turn_at: Moment::NEVER,
+            retire_by: None,
+            links: BTreeMap::new(),
+            sessions: BTreeSet::new(),
+            pending: BTreeMap::new(),
+            held: VecDeque::new(),
+            checkpointing: false,
+            counters: Counters::default(),
+            turns: 0,
+        });
+        // The host founds replicas only if the map names this very disk, and only once.
+        self.give(node, Input::Map(self.founding_map.clone()));
+        self.give(node, Input::Map(map));
+        self.plan(node, Duration::ZERO, ProcessEvent::Housekeeping);
+    }
+
+    /// `None` if the disk failed on the way.
+    fn recover(&mut self, node: NodeId) -> Option<(Host, Wal)> {
+        let now = self.clocks(node, self.now());
+        let data = &self.machines[node].data;
+        let identity = Identity { node, life: data.life };
+        let mut recovery = Recovery::begin(
+            self.shape.config.clone(),
+            identity,
+            self.dice.bits(),
+            data.engine.view(),
+        )
+        .expect("an undamaged checkpoint loads");
+        let (from, must_reach) = (recovery.replay_from(), recovery.must_reach());
+        let replay = |no, payload| recovery.replay(no, payload);
+        match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
+            _ if self.machines[node].disk_has_failed() => None,
+            Ok(wal) => Some((
+                recovery.finish(wal.last(), now, &OneCore).expect("an undamaged log replays"),
+                wal,
+            )),
+            Err(error) => panic!("node {node} cannot open its undamaged log: {error}"),
+        }
+    }
+
+    /// Ends the process at once, in the middle of whatever it was doing.
+    pub(crate) fn end(&mut self, node: NodeId, ending: Ending) {
+        trace!(self, Story, "n{node} ends: {ending:?}");
+        self.disturbed_at = self.now();
+        let machine = &mut self.machines[node];
+        machine.paused = false;
+        if let Some(mut process) = machine.process.take() {
+            let was_syncing = process.log.interrupt(&machine.data.disk, ending, &mut self.dice);
+            self.coverage.hit_if(was_syncing, Rare::CrashDuringSync);
+            self.coverage.hit_if(process.checkpointing, Rare::CrashDuringCheckpoint);
+            self.coverage
+                .hit_if(process.host.report().catch_up.is_some(), Rare::CrashDuringCatchUp);
+            if was_syncing {
+                self.disarm(node);
+            }
+            if ending == Ending::Exit {
+                for (peer, session) in process.links {
+                    self.close(node, peer, session);
+                }
+            }
+            self.disconnect_followers(node);
+        }
+        if ending == Ending::PowerLoss {
+            self.machines[node].data.disk.power_loss();
+            self.disarm(node);
+        }
+        let delay = self.dice.span(ms(1), ms(500));
+        self.agenda.after(delay, Event::Restart(node));
+        self.flush_pipes();
+    }
+}

@@ -1,0 +1,133 @@
+//! The wires between nodes: for each direction and channel, an ordered pipe with its own delay.
+//!
+//! A cut pipe behaves as TCP does: it holds what was sent, and delivers it late if the cut heals.
+//! Frames are dropped when a pipe is full or lossy. The packets that open and close a session never are.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_multiraft::Channel;
+use flotilla_types::{Life, Moment, NodeId};
+
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Session(pub u64);
+
+#[derive(Debug)]
+pub(crate) enum Packet {
+    /// The handshake, valid only for the receiver's process `boot`.
+    Open {
+        session: Session,
+        life: Life,
+        boot: u64,
+    },
+    Frame {
+        session: Session,
+        payload: Bytes,
+    },
+    Close {
+        session: Session,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Route {
+    pub from: NodeId,
+    pub to: NodeId,
+    bulk: bool,
+}
+
+impl Route {
+    pub fn new(from: NodeId, to: NodeId, channel: Channel) -> Route {
+        Route { from, to, bulk: channel == Channel::Bulk }
+    }
+
+    pub fn live(from: NodeId, to: NodeId) -> Route {
+        Route::new(from, to, Channel::Live)
+    }
+
+    pub fn channel(self) -> Channel {
+        if self.bulk { Channel::Bulk } else { Channel::Live }
+    }
+}
+
+/// How a pipe treats frames.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Quality {
+    /// The longest one-way delay on the Live channel.
+    pub live_delay: Duration,
+    pub bulk_delay: Duration,
+    /// The chance that a frame is dropped.
+    pub loss: f64,
+}
+
+pub(crate) struct Network {
+    usual: Quality,
+    pipe_frames: usize,
+    pipes: BTreeMap<Route, VecDeque<(Moment, Packet)>>,
+    sessions: u64,
+    /// Directions, as (from, to), in which nothing arrives.
+    pub cuts: BTreeSet<(NodeId, NodeId)>,
+    /// Nodes whose pipes, in and out, are worse than usual.
+    pub degraded: BTreeMap<NodeId, Quality>,
+}
+
+impl Network {
+    pub fn new(usual: Quality, pipe_frames: usize) -> Network {
+        let (pipes, cuts, degraded) = Default::default();
+        Network { usual, pipe_frames, pipes, sessions: 0, cuts, degraded }
+    }
+
+    pub fn new_session(&mut self) -> Session {
+        self.sessions += 1;
+        Session(self.sessions)
+    }
+
+    pub fn connects(&self, a: NodeId, b: NodeId) -> bool {
+        !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a))
+    }
+
+    /// Returns when the packet will be due, unless it was dropped.
+    pub fn send(
+        &mut self,
+        now: Moment,
+        route: Route,
+        packet: Packet,
+        dice: &mut Dice,
+    ) -> Option<Moment> {
+        let degraded = self.degraded.get(&route.from).or(self.degraded.get(&route.to));
+        let quality = degraded.unwrap_or(&self.usual);
+        let pipe = self.pipes.entry(route).or_default();
+        let stuck = pipe.len() >= self.pipe_frames && pipe[0].0 < now;
+        if matches!(packet, Packet::Frame { .. }) && (stuck || dice.chance(quality.loss)) {
+            return None;
+        }
+        let longest = if route.bulk { quality.bulk_delay } else { quality.live_delay };
+        let earliest = pipe.back().map_or(now, |(due, _)| *due);
+        let due = earliest.max(now + dice.span(longest / 16, longest));
+        pipe.push_back((due, packet));
+        Some(due)
+    }
+
+    pub fn receive(&mut self, now: Moment, route: Route) -> Option<Packet> {
+        if self.cuts.contains(&(route.from, route.to)) {
+            return None;
+        }
+        let (_, packet) = self.pipes.get_mut(&route)?.pop_front_if(|(due, _)| *due <= now)?;
+        Some(packet)
+    }
+
+    pub fn is_opening(&self, route: Route) -> bool {
+        let mut packets = self.pipes.get(&route).into_iter().flatten();
+        packets.any(|(_, packet)| matches!(packet, Packet::Open { .. }))
+    }
+
+    /// The pipes with overdue packets, held by a cut or by a receiver that was not reading.
+    pub fn backed_up(&self, now: Moment) -> Vec<Route> {
+        let overdue =
+            |pipe: &VecDeque<(Moment, Packet)>| pipe.front().is_some_and(|(due, _)| *due <= now);
+        self.pipes.iter().filter(|(_, pipe)| overdue(pipe)).map(|(route, _)| *route).collect()
+    }
+}

@@ -1,0 +1,163 @@
+//! A node's log thread and job threads: both finish late, and either may meet a failing disk.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use flotilla_disk::SimDisk;
+use flotilla_multiraft::{Job, JobKind, Release, describe_batch};
+use flotilla_types::{BatchNo, NodeId};
+use flotilla_wal::Wal;
+
+use crate::check::Pledges;
+use crate::coverage::Rare;
+use crate::dice::{Dice, us};
+use crate::driver::ProcessEvent;
+use crate::faults::Trap;
+use crate::machine::Ending;
+use crate::sim::Sim;
+use crate::trace::{Detail, trace};
+
+pub(crate) struct LogWriter {
+    wal: Wal,
+    /// Batches that wait for the next sync, each with what the host will rely on once it is durable.
+    queue: VecDeque<(Vec<Bytes>, Pledges)>,
+    /// For the sync that is under way.
+    syncing: Option<Pledges>,
+    release: Option<Release>,
+    pub syncs: u64,
+}
+
+impl LogWriter {
+    pub fn new(wal: Wal) -> LogWriter {
+        LogWriter { wal, queue: VecDeque::new(), syncing: None, release: None, syncs: 0 }
+    }
+
+    pub fn release(&mut self, release: Release) {
+        self.release = Some(release);
+    }
+
+    /// Leaves the sync that is under way, if any, done up to a random operation.
+    pub fn interrupt(&mut self, disk: &SimDisk, ending: Ending, dice: &mut Dice) -> bool {
+        if self.syncing.is_some() {
+            match ending {
+                Ending::Exit => disk.fail_after(dice.within(0..=2)),
+                Ending::PowerLoss => disk.cut_power_after(dice.within(0..=2)),
+            }
+            let _either_way = self.wal.sync();
+        }
+        self.syncing.is_some()
+    }
+}
+
+impl Sim {
+    pub(crate) fn append(&mut self, node: NodeId, no: BatchNo, parts: Vec<Bytes>) {
+        if self.trace.detail == Detail::Everything {
+            let records =
+                describe_batch(&parts.concat().into()).expect("the host reads its own batches");
+            trace!(self, Everything, "n{node} batch {no}: {}", records.join("; "));
+        }
+        self.trace.absorb((no, &parts));
+        let machine = &mut self.machines[node];
+        assert_eq!(no, machine.data.last_handed_out.next(), "batches are numbered without gaps");
+        machine.data.last_handed_out = no;
+        let process = machine.running();
+        process.log.queue.push_back((parts, Pledges::of(&process.host, no, &self.map)));
+        self.start_sync(node);
+    }
+
+    fn start_sync(&mut self, node: NodeId) {
+        let longest = self.machines[node].slow_disk.unwrap_or(self.shape.sync_time);
+        let log = &mut self.machines[node].running().log;
+        if log.syncing.is_some() || log.queue.is_empty() {
+            return;
+        }
+        for (parts, pledges) in log.queue.drain(..) {
+            log.wal.append(pledges.batch, &parts);
+            log.syncing = Some(pledges);
+        }
+        let delay = self.dice.span(longest / 4, longest);
+        self.plan(node, delay, ProcessEvent::Sync);
+    }
+
+    pub(crate) fn sync(&mut self, node: NodeId) {
+        let machine = &mut self.machines[node];
+        let log = &mut machine.running().log;
+        let pledges = log.syncing.take().expect("a sync is under way");
+        let oldest = log.wal.reader().oldest();
+        if let Some(Release { needed, wanted }) = log.release.take() {
+            log.wal.release(needed, wanted);
+        }
+        let outcome = log.wal.sync();
+        log.syncs += 1;
+        self.coverage.hit_if(log.wal.reader().oldest() > oldest, Rare::LogRecycled);
+        let batch = match outcome {
+            Ok(batch) => batch,
+            Err(_) if machine.disk_has_failed() => return self.spring_trap(node),
+            Err(error) => panic!("node {node} cannot write to a healthy disk: {error}"),
+        };
+        let (used, cap) = (machine.data.disk.used_bytes(), self.shape.log.cap_bytes);
+        assert!(used <= cap, "node {node}'s log takes {used} bytes, over its cap of {cap}");
+        machine.data.pledges = pledges;
+        if machine.disk_has_failed() {
+            // In the log's housekeeping, after the batch was safe.
+            return self.spring_trap(node);
+        }
+        trace!(self, Everything, "n{node} synced {batch}");
+        self.plan(node, us(30), ProcessEvent::Synced(batch));
+        self.start_sync(node);
+    }
+
+    pub(crate) fn start_job(&mut self, node: NodeId, job: Job) {
+        let machine = &mut self.machines[node];
+        let delay = self.dice.span(us(10), machine.slow_disk.unwrap_or(self.shape.job_time));
+        match job.kind() {
+            JobKind::Fetch => self.coverage.hit(Rare::ColdApply),
+            JobKind::Checkpoint => machine.running().checkpointing = true,
+            JobKind::Background => {}
+        }
+        self.plan(node, delay, ProcessEvent::Job(job));
+    }
+
+    pub(crate) fn run_job(&mut self, node: NodeId, job: Job) {
+        trace!(self, Everything, "n{node} runs a {:?} job", job.kind());
+        let machine = &mut self.machines[node];
+        let mut cut_power_after = false;
+        if matches!(job.kind(), JobKind::Checkpoint) {
+            match &mut machine.trap {
+                Some(Trap::CheckpointPowerCut { steps: 0, .. }) => return self.spring_trap(node),
+                Some(Trap::CheckpointPowerCut { steps: 1, .. }) => cut_power_after = true,
+                Some(Trap::CheckpointPowerCut { steps, .. }) => *steps -= 2,
+                _ => {}
+            }
+            machine.data.checkpoints += 1;
+            machine.running().checkpointing = cut_power_after;
+        }
+        let reader = machine.running().log.wal.reader();
+        match job.run(&machine.data.engine, &reader) {
+            Ok(_) if cut_power_after => self.spring_trap(node),
+            Ok(done) => {
+                let delay = self.dice.span(us(10), self.shape.job_time);
+                self.plan(node, delay, ProcessEvent::Done(done));
+            }
+            Err(error) => panic!("a job failed on node {node}'s healthy disk: {error}"),
+        }
+    }
+
+    pub fn disk_operations(&self, node: NodeId) -> u64 {
+        self.machines[node].data.disk.operations()
+    }
+
+    pub fn checkpoints(&self, node: NodeId) -> u64 {
+        self.machines[node].data.checkpoints
+    }
+
+    /// The size of the keys and values in its engine.
+    pub fn stored_bytes(&self, node: NodeId) -> u64 {
+        self.machines[node].data.engine.stored_bytes()
+    }
+
+    /// The oldest batch that a running node's log still holds.
+    pub fn oldest_batch(&self, node: NodeId) -> Option<BatchNo> {
+        Some(self.machines[node].process.as_ref()?.log.wal.reader().oldest())
+    }
+}

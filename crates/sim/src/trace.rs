@@ -1,0 +1,54 @@
+//! What a run prints, and the fingerprint that shows whether two runs were the same.
+
+use std::collections::BTreeMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use flotilla_types::{NodeId, ShardId};
+
+/// How much a run prints. It never changes what the run does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Detail {
+    Nothing,
+    /// Faults, crashes, maps, and changes of leader or membership.
+    Story,
+    /// Also every request, reply, frame, log record and job.
+    Everything,
+}
+
+pub(crate) struct Trace {
+    pub detail: Detail,
+    /// What was last printed about each replica.
+    pub views: BTreeMap<(NodeId, ShardId), Option<String>>,
+    fingerprint: DefaultHasher,
+}
+
+impl Trace {
+    pub fn new(detail: Detail) -> Trace {
+        Trace { detail, views: BTreeMap::new(), fingerprint: DefaultHasher::new() }
+    }
+
+    pub fn absorb(&mut self, value: impl Hash) {
+        value.hash(&mut self.fingerprint);
+    }
+
+    pub fn fingerprint(&self) -> u64 {
+        self.fingerprint.finish()
+    }
+}
+
+macro_rules! trace {
+    ($sim:expr, $detail:ident, $($text:tt)*) => {
+        if $sim.trace.detail >= $crate::Detail::$detail {
+            println!("{:10.6} {}", $sim.agenda.now().0 as f64 / 1e6, format_args!($($text)*));
+        }
+    };
+}
+pub(crate) use trace;
+
+impl Detail {
+    /// For story tests: `FLOTILLA_SIM_TRACE=story` or `everything`.
+    pub(crate) fn from_environment() -> Detail {
+        let name = std::env::var("FLOTILLA_SIM_TRACE").unwrap_or_default();
+        clap::ValueEnum::from_str(&name, true).unwrap_or(Detail::Nothing)
+    }
+}

@@ -1,0 +1,244 @@
+//! The awkward failures. Half the shards are idle in each, and must fail over all the same.
+
+use flotilla_sim::{Fault, Quality, Rare, Shape, Sim, ms, secs};
+use flotilla_types::{Error, NodeId, ShardId};
+
+use crate::{ROOM, append, cast, leaders_on, tell};
+
+fn five_nodes() -> Shape {
+    Shape::plain(5, 20)
+}
+
+/// Every shard takes writes within 5 s of the fault, and healing it causes no election.
+fn survives(fault: impl Fn(&Sim, [NodeId; 3]) -> Fault) {
+    tell(five_nodes(), |sim| {
+        sim.start_load();
+        sim.run_for(ms(500));
+        let fault = sim.inject(fault(sim, cast(sim, ROOM)));
+        assert!(sim.expect_progress(), "every shard keeps a majority");
+        sim.expect_no_election(|sim| {
+            sim.heal(&fault);
+            sim.run_for(secs(5));
+        });
+    });
+}
+
+#[test]
+fn shards_resume_after_their_leader_is_killed() {
+    survives(|_, [leader, ..]| Fault::Kill(leader));
+}
+
+#[test]
+fn shards_resume_after_their_leader_loses_power() {
+    survives(|_, [leader, ..]| Fault::PowerLoss(leader));
+}
+
+#[test]
+fn shards_resume_when_clients_reach_a_leader_that_its_peers_cannot() {
+    survives(|sim, [leader, ..]| sim.isolation(leader));
+}
+
+#[test]
+fn shards_resume_when_their_leader_hears_nobody() {
+    survives(|sim, [leader, ..]| Fault::one_way(&sim.nodes(), &[leader]));
+}
+
+#[test]
+fn shards_resume_when_nobody_hears_their_leader() {
+    survives(|sim, [leader, ..]| Fault::one_way(&[leader], &sim.nodes()));
+}
+
+#[test]
+fn shards_resume_when_their_leaders_disk_hangs() {
+    survives(|_, [leader, ..]| Fault::HungDisk(leader));
+}
+
+#[test]
+fn shards_carry_on_when_a_followers_disk_hangs() {
+    survives(|_, [_, follower, _]| Fault::HungDisk(follower));
+}
+
+#[test]
+fn shards_carry_on_when_their_leaders_disk_is_slow() {
+    survives(|_, [leader, ..]| Fault::SlowDisk(leader, secs(3)));
+}
+
+#[test]
+fn shards_carry_on_when_a_followers_disk_is_slow() {
+    survives(|_, [_, follower, _]| Fault::SlowDisk(follower, secs(3)));
+}
+
+#[test]
+fn a_leader_that_hears_one_follower_keeps_leading() {
+    tell(Shape::plain(3, 6), |sim| {
+        let [leader, _, unheard] = cast(sim, ROOM);
+        sim.start_load();
+        sim.expect_no_election(|sim| {
+            sim.inject(Fault::partition(&[leader], &[unheard]));
+            assert!(sim.expect_progress());
+            sim.run_for(secs(10));
+        });
+    });
+}
+
+#[test]
+fn a_pause_of_any_length_gives_no_stale_answer() {
+    for pause in [ms(10), ms(600), ms(800), secs(2), secs(90)] {
+        tell(Shape::plain(3, 2), |sim| {
+            let [leader, ..] = cast(sim, ROOM);
+            let fault = sim.inject(Fault::Pause(leader));
+            let write = sim.new_append(ROOM, "while it slept");
+            for _ in 0..10 {
+                sim.run_for(pause / 10);
+                sim.send_to(sim.leader(ROOM).unwrap_or(leader), write);
+                sim.ask(leader, sim.whole_log(ROOM));
+            }
+            sim.heal(&fault);
+        });
+    }
+}
+
+#[test]
+fn a_deposed_leader_that_has_not_noticed_answers_no_read() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        sim.inject(sim.isolation(leader));
+        sim.inject(Fault::Reset(b, leader));
+        sim.inject(Fault::Reset(c, leader));
+        assert!(sim.run_until(ms(5), secs(5), |sim| sim.leader(ROOM) != Some(leader)));
+        let write = sim.new_append(ROOM, "news");
+        sim.send_to(sim.leader(ROOM).unwrap(), write);
+        assert!(sim.run_until(ms(5), secs(1), |sim| sim.is_acknowledged(write)));
+        sim.ask(leader, sim.whole_log(ROOM));
+        sim.run_for(secs(1));
+    });
+}
+
+#[test]
+fn a_leader_without_a_quorum_stops_accepting_work() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [_, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::PowerLoss(b));
+        sim.inject(Fault::PowerLoss(c));
+        sim.run_for(secs(2));
+        let write = sim.new_append(ROOM, "refused");
+        assert!(sim.call(write).is_err_and(|error| error != Error::Interrupted));
+        assert!(sim.read(sim.whole_log(ROOM)).is_err());
+        sim.heal_all();
+        assert!(sim.read_log(ROOM).is_empty());
+    });
+}
+
+#[test]
+fn a_flapping_node_does_not_keep_shards_down() {
+    for period in [ms(100), ms(800), secs(2)] {
+        tell(five_nodes(), |sim| {
+            let [flapper, ..] = cast(sim, ROOM);
+            sim.start_load();
+            for _ in 0..8 {
+                let (cut, since) = (sim.inject(sim.isolation(flapper)), sim.now());
+                sim.run_for(period);
+                sim.heal(&cut);
+                append(sim, ROOM, "still here");
+                assert!(sim.now() - since < secs(5));
+                sim.run_for(period);
+            }
+        });
+    }
+}
+
+#[test]
+fn every_shard_survives_the_loss_of_a_rack() {
+    tell(Shape { racks: 3, ..Shape::plain(9, 30) }, |sim| {
+        sim.start_load();
+        let rack = sim.map().nodes().iter().filter(|node| node.rack == "rack-1");
+        for node in rack.map(|node| node.id).collect::<Vec<_>>() {
+            sim.inject(Fault::PowerLoss(node));
+        }
+        assert!(sim.expect_progress(), "racks keep replicas apart");
+    });
+}
+
+#[test]
+fn shards_fail_over_and_nodes_restart_while_the_directory_is_down() {
+    tell(Shape::plain(9, 30), |sim| {
+        let [a, b, c] = cast(sim, ShardId::DIRECTORY);
+        sim.start_load();
+        sim.inject(Fault::Kill(a));
+        sim.inject(Fault::PowerLoss(b));
+        sim.expect_progress();
+        assert_eq!(sim.leader(ShardId::DIRECTORY), None);
+
+        let other = sim.nodes().into_iter().find(|node| ![a, b, c].contains(node)).unwrap();
+        let restart = sim.inject(Fault::Kill(other));
+        sim.expect_progress();
+        sim.heal(&restart);
+        sim.expect_progress();
+        assert!(sim.coverage().count(Rare::PromiseChecked) > 0);
+    });
+}
+
+#[test]
+fn any_two_replicas_resume_after_every_node_loses_power() {
+    for absent in 1..=3 {
+        tell(Shape::plain(3, 6), |sim| {
+            sim.burst(100, ms(500));
+            sim.run_for(ms(400));
+            sim.cut_power_everywhere();
+            for node in (1..=3).filter(|node| *node != absent) {
+                sim.heal(&Fault::PowerLoss(NodeId(node)));
+            }
+            assert!(sim.expect_progress());
+        });
+    }
+}
+
+#[test]
+fn sigterm_hands_leadership_over_without_an_election() {
+    tell(five_nodes(), |sim| {
+        let [leaving, ..] = cast(sim, ROOM);
+        sim.start_load();
+        sim.expect_no_election(|sim| {
+            sim.inject(Fault::Retire(leaving));
+            sim.run_for(ms(100));
+            assert_eq!(leaders_on(sim, leaving), 0);
+            assert!(sim.expect_progress());
+        });
+    });
+}
+
+#[test]
+fn a_lost_nodes_leadership_is_spread_over_the_survivors_and_then_returns() {
+    tell(Shape::plain(5, 100), |sim| {
+        let before = leaders_on(sim, NodeId(1));
+        let crash = sim.inject(Fault::PowerLoss(NodeId(1)));
+        sim.run_for(secs(10));
+        assert!((2..=5).all(|node| leaders_on(sim, NodeId(node)) <= 101 * 5 / 4 / 4));
+        sim.heal(&crash);
+        assert!(sim.run_until(ms(100), secs(30), |sim| leaders_on(sim, NodeId(1)) == before));
+    });
+}
+
+#[test]
+fn dropped_frames_are_repaired() {
+    tell(Shape::plain(3, 6), |sim| {
+        let lossy = Quality { live_delay: ms(2), bulk_delay: ms(2), loss: 0.2 };
+        for node in sim.nodes() {
+            sim.inject(Fault::BadNetwork(node, lossy));
+        }
+        (0..30).for_each(|_| append(sim, ROOM, "through the noise"));
+    });
+}
+
+#[test]
+fn overload_is_refused_and_causes_no_election() {
+    // Checkpoints cannot keep up.
+    let shape = Shape { largest_value_bytes: 8 << 10, job_time: ms(400), ..Shape::plain(3, 2) };
+    tell(shape, |sim| {
+        sim.expect_no_election(|sim| {
+            sim.burst(5000, secs(5));
+            sim.run_for(secs(6));
+        });
+        assert!(sim.coverage().count(Rare::Overloaded) > 0);
+    });
+}

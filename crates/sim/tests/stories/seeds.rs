@@ -1,0 +1,22 @@
+//! A sample of the improvised runs. `flotilla-sim run` does many more.
+
+use flotilla_sim::{Detail, Seed, run_seed};
+
+#[test]
+fn no_seed_breaks_a_promise() {
+    const THREADS: u64 = 4;
+    std::thread::scope(|scope| {
+        for first in 0..THREADS {
+            let seeds = (first..300).step_by(THREADS as usize);
+            scope.spawn(|| seeds.for_each(|seed| _ = run_seed(Seed(seed), Detail::Nothing)));
+        }
+    });
+}
+
+#[test]
+fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
+    for seed in (1000..1020).map(Seed) {
+        let traced = std::thread::spawn(move || run_seed(seed, Detail::Story));
+        assert_eq!(run_seed(seed, Detail::Nothing), traced.join().unwrap(), "{seed:?}");
+    }
+}
