@@ -9,7 +9,7 @@ use flotilla_placement::NodeState;
 use flotilla_types::{NodeId, ShardId};
 
 use crate::control::Change;
-use crate::coverage::{Coverage, Rare};
+use crate::coverage::Coverage;
 use crate::dice::{Dice, Seed, ms, secs, us};
 use crate::faults::{Fault, Trap};
 use crate::network::Quality;
@@ -116,7 +116,7 @@ impl Sim {
             self.note_rebuilt();
         }
         if self.dice.chance(0.6) && self.expect_progress() {
-            self.expect_a_quiet_return();
+            self.bring_back_a_lone_absentee();
         }
         for fault in self.faults.clone() {
             if self.dice.chance(0.8) {
@@ -127,7 +127,7 @@ impl Sim {
     }
 
     /// If all that is wrong is that one node is away, its return must not cause an election.
-    fn expect_a_quiet_return(&mut self) {
+    fn bring_back_a_lone_absentee(&mut self) {
         let away = match self.faults[..] {
             [
                 Fault::Kill(node)
@@ -143,11 +143,7 @@ impl Sim {
             _ => return,
         };
         if self.nodes().into_iter().all(|node| node == away || self.is_healthy(node)) {
-            self.expect_no_election(|sim| {
-                sim.heal_all();
-                sim.run_for(secs(2));
-            });
-            self.coverage.hit(Rare::ReturnChecked);
+            self.expect_quiet_return(away);
         }
     }
 

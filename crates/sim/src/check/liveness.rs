@@ -14,6 +14,8 @@ use crate::trace::trace;
 const PROMISE: Duration = secs(5);
 /// Probing sooner could reach a leader that is about to be lost, and so prove nothing.
 const FIRST_PROBE: Duration = secs(3);
+/// The share of its frames that a leader may lose, and still be held to the promise.
+const SLIGHT_LOSS: f64 = 0.02;
 const SETTLE_LIMIT: Duration = secs(60);
 const QUIET_SPELL: Duration = secs(2);
 
@@ -67,6 +69,21 @@ impl Sim {
         );
     }
 
+    /// Heals every fault, and checks that the return of `node` deposes no leader.
+    ///
+    /// Raft allows one exception: a node that left in the middle of a real election has a later term.
+    pub fn expect_quiet_return(&mut self, node: NodeId) {
+        self.heal_all();
+        let is_ahead = |shard| {
+            let term = |node| Some(self.host(node)?.pledge(shard)?.term);
+            term(node) > self.leader(shard).and_then(term)
+        };
+        if !self.map.shards().any(is_ahead) {
+            self.expect_no_election(|sim| sim.run_for(secs(2)));
+            self.coverage.hit(Rare::ReturnChecked);
+        }
+    }
+
     pub(crate) fn is_healthy(&self, node: NodeId) -> bool {
         let machine = &self.machines[node];
         machine.process.as_ref().is_some_and(|process| process.retire_by.is_none())
@@ -91,8 +108,16 @@ impl Sim {
         let has_room = members.iter().all(|node| !self.machines[*node].full_disk);
         let can_spare_one = self.shape.nodes >= 3;
         has_room
+            && !self.has_lossy_leader(shard)
             && (works_without(None)
                 || can_spare_one && members.iter().any(|node| works_without(Some(*node))))
+    }
+
+    /// A node that loses frames at random has neither failed nor is it connected. While it leads, or
+    /// is about to again, how long a write takes is a matter of luck.
+    fn has_lossy_leader(&self, shard: ShardId) -> bool {
+        let mut leaders = self.leader(shard).into_iter().chain([self.map.replicas(shard)[0]]);
+        leaders.any(|node| self.network.degraded.get(&node).is_some_and(|it| it.loss > SLIGHT_LOSS))
     }
 
     /// Runs until every shard is on the nodes that the map names, caught up, and led by the first of them.
