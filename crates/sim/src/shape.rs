@@ -29,6 +29,7 @@ pub struct Shape {
     pub sync_time: Duration,
     /// The longest that a job or a lookup waits to run, and then to report.
     pub job_time: Duration,
+    pub checkpoint_time: Duration,
     /// The longest that an input waits for a turn.
     pub turn_time: Duration,
     /// The longest that a new map takes to reach a node.
@@ -62,6 +63,7 @@ impl Shape {
             link_timeouts: 0.0,
             sync_time: ms(2),
             job_time: ms(5),
+            checkpoint_time: ms(5),
             turn_time: us(200),
             map_delay: ms(200),
             clock_skew: ms(100),
@@ -94,6 +96,7 @@ impl Shape {
             link_timeouts: dice.pick(&[0.0, 0.02, 0.3]),
             sync_time: dice.span(us(200), ms(30)),
             job_time: dice.span(us(100), ms(60)),
+            checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
             map_delay: dice.span(ms(1), secs(2)),
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),

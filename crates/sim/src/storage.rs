@@ -109,12 +109,14 @@ impl Sim {
 
     pub(crate) fn start_job(&mut self, node: NodeId, job: Job) {
         let machine = &mut self.machines[node];
-        let delay = self.dice.span(us(10), machine.slow_disk.unwrap_or(self.shape.job_time));
-        match job.kind() {
-            JobKind::Fetch => self.coverage.hit(Rare::ColdApply),
-            JobKind::Checkpoint => machine.running().checkpointing = true,
-            JobKind::Background => {}
-        }
+        let is_checkpoint = job.kind() == JobKind::Checkpoint;
+        self.coverage.hit_if(job.kind() == JobKind::Fetch, Rare::ColdApply);
+        machine.running().checkpointing |= is_checkpoint;
+        let (shortest, longest) = match self.shape.checkpoint_time {
+            longest if is_checkpoint => (longest / 4, longest),
+            _ => (us(10), self.shape.job_time),
+        };
+        let delay = self.dice.span(shortest, machine.slow_disk.unwrap_or(longest));
         self.plan(node, delay, ProcessEvent::Job(job));
     }
 
