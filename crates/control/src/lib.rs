@@ -26,7 +26,7 @@ pub use admin::{Admin, AdminError};
 pub use control::{Control, ControlError, Settings};
 pub use init::{Founded, InitError, InitOptions, init};
 pub use local::LocalNode;
-pub use seat::{MEMBERSHIP_FILE, Membership, founding_map, stored_map};
+pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};
 
 use flotilla_proto::internal::v1 as wire;
 

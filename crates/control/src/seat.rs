@@ -21,7 +21,7 @@ use tokio::sync::watch;
 use crate::{ControlError, wire};
 
 pub const MEMBERSHIP_FILE: &str = "membership";
-const FOUNDING_FILE: &str = "founding";
+pub const FOUNDING_FILE: &str = "founding";
 const FORMAT: u8 = 1;
 /// Whoever is further behind than this many deltas gets the whole map.
 const RECENT_DELTAS: usize = 32;

@@ -14,7 +14,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use flotilla_control::{ControlError, MEMBERSHIP_FILE, stored_map};
+use flotilla_control::{ControlError, FOUNDING_FILE, MEMBERSHIP_FILE, stored_map};
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_types::{BatchNo, Life, ShardId};
 use flotilla_witness::{Custody, CustodyError, SET_ASIDE, Safeguards, StampFiles, Suspicion};
@@ -112,7 +112,8 @@ pub fn condemn(disk: &RealDisk) -> Result<(), DataDirError> {
 
 fn set_aside(disk: &RealDisk) -> Result<(), DataDirError> {
     condemn(disk)?;
-    let mut names = DATA.to_vec();
+    // A new life founds nothing.
+    let mut names = [&DATA[..], &[FOUNDING_FILE]].concat();
     if let Err(ControlError::Damaged(_)) = stored_map(disk) {
         names.push(MEMBERSHIP_FILE);
     }
