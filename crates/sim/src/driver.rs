@@ -105,6 +105,7 @@ impl Sim {
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         self.wake(node, self.now() + idle);
         self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
+        assert_eq!(out.convicted, None, "node {node} was convicted, though its disk is honest");
         self.count(node);
         if self.trace.detail >= Detail::Story {
             self.trace_replicas(node);

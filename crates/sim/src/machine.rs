@@ -225,15 +225,20 @@ impl Sim {
     pub(crate) fn end(&mut self, node: NodeId, ending: Ending) {
         trace!(self, Story, "n{node} ends: {ending:?}");
         self.disturbed_at = self.now();
+        // The last sync is interrupted at a point of our choosing, not the trap's.
+        let is_syncing = self.machines[node].process.as_ref().is_some_and(|it| it.log.is_syncing());
+        if is_syncing {
+            self.disarm(node);
+        }
         let machine = &mut self.machines[node];
         machine.paused = false;
         if let Some(mut process) = machine.process.take() {
-            let was_syncing = process.log.interrupt(&machine.data.disk, ending, &mut self.dice);
-            self.coverage.hit_if(was_syncing, Rare::CrashDuringSync);
+            process.log.interrupt(&machine.data.disk, ending, &mut self.dice);
+            self.coverage.hit_if(is_syncing, Rare::CrashDuringSync);
             self.coverage.hit_if(process.checkpointing, Rare::CrashDuringCheckpoint);
             self.coverage
                 .hit_if(process.host.report().catch_up.is_some(), Rare::CrashDuringCatchUp);
-            if was_syncing {
+            if is_syncing {
                 self.disarm(node);
             }
             if ending == Ending::Exit {

@@ -37,14 +37,17 @@ impl LogWriter {
     }
 
     /// Leaves the sync that is under way, if any, done up to a random operation.
-    pub fn interrupt(&mut self, disk: &SimDisk, ending: Ending, dice: &mut Dice) -> bool {
-        if self.syncing.is_some() {
+    pub fn interrupt(&mut self, disk: &SimDisk, ending: Ending, dice: &mut Dice) {
+        if self.is_syncing() {
             match ending {
                 Ending::Exit => disk.fail_after(dice.within(0..=2)),
                 Ending::PowerLoss => disk.cut_power_after(dice.within(0..=2)),
             }
             let _either_way = self.wal.sync();
         }
+    }
+
+    pub fn is_syncing(&self) -> bool {
         self.syncing.is_some()
     }
 }

@@ -13,6 +13,9 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
     let mut input = Decoder(payload);
     let mut lines = Vec::new();
     if channel == Channel::Live {
+        let (stamp, frame) = flotilla_witness::split_frame(payload)?;
+        let Some(frame) = frame else { return Ok(vec![format!("greets you, and holds {stamp}")]) };
+        input = Decoder(frame);
         let header = LiveHeader::decode(&mut input)?;
         let health = header.beat.health;
         lines.extend((!header.hears_you).then(|| "does not hear you".into()));
