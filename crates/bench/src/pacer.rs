@@ -7,10 +7,9 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create,
     timerfd_settime,
 };
-use tokio::io::AsyncReadExt;
 use tokio::net::unix::pipe;
 
-/// A timer file, which reads like a pipe that yields eight bytes when the time is up.
+/// A timer file, which Tokio watches as if it were a pipe: it is readable when the time is up.
 pub struct Pacer(pipe::Receiver);
 
 impl Pacer {
@@ -28,9 +27,12 @@ impl Pacer {
         Ok(())
     }
 
-    /// Cancel safe.
-    pub async fn expired(&mut self) -> io::Result<()> {
-        // A short read tells Tokio that there is no more, so it yields before the next round.
-        self.0.read(&mut [0; 16]).await.map(drop)
+    /// Cancel safe. Tokio learns of the next expiry only by polling, so however far behind a thread
+    /// falls, its sockets get a turn between two rounds.
+    pub async fn expired(&self) -> io::Result<()> {
+        self.0.readable().await?;
+        // Clears the readiness. There is no need to read: `set` resets the timer.
+        let _ = self.0.try_io(|| Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        Ok(())
     }
 }

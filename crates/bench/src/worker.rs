@@ -107,7 +107,7 @@ impl<'a> Worker<'a> {
     }
 
     pub async fn run(mut self, start: Instant, progress: &Progress) -> anyhow::Result<Outcome> {
-        let mut pacer = Pacer::new()?;
+        let pacer = Pacer::new()?;
         pacer.set(Duration::ZERO)?;
         let (mut completions, mut deliveries) = (Vec::new(), Vec::new());
         loop {
