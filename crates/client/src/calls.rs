@@ -1,6 +1,6 @@
 //! The calls that have been submitted and have not finished.
 
-use flotilla_proto::v1;
+use bytes::Bytes;
 use flotilla_types::{Error, NodeId, ShardId};
 use slab::Slab;
 use tokio::time::Instant;
@@ -26,8 +26,8 @@ pub enum Place {
 
 pub struct Call<T> {
     pub token: T,
-    pub request: v1::call::Request,
-    pub bytes: usize,
+    /// A `v1::Call`.
+    pub encoded: Bytes,
     pub shard: ShardId,
     pub deadline: Instant,
     pub place: Place,
@@ -73,12 +73,13 @@ impl<T> Calls<T> {
         self.bytes
     }
 
-    pub fn insert(&mut self, call: Call<T>) -> Tag {
+    pub fn insert(&mut self, make: impl FnOnce(Tag) -> Call<T>) -> Tag {
         let slot = self.slots.vacant_entry();
         assert!(slot.key() < MOST_CALLS, "the pipeline admits no more than this");
         self.serial += 1;
-        self.bytes += call.bytes;
         let tag = Tag(self.serial << SLOT_BITS | slot.key() as u64);
+        let call = make(tag);
+        self.bytes += call.encoded.len();
         slot.insert((tag, call));
         tag
     }
@@ -89,7 +90,7 @@ impl<T> Calls<T> {
     }
 
     pub fn remove(&mut self, tag: Tag) -> Option<Call<T>> {
-        self.bytes -= self.get(tag)?.bytes;
+        self.bytes -= self.get(tag)?.encoded.len();
         let (_, call) = self.slots.remove(tag.slot());
         if self.slots.is_empty() {
             // Forgets the free slots, so that scans are short again after a burst.

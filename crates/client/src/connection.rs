@@ -3,14 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_proto::v1::store_client::StoreClient;
-use flotilla_proto::v1::{RoutesReply, StreamReply, StreamRequest};
+use bytes::Bytes;
+use flotilla_proto::v1::{RoutesReply, StreamReply};
 use flotilla_proto::{MAX_MESSAGE_BYTES, metadata};
 use flotilla_types::{ClusterId, NodeId};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
+use tonic::client::Grpc;
+use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Endpoint;
+use tonic_prost::ProstCodec;
 
 use crate::retry::backoff;
 
@@ -20,6 +23,16 @@ const SEND_QUEUE: usize = 16;
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(5);
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
+
+/// `v1::StreamRequest`, with each call already encoded. The bytes on the wire are the same, and a
+/// call that is kept for retries is then one buffer instead of four.
+#[derive(prost::Message)]
+pub struct StreamRequest {
+    #[prost(uint32, tag = 1)]
+    pub timeout_ms: u32,
+    #[prost(bytes = "bytes", repeated, tag = 2)]
+    pub calls: Vec<Bytes>,
+}
 
 /// What the pipeline hears from its tasks. A node's events arrive in order.
 pub enum Event {
@@ -61,8 +74,11 @@ impl Connection {
         let (requests, queue) = mpsc::channel(SEND_QUEUE);
         requests.try_send(StreamRequest::default()).ok()?;
         let channel = self.endpoint.connect().await.ok()?;
-        let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let call = store.stream(metadata::pinned(ReceiverStream::new(queue), self.cluster));
+        let mut store = Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+        store.ready().await.ok()?;
+        let request = metadata::pinned(ReceiverStream::new(queue), self.cluster);
+        let path = PathAndQuery::from_static("/flotilla.v1.Store/Stream");
+        let call = store.streaming(request, path, ProstCodec::default());
         let mut replies = timeout(GIVE_UP_AFTER, call).await.ok()?.ok()?.into_inner();
 
         let mut unannounced = Some(requests);

@@ -7,7 +7,6 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_proto::v1::{self, StreamRequest};
 use flotilla_types::NodeId;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
@@ -15,7 +14,7 @@ use tokio::time::Instant;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::calls::{Calls, Place, Tag};
-use crate::connection::{Connection, GIVE_UP_AFTER};
+use crate::connection::{Connection, GIVE_UP_AFTER, StreamRequest};
 
 /// A node that owes replies is pinged after this much quiet.
 const BUSY_PING_AFTER: Duration = Duration::from_millis(100);
@@ -186,9 +185,9 @@ fn next_message<T>(
             continue;
         };
         call.place = Place::Sent(node, now);
-        bytes += call.bytes;
+        bytes += call.encoded.len();
         deadline = deadline.max(call.deadline);
-        batch.push(v1::Call { tag: tag.0, request: Some(call.request.clone()) });
+        batch.push(call.encoded.clone());
     }
     let timeout_ms = (deadline - now).as_millis().clamp(1, u32::MAX.into()) as u32;
     StreamRequest { timeout_ms, calls: batch }

@@ -20,6 +20,7 @@ use flotilla_proto::v1::{self, StreamReply};
 use flotilla_proto::{Request, Response};
 use flotilla_types::{Error, NodeId, ShardId};
 use foldhash::HashMap;
+use prost::Message;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout_at};
 
@@ -123,11 +124,9 @@ impl<T> Pipeline<T> {
         let now = Instant::now();
         let shard = self.routes().shard_of(request.partition());
         let is_write = matches!(request, Request::Write(_));
-        let request = v1::call::Request::from(request);
-        let tag = self.calls.insert(Call {
+        let tag = self.calls.insert(|tag| Call {
             token,
-            bytes: request.encoded_len(),
-            request,
+            encoded: v1::Call { tag: tag.0, request: Some(request.into()) }.encode_to_vec().into(),
             shard,
             deadline: now + self.options.timeout,
             place: Place::Held,

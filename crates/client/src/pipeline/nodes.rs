@@ -3,7 +3,7 @@
 use std::collections::hash_map::Entry;
 use std::time::Duration;
 
-use flotilla_proto::v1::{RoutesReply, StreamRequest};
+use flotilla_proto::v1::RoutesReply;
 use flotilla_types::{NodeId, ShardId};
 use foldhash::HashMap;
 use rand::seq::IteratorRandom;
@@ -11,7 +11,7 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::calls::{Calls, Tag};
-use crate::connection::{Connection, Event};
+use crate::connection::{Connection, Event, StreamRequest};
 use crate::link::Link;
 use crate::routes::fetch;
 use crate::{Options, Routes};
