@@ -1,0 +1,204 @@
+//! Node processes that a test can kill and restart.
+
+use std::fs::{self, OpenOptions};
+use std::net::Ipv4Addr;
+use std::path::PathBuf;
+use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use flotilla_client::{Client, Options};
+use flotilla_control::Admin;
+use flotilla_types::NodeId;
+use rustix::process::{Pid, Signal, kill_process};
+use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::{BINARY, Outcome, PATIENCE, eventually, run};
+
+/// Nodes are named by their index, which need not be their id.
+pub struct Cluster {
+    dir: TempDir,
+    /// Each cluster has a loopback address of its own, so no port is ever contested.
+    host: Ipv4Addr,
+    processes: Vec<Option<Child>>,
+}
+
+impl Cluster {
+    /// Three nodes with eight shards, all of them whole.
+    pub async fn start() -> Cluster {
+        Cluster::with_config("").await
+    }
+
+    pub async fn with_config(config: &str) -> Cluster {
+        let mut cluster = Cluster::stopped(3, config);
+        cluster.restart_all();
+        cluster.run("init --shards 8 --nodes 3").await.text();
+        cluster.await_whole().await;
+        cluster
+    }
+
+    pub fn stopped(nodes: usize, config: &str) -> Cluster {
+        static CLUSTERS: AtomicU32 = AtomicU32::new(1);
+        let unique =
+            (std::process::id() % 60_000 + 256) << 8 | CLUSTERS.fetch_add(1, Ordering::Relaxed);
+        let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        fs::write(dir.path().join("config.toml"), config).unwrap();
+        let processes = (0..nodes).map(|_| None).collect();
+        Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes }
+    }
+
+    pub fn nodes(&self) -> std::ops::Range<usize> {
+        0..self.processes.len()
+    }
+
+    pub fn addr(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 27_400 + 2 * node)
+    }
+
+    pub fn http(&self, node: usize) -> String {
+        format!("{}:{}", self.host, 27_401 + 2 * node)
+    }
+
+    pub fn addrs(&self) -> Vec<String> {
+        self.nodes().map(|node| self.addr(node)).collect()
+    }
+
+    pub fn data_dir(&self, node: usize) -> PathBuf {
+        self.dir.path().join(format!("node-{node}"))
+    }
+
+    fn log(&self, node: usize) -> PathBuf {
+        self.data_dir(node).with_extension("log")
+    }
+
+    fn command(&self, node: usize, data_dir_of: usize) -> Command {
+        let (addr, http, join) = (self.addr(node), self.http(node), self.addrs().join(","));
+        let mut command = Command::new(BINARY);
+        command
+            .current_dir(&self.dir)
+            .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
+        command.args(["--config", "config.toml", "--data-dir"]).arg(self.data_dir(data_dir_of));
+        command
+    }
+
+    /// Runs a node that is expected to refuse to start.
+    pub async fn try_node(&self, node: usize, data_dir_of: usize) -> Outcome {
+        super::finish(self.command(node, data_dir_of).into()).await
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        assert!(self.processes[node].is_none(), "node {node} is running");
+        let log = OpenOptions::new().create(true).append(true).open(self.log(node)).unwrap();
+        let mut command = self.command(node, node);
+        self.processes[node] =
+            Some(command.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+    }
+
+    pub fn restart_all(&mut self) {
+        self.nodes().for_each(|node| self.restart(node));
+    }
+
+    /// Fails if the node has exited by itself.
+    pub fn signal(&mut self, node: usize, signal: Signal) {
+        let process = self.processes[node].as_mut().expect("the node was started");
+        assert_eq!(process.try_wait().unwrap(), None, "node {node} exited");
+        kill_process(Pid::from_child(process), signal).unwrap();
+    }
+
+    /// `kill -9`, for all of `nodes` at once.
+    pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize> + Clone) {
+        nodes.clone().into_iter().for_each(|node| self.signal(node, Signal::KILL));
+        nodes.into_iter().for_each(|node| _ = self.processes[node].take().unwrap().wait());
+    }
+
+    /// SIGTERM, after which the node must exit cleanly.
+    pub async fn stop(&mut self, node: usize) {
+        self.signal(node, Signal::TERM);
+        let process = self.processes[node].as_mut().unwrap();
+        eventually("the node exits", async || process.try_wait().unwrap().is_some()).await;
+        assert!(self.processes[node].take().unwrap().wait().unwrap().success());
+    }
+
+    pub async fn client(&self) -> Client {
+        Client::connect(&self.addrs(), Options { timeout: PATIENCE, ..Options::default() })
+            .await
+            .unwrap()
+    }
+
+    /// Runs a client command, patiently unless it has a timeout of its own.
+    pub async fn run(&self, line: &str) -> Outcome {
+        let timeout = if line.contains("--timeout") {
+            String::new()
+        } else {
+            format!(" --timeout {PATIENCE:?}")
+        };
+        run(&format!("{line} --addr {}{timeout}", self.addrs().join(","))).await
+    }
+
+    pub fn admin(&self) -> Admin {
+        Admin::new(self.addrs(), PATIENCE)
+    }
+
+    /// Waits until every node is up and every shard has a leader and all its replicas.
+    pub async fn await_whole(&self) {
+        eventually("the cluster is whole", async || {
+            let status = self.admin().status().await.unwrap();
+            status.nodes.iter().all(|node| node.up)
+                && status.leaderless == 0
+                && status.under_replicated == 0
+        })
+        .await;
+    }
+
+    pub async fn id(&self, node: usize) -> NodeId {
+        let seats = self.admin().status().await.unwrap().nodes;
+        NodeId(seats.iter().find(|seat| seat.addr == self.addr(node)).unwrap().id)
+    }
+
+    /// The node that acknowledges a write of the key `probe` in `partition`.
+    pub async fn leader_of(&self, partition: &str) -> usize {
+        let seats = self.admin().status().await.unwrap().nodes;
+        let written = self.run(&format!("put {partition} probe 1 --json")).await.json();
+        let leader = seats.iter().find(|seat| seat.id == written["leader"]).unwrap();
+        self.addrs().iter().position(|addr| *addr == leader.addr).unwrap()
+    }
+
+    /// The whole response, status line included. Empty if the node does not answer.
+    pub async fn http_get(&self, node: usize, path: &str) -> String {
+        let mut response = String::new();
+        if let Ok(mut stream) = TcpStream::connect(self.http(node)).await {
+            _ = stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes()).await;
+            _ = stream.read_to_string(&mut response).await;
+        }
+        response
+    }
+
+    pub async fn metric(&self, node: usize, name: &str) -> u64 {
+        let page = self.http_get(node, "/metrics").await;
+        let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
+        value.unwrap_or_else(|| panic!("node {node} has no metric {name}")).parse().unwrap()
+    }
+}
+
+impl Drop for Cluster {
+    /// Shows the nodes' logs if the test failed, and fails it if a node exited by itself.
+    fn drop(&mut self) {
+        let mut exits = Vec::new();
+        for (node, process) in self.processes.iter_mut().enumerate() {
+            let Some(process) = process else { continue };
+            exits.extend(process.try_wait().unwrap().map(|status| (node, status)));
+            _ = process.kill();
+            _ = process.wait();
+        }
+        if std::thread::panicking() || !exits.is_empty() {
+            for node in self.nodes() {
+                eprintln!(
+                    "--- node {node}\n{}",
+                    fs::read_to_string(self.log(node)).unwrap_or_default()
+                );
+            }
+            assert!(std::thread::panicking(), "nodes exited: {exits:?}");
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! Flotilla as its users meet it: real processes, sockets and disks.
+//!
+//! Nothing here is timed. Tests wait for what should happen, with patience enough for a busy machine.
+
+mod bad_input;
+mod commands;
+mod failures;
+mod harness;
+mod local;
+mod shared_log;

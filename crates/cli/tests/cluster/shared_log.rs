@@ -1,0 +1,161 @@
+//! A log so small that it is recycled all the time.
+
+use std::os::unix::fs::FileExt;
+
+use flotilla_proto::v1::change_nodes_request::Action;
+
+use crate::harness::{Cluster, Load, append, eventually, read_all, run};
+
+const CAP_BYTES: u64 = 4 << 20;
+const TINY_LOG: &str = "log_cap = '4 MiB'";
+
+/// Writes more than `bytes` to every node, checking all the while that `node` keeps to its cap.
+async fn churn(cluster: &Cluster, load: &Load, node: usize, bytes: u64) {
+    let written = async || cluster.metric(node, "flotilla_log_written_bytes_total").await;
+    let goal = written().await + bytes;
+    while written().await < goal {
+        load.progress(1).await;
+        let on_disk = cluster.metric(node, "flotilla_log_bytes").await;
+        assert!(on_disk <= CAP_BYTES, "the log takes {on_disk} bytes");
+    }
+}
+
+/// Makes node 2 lead every shard, so that all answers come from its own replicas.
+async fn leave_node_2_in_charge(cluster: &mut Cluster) {
+    cluster.admin().change_nodes(Action::Drain, &[cluster.id(0).await]).await.unwrap();
+    cluster.kill([1]);
+    eventually("node 2 leads every replica that it has", async || {
+        cluster.metric(2, "flotilla_leaders").await == cluster.metric(2, "flotilla_replicas").await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_quiet_room_is_intact_after_its_neighbours_cycle_the_log_and_all_nodes_restart() {
+    let mut cluster = Cluster::with_config(TINY_LOG).await;
+    let client = cluster.client().await;
+    let shard_of = |room: &str| flotilla_types::ShardId::of(room.as_bytes(), 8);
+    let write = append("quiet", "anyone?");
+    let effects = client.write(write.clone()).await.unwrap().effects;
+    let version = client.put("quiet", "topic", "silence").await.unwrap();
+    let before = read_all(&client, "quiet").await;
+
+    // Nothing more is written to the quiet room's whole shard.
+    let busy =
+        (0..).map(|room| format!("busy-{room}")).filter(|room| shard_of(room) != shard_of("quiet"));
+    let record = bytes::Bytes::from(vec![7; 32 << 10]);
+    for room in busy.take(10 * CAP_BYTES as usize / record.len()) {
+        client.write(append(&room, record.clone())).await.unwrap();
+    }
+    cluster.kill(cluster.nodes());
+    for node in cluster.nodes() {
+        let log = run(&format!("inspect {} --json", cluster.data_dir(node).display())).await.json();
+        let segments = log["segments"].as_array().unwrap();
+        assert!(log["first_batch"].as_u64() > Some(1), "{log}");
+        assert!(
+            segments.iter().map(|file| file["bytes"].as_u64().unwrap()).sum::<u64>() <= CAP_BYTES
+        );
+    }
+    cluster.restart_all();
+
+    assert_eq!(client.write(write).await.unwrap().effects, effects);
+    assert_eq!(read_all(&client, "quiet").await, before);
+    assert_eq!(client.get("quiet", "topic").await.unwrap().unwrap().version, version);
+}
+
+#[tokio::test]
+async fn nodes_killed_amid_checkpoints_and_recycling_lose_nothing() {
+    let mut cluster = Cluster::with_config(TINY_LOG).await;
+    let load = Load::start(&cluster, 4000).await;
+    for _ in 0..5 {
+        churn(&cluster, &load, 0, CAP_BYTES).await;
+        cluster.kill(cluster.nodes());
+        cluster.restart_all();
+        cluster.await_whole().await;
+    }
+    load.stop().await.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_node_that_was_briefly_away_catches_up_from_the_log() {
+    // Checkpoints come often, so what the node missed is on disk and no longer in memory.
+    let mut cluster =
+        Cluster::with_config("memory = '128 MiB'\ncheckpoint_bytes = '256 KiB'").await;
+    let load = Load::start(&cluster, 4000).await;
+    load.progress(200).await;
+    cluster.kill([2]);
+    load.progress(60).await;
+    let acknowledged = load.stop().await;
+
+    cluster.restart(2);
+    cluster.await_whole().await;
+    assert!(cluster.metric(2, "flotilla_catch_up_received_bytes_total").await > 0);
+    assert_eq!(cluster.metric(2, "flotilla_snapshots_installed_total").await, 0);
+    leave_node_2_in_charge(&mut cluster).await;
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_dead_node_does_not_pin_the_log_and_catches_up_by_snapshot_with_request_ids() {
+    let mut cluster = Cluster::with_config(TINY_LOG).await;
+    let client = cluster.client().await;
+    cluster.kill([2]);
+    let write = append("lobby", "hello");
+    let effects = client.write(write.clone()).await.unwrap().effects;
+    let load = Load::start(&cluster, 4000).await;
+    churn(&cluster, &load, 0, 4 * CAP_BYTES).await;
+
+    cluster.restart(2);
+    cluster.await_whole().await;
+    let acknowledged = load.stop().await;
+    assert!(cluster.metric(2, "flotilla_snapshots_installed_total").await >= 8);
+    leave_node_2_in_charge(&mut cluster).await;
+    acknowledged.verify(&cluster).await;
+    assert_eq!(client.write(write).await.unwrap().effects, effects);
+}
+
+#[tokio::test]
+async fn a_snapshot_survives_a_crash_of_either_side() {
+    let mut cluster = Cluster::with_config(&format!("{TINY_LOG}\ncatch_up_rate = '8 MiB'")).await;
+    cluster.kill([2]);
+    let load = Load::start(&cluster, 4000).await;
+    churn(&cluster, &load, 0, 4 * CAP_BYTES).await;
+    let acknowledged = load.stop().await;
+
+    cluster.restart(2);
+    for victims in [vec![2], vec![0, 1]] {
+        eventually("snapshots are under way", async || {
+            !cluster.http_get(2, "/metrics").await.is_empty()
+                && cluster.metric(2, "flotilla_catch_up_received_bytes_total").await > 1 << 20
+        })
+        .await;
+        cluster.kill(victims.clone());
+        victims.into_iter().for_each(|node| cluster.restart(node));
+    }
+    cluster.await_whole().await;
+    leave_node_2_in_charge(&mut cluster).await;
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn inspect_prints_a_stopped_node_s_log_and_finds_damage_in_it() {
+    let mut cluster = Cluster::start().await;
+    cluster.run("append lobby messages a-needle").await.text();
+    cluster.run("append lobby messages and-more").await.text();
+    let node = cluster.leader_of("lobby").await;
+    cluster.kill(cluster.nodes());
+
+    let dir = cluster.data_dir(node);
+    let inspect = format!("inspect {}", dir.display());
+    let printed = run(&format!("{inspect} --records")).await.text();
+    assert!(printed.starts_with("batch 1,") && printed.contains("The log is intact"), "{printed}");
+
+    let log = run(&format!("{inspect} --json")).await.json();
+    let first_segment = dir.join(log["segments"][0]["path"].as_str().unwrap());
+    let bytes = std::fs::read(&first_segment).unwrap();
+    let needle = bytes.windows(8).position(|window| window == b"a-needle").unwrap();
+    let file = std::fs::OpenOptions::new().write(true).open(first_segment).unwrap();
+    file.write_all_at(b"A", needle as u64).unwrap();
+    run(&inspect).await.fails(1, "damaged");
+    run("inspect /nowhere").await.fails(1, "holds no shared log");
+}
