@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flotilla_client::{Client, LogRange, Mutation, Record, RequestId, Write};
+use flotilla_client::{Client, Error, LogRange, Mutation, Record, RequestId, Write, Written};
 use tokio::task::JoinHandle;
+use tokio::time::sleep;
 
-use super::{Cluster, eventually};
+use super::{Cluster, PATIENCE, eventually};
 
 const ROOMS: usize = 32;
 const LOG: &str = "messages";
@@ -84,6 +86,20 @@ impl Load {
     }
 }
 
+/// Retries after `Overloaded`, which the client passes on once it has used up its own retries.
+/// With a tiny log, every slow checkpoint causes it.
+async fn insist(client: &Client, write: Write) -> Written {
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        match client.write(write.clone()).await {
+            Err(Error::Overloaded) if Instant::now() < deadline => {
+                sleep(Duration::from_millis(20)).await
+            }
+            outcome => return outcome.unwrap(),
+        }
+    }
+}
+
 /// Appends and reads back, one record at a time. The client retries through every failure.
 async fn write(
     client: Client,
@@ -95,7 +111,7 @@ async fn write(
     let mut records = Vec::new();
     while !stopping.load(Relaxed) {
         let value = Bytes::from(format!("{:>record_bytes$}", records.len()));
-        let position = client.write(append(&room, value.clone())).await.unwrap().effects[0].version;
+        let position = insist(&client, append(&room, value.clone())).await.effects[0].version;
         let record = Record { position, value };
         let latest = client.read(room.clone(), LOG, LogRange::LATEST, 1).await.unwrap().records;
         assert!(latest == [record.clone()], "{room}: a stale read after position {position}");
