@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use flotilla_client::{Client, Options};
 use flotilla_control::Admin;
 use flotilla_types::NodeId;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -103,7 +103,12 @@ impl Cluster {
     pub fn signal(&mut self, node: usize, signal: Signal) {
         let process = self.processes[node].as_mut().expect("the node was started");
         assert_eq!(process.try_wait().unwrap(), None, "node {node} exited");
-        kill_process(Pid::from_child(process), signal).unwrap();
+        let pid = Pid::from_child(process);
+        kill_process(pid, signal).unwrap();
+        if signal == Signal::STOP {
+            // Its threads run on until one of them is scheduled to take the signal.
+            waitid(WaitId::Pid(pid), WaitIdOptions::STOPPED).unwrap();
+        }
     }
 
     /// `kill -9`, for all of `nodes` at once.
