@@ -79,17 +79,27 @@ pub struct Syncs {
     pub issued: BatchNo,
     pub synced: BatchNo,
     issued_at: VecDeque<Moment>,
+    /// Since when the node has relied on its disk without syncing anything.
+    untested_since: Option<Moment>,
 }
 
 impl Syncs {
     pub fn new(last: BatchNo) -> Syncs {
-        Syncs { issued: last, synced: last, issued_at: VecDeque::new() }
+        Syncs { issued: last, synced: last, issued_at: VecDeque::new(), untested_since: None }
     }
 
     pub fn issue(&mut self, awake: Moment) -> BatchNo {
         self.issued = self.issued.next();
         self.issued_at.push_back(awake);
+        self.untested_since = None;
         self.issued
+    }
+
+    pub fn is_test_due(&mut self, relied_on: bool, awake: Moment, patience: Duration) -> bool {
+        if relied_on && self.issued_at.is_empty() {
+            self.untested_since.get_or_insert(awake);
+        }
+        self.untested_since.is_some_and(|since| awake - since >= patience)
     }
 
     pub fn on_synced(&mut self, through: BatchNo) {

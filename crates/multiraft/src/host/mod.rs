@@ -97,8 +97,7 @@ macro_rules! env {
             synced: $host.syncs.synced,
             suspected: $host.suspected,
             health: $host.vitals.health,
-            backlogged: $host.counters.unflushed_bytes as usize
-                >= $host.config.checkpoint_bytes * 5 / 2,
+            backlogged: $host.is_backlogged(),
             entry_window_bytes: $host.entry_window_bytes,
             load: $host.vitals.traffic.requests_per_s,
             shed_permit: &$host.shed_permit,
@@ -285,6 +284,10 @@ impl Host {
             sessions.filter_map(|(&peer, it)| it.link.take_resync(now).then_some(peer)).collect();
         let has_changed = self.peers.take_changed() | std::mem::take(&mut self.needs_review);
         (has_changed || !resync.is_empty()).then_some(Review { resync })
+    }
+
+    fn is_backlogged(&self) -> bool {
+        self.counters.unflushed_bytes as usize >= self.config.checkpoint_bytes * 5 / 2
     }
 
     fn is_feeding(&self) -> bool {

@@ -54,9 +54,10 @@ impl Host {
 
     fn issue_batch(&mut self, awake: Moment, out: &mut Output) {
         let bytes: usize = self.lanes.iter().map(|lane| lane.out.records.len()).sum();
+        let is_needed = bytes > 0 || self.should_test_disk(awake);
         let testimony =
-            self.gate.record(self.vitals.now.moment, self.syncs.issued.next(), bytes > 0);
-        if bytes == 0 && testimony.is_none() {
+            self.gate.record(self.vitals.now.moment, self.syncs.issued.next(), is_needed);
+        if !is_needed && testimony.is_none() {
             return;
         }
         let testimony_bytes = testimony.as_ref().map_or(0, Vec::len);
@@ -71,6 +72,17 @@ impl Host {
         self.checkpointer.on_batch(batch.len());
         let unsent = out.batch.replace((self.syncs.issue(awake), vec![batch.into()]));
         assert!(unsent.is_none(), "the last turn's batch was never taken");
+    }
+
+    /// A hung disk shows as a sync that does not end. A node that only reads, or refuses writes
+    /// until a checkpoint ends, would never find out, so it syncs an empty batch now and then.
+    fn should_test_disk(&mut self, awake: Moment) -> bool {
+        let reads = self.lanes.iter().any(|lane| !lane.out.lookups.is_empty());
+        self.syncs.is_test_due(
+            reads || self.is_backlogged(),
+            awake,
+            self.config.disk_stall_after / 2,
+        )
     }
 
     pub(super) fn catch_up(&mut self, is_beat: bool, out: &mut Output) {

@@ -89,12 +89,19 @@ impl Replica {
 
     fn forced_successor(&self, env: &Env) -> Option<ReplicaId> {
         let misplaced = self.lead.as_ref().is_some_and(|lead| lead.misplaced);
+        let target = env.target(self.shard);
+        // A voter that the map no longer wants would hand it straight back to one that it does.
+        let would_keep_it = |member: &Member| {
+            target.contains(&member.id.node)
+                || !target.contains(&env.me.node)
+                || env.health.disk_stalled
+        };
         if env.health.is_unfit()
-            && let Some(to) = self.successor(env, |_, it| !it.is_unfit())
+            && let Some(to) =
+                self.successor(env, |member, it| !it.is_unfit() && would_keep_it(member))
         {
             Some(to)
         } else if misplaced && self.is_in_the_way(env) {
-            let target = env.target(self.shard);
             self.successor(env, |member, _| {
                 target.contains(&member.id.node) || self.membership.is_joint()
             })
