@@ -112,13 +112,13 @@ impl Sim {
     /// Sends a write to one node, once. The client never hears the reply.
     pub fn send_to(&mut self, node: NodeId, write: WriteNo) {
         let (shard, ask) = (self.shard_of_write(write), Ask::Write(write));
-        self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout: secs(1) });
+        self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout: secs(5) });
     }
 
     /// The same for a read. The answer, if there is one, is judged with all the others.
     pub fn ask(&mut self, node: NodeId, query: Query) {
         let (shard, ask) = (self.shard_of(query.partition()), Ask::Read(query));
-        self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout: secs(1) });
+        self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout: secs(5) });
     }
 
     /// Whether some host has acknowledged `write`, heard or not.
