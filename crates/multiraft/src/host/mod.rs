@@ -204,7 +204,7 @@ impl Host {
 
     fn read_clocks(&mut self, now: Now) {
         let before = std::mem::replace(&mut self.vitals.now, now);
-        if now.moment - before.moment >= self.config.suspect_after / 2 {
+        if now.moment - before.moment >= self.config.suspect_after {
             self.peers.on_waking(now.moment);
         }
     }

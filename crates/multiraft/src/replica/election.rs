@@ -156,9 +156,8 @@ impl Replica {
     }
 
     pub(super) fn on_voted(&mut self, message: Message, env: &Env) {
-        // An old pre-vote would raise our term, and so depose a leader elected since.
-        let is_trial = matches!(message.body, Body::Voted { ballot: Ballot::Trial, .. });
-        if is_trial && env.peers.may_be_stale(message.from.node, env.now) {
+        // The others have moved on. An old pre-vote would raise our term and depose their leader.
+        if env.peers.may_be_stale(message.from.node, env.now) {
             return;
         }
         let term = self.consensus.term();

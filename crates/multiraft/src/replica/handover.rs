@@ -54,7 +54,7 @@ impl Replica {
         }
     }
 
-    /// Whether this leader's disk holds the group up, no handover can end that, and the others could
+    /// Whether this leader's disk holds the group up, no handover can end that, and the others might
     /// elect a leader by themselves.
     pub(super) fn should_resign(&self, env: &Env) -> bool {
         let Some(lead) = self.lead.as_ref().filter(|_| env.health.disk_stalled) else {
@@ -62,8 +62,9 @@ impl Replica {
         };
         let can_hand_over = lead.handover.is_some()
             || (lead.next_handover_at <= env.now && self.forced_successor(env).is_some());
-        let works = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_stalled);
-        !can_hand_over && self.membership.has_quorum(works)
+        // A voter that is out of our reach may be within the others'.
+        let may_work = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_stalled);
+        !can_hand_over && self.membership.has_quorum(may_work)
     }
 
     fn begin_handover(&mut self, to: ReplicaId, env: &Env) {

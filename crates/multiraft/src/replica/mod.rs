@@ -288,7 +288,10 @@ impl Replica {
 
 /// Tells a leader that it must send a snapshot, or a follower that its leader is no more.
 pub fn answer_absent(shard: ShardId, message: &Message, out: &mut Outbox) {
-    let asks = matches!(message.body, Body::Append { .. } | Body::Ping { .. } | Body::NotLeading);
+    let leads = matches!(message.body, Body::Append { .. } | Body::Ping { .. });
+    let follows =
+        matches!(message.body, Body::Appended { .. } | Body::Rejected { .. } | Body::Pong { .. });
+    let asks = leads || follows || message.body == Body::NotLeading;
     if asks && message.to.serial != 0 {
         out.send(Route::Now, shard, &message.reply(message.term, Body::Absent));
     }
