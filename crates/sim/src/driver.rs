@@ -143,6 +143,9 @@ impl Sim {
         let new = process.host.counters();
         let old = std::mem::replace(&mut process.counters, new);
         assert_eq!(new.bad_frames, 0, "node {node} could not decode a frame that a peer made");
+        if new.elections > old.elections {
+            trace!(self, Story, "n{node} wins {} elections", new.elections - old.elections);
+        }
         self.coverage.add(Rare::Election, new.elections - old.elections);
         self.coverage.add(Rare::Transfer, new.transfers - old.transfers);
         self.coverage.add(Rare::Checkpoint, new.checkpoints - old.checkpoints);

@@ -115,7 +115,14 @@ impl Sim {
                 self.release_held(node);
             }
             Fault::Trap(node, _) => self.disarm(node),
-            Fault::Cut(ref directions) => self.network.cuts.retain(|cut| !directions.contains(cut)),
+            Fault::Cut(_) => {
+                self.network.cuts.clear();
+                for fault in &self.faults {
+                    if let Fault::Cut(directions) = fault {
+                        self.network.cuts.extend(directions);
+                    }
+                }
+            }
             Fault::BadNetwork(node, _) => drop(self.network.degraded.remove(&node)),
             Fault::SlowDisk(node, _) => self.machines[node].slow_disk = None,
             Fault::HungDisk(node) => {
