@@ -32,7 +32,10 @@ impl Sim {
                 self.map.shards().filter(|shard| self.has_majority(*shard)).collect();
             let mut waiting: BTreeMap<_, _> =
                 promised.iter().map(|shard| (*shard, self.new_append(*shard, "probe"))).collect();
+            // The probe itself takes a few round trips, which on a bad network is seconds.
+            let delay = self.network.degraded.values().map(|quality| quality.live_delay).max();
             let limit = (since + PROMISE - self.now()).max(PROMISE - FIRST_PROBE);
+            let limit = limit.max(8 * delay.unwrap_or_default());
             self.run_until(ms(100), limit, |sim| {
                 waiting.retain(|_, probe| !sim.is_acknowledged(*probe));
                 for (&shard, &probe) in &waiting {
