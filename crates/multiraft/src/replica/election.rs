@@ -187,7 +187,7 @@ impl Replica {
 
     /// A replica that was away while its group moved may know none of the present members. Any
     /// message from a removed replica is answered with `Removed`.
-    fn ask_if_removed(&mut self, env: &Env, out: &mut Outbox) {
+    pub(super) fn ask_if_removed(&mut self, env: &Env, out: &mut Outbox) {
         let target = env.target(self.shard);
         if target.is_empty() || target.contains(&env.me.node) {
             self.election.ask_if_removed_at = None;

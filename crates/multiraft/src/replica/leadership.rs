@@ -149,6 +149,7 @@ impl Replica {
         let was_busy = std::mem::take(&mut lead.proposed);
         lead.tick_at = Moment::NEVER;
 
+        self.ask_if_removed(env, out);
         let unfinished = [
             was_busy,
             self.expire_requests(env, out),

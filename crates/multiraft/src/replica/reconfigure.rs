@@ -36,9 +36,12 @@ impl Replica {
 
     /// Whether the group could move on if only this replica did not lead it.
     pub(super) fn is_in_the_way(&self, env: &Env) -> bool {
-        self.membership.get(self.id).is_some_and(|me| {
-            me.role == Role::Outgoing || (self.has_current_map(env) && !self.is_wanted(me, env))
-        })
+        if self.membership.is_joint() {
+            // Anyone else can end the joint step, wanted or not.
+            return self.is_outgoing();
+        }
+        let me = self.membership.get(self.id);
+        self.has_current_map(env) && me.is_some_and(|me| !self.is_wanted(me, env))
     }
 
     fn has_current_map(&self, env: &Env) -> bool {

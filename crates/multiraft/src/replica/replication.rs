@@ -39,12 +39,12 @@ impl Replica {
         }
     }
 
+    /// `to` may be a member that we have not heard of, whose answer will bring a later term.
     pub(super) fn ping(&self, to: ReplicaId, out: &mut Outbox) {
-        if self.membership.get(to).is_some() {
-            // Only its log up to `matched` is known to be ours.
-            let commit = self.consensus.commit().min(self.consensus.follower(to).matched);
-            self.tell(to, Body::Ping { commit, replicated: self.replicated }, out);
-        }
+        // Only its log up to `matched` is known to be ours.
+        let matched = self.membership.get(to).map_or(0, |_| self.consensus.follower(to).matched);
+        let commit = self.consensus.commit().min(matched);
+        self.tell(to, Body::Ping { commit, replicated: self.replicated }, out);
     }
 
     /// Whether `member` is in reach and keeping up.
