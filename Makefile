@@ -2,7 +2,9 @@
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 CARGO_FLAGS := --release --locked
 
-.PHONY: build test demo tools
+DURATION := 1h
+
+.PHONY: build test test-faults faults faults-tool demo tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -12,6 +14,21 @@ test: tools
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
+
+# The judge's own tests, and then each fault once.
+test-faults: faults-tool
+	! gofmt -l faults | grep .
+	go -C faults vet ./...
+	go -C faults test ./...
+	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
+
+# Attacks real clusters under load and checks every promise: see faults/README.md.
+faults: build faults-tool
+	target/release/faults run -duration $(DURATION) $(if $(SEED),-seed $(SEED)) $(FAULT_FLAGS)
+
+faults-tool:
+	@scripts/install-tools.sh faults
+	CGO_ENABLED=0 go -C faults build -o ../target/release/faults ./cmd/faults
 
 # Starts three nodes, uses a chat room, kills its leader, and cleans up.
 demo: build

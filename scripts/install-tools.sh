@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
+# With the argument `faults`, it sees to what the fault runs need as well.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -22,6 +23,9 @@ have_rust() {
   found=$(rustc --version 2>/dev/null | cut -d' ' -f2) || return 1
   printf '%s\n' "$rust_version" "$found" | sort --version-sort --check=quiet
 }
+
+# Any Go since 1.21 fetches the version that a module asks for.
+have_go() { go -C faults list -m >/dev/null 2>&1; }
 
 install_packages() {
   local root=()
@@ -46,6 +50,16 @@ packages=()
 have c++ || packages+=(g++)
 have_libclang || packages+=(libclang-dev)
 have_rust || have rustup || have curl || packages+=(curl ca-certificates)
+if [[ ${1:-} == faults ]]; then
+  have go || packages+=(golang-go)
+  have rsync || packages+=(rsync)
+  if ((EUID == 0)); then # Only root can run the faults that use these.
+    have nft || packages+=(nftables)
+    have ip || packages+=(iproute2)
+    have mkfs.ext4 || packages+=(e2fsprogs)
+    compgen -G '/usr/lib/*/faketime' >/dev/null || packages+=(libfaketime)
+  fi
+fi
 if ((${#packages[@]} > 0)); then
   install_packages "${packages[@]}" ||
     fail "Some packages are missing. On Debian, as root: apt-get install ${packages[*]}"
@@ -57,3 +71,5 @@ have_rust || fail "Install Rust $rust_version or later: see https://rustup.rs"
 if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
   rustup component add rustfmt clippy || fail "Install rustfmt and clippy: rustup component add rustfmt clippy"
 fi
+
+[[ ${1:-} != faults ]] || have_go || fail "Install Go 1.21 or later: see https://go.dev/dl"

@@ -1,0 +1,35 @@
+package client
+
+// The record holds a short label for each value. On the wire the label is followed by a space and
+// by noise that depends on it alone, so values have bulk, and a damaged one cannot pass for whole.
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/zeebo/xxh3"
+)
+
+func inflate(label string) []byte {
+	noise := rand.New(rand.NewPCG(xxh3.HashString(label), 0))
+	words := noise.IntN(32)
+	if noise.IntN(500) == 0 {
+		words = noise.IntN(8 << 10)
+	}
+	value := append(make([]byte, 0, len(label)+1+8*words), label+" "...)
+	for range words {
+		value = binary.LittleEndian.AppendUint64(value, noise.Uint64())
+	}
+	return value
+}
+
+func deflate(value []byte) string {
+	label, _, hasNoise := bytes.Cut(value, []byte(" "))
+	isCounter := len(bytes.Trim(value, "-0123456789")) == 0
+	if isCounter || hasNoise && bytes.Equal(value, inflate(string(label))) {
+		return string(label)
+	}
+	return fmt.Sprintf("damaged: %d bytes, beginning %.40q", len(value), value)
+}

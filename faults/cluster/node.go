@@ -1,0 +1,145 @@
+package cluster
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"flotilla/faults/disk"
+	"flotilla/faults/history"
+)
+
+// A Node is one machine, and the process on it if there is one. One goroutine may use it at a time.
+type Node struct {
+	Name, IP, Addr string
+	DataDir        string
+	Join           []string
+	Disk           *disk.Volume // Nil unless the cluster is rigged.
+
+	cluster *Cluster
+	process *process
+	mayExit atomic.Bool
+}
+
+type process struct {
+	*os.Process
+	killed atomic.Bool
+	ended  chan struct{}
+	clean  bool // Its exit status was 0.
+}
+
+func (n *Node) String() string { return n.Name }
+
+// Running reports whether the node has a process, even a paused one.
+func (n *Node) Running() bool { return !n.AwaitExit(0) }
+
+// Start starts the node with its usual command line, unless it is running.
+func (n *Node) Start() error {
+	if n.Running() {
+		return nil
+	}
+	options := n.cluster.options
+	logPath := filepath.Join(options.Dir, n.Name+".log")
+	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	banner := fmt.Sprintf("---- started %v into the run\n", n.cluster.recorder.Now())
+	fmt.Fprint(log, banner)
+
+	cmd := exec.Command(options.Binary, "node", "--data-dir", n.DataDir, "--listen", n.Addr,
+		"--join", strings.Join(n.Join, ","), "--config", n.cluster.configFile())
+	cmd.Stdout, cmd.Stderr = log, log
+	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	if options.Rigged {
+		cmd.Env = append(cmd.Env, n.clockEnvironment()...)
+	}
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	p := &process{Process: cmd.Process, ended: make(chan struct{})}
+	n.process = p
+	go func() {
+		defer close(p.ended)
+		p.clean = cmd.Wait() == nil
+		exit := history.Exit{
+			At: n.cluster.recorder.Now(), Node: n.Addr, Status: cmd.ProcessState.String(),
+			Explained: p.killed.Load() || n.mayExit.Load(), Panic: findPanic(logPath, banner),
+		}
+		n.cluster.recorder.Edit(func(record *history.Record) { record.Exits = append(record.Exits, exit) })
+	}()
+	return nil
+}
+
+var panicMessage = regexp.MustCompile(`panicked at .*\n.*`)
+
+func findPanic(logPath, after string) string {
+	log, _ := os.ReadFile(logPath)
+	_, log, _ = bytes.Cut(log, []byte(after))
+	return string(panicMessage.Find(log))
+}
+
+// MayExit says whether a fault now gives the node a reason to stop by itself.
+func (n *Node) MayExit(may bool) { n.mayExit.Store(may) }
+
+// Signal sends a signal, if the node is running.
+func (n *Node) Signal(signal syscall.Signal) {
+	if n.Running() {
+		n.process.killed.CompareAndSwap(false, signal == syscall.SIGKILL)
+		_ = n.process.Signal(signal) // It fails only if the process has just ended.
+	}
+}
+
+// Kill is kill -9. It returns when the process is gone.
+func (n *Node) Kill() {
+	n.Signal(syscall.SIGKILL)
+	for !n.AwaitExit(time.Minute) {
+	}
+}
+
+// Terminate sends SIGTERM, and reports whether the node then ended in time with status 0.
+func (n *Node) Terminate(patience time.Duration) bool {
+	n.MayExit(true)
+	defer n.MayExit(false)
+	defer n.Kill()
+	n.Signal(syscall.SIGTERM)
+	return n.AwaitExit(patience) && n.process.clean
+}
+
+// Pause sends SIGSTOP, and returns once that has taken hold.
+func (n *Node) Pause() {
+	n.Signal(syscall.SIGSTOP)
+	for !n.AwaitExit(time.Millisecond) {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Pid))
+		if bytes.Contains(status, []byte("State:\tT")) {
+			return
+		}
+	}
+}
+
+// AwaitExit reports whether the node has no process, after waiting for that at most so long.
+func (n *Node) AwaitExit(patience time.Duration) bool {
+	if n.process == nil {
+		return true
+	}
+	select {
+	case <-n.process.ended:
+		return true
+	case <-time.After(patience):
+	}
+	select {
+	case <-n.process.ended:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,75 @@
+package nemesis
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A Fault harms the cluster, holds it so for a while, and undoes the harm.
+type Fault struct {
+	Name string
+	run  func(*turn)
+	traits
+}
+
+type traits uint8
+
+const (
+	// It takes a network, disks or clocks that only root can rig.
+	rigged traits = 1 << iota
+	// It loses nothing for good and needs only its own victim, so others may strike at the same time.
+	mixes
+	// It destroys or moves data. The promises cover that only if every shard is whole before the next.
+	grave
+)
+
+// NeedsRoot reports whether the fault can run only in a sandbox.
+func (f Fault) NeedsRoot() bool { return f.traits&rigged != 0 }
+
+// Catalogue is every fault.
+var Catalogue = []Fault{
+	{"kill", kill, mixes},
+	{"kill-all", killAll, 0},
+	{"terminate", terminate, mixes},
+	{"pause", pause, mixes},
+	{"clock-step", stepClock, rigged | mixes},
+
+	{"isolate", isolate, rigged | mixes},
+	{"split", split, rigged | mixes},
+	{"partial-partition", partitionPartly, rigged | mixes},
+	{"one-way-partition", partitionOneWay, rigged | mixes},
+	{"flap", flap, rigged | mixes},
+	{"delay", delay, rigged | mixes},
+	{"loss", losePackets, rigged | mixes},
+
+	{"power-loss", cutPower, rigged | mixes},
+	{"power-loss-all", cutAllPower, rigged},
+	{"power-loss-in-recovery", cutPowerInRecovery, rigged},
+
+	{"slow-disk", slowDisk, rigged | mixes},
+	{"hung-disk", hangDisk, rigged | mixes},
+	{"full-disk", fillDisk, rigged | mixes},
+	{"failing-disk", failDisk, rigged | mixes},
+
+	{"empty-disk", emptyDisk, grave},
+	{"old-files", restoreOldFiles, grave},
+	{"old-blocks", restoreOldBlocks, rigged | grave},
+	{"damaged-disk", damageDisk, grave},
+	{"forgetful-majority", forgetfulMajority, rigged | grave},
+	{"clone", cloneNode, grave},
+
+	{"drain", drain, 0},
+	{"replace-node", replaceNode, grave},
+}
+
+// Select returns the faults named in `only`, or all if that is empty, less those in `except`.
+func Select(only, except []string) ([]Fault, error) {
+	for _, name := range slices.Concat(only, except) {
+		if !slices.ContainsFunc(Catalogue, func(f Fault) bool { return f.Name == name }) {
+			return nil, fmt.Errorf("there is no fault called %q", name)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(Catalogue), func(f Fault) bool {
+		return slices.Contains(except, f.Name) || len(only) > 0 && !slices.Contains(only, f.Name)
+	}), nil
+}

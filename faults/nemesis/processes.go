@@ -1,0 +1,95 @@
+package nemesis
+
+import (
+	"fmt"
+	"syscall"
+	"time"
+
+	"flotilla/faults/cluster"
+	"flotilla/faults/history"
+)
+
+func kill(t *turn) {
+	t.kill(t.victim)
+	t.hold()
+	t.start(t.victim)
+}
+
+func killAll(t *turn) {
+	t.kill(t.Cluster.Members...)
+	t.startAllButVictimFirst()
+}
+
+func terminate(t *turn) {
+	t.awaitAnswer(t.victim) // A process that has only just started cannot have set up its signals.
+	t.note(doubtful(t.victim), "SIGTERM to %v", t.victim)
+	if !t.victim.Terminate(patience) {
+		t.Load.Lapse(fmt.Sprintf("%v did not end with status 0 on SIGTERM", t.victim))
+	}
+	t.note(down(t.victim), "%v has ended", t.victim)
+	t.hold()
+	t.start(t.victim)
+}
+
+func pause(t *turn) {
+	t.note(doubtful(t.victim), "pausing %v", t.victim)
+	t.victim.Pause()
+	t.note(down(t.victim), "%v is paused", t.victim)
+	t.hold()
+	t.note(doubtful(t.victim), "waking %v", t.victim)
+	t.victim.Signal(syscall.SIGCONT)
+	t.note(history.Harm{}, "%v is awake", t.victim)
+}
+
+// stepClock counts as no harm at all: one wrong clock may not even cost time.
+func stepClock(t *turn) {
+	offset := oneOf(t, 5*time.Second, 2*time.Minute, time.Hour, 400*24*time.Hour) * oneOf[time.Duration](t, 1, -1)
+	t.note(history.Harm{}, "%v's clock is off by %v", t.victim, offset)
+	t.must(t.victim.StepClock(offset))
+	time.Sleep(2 * time.Second)
+	t.hold()
+	t.must(t.victim.StepClock(0))
+	time.Sleep(2 * time.Second) // Until the node has noticed, no other clock may go wrong.
+	t.note(history.Harm{}, "%v's clock is right", t.victim)
+}
+
+func (t *turn) kill(nodes ...*cluster.Node) {
+	t.note(doubtful(nodes...), "killing %v", nodes)
+	for _, node := range nodes {
+		node.Signal(syscall.SIGKILL)
+	}
+	for _, node := range nodes {
+		node.Kill()
+	}
+	t.note(down(nodes...), "killed %v", nodes)
+}
+
+// start ends this turn's harm: from now on the nodes count toward a majority.
+func (t *turn) start(nodes ...*cluster.Node) { t.startLeaving(history.Harm{}, nodes...) }
+
+func (t *turn) startLeaving(remaining history.Harm, nodes ...*cluster.Node) {
+	meanwhile := remaining
+	meanwhile.Doubtful = append(cluster.Addrs(nodes), remaining.Doubtful...)
+	t.note(meanwhile, "starting %v", nodes)
+	for _, node := range nodes {
+		t.must(node.Start())
+	}
+	t.note(remaining, "started %v", nodes)
+}
+
+// startAllButVictimFirst shows that any two replicas resume a shard, with all its writes, without the third.
+func (t *turn) startAllButVictimFirst() {
+	t.startLeaving(down(t.victim), t.others()...)
+	t.hold()
+	t.start(t.victim)
+}
+
+func (t *turn) awaitAnswer(node *cluster.Node) {
+	t.await(node.Name+" to answer", func() string {
+		t.must(node.Start())
+		if err := t.Load.Refresh(node.Addr); err != nil {
+			return err.Error()
+		}
+		return ""
+	})
+}
