@@ -164,3 +164,25 @@ async fn inspect_prints_a_stopped_node_s_log_and_finds_damage_in_it() {
     run(&inspect).await.fails(1, "damaged");
     run("inspect /nowhere").await.fails(1, "holds no shared log");
 }
+
+#[tokio::test]
+async fn a_nearly_full_disk_refuses_growth_but_serves_reads_deletes_and_trims() {
+    let mut cluster = Cluster::start().await;
+    for line in ["put lobby topic boats", "put lobby mood calm", "append lobby messages hello"] {
+        cluster.run(line).await.text();
+    }
+    cluster.kill(cluster.nodes());
+    cluster.configure("disk_reserve = '1 PiB'");
+    cluster.restart_all();
+    eventually("the disks count as full", async || {
+        cluster.admin().status().await.unwrap().nodes.iter().all(|node| node.disk_full)
+    })
+    .await;
+
+    cluster.run("put lobby topic ships").await.fails(1, "disk is nearly full");
+    assert_eq!(cluster.run("get lobby topic").await.text(), "boats\n");
+    cluster.run("delete lobby mood").await.text();
+    cluster.run("trim lobby messages 1000").await.text();
+    cluster.run("get lobby mood").await.fails(3, "no such key");
+    assert_eq!(cluster.run("read lobby messages").await.text(), "");
+}

@@ -43,9 +43,15 @@ impl Cluster {
         let unique =
             (std::process::id() % 60_000 + 256) << 8 | CLUSTERS.fetch_add(1, Ordering::Relaxed);
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        fs::write(dir.path().join("config.toml"), config).unwrap();
         let processes = (0..nodes).map(|_| None).collect();
-        Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes }
+        let cluster = Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes };
+        cluster.configure(config);
+        cluster
+    }
+
+    /// Takes effect as nodes restart.
+    pub fn configure(&self, config: &str) {
+        fs::write(self.dir.path().join("config.toml"), config).unwrap();
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {
