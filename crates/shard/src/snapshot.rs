@@ -37,6 +37,7 @@ pub struct SnapshotReader {
     unstored_ids: IdSets,
     sieve: Sieve,
     chunks_read: u64,
+    digested: u128,
     /// What is left: the rest of `SPACES[space]` from `next_key`, the later spaces, then the ids.
     space: usize,
     next_key: Key,
@@ -55,6 +56,7 @@ impl Shard {
             unstored_ids: self.memory.as_mut().map(|m| m.ids.unstored()).unwrap_or_default(),
             sieve: Sieve::default(),
             chunks_read: 0,
+            digested: 0,
             space: 0,
             next_key: Key::new(),
             unstored_ids_read: 0,
@@ -124,19 +126,25 @@ impl SnapshotReader {
     }
 
     /// A hash of the logical state, from a reader that has given no chunk. Replicas that have
-    /// applied the same commands agree on it. `pace` is told the size of each entry, and may sleep.
-    pub fn digest(mut self, mut pace: impl FnMut(usize)) -> Result<u128, EngineError> {
+    /// applied the same commands agree on it.
+    pub fn digest(mut self) -> Result<u128, EngineError> {
+        Ok(self.digest_more(usize::MAX)?.expect("there was no limit"))
+    }
+
+    /// Reads about `max_bytes` toward the [digest](Self::digest), and returns it if that was all.
+    pub fn digest_more(&mut self, max_bytes: usize) -> Result<Option<u128>, EngineError> {
         assert_eq!(self.chunks_read, 0, "a digest must cover the whole snapshot");
+        let (mut sum, mut bytes) = (self.digested, 0);
+        self.read_entries(&mut |entry| {
+            // A sum, because the order of the ids differs between replicas.
+            sum = sum.wrapping_add(xxh3_128(entry));
+            bytes += entry.len();
+            bytes < max_bytes
+        })?;
+        self.digested = sum;
         let mut header = Vec::new();
         self.header.encode(&mut header);
-        // A sum, because the order of the ids differs between replicas.
-        let mut sum = xxh3_128(&header);
-        self.read_entries(&mut |entry| {
-            sum = sum.wrapping_add(xxh3_128(entry));
-            pace(entry.len());
-            true
-        })?;
-        Ok(sum)
+        Ok((bytes < max_bytes).then(|| sum.wrapping_add(xxh3_128(&header))))
     }
 
     /// Hands encoded entries to `take` until it has had enough or none is left.

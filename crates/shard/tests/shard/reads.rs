@@ -43,7 +43,7 @@ fn digests_differ_when_one_byte_of_state_does() {
     let digest = |value_bytes| {
         let mut replica = Replica::in_memory();
         replica.write(put("key", value_bytes));
-        replica.shard.snapshot(&replica.view).digest(|_| {}).unwrap()
+        replica.shard.snapshot(&replica.view).digest().unwrap()
     };
     assert_eq!(digest(1), digest(1));
     assert_ne!(digest(1), digest(2));

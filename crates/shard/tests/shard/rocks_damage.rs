@@ -20,7 +20,7 @@ fn read_everything(directory: &Path) -> Result<(Vec<Answer>, u128), EngineError>
     let queries = gets.chain([read_log(LogRange::LATEST, 0), read_log(LogRange::From(0), 0)]);
     let answers =
         queries.map(|query| finish(shard.read(query, &view))).collect::<Result<_, _>>()?;
-    Ok((answers, shard.snapshot(&view).digest(|_| {})?))
+    Ok((answers, shard.snapshot(&view).digest()?))
 }
 
 fn files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {

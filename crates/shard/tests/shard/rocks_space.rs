@@ -85,7 +85,7 @@ fn expired_request_ids_give_their_space_back() {
 #[test]
 fn compaction_leaves_what_an_older_snapshot_or_lookup_still_needs() {
     let (mut replica, _directory) = filled_with(|_| append(4000));
-    let digest = replica.shard.snapshot(&replica.view).digest(|_| {});
+    let digest = replica.shard.snapshot(&replica.view).digest();
     let answer = replica.read(read_log(LogRange::From(0), 0));
     let snapshot = replica.shard.snapshot(&replica.view);
     let lookup = replica.shard.read(read_log(LogRange::From(0), 0), &replica.view);
@@ -97,7 +97,7 @@ fn compaction_leaves_what_an_older_snapshot_or_lookup_still_needs() {
         replica.write(Mutation::Append { log: "zzz".into(), record: vec![0; 200_000].into() });
         replica.checkpoint();
     }
-    assert_eq!(snapshot.digest(|_| {}), digest);
+    assert_eq!(snapshot.digest(), digest);
     assert_eq!(finish(lookup), Ok(answer));
     shrinks_below(9 * MB, &replica.engine);
 }

@@ -68,7 +68,7 @@ impl<'a> World<'a> {
                 Step::CheckpointDuringFetch => self.subject.checkpoint_during_fetch = true,
                 Step::Disturb(disturbance) => {
                     self.subject.disturb(disturbance);
-                    let twin = self.twin.shard.snapshot(&self.twin.view).digest(|_| {}).unwrap();
+                    let twin = self.twin.shard.snapshot(&self.twin.view).digest().unwrap();
                     assert_eq!(self.subject.digest(), twin, "digests differ after {disturbance:?}");
                 }
             }

@@ -65,7 +65,7 @@ impl<'a> Subject<'a> {
     }
 
     pub fn digest(&mut self) -> u128 {
-        self.shard.snapshot(&self.view).digest(|_| {}).unwrap()
+        self.shard.snapshot(&self.view).digest().unwrap()
     }
 
     pub fn disturb(&mut self, disturbance: Disturbance) {
