@@ -24,6 +24,8 @@ pub struct Config {
     pub catch_up_bytes_per_s: Option<u64>,
     /// With less free space than this, writes that need space are refused.
     pub disk_reserve_bytes: u64,
+    /// How often each shard's replicas are compared. `None` for never.
+    pub scrub_interval: Option<Duration>,
 }
 
 impl Default for Config {
@@ -39,6 +41,7 @@ impl Default for Config {
             shard_backlog_bytes: 2 << 20,
             catch_up_bytes_per_s: Some(128 << 20),
             disk_reserve_bytes: 1 << 30,
+            scrub_interval: Some(Duration::from_secs(24 * 3600)),
         }
     }
 }

@@ -3,15 +3,16 @@
 use std::sync::Arc;
 
 use flotilla_shard::{
-    Checkpoint, Chores, Command, Engine, EngineError, Fetch, Fetched, Slot, View,
+    Checkpoint, Chores, Command, Engine, EngineError, Fetch, Fetched, Slot, SnapshotReader, View,
 };
 use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
 use crate::catch_up::{Errand, ErrandDone};
+use crate::replica::Digested;
 
-/// At most one checkpoint, one errand for each peer, and two jobs for each replica are out at once.
+/// At most one checkpoint, one errand for each peer, and three jobs for each replica are out at once.
 pub struct Job(Work);
 
 /// To hand back as [`Input::Done`](crate::Input::Done).
@@ -39,6 +40,8 @@ pub enum JobError {
 enum Work {
     Fetch(ShardId, Slot, Fetch),
     Chores(ShardId, Chores),
+    /// For the scrub at the given index.
+    Digest(ShardId, u64, Box<SnapshotReader>),
     Checkpoint(Checkpoint),
     /// For a peer, in the given session.
     CatchUp(NodeId, u64, Errand),
@@ -47,6 +50,7 @@ enum Work {
 pub(crate) enum Finished {
     Fetch(ShardId, Slot, Fetched),
     Chores(ShardId, Vec<Command>),
+    Digest(ShardId, u64, Digested),
     Checkpoint(Arc<dyn View>),
     CatchUp(NodeId, u64, ErrandDone),
 }
@@ -58,6 +62,10 @@ impl Job {
 
     pub(crate) fn chores(shard: ShardId, chores: Chores) -> Job {
         Job(Work::Chores(shard, chores))
+    }
+
+    pub(crate) fn digest(shard: ShardId, index: u64, reader: Box<SnapshotReader>) -> Job {
+        Job(Work::Digest(shard, index, reader))
     }
 
     pub(crate) fn checkpoint(checkpoint: Checkpoint) -> Job {
@@ -72,7 +80,7 @@ impl Job {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(_) => JobKind::Checkpoint,
-            Work::Chores(..) | Work::CatchUp(..) => JobKind::Background,
+            Work::Chores(..) | Work::Digest(..) | Work::CatchUp(..) => JobKind::Background,
         }
     }
 
@@ -80,6 +88,9 @@ impl Job {
         Ok(Done(match self.0 {
             Work::Fetch(shard, slot, fetch) => Finished::Fetch(shard, slot, fetch.run()?),
             Work::Chores(shard, chores) => Finished::Chores(shard, chores.run()?),
+            Work::Digest(shard, index, reader) => {
+                Finished::Digest(shard, index, Digested::read(reader)?)
+            }
             Work::Checkpoint(checkpoint) => Finished::Checkpoint(engine.commit(checkpoint)?),
             Work::CatchUp(peer, session, errand) => {
                 Finished::CatchUp(peer, session, errand.run(log)?)

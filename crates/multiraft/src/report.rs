@@ -40,6 +40,9 @@ counters! {
     snapshots_sent,
     snapshots_installed,
     catch_up_bytes_received,
+    /// Scrubs completed as a leader, and how many of them found replicas that differ.
+    scrubs,
+    scrub_mismatches,
     replicas,
     leaders,
     /// Replicas here that know of no leader.

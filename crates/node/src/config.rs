@@ -38,6 +38,8 @@ pub struct Config {
     #[serde(with = "humantime_serde")]
     checkpoint_interval: Duration,
     #[serde(with = "humantime_serde")]
+    scrub_interval: Duration,
+    #[serde(with = "humantime_serde")]
     request_id_window: Duration,
     #[serde(with = "humantime_serde")]
     suspect_after: Duration,
@@ -64,6 +66,7 @@ impl Default for Config {
             catch_up_budget: true,
             catch_up_rate: None,
             checkpoint_interval: host.checkpoint_interval,
+            scrub_interval: host.scrub_interval.unwrap_or_default(),
             request_id_window: host.request_id_window,
             suspect_after: host.suspect_after,
             disk_stall_after: host.disk_stall_after,
@@ -124,6 +127,7 @@ impl Config {
                 .checkpoint_bytes
                 .map_or(usual_checkpoint, |c| c.as_u64() as usize),
             checkpoint_interval: self.checkpoint_interval,
+            scrub_interval: Some(self.scrub_interval).filter(|interval| !interval.is_zero()),
             entry_cache_bytes: self.memory_share(64),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),
             disk_reserve_bytes: self

@@ -99,6 +99,8 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.counter("flotilla_snapshots_sent", "Snapshots sent", host.snapshots_sent)?;
     out.counter("flotilla_snapshots_installed", "Snapshots installed", host.snapshots_installed)?;
     out.counter("flotilla_catch_up_received_bytes", "Bytes received to catch up", host.catch_up_bytes_received)?;
+    out.counter("flotilla_scrubs", "Scrubs completed as leader", host.scrubs)?;
+    out.counter("flotilla_scrub_mismatches", "Scrubs that found replicas to differ", host.scrub_mismatches)?;
     out.gauge("flotilla_replicas", "Replicas on this node", host.replicas)?;
     out.gauge("flotilla_leaders", "Shards that this node leads", host.leaders)?;
     out.gauge("flotilla_leaderless", "Replicas on this node that know no leader", host.leaderless)?;

@@ -86,6 +86,18 @@ pub enum Body {
         commit: u64,
         membership: Box<Membership>,
     },
+    /// Digest the state as of this entry.
+    Scrub {
+        index: u64,
+    },
+    Digest {
+        index: u64,
+        digest: u128,
+    },
+    /// The state of `replica` differs from that on which the others agree.
+    Diverged {
+        replica: ReplicaId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -139,6 +151,11 @@ impl Message {
                 put(14, &[round, last.term, last.index, commit]);
                 membership.encode(out);
             }
+            Body::Scrub { index } => put(15, &[index]),
+            Body::Digest { index, digest } => {
+                put(16, &[index, digest as u64, (digest >> 64) as u64])
+            }
+            Body::Diverged { replica } => put(17, &[replica.node.0.into(), replica.serial.into()]),
         }
     }
 
@@ -187,6 +204,12 @@ impl Message {
                 commit: counter(input)?,
                 membership: Box::new(Membership::decode(input)?),
             },
+            15 => Body::Scrub { index: counter(input)? },
+            16 => Body::Digest {
+                index: counter(input)?,
+                digest: u128::from(input.varint()?) | u128::from(input.varint()?) << 64,
+            },
+            17 => Body::Diverged { replica: ReplicaId::decode(input)? },
             _ => return Err(Malformed("unknown kind of message")),
         };
         Ok((shard, Message { from, to, term, body }))
@@ -242,6 +265,9 @@ mod tests {
             Body::Removed,
             Body::Enquire { round: 6 },
             Body::Attest { round: 6, last: id, commit: 7, membership: Box::new(membership) },
+            Body::Scrub { index: 8 },
+            Body::Digest { index: 8, digest: u128::MAX - 9 },
+            Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
         ];
         let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
         for body in bodies {

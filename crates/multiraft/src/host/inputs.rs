@@ -47,7 +47,7 @@ impl Host {
         }
     }
 
-    fn push(&mut self, shard: ShardId, event: Event) {
+    pub(super) fn push(&mut self, shard: ShardId, event: Event) {
         self.lanes[lane_of(shard)].push(shard, event);
     }
 
@@ -118,6 +118,7 @@ impl Host {
                 self.push(shard, Event::Fetched(slot, fetched))
             }
             Finished::Chores(shard, commands) => self.push(shard, Event::Chores(commands)),
+            Finished::Digest(shard, index, step) => self.push(shard, Event::Digested(index, step)),
             Finished::Checkpoint(view) => self.on_checkpoint(view),
             Finished::CatchUp(peer, number, done) => {
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)

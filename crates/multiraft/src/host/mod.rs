@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::View;
-use flotilla_types::{Moment, NodeId, Now};
+use flotilla_types::{Moment, NodeId, Now, ShardId, WallTime};
 use flotilla_witness::Gate;
 
 use self::gate::Healing;
@@ -22,6 +22,7 @@ use crate::health::{AwakeClock, Fetches, Health, Syncs, Traffic};
 use crate::lane::Lane;
 use crate::links::Link;
 use crate::peers::Peers;
+use crate::replica::Event;
 use crate::report::Counters;
 use crate::{Config, Cores, Identity, Map, OneCore, Output, Release};
 
@@ -56,6 +57,7 @@ pub struct Host {
     entry_window_bytes: usize,
     shed_permit: AtomicBool,
     next_shed_at: Moment,
+    scrubbed_until: WallTime,
     next_beat_at: Moment,
     next_suspicion_at: Moment,
     /// The node's own share. Lanes count the rest.
@@ -149,6 +151,7 @@ impl Host {
             needs_review: false,
             shed_permit: AtomicBool::new(false),
             next_shed_at: now.moment,
+            scrubbed_until: now.wall,
             next_beat_at: now.moment,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),
@@ -226,6 +229,24 @@ impl Host {
         }
         if self.shed_permit.load(Ordering::Relaxed) {
             self.next_shed_at = now + SHED_INTERVAL;
+        }
+        self.begin_scrubs();
+    }
+
+    /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no
+    /// restart or change of leader sends it back to the beginning.
+    fn begin_scrubs(&mut self) {
+        let since = std::mem::replace(&mut self.scrubbed_until, self.vitals.now.wall);
+        let (Some(interval), Some(map)) = (self.config.scrub_interval, &self.map) else { return };
+        let count = u64::from(map.shard_count());
+        let turn_millis = (interval.as_millis() as u64 / (count + 1)).max(1);
+        // If the clock has leapt, most are skipped.
+        for turn in (since.0 / turn_millis..self.scrubbed_until.0 / turn_millis).take(4) {
+            let shard = Some(turn % (count + 1)).filter(|&shard| shard < count);
+            self.push(
+                shard.map_or(ShardId::DIRECTORY, |shard| ShardId(shard as u32)),
+                Event::Scrub,
+            );
         }
     }
 

@@ -46,6 +46,7 @@ impl Replica {
                 }
             }
             self.consensus.mark_next_applied();
+            self.capture_for_scrub(env);
             out.counters.entries_applied += 1;
         }
     }

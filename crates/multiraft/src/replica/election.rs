@@ -92,7 +92,7 @@ impl Replica {
     }
 
     fn may_lead(&self) -> bool {
-        self.is_voter() && self.rejoin.is_none()
+        self.is_voter() && self.rejoin.is_none() && self.diverged() != Some(self.id)
     }
 
     /// How many voters in reach should campaign before this one.

@@ -143,7 +143,10 @@ impl Replica {
         if self.consensus.leader() == Some(id) {
             return self.consensus.stand_down();
         }
-        let is_reachable = self.membership.get(id).is_some_and(|member| env.is_up(member));
+        let is_reachable = self
+            .membership
+            .get(id)
+            .is_some_and(|member| env.is_up(member) && !self.is_discarded(member));
         // A replica that has acknowledged something and is now gone must not be made again.
         if self.lead.is_some()
             && is_reachable

@@ -14,6 +14,7 @@ mod reconfigure;
 mod rejoin;
 mod replication;
 mod requests;
+mod scrub;
 mod watches;
 
 use std::hash::BuildHasher;
@@ -28,6 +29,8 @@ use self::election::Election;
 use self::leadership::Leadership;
 use self::rejoin::Rejoin;
 use self::requests::Waiting;
+pub use self::scrub::Digested;
+use self::scrub::Scrub;
 use crate::consensus::{Consensus, Scratch};
 use crate::entries::Entry;
 use crate::env::Env;
@@ -57,6 +60,7 @@ pub struct Replica {
     lead: Option<Box<Leadership>>,
     waiting: Waiting,
     rejoin: Option<Box<Rejoin>>,
+    scrub: Option<Box<Scrub>>,
 }
 
 pub enum Event {
@@ -65,6 +69,10 @@ pub enum Event {
     Unwatch(Ticket),
     Fetched(Slot, Fetched),
     Chores(Vec<Command>),
+    /// It is this shard's turn.
+    Scrub,
+    /// A step of the scrub at this index.
+    Digested(u64, Digested),
     /// Entries and their indexes, found in the shared log for a follower that lags.
     Scanned {
         to: ReplicaId,
@@ -104,6 +112,7 @@ impl Replica {
             lead: None,
             waiting: Waiting::default(),
             rejoin: None,
+            scrub: None,
         }
     }
 
@@ -120,6 +129,8 @@ impl Replica {
             Event::Unwatch(ticket) => self.lead.iter_mut().for_each(|l| l.watches.remove(ticket)),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),
+            Event::Scrub => self.begin_scrub(env, out),
+            Event::Digested(index, step) => self.on_digested(index, step, env, out),
             Event::Scanned { to, entries } => self.on_scanned(to, entries, out),
             Event::CatchUpFailed { to, log_gone } => {
                 self.on_catch_up_failed(to, log_gone, env, out)
@@ -134,6 +145,7 @@ impl Replica {
         self.seek_leader(env, out);
         self.record_changes(env, out);
         self.apply_committed(env, out);
+        self.continue_scrub(env, out);
         if self.lead.is_some() {
             self.lead_on(env, out);
             self.record_changes(env, out);
@@ -154,7 +166,8 @@ impl Replica {
             Some(lead) => lead.wake_at(),
             None => self.election.wake_at().min(self.waiting.parked_until()),
         };
-        wake_at.min(self.rejoin.as_ref().map_or(Moment::NEVER, |rejoin| rejoin.wake_at()))
+        let rejoin = self.rejoin.as_deref().map_or(Moment::NEVER, Rejoin::wake_at);
+        wake_at.min(rejoin).min(self.scrub.as_deref().map_or(Moment::NEVER, Scrub::wake_at))
     }
 
     fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
@@ -185,6 +198,9 @@ impl Replica {
             Body::Absent => self.on_absent(&message, env, out),
             Body::Enquire { round } => self.on_enquire(message.from, round, env, out),
             Body::Attest { .. } => self.on_attest(message, env),
+            Body::Scrub { index } => self.on_scrub(message.from, index, env),
+            Body::Digest { index, digest } => self.on_digest(message.from, index, digest, env, out),
+            Body::Diverged { replica } => self.on_diverged(replica, env, out),
             Body::Removed => unreachable!("handled above"),
         }
         self.track_leadership(env, out);

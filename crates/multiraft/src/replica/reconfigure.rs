@@ -49,7 +49,9 @@ impl Replica {
     }
 
     fn is_wanted(&self, member: &Member, env: &Env) -> bool {
-        env.target(self.shard).contains(&member.id.node) && !env.has_lost(member)
+        env.target(self.shard).contains(&member.id.node)
+            && !env.has_lost(member)
+            && !self.is_discarded(member)
     }
 
     fn next_membership(&self, env: &Env) -> Option<Membership> {

@@ -50,7 +50,9 @@ impl Replica {
     /// Whether `member` is in reach and keeping up.
     pub(super) fn is_sound(&self, member: &Member, env: &Env) -> bool {
         let keeps_up = || member.id == self.id || self.consensus.follower(member.id).streaming;
-        env.health_of(member).is_some_and(|health| !health.disk_stalled) && keeps_up()
+        env.health_of(member).is_some_and(|health| !health.disk_stalled)
+            && keeps_up()
+            && !self.is_discarded(member)
     }
 
     /// A full disk is left behind while the others have room. Otherwise the group accepts only
@@ -68,7 +70,8 @@ impl Replica {
             if member.id == self.id {
                 continue;
             }
-            let Some(health) = env.health_of(&member) else {
+            let Some(health) = env.health_of(&member).filter(|_| !self.is_discarded(&member))
+            else {
                 self.end_lag(member.id, out);
                 self.consensus.pause(member.id);
                 continue;

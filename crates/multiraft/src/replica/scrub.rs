@@ -1,0 +1,174 @@
+//! The scrub: finds a replica whose state has silently come to differ from its peers'.
+//!
+//! The leader names an index that nobody has applied past. Each replica takes a snapshot as it
+//! reaches that index and digests it, slowly, which also checks every block that the shard has on
+//! disk. If two digests agree against the third, that replica gives up leading and is replaced as
+//! if its disk were gone. Nothing is logged: whatever a restart interrupts, the next scrub finds.
+
+use std::time::Duration;
+
+use flotilla_shard::{EngineError, SnapshotReader};
+use flotilla_types::Moment;
+
+use super::Replica;
+use crate::Job;
+use crate::env::Env;
+use crate::format::message::Body;
+use crate::membership::{Member, ReplicaId};
+use crate::outbox::Outbox;
+
+/// Together, at most 8 MiB a second.
+const STEP_BYTES: usize = 1 << 20;
+const STEP_INTERVAL: Duration = Duration::from_millis(125);
+
+pub struct Scrub {
+    index: u64,
+    leader: ReplicaId,
+    stage: Stage,
+    /// Only the leader gathers them.
+    digests: Vec<(ReplicaId, u128)>,
+    diverged: Option<ReplicaId>,
+}
+
+enum Stage {
+    Applying,
+    Resting(Box<SnapshotReader>, Moment),
+    Reading,
+    Finished,
+}
+
+/// What came of one step of reading.
+pub enum Digested {
+    Partly(Box<SnapshotReader>),
+    Wholly(u128),
+}
+
+impl Digested {
+    /// Waits for the disk.
+    pub fn read(mut reader: Box<SnapshotReader>) -> Result<Digested, EngineError> {
+        Ok(reader.digest_more(STEP_BYTES)?.map_or(Digested::Partly(reader), Digested::Wholly))
+    }
+}
+
+impl Scrub {
+    pub fn wake_at(&self) -> Moment {
+        if let Stage::Resting(_, until) = self.stage { until } else { Moment::NEVER }
+    }
+}
+
+impl Replica {
+    pub(super) fn begin_scrub(&mut self, env: &Env, out: &mut Outbox) {
+        if self.lead.is_some()
+            && self.is_placed(env)
+            && self.others().all(|it| self.is_sound(it, env))
+        {
+            let index = self.consensus.last().index;
+            self.others().for_each(|member| self.tell(member.id, Body::Scrub { index }, out));
+            self.on_scrub(self.id, index, env);
+        }
+    }
+
+    pub(super) fn on_scrub(&mut self, leader: ReplicaId, index: u64, env: &Env) {
+        let is_busy = |it: &Scrub| matches!(it.stage, Stage::Resting(..) | Stage::Reading);
+        if !self.scrub.as_deref().is_some_and(is_busy) {
+            let diverged = self.diverged();
+            let scrub =
+                Scrub { index, leader, stage: Stage::Applying, digests: Vec::new(), diverged };
+            self.scrub = Some(Box::new(scrub));
+            self.capture_for_scrub(env);
+        }
+    }
+
+    /// Call whenever an entry has been applied.
+    pub(super) fn capture_for_scrub(&mut self, env: &Env) {
+        if let Some(scrub) = &mut self.scrub
+            && scrub.index == self.consensus.entries().applied()
+            && matches!(scrub.stage, Stage::Applying)
+        {
+            scrub.stage = Stage::Resting(Box::new(self.state.snapshot(env.view)), env.now);
+        }
+    }
+
+    pub(super) fn continue_scrub(&mut self, env: &Env, out: &mut Outbox) {
+        if let Some(scrub) = self.scrub.as_mut().filter(|scrub| scrub.wake_at() <= env.now)
+            && let Stage::Resting(reader, _) = std::mem::replace(&mut scrub.stage, Stage::Reading)
+        {
+            out.jobs.push(Job::digest(self.shard, scrub.index, reader));
+        }
+    }
+
+    pub(super) fn on_digested(&mut self, index: u64, step: Digested, env: &Env, out: &mut Outbox) {
+        let is_ours =
+            |it: &&mut Box<Scrub>| it.index == index && matches!(it.stage, Stage::Reading);
+        let Some(scrub) = self.scrub.as_mut().filter(is_ours) else { return };
+        let digest = match step {
+            Digested::Partly(reader) => {
+                scrub.stage = Stage::Resting(reader, env.now + STEP_INTERVAL);
+                return;
+            }
+            Digested::Wholly(digest) => digest,
+        };
+        scrub.stage = Stage::Finished;
+        let leader = scrub.leader;
+        if leader == self.id {
+            return self.on_digest(leader, index, digest, env, out);
+        }
+        self.tell(leader, Body::Digest { index, digest }, out);
+        self.scrub.take_if(|scrub| scrub.diverged.is_none());
+    }
+
+    pub(super) fn on_digest(
+        &mut self,
+        from: ReplicaId,
+        index: u64,
+        digest: u128,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let Some(scrub) = self.scrub.as_mut().filter(|scrub| scrub.index == index) else { return };
+        scrub.digests.retain(|(id, _)| *id != from);
+        scrub.digests.push((from, digest));
+        if scrub.digests.len() < self.membership.members.len() {
+            return;
+        }
+        let digests = std::mem::take(&mut scrub.digests);
+        self.scrub.take_if(|scrub| scrub.diverged.is_none());
+        out.counters.scrubs += 1;
+        let is_alone = |digest| digests.iter().filter(|it| it.1 == digest).count() == 1;
+        let odd: Vec<_> = digests.iter().filter(|it| is_alone(it.1)).map(|it| it.0).collect();
+        out.counters.scrub_mismatches += u64::from(digests.len() > 1 && !odd.is_empty());
+        // With no two alike, nobody can say which is right.
+        if let [replica] = odd[..]
+            && digests.len() >= 3
+        {
+            self.others().for_each(|member| self.tell(member.id, Body::Diverged { replica }, out));
+            self.on_diverged(replica, env, out);
+        }
+    }
+
+    pub(super) fn on_diverged(&mut self, replica: ReplicaId, env: &Env, out: &mut Outbox) {
+        let (leader, stage, diverged) = (self.id, Stage::Finished, Some(replica));
+        self.scrub =
+            Some(Box::new(Scrub { index: 0, leader, stage, digests: Vec::new(), diverged }));
+        match &mut self.lead {
+            Some(_) if replica == self.id => self.consensus.stand_down(),
+            Some(lead) => lead.misplaced = true,
+            None => {}
+        }
+        self.track_leadership(env, out);
+    }
+
+    pub(super) fn diverged(&self) -> Option<ReplicaId> {
+        self.scrub.as_ref()?.diverged.filter(|&id| self.membership.get(id).is_some())
+    }
+
+    /// Whether `member` must be replaced although its node is wanted. A node holds one replica of
+    /// a shard, so the membership itself shows this once the successor has been added.
+    pub(super) fn is_discarded(&self, member: &Member) -> bool {
+        let succeeds = |it: &Member| {
+            (it.id.node, it.life) == (member.id.node, member.life)
+                && it.id.serial > member.id.serial
+        };
+        self.diverged() == Some(member.id) || self.membership.members.iter().any(succeeds)
+    }
+}
