@@ -11,7 +11,7 @@ use crate::entries::LogSpan;
 use crate::health::Health;
 use crate::membership::Member;
 use crate::peers::Peers;
-use crate::{Config, Identity};
+use crate::{Config, Identity, Suspicion};
 
 /// The same for all lanes, and fixed for the turn.
 pub struct Env<'a> {
@@ -25,8 +25,8 @@ pub struct Env<'a> {
     pub view: &'a Arc<dyn View>,
     pub log: LogSpan,
     pub synced: BatchNo,
-    /// The disk may have been restored from a copy.
-    pub suspected: bool,
+    /// Why the disk may have been restored from a copy.
+    pub suspicion: Option<Suspicion>,
     pub health: Health,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,

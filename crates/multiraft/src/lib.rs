@@ -39,7 +39,7 @@ pub use api::{
     Reply, Request, Ticket,
 };
 pub use config::Config;
-pub use flotilla_witness::Conviction;
+pub use flotilla_witness::{Conviction, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;

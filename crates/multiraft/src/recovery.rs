@@ -9,7 +9,7 @@ use bytes::Bytes;
 use flotilla_shard::{EngineError, Shard, Slot, View};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
-use flotilla_witness::{BootId, Gate, Testimony};
+use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 
 use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
@@ -36,7 +36,7 @@ pub struct Recovery {
     view: Arc<dyn View>,
     node: SavedNode,
     testimony: Testimony,
-    suspected: bool,
+    suspicion: Option<Suspicion>,
     states: Map<Slot, Shard>,
     lanes: Vec<LaneReplay>,
     replayed_bytes: usize,
@@ -82,7 +82,7 @@ impl Recovery {
             view,
             node,
             testimony,
-            suspected: false,
+            suspicion: None,
             states,
             lanes,
             replayed_bytes: 0,
@@ -92,8 +92,8 @@ impl Recovery {
 
     /// The disk may have been restored from a copy, so each replica must hear from its peers
     /// before it takes part. Ask for this at every start until [`Output::healed`](crate::Output).
-    pub fn rejoin_strictly(&mut self) {
-        self.suspected = true;
+    pub fn rejoin_strictly(&mut self, suspicion: Suspicion) {
+        self.suspicion = Some(suspicion);
     }
 
     pub fn replay_from(&self) -> BatchNo {
@@ -148,7 +148,7 @@ impl Recovery {
                     self.states.remove(&image.slot).unwrap_or_else(|| Shard::new(image.slot));
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
-                if self.suspected {
+                if self.suspicion.is_some() {
                     replica.rejoin_strictly();
                 }
                 lane.seat(shard, replica, changed);
@@ -161,7 +161,7 @@ impl Recovery {
         let gate = Gate::new(self.testimony, BootId(self.seed), last, now.moment);
         let disk = (checkpointer, Syncs::new(last), self.view, gate);
         let mut host = Host::new(self.config, self.me, self.seed, now, lanes, disk);
-        host.suspected = self.suspected;
+        host.suspicion = self.suspicion;
         Ok(host)
     }
 }

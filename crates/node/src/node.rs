@@ -268,7 +268,7 @@ impl Node {
             Recovery::begin(self.config.host(), identity, rand::random(), engine.view())?;
         if let Some(suspicion) = self.data_dir.suspicion {
             tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
-            recovery.rejoin_strictly();
+            recovery.rejoin_strictly(suspicion);
         }
         let (from, must_reach) =
             (recovery.replay_from(), recovery.must_reach().max(self.data_dir.must_reach));

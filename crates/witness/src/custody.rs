@@ -53,10 +53,11 @@ pub enum Suspicion {
     Tripwire,
     #[error("the stamp file is missing, damaged or another directory's")]
     StampFile,
-    #[error("strict rejoin is turned on")]
-    Policy,
     #[error("an earlier strict rejoin was interrupted")]
     Unfinished,
+    /// There is no sign of a restore at all.
+    #[error("strict rejoin is turned on")]
+    Policy,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +99,6 @@ impl Custody {
             (!armed)
                 .then_some(Suspicion::Tripwire)
                 .or((place.is_some() && elsewhere.is_none()).then_some(Suspicion::StampFile))
-                .or(safeguards.strict_rejoin.then_some(Suspicion::Policy))
                 .or(identity.rejoining.then_some(Suspicion::Unfinished))
         });
         if let (Some(identity), Some(_)) = (recorded, suspicion) {
@@ -110,6 +110,8 @@ impl Custody {
         };
         let fingerprint = tripwires::fingerprint(&*disk)?;
         let identity = Identity { life, fingerprint, rejoining: suspicion.is_some() };
+        let suspicion =
+            suspicion.or(recorded.filter(|_| safeguards.strict_rejoin).map(|_| Suspicion::Policy));
         if recorded != Some(identity) {
             identity.write(&*disk)?;
         }
@@ -140,8 +142,11 @@ impl Custody {
 
     /// Every group has been rejoined, durably.
     pub fn rejoined(&mut self) -> io::Result<()> {
-        (self.identity.rejoining, self.suspicion) = (false, None);
-        self.identity.write(&*self.disk)
+        self.suspicion = None;
+        if std::mem::take(&mut self.identity.rejoining) {
+            self.identity.write(&*self.disk)?;
+        }
+        Ok(())
     }
 }
 

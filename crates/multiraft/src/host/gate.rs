@@ -70,7 +70,7 @@ impl Host {
         let now = self.vitals.now.moment;
         self.healing = match self.healing {
             Healing::Underway { check_at } if check_at <= now && self.is_whole() => {
-                self.suspected = false;
+                self.suspicion = None;
                 Healing::Syncing { through: self.syncs.issued }
             }
             Healing::Underway { check_at } if check_at <= now => {

@@ -40,8 +40,8 @@ pub struct Host {
     neighbours: Vec<NodeId>,
     neighbours_are_stale: bool,
     gate: Gate,
-    /// The disk may have been restored from a copy, and the node has not healed since.
-    pub(crate) suspected: bool,
+    /// Why the disk may have been restored from a copy, until the node has healed.
+    pub(crate) suspicion: Option<crate::Suspicion>,
     healing: Healing,
     peers: Peers,
     sessions: Map<NodeId, Session>,
@@ -97,7 +97,7 @@ macro_rules! env {
             view: &$host.view,
             log: $host.checkpointer.log_span($host.syncs.issued.next()),
             synced: $host.syncs.synced,
-            suspected: $host.suspected,
+            suspicion: $host.suspicion,
             health: $host.vitals.health,
             backlogged: $host.is_backlogged(),
             entry_window_bytes: $host.entry_window_bytes,
@@ -138,7 +138,7 @@ impl Host {
             neighbours: Vec::new(),
             neighbours_are_stale: true,
             gate,
-            suspected: false,
+            suspicion: None,
             healing: Healing::Underway { check_at: now.moment },
             peers: Peers::default(),
             sessions: Map::default(),

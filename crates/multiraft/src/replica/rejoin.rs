@@ -16,6 +16,7 @@ use flotilla_types::Moment;
 use flotilla_types::codec::Decoder;
 
 use super::Replica;
+use crate::Suspicion;
 use crate::entries::{EntryId, EntryKind};
 use crate::env::Env;
 use crate::format::message::{Body, Message};
@@ -52,11 +53,17 @@ impl Rejoin {
 }
 
 impl Enquiry {
-    fn has_heard_enough(&self, me: ReplicaId) -> bool {
+    fn has_heard_enough(&self, me: ReplicaId, env: &Env) -> bool {
+        // A peer whose disk is gone will never answer. Without any sign that ours is the second
+        // bad disk of the group, that must not stop the shard for ever.
+        let is_excused = |member| env.suspicion == Some(Suspicion::Policy) && env.has_lost(member);
         let answered = |member: &Member| self.panel.contains(&(member.id, true));
         // A group of one or two has no majority without us.
         self.membership.has_quorum(answered)
-            || self.membership.voters().all(|voter| voter.id == me || answered(voter))
+            || self
+                .membership
+                .voters()
+                .all(|voter| voter.id == me || answered(voter) || is_excused(voter))
     }
 }
 
@@ -79,7 +86,7 @@ impl Replica {
     pub fn inherit_suspicion(&mut self, earlier: Option<Replica>, env: &Env) {
         match earlier.filter(|earlier| earlier.id == self.id) {
             Some(earlier) => self.rejoin = earlier.rejoin,
-            None if env.suspected && self.is_voter() => self.rejoin_strictly(),
+            None if env.suspicion.is_some() && self.is_voter() => self.rejoin_strictly(),
             None => {}
         }
     }
@@ -108,7 +115,7 @@ impl Replica {
     pub(super) fn continue_rejoin(&mut self, env: &Env, out: &mut Outbox) {
         let Some(mut rejoin) = self.rejoin.take() else { return };
         if let Rejoin::Asking(enquiry) = &mut *rejoin {
-            if enquiry.has_heard_enough(self.id) {
+            if enquiry.has_heard_enough(self.id, env) {
                 self.consensus.enter_term_without_vote(enquiry.term);
                 *rejoin = Rejoin::CatchingUp { floor: enquiry.floor };
                 out.dropped_messages = true;
