@@ -44,6 +44,11 @@ rare_paths! {
     ShardMoved: "a shard finished moving",
     MoveRedirected: "a moving shard was given another target",
     WipedNodeRebuilt: "a wiped node was rebuilt",
+    Convicted: "a witness convicted an old disk",
+    DamageFound: "a node found that its files were damaged or behind its stamp file",
+    RejoinedStrictly: "a node finished a strict rejoin",
+    Scrubbed: "a shard's replicas were compared",
+    ScrubMismatch: "a scrub found replicas that differ",
     PromiseChecked: "a shard with a failed replica took a write within 5 s",
     ReturnChecked: "a node returned without causing an election",
 }

@@ -80,7 +80,10 @@ impl Sim {
         self.clocks(node, started)
     }
 
-    pub(crate) fn give(&mut self, node: NodeId, input: Input) {
+    pub(crate) fn give(&mut self, node: NodeId, mut input: Input) {
+        if let Input::Frame { payload, .. } = &mut input {
+            *payload = self.as_received(node, std::mem::take(payload));
+        }
         let now = self.host_clocks(node);
         self.machines[node].running().host.handle(now, input);
         let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
@@ -105,7 +108,13 @@ impl Sim {
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         self.wake(node, self.now() + idle);
         self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
-        assert_eq!(out.convicted, None, "node {node} was convicted, though its disk is honest");
+        if let Some(conviction) = out.convicted {
+            self.coverage.hit(Rare::Convicted);
+            return self.begin_new_life(node, conviction);
+        }
+        if out.healed {
+            self.on_healed(node);
+        }
         self.count(node);
         if self.trace.detail >= Detail::Story {
             self.trace_replicas(node);
@@ -147,6 +156,12 @@ impl Sim {
             trace!(self, Story, "n{node} wins {} elections", new.elections - old.elections);
         }
         self.coverage.add(Rare::Election, new.elections - old.elections);
+        self.coverage.add(Rare::Scrubbed, new.scrubs - old.scrubs);
+        self.coverage.add(Rare::ScrubMismatch, new.scrub_mismatches - old.scrub_mismatches);
+        assert!(
+            new.scrub_mismatches == 0 || self.machines.iter().any(|it| it.garbled.is_some()),
+            "node {node} found that a shard's replicas differ"
+        );
         self.coverage.add(Rare::Transfer, new.transfers - old.transfers);
         self.coverage.add(Rare::Checkpoint, new.checkpoints - old.checkpoints);
         self.coverage

@@ -10,6 +10,7 @@ use flotilla_types::NodeId;
 
 use crate::coverage::Rare;
 use crate::dice::secs;
+use crate::disks::Restore;
 use crate::machine::{DataDirectory, Ending};
 use crate::network::Quality;
 use crate::sim::Sim;
@@ -27,6 +28,12 @@ pub enum Fault {
     Pause(NodeId),
     /// The node stops, and comes back with an empty disk.
     Wipe(NodeId),
+    /// The node stops, and comes back with the copy that [`Sim::back_up`] took.
+    Restore(NodeId, Restore),
+    /// The node is killed, and its directory is copied, intact, to a new place.
+    Move(NodeId),
+    /// The node is killed, and one of its files is damaged.
+    Damage(NodeId),
     /// The node will crash at a chosen point, and be restarted at once.
     Trap(NodeId, Trap),
     /// Nothing arrives in these directions, each (from, to).
@@ -86,6 +93,18 @@ impl Sim {
             Fault::Retire(node) => self.retire(node),
             Fault::Pause(node) => self.machines[node].paused = self.host(node).is_some(),
             Fault::Wipe(node) => self.wipe(node),
+            Fault::Restore(node, how) => {
+                self.stop(node, Ending::PowerLoss);
+                self.restore(node, how);
+            }
+            Fault::Move(node) => {
+                self.stop(node, Ending::Exit);
+                self.fire_tripwire(node);
+            }
+            Fault::Damage(node) => {
+                self.stop(node, Ending::Exit);
+                self.damage(node);
+            }
             Fault::Trap(node, trap) => self.arm(node, trap),
             Fault::Cut(ref directions) => self.network.cuts.extend(directions),
             Fault::Reset(node, peer) => self.reset(node, peer),
@@ -106,6 +125,9 @@ impl Sim {
             Fault::Kill(node)
             | Fault::PowerLoss(node)
             | Fault::Retire(node)
+            | Fault::Restore(node, _)
+            | Fault::Move(node)
+            | Fault::Damage(node)
             | Fault::Wipe(node) => {
                 self.machines[node].wanted = true;
                 self.boot(node);
@@ -170,8 +192,9 @@ impl Sim {
 
     fn wipe(&mut self, node: NodeId) {
         self.stop(node, Ending::PowerLoss);
-        self.machines[node].data = DataDirectory::empty(&mut self.dice);
-        self.machines[node].rebuilding = true;
+        let machine = &mut self.machines[node];
+        machine.data = DataDirectory::empty(&mut self.dice, &machine.safeguards);
+        machine.rebuilding = true;
         self.send_map(node, self.shape.map_delay);
     }
 

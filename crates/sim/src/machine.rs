@@ -1,6 +1,7 @@
 //! A node's hardware, which outlives its processes, and how a process starts and ends on it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::error::Error;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use flotilla_multiraft::{Counters, Host, Identity, Input, OneCore, Recovery};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Engine, MemEngine};
 use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, WallTime};
-use flotilla_wal::Wal;
+use flotilla_wal::{OpenError, Wal};
+use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
 use crate::check::{Pledges, Tick};
 use crate::clients::Attempt;
@@ -28,24 +30,35 @@ use crate::trace::trace;
 pub(crate) struct DataDirectory {
     pub life: Life,
     pub disk: Arc<SimDisk>,
+    /// The witness's files, kept apart so that traps and caps count only the log's.
+    pub papers: Arc<SimDisk>,
     pub engine: MemEngine,
     pub map: Option<Arc<ClusterMap>>,
     /// What the host was told is durable here.
     pub pledges: Pledges,
     pub last_handed_out: BatchNo,
     pub checkpoints: u64,
+    /// It has been restored or damaged, so the node may give it up at any time.
+    pub tainted: bool,
+    /// A strict rejoin is due or under way.
+    pub suspected: bool,
 }
 
 impl DataDirectory {
-    pub fn empty(dice: &mut Dice) -> DataDirectory {
+    pub fn empty(dice: &mut Dice, safeguards: &Safeguards) -> DataDirectory {
+        let papers = Arc::new(SimDisk::new(dice.bits()));
+        let (custody, _) = Custody::open(papers.clone(), &[], safeguards).expect("it is empty");
         DataDirectory {
-            life: Life(dice.bits()),
+            life: custody.life(),
+            papers,
             disk: Arc::new(SimDisk::new(dice.bits())),
             engine: MemEngine::default(),
             map: None,
             pledges: Pledges::default(),
             last_handed_out: BatchNo(0),
             checkpoints: 0,
+            tainted: false,
+            suspected: false,
         }
     }
 }
@@ -53,6 +66,11 @@ impl DataDirectory {
 pub(crate) struct Machine {
     pub id: NodeId,
     pub data: DataDirectory,
+    pub backup: Option<DataDirectory>,
+    pub safeguards: Safeguards,
+    /// For the stamp file.
+    pub other_disk: Arc<SimDisk>,
+    pub garbled: Option<&'static [u8]>,
     pub process: Option<Process>,
     pub boots: u64,
     /// Whether its supervisor restarts the process when it stops.
@@ -73,9 +91,17 @@ pub(crate) struct Machine {
 impl Machine {
     pub fn new(id: NodeId, shape: &Shape, dice: &mut Dice) -> Machine {
         let skew_ms = shape.clock_skew.as_millis() as u64;
+        let disk = Arc::new(SimDisk::new(id.0.into()));
+        let stamp_file =
+            shape.stamp_file.then(|| Place { disk: disk.clone(), name: "stamp".into() });
+        let safeguards = Safeguards { strict_rejoin: shape.strict_rejoin, stamp_file };
         Machine {
             id,
-            data: DataDirectory::empty(dice),
+            data: DataDirectory::empty(dice, &safeguards),
+            safeguards,
+            backup: None,
+            other_disk: disk,
+            garbled: None,
             process: None,
             boots: 0,
             wanted: true,
@@ -124,6 +150,7 @@ impl IndexMut<NodeId> for Machines {
 pub(crate) struct Process {
     pub host: Host,
     pub log: LogWriter,
+    pub custody: Custody,
     /// The host's monotonic clock counts from here.
     pub started: Moment,
     pub turn_at: Moment,
@@ -164,9 +191,16 @@ impl Sim {
         let Some(map) = machine.data.map.clone().filter(|_| can_start) else { return };
         machine.boots += 1;
         self.disturbed_at = self.now();
-        let Some((host, wal)) = self.recover(node) else {
-            self.coverage.hit(Rare::CrashDuringRecovery);
-            return self.spring_trap(node);
+        let (host, wal, custody, stamps) = match self.recover(node) {
+            Ok(recovered) => recovered,
+            Err(_) if self.machines[node].disk_has_failed() => {
+                self.coverage.hit(Rare::CrashDuringRecovery);
+                return self.spring_trap(node);
+            }
+            Err(damage) => {
+                self.coverage.hit(Rare::DamageFound);
+                return self.begin_new_life(node, damage);
+            }
         };
         trace!(self, Story, "n{node} starts, with its log at batch {}", wal.last());
 
@@ -179,7 +213,8 @@ impl Sim {
         (data.last_handed_out, data.pledges) = (wal.last(), recovered);
         self.machines[node].process = Some(Process {
             host,
-            log: LogWriter::new(wal),
+            log: LogWriter::new(wal, stamps),
+            custody,
             started,
             turn_at: Moment::NEVER,
             retire_by: None,
@@ -197,28 +232,31 @@ impl Sim {
         self.plan(node, Duration::ZERO, ProcessEvent::Housekeeping);
     }
 
-    /// `None` if the disk failed on the way.
-    fn recover(&mut self, node: NodeId) -> Option<(Host, Wal)> {
+    /// An error means damage, unless a trap has made the disk fail.
+    fn recover(
+        &mut self,
+        node: NodeId,
+    ) -> Result<(Host, Wal, Custody, StampFiles), Box<dyn Error>> {
         let now = self.clocks(node, self.now());
+        let (custody, mut stamps) = self.take_custody(node)?;
         let data = &self.machines[node].data;
-        let identity = Identity { node, life: data.life };
-        let mut recovery = Recovery::begin(
-            self.shape.config.clone(),
-            identity,
-            self.dice.bits(),
-            data.engine.view(),
-        )
-        .expect("an undamaged checkpoint loads");
-        let (from, must_reach) = (recovery.replay_from(), recovery.must_reach());
-        let replay = |no, payload| recovery.replay(no, payload);
-        match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
-            _ if self.machines[node].disk_has_failed() => None,
-            Ok(wal) => Some((
-                recovery.finish(wal.last(), now, &OneCore).expect("an undamaged log replays"),
-                wal,
-            )),
-            Err(error) => panic!("node {node} cannot open its undamaged log: {error}"),
+        let (config, identity) = (self.shape.config.clone(), Identity { node, life: data.life });
+        let mut recovery = Recovery::begin(config, identity, self.dice.bits(), data.engine.view())
+            .expect("an undamaged checkpoint loads");
+        if let Some(suspicion) = custody.suspicion() {
+            recovery.rejoin_strictly(suspicion);
         }
+        let (from, must_reach) =
+            (recovery.replay_from(), recovery.must_reach().max(custody.must_reach()));
+        let replay = |no, payload| recovery.replay(no, payload);
+        let wal = match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
+            _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),
+            Err(OpenError::Damaged(damage)) => return Err(damage.into()),
+            opened => opened.expect("a healthy disk can be read"),
+        };
+        stamps.record(wal.last()).expect("no trap is set here");
+        let host = recovery.finish(wal.last(), now, &OneCore).expect("an undamaged log replays");
+        Ok((host, wal, custody, stamps))
     }
 
     /// Ends the process at once, in the middle of whatever it was doing.
@@ -249,7 +287,8 @@ impl Sim {
             self.disconnect_followers(node);
         }
         if ending == Ending::PowerLoss {
-            self.machines[node].data.disk.power_loss();
+            let Machine { data, other_disk, .. } = &self.machines[node];
+            [&data.disk, &data.papers, other_disk].into_iter().for_each(|disk| disk.power_loss());
             self.disarm(node);
         }
         let delay = self.dice.span(ms(1), ms(500));

@@ -11,6 +11,7 @@ use flotilla_types::{NodeId, ShardId};
 use crate::control::Change;
 use crate::coverage::Coverage;
 use crate::dice::{Dice, Seed, ms, secs, us};
+use crate::disks::Restore;
 use crate::faults::{Fault, Trap};
 use crate::network::Quality;
 use crate::shape::Shape;
@@ -90,6 +91,10 @@ const STRIKES: &[Strike] = &[
     Sim::outrun,
     Sim::wipe_disk,
     Sim::wipe_the_only_other_copy,
+    Sim::restore_backup,
+    Sim::restore_the_only_other_copy,
+    Sim::move_directories,
+    Sim::damage_disk,
     Sim::change_map,
     Sim::change_map,
 ];
@@ -318,9 +323,15 @@ impl Sim {
         }
     }
 
-    /// No group can survive the loss of two disks out of three.
+    /// No group can survive the loss of two disks out of three, nor rejoin with a peer lost.
     fn can_lose_a_disk(&self) -> bool {
-        self.shape.nodes >= 3 && self.machines.iter().all(|machine| !machine.rebuilding)
+        self.shape.nodes >= 3
+            && self.has_every_disk()
+            && self.machines.iter().all(|it| !it.data.suspected)
+    }
+
+    fn has_every_disk(&self) -> bool {
+        self.machines.iter().all(|machine| !machine.rebuilding && !machine.data.tainted)
     }
 
     fn wipe_disk(&mut self, node: NodeId) {
@@ -331,20 +342,63 @@ impl Sim {
         }
     }
 
-    /// C is cut off while A and B commit. A stops, B loses its disk, and C returns.
     fn wipe_the_only_other_copy(&mut self, _: NodeId) {
+        self.lose_the_only_other_copy(Sim::wipe_disk);
+    }
+
+    fn restore_the_only_other_copy(&mut self, _: NodeId) {
+        self.lose_the_only_other_copy(Sim::restore_backup);
+    }
+
+    /// C is cut off while A and B commit. A stops, B loses what it wrote, and C returns.
+    fn lose_the_only_other_copy(&mut self, lose: Strike) {
         let shard = self.busy_shard();
         let mut replicas = self.map.replicas(shard).to_vec();
         self.dice.shuffle(&mut replicas);
         let (&[a, b, c], true) = (&replicas[..], self.can_lose_a_disk()) else { return };
         let cut = self.inject(self.isolation(c));
+        if self.machines[b].backup.is_none() || self.dice.chance(0.5) {
+            self.back_up(b);
+        }
         self.burst(20, ms(1500));
         self.run_for(ms(1500));
         self.crash(a);
-        self.wipe_disk(b);
+        lose(self, b);
         self.heal(&cut);
         self.burst(20, secs(2));
         self.run_for(secs(2));
+    }
+
+    /// The first time, it only takes the backup.
+    fn restore_backup(&mut self, node: NodeId) {
+        if self.machines[node].backup.is_none() || !self.can_lose_a_disk() {
+            return self.back_up(node);
+        }
+        let how = if self.shape.stamp_file || self.shape.strict_rejoin {
+            Restore::Blocks
+        } else {
+            Restore::Files
+        };
+        let restore = self.inject(Fault::Restore(node, how));
+        self.run_up_to(secs(1));
+        self.heal(&restore);
+    }
+
+    fn move_directories(&mut self, node: NodeId) {
+        let everyone = self.dice.chance(0.5);
+        for node in self.nodes().into_iter().filter(|&it| everyone || it == node) {
+            if self.has_every_disk() {
+                self.inject(Fault::Move(node));
+            }
+        }
+    }
+
+    /// The node restarts at once: after a power loss, a damaged last batch looks like a torn one.
+    fn damage_disk(&mut self, node: NodeId) {
+        if self.can_lose_a_disk() && self.is_healthy(node) && !self.is_armed(node) {
+            let damage = self.inject(Fault::Damage(node));
+            self.heal(&damage);
+        }
     }
 
     fn change_map(&mut self, node: NodeId) {

@@ -19,6 +19,8 @@ pub struct Shape {
     pub shards: u32,
     pub config: Config,
     pub log: flotilla_wal::Options,
+    pub strict_rejoin: bool,
+    pub stamp_file: bool,
 
     pub network: Quality,
     /// A pipe that is stuck drops the frames beyond this many.
@@ -58,6 +60,8 @@ impl Shape {
             shards,
             config,
             log,
+            strict_rejoin: false,
+            stamp_file: false,
             network: Quality { live_delay: ms(1), bulk_delay: ms(5), loss: 0.0 },
             pipe_frames: 64,
             link_timeouts: 0.0,
@@ -83,10 +87,15 @@ impl Shape {
         config.checkpoint_interval = dice.pick(&[secs(1), secs(5), secs(30)]);
         config.shard_backlog_bytes = dice.pick(&[2, 16, 2048]) * KIB;
         config.catch_up_bytes_per_s = dice.pick(&[None, Some(512 << 10), Some(64 << 20)]);
+        let shards = dice.pick(&[1, 1, 2, 3, 4, 6, 8, 20]);
+        // Seldom enough that an idle cluster still has quiet spells.
+        config.scrub_interval = dice.chance(0.5).then_some(secs(6) * (shards + 1));
         Shape {
             nodes,
             racks: dice.pick(&[0, 0, 3]),
-            shards: dice.pick(&[1, 1, 2, 3, 4, 6, 8, 20]),
+            shards,
+            strict_rejoin: dice.chance(0.1),
+            stamp_file: dice.chance(0.3),
             network: Quality {
                 live_delay: dice.span(us(100), ms(20)),
                 bulk_delay: dice.span(us(100), ms(100)),

@@ -4,9 +4,10 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use flotilla_disk::SimDisk;
-use flotilla_multiraft::{Job, JobKind, Release, describe_batch};
+use flotilla_multiraft::{Job, JobError, JobKind, Release, describe_batch};
 use flotilla_types::{BatchNo, NodeId};
-use flotilla_wal::Wal;
+use flotilla_wal::{ReadError, Wal};
+use flotilla_witness::StampFiles;
 
 use crate::check::Pledges;
 use crate::coverage::Rare;
@@ -19,6 +20,7 @@ use crate::trace::{Detail, trace};
 
 pub(crate) struct LogWriter {
     wal: Wal,
+    stamps: StampFiles,
     /// Batches that wait for the next sync, each with what the host will rely on once it is durable.
     queue: VecDeque<(Vec<Bytes>, Pledges)>,
     /// For the sync that is under way.
@@ -28,8 +30,8 @@ pub(crate) struct LogWriter {
 }
 
 impl LogWriter {
-    pub fn new(wal: Wal) -> LogWriter {
-        LogWriter { wal, queue: VecDeque::new(), syncing: None, release: None, syncs: 0 }
+    pub fn new(wal: Wal, stamps: StampFiles) -> LogWriter {
+        LogWriter { wal, stamps, queue: VecDeque::new(), syncing: None, release: None, syncs: 0 }
     }
 
     pub fn release(&mut self, release: Release) {
@@ -100,6 +102,7 @@ impl Sim {
         };
         let (used, cap) = (machine.data.disk.used_bytes(), self.shape.log.cap_bytes);
         assert!(used <= cap, "node {node}'s log takes {used} bytes, over its cap of {cap}");
+        machine.running().log.stamps.record(batch).expect("no trap is set here");
         machine.data.pledges = pledges;
         if machine.disk_has_failed() {
             // In the log's housekeeping, after the batch was safe.
@@ -143,6 +146,10 @@ impl Sim {
             Ok(done) => {
                 let delay = self.dice.span(us(10), self.shape.job_time);
                 self.plan(node, delay, ProcessEvent::Done(done));
+            }
+            Err(JobError::Log(ReadError::Damaged(damage))) => {
+                self.coverage.hit(Rare::DamageFound);
+                self.begin_new_life(node, damage);
             }
             Err(error) => panic!("a job failed on node {node}'s healthy disk: {error}"),
         }

@@ -90,7 +90,10 @@ impl Sim {
     pub(crate) fn is_healthy(&self, node: NodeId) -> bool {
         let machine = &self.machines[node];
         machine.process.as_ref().is_some_and(|process| process.retire_by.is_none())
-            && !(machine.paused || machine.rebuilding || machine.hung_disk)
+            && !(machine.paused
+                || machine.rebuilding
+                || machine.data.suspected
+                || machine.hung_disk)
             && machine.slow_disk.is_none()
             && !self.network.degraded.contains_key(&node)
     }

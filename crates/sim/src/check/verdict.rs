@@ -27,6 +27,11 @@ impl Sim {
 
         assert!(self.followers_are_live(), "a follow stream never resumed");
         for machine in self.machines.iter() {
+            assert!(
+                machine.removed || !machine.data.suspected,
+                "node {} never rejoined",
+                machine.id
+            );
             let owed = machine.process.iter().flat_map(|process| process.pending.values()).next();
             assert!(owed.is_none(), "node {} never replied to {owed:?}", machine.id);
         }

@@ -1,0 +1,134 @@
+//! Disks that come back old, moved or damaged, and what a node does about them.
+//!
+//! The witness's own code judges each directory. Where a real node would set its files aside and
+//! execute itself again, a simulated one is given an empty directory.
+
+use std::fmt::Display;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::{Disk, SimDisk, write_atomic};
+use flotilla_types::NodeId;
+use flotilla_witness::{Custody, CustodyError, StampFiles};
+
+use crate::coverage::Rare;
+use crate::machine::{DataDirectory, Ending, Machine};
+use crate::sim::Sim;
+use crate::trace::trace;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restore {
+    /// As by `cp -a`, which fires a tripwire.
+    Files,
+    /// As from a snapshot of the volume, which leaves no mark.
+    Blocks,
+}
+
+/// What a snapshot of the volume would hold.
+fn snapshot(disk: &SimDisk) -> Arc<SimDisk> {
+    let image = disk.image();
+    image.power_loss();
+    Arc::new(image)
+}
+
+impl Sim {
+    /// Takes the copy that [`Fault::Restore`](crate::Fault::Restore) puts back.
+    pub fn back_up(&mut self, node: NodeId) {
+        trace!(self, Story, "n{node} is backed up");
+        let machine = &mut self.machines[node];
+        let data = &machine.data;
+        machine.backup = Some(DataDirectory {
+            disk: snapshot(&data.disk),
+            papers: snapshot(&data.papers),
+            engine: data.engine.clone(),
+            map: data.map.clone(),
+            pledges: data.pledges.clone(),
+            ..*data
+        });
+    }
+
+    pub(crate) fn restore(&mut self, node: NodeId, how: Restore) {
+        let machine = &mut self.machines[node];
+        machine.data = machine.backup.take().expect("the node was backed up");
+        (machine.data.tainted, machine.rebuilding) = (true, true);
+        self.disarm(node);
+        if how == Restore::Files {
+            self.fire_tripwire(node);
+        }
+        self.send_map(node, self.shape.map_delay);
+    }
+
+    pub(crate) fn fire_tripwire(&mut self, node: NodeId) {
+        let data = &mut self.machines[node].data;
+        write_atomic(&*data.papers, "seal", b"a new inode").expect("no trap is set here");
+        data.suspected = true;
+    }
+
+    /// Flips a bit in one of the node's files, or cuts it short.
+    pub(crate) fn damage(&mut self, node: NodeId) {
+        let data = &mut self.machines[node].data;
+        data.tainted = true;
+        let (disk, folder) = match self.dice.chance(0.85) {
+            true => (&data.disk, "wal/"),
+            false => (&data.papers, ""),
+        };
+        let names = disk.list(folder.trim_end_matches('/')).expect("the node has run");
+        let path = format!("{folder}{}", self.dice.pick(&names));
+        let len = disk.open(&path).and_then(|file| file.metadata()).expect("it is listed").len;
+        let Some(last) = len.checked_sub(1) else { return };
+        // Most of a segment is padding, so aim near the start of a page.
+        let byte = (self.dice.within(0..=last) / 4096 * 4096 + self.dice.within(0..=80)).min(last);
+        if self.dice.chance(0.7) {
+            disk.flip_bit(&path, byte * 8 + self.dice.within(0..=7));
+        } else {
+            disk.truncate(&path, byte);
+        }
+        trace!(self, Story, "n{node} is damaged at byte {byte} of {path}");
+    }
+
+    /// From now on `node` misreads `text` in what it receives, as if its memory were bad.
+    pub fn garble(&mut self, node: NodeId, text: &'static str) {
+        self.machines[node].garbled = Some(text.as_bytes());
+    }
+
+    pub(crate) fn as_received(&self, node: NodeId, payload: Bytes) -> Bytes {
+        let find = |text: &[u8]| payload.windows(text.len()).position(|window| window == text);
+        let Some(at) = self.machines[node].garbled.and_then(find) else { return payload };
+        let mut garbled = payload.to_vec();
+        garbled[at] ^= 1;
+        garbled.into()
+    }
+
+    pub(crate) fn take_custody(
+        &mut self,
+        node: NodeId,
+    ) -> Result<(Custody, StampFiles), CustodyError> {
+        let Machine { data, safeguards, .. } = &mut self.machines[node];
+        let (custody, stamps) = Custody::open(data.papers.clone(), &[], safeguards)?;
+        let may_be_suspected = data.suspected || data.tainted || safeguards.strict_rejoin;
+        data.suspected = custody.suspicion().is_some();
+        assert!(may_be_suspected || !data.suspected, "node {node} suspects an honest disk");
+        Ok((custody, stamps))
+    }
+
+    pub(crate) fn on_healed(&mut self, node: NodeId) {
+        let machine = &mut self.machines[node];
+        if std::mem::take(&mut machine.data.suspected) {
+            machine.running().custody.rejoined().expect("no trap is set here");
+            self.coverage.hit(Rare::RejoinedStrictly);
+            trace!(self, Story, "n{node} has rejoined");
+        }
+    }
+
+    pub(crate) fn begin_new_life(&mut self, node: NodeId, why: impl Display) {
+        trace!(self, Story, "n{node} begins a new life: {why}");
+        assert!(self.machines[node].data.tainted, "node {node} gave up an honest disk: {why}");
+        self.end(node, Ending::Exit);
+        let machine = &mut self.machines[node];
+        let map = machine.data.map.take();
+        machine.data =
+            DataDirectory { map, ..DataDirectory::empty(&mut self.dice, &machine.safeguards) };
+        machine.rebuilding = true;
+        self.disarm(node);
+    }
+}
