@@ -5,6 +5,7 @@
 mod bad_input;
 mod commands;
 mod failures;
+mod front_end;
 mod harness;
 mod local;
 mod shared_log;

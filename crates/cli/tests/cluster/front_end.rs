@@ -1,0 +1,177 @@
+//! The gRPC API as generated stubs meet it, without our client's routing and retries.
+
+use std::collections::BTreeMap;
+
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::{self, call, reply};
+use flotilla_proto::{error_from_status, metadata};
+use flotilla_types::Error;
+use futures::StreamExt;
+use tonic::Streaming;
+use tonic::transport::{Channel, Endpoint};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_check_response::ServingStatus;
+use tonic_health::pb::health_client::HealthClient;
+use tonic_reflection::pb::v1::ServerReflectionRequest;
+use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+use tonic_reflection::pb::v1::server_reflection_request::MessageRequest;
+
+use crate::harness::{Cluster, PATIENCE, eventually, read_all, run};
+
+async fn connect(cluster: &Cluster, node: usize) -> Channel {
+    let endpoint = Endpoint::from_shared(format!("http://{}", cluster.addr(node))).unwrap();
+    endpoint.connect().await.unwrap()
+}
+
+/// The leader of the room `lobby`, and a node that does not lead it.
+async fn leader_and_other(cluster: &Cluster) -> (usize, usize) {
+    let leader = cluster.leader_of("lobby").await;
+    (leader, (leader + 1) % 3)
+}
+
+/// Has no request id, so it would appear twice if the node retried it under a new one.
+async fn append(stub: &mut StoreClient<Channel>, bytes: usize) -> u64 {
+    let (partition, log, record) = ("lobby".into(), "messages".into(), vec![7; bytes].into());
+    let append = v1::AppendRequest { partition, log, record, ..Default::default() };
+    let mut request = tonic::Request::new(append);
+    request.set_timeout(PATIENCE);
+    stub.append(request).await.unwrap().into_inner().version
+}
+
+async fn follow(cluster: &Cluster, node: usize) -> Streaming<v1::FollowReply> {
+    let request = v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from: 0 };
+    StoreClient::new(connect(cluster, node).await).follow(request).await.unwrap().into_inner()
+}
+
+async fn next_positions(replies: &mut Streaming<v1::FollowReply>, count: usize) -> Vec<u64> {
+    let mut positions = Vec::new();
+    while positions.len() < count {
+        let reply = replies.message().await.unwrap().unwrap();
+        positions.extend(reply.records.iter().map(|record| record.position));
+    }
+    positions
+}
+
+#[tokio::test]
+async fn a_plain_stub_sees_no_failure_when_the_leader_retires_or_dies() {
+    let mut cluster = Cluster::start().await;
+    let mut positions = Vec::new();
+    for gracefully in [true, false] {
+        let (leader, other) = leader_and_other(&cluster).await;
+        let mut stub = StoreClient::new(connect(&cluster, other).await);
+        let gone = std::cell::Cell::new(false);
+        let appending = async {
+            while !gone.get() {
+                positions.push(append(&mut stub, 10).await);
+            }
+            positions.push(append(&mut stub, 10).await);
+        };
+        tokio::join!(appending, async {
+            let forwarded = async || cluster.metric(other, "flotilla_forwarded_total").await > 0;
+            eventually("a call is forwarded", forwarded).await;
+            if gracefully {
+                cluster.stop(leader).await
+            } else {
+                cluster.kill([leader])
+            }
+            gone.set(true);
+        });
+        cluster.restart(leader);
+        cluster.await_whole().await;
+    }
+    let records = read_all(&cluster.client().await, "lobby").await;
+    assert_eq!(records.iter().map(|record| record.position).collect::<Vec<_>>(), positions);
+}
+
+#[tokio::test]
+async fn a_follower_that_stops_reading_delays_nobody_and_misses_nothing() {
+    let cluster = Cluster::start().await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let mut stub = StoreClient::new(connect(&cluster, leader).await);
+    let mut asleep = follow(&cluster, leader).await;
+    let mut awake = follow(&cluster, other).await;
+
+    // Far more than the tail and the transport's buffers hold, in records that fit the tail or not.
+    let mut positions = Vec::new();
+    for bytes in [10, 1000, 300_000].repeat(40) {
+        let position = append(&mut stub, bytes).await;
+        assert_eq!(next_positions(&mut awake, 1).await, [position]);
+        positions.push(position);
+    }
+    assert_eq!(next_positions(&mut asleep, positions.len()).await, positions);
+
+    cluster.client().await.trim("lobby", "messages", positions[118]).await.unwrap();
+    let first = follow(&cluster, other).await.message().await.unwrap().unwrap();
+    assert_eq!((first.trimmed_before, first.records[0].position), (positions[118], positions[118]));
+}
+
+#[tokio::test]
+async fn a_node_that_does_not_lead_redirects_and_never_says_not_found() {
+    let cluster = Cluster::start().await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let mut get =
+        tonic::Request::new(v1::GetRequest { partition: "lobby".into(), key: "probe".into() });
+    get.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
+    let status = StoreClient::new(connect(&cluster, other).await).get(get).await.unwrap_err();
+    let leader = Some(cluster.id(leader).await);
+    assert_eq!(error_from_status(&status), Some(Error::NotLeader { leader }));
+}
+
+#[tokio::test]
+async fn a_flood_on_the_stream_is_partly_refused_and_what_is_refused_is_not_applied() {
+    const CALLS: u64 = 50_000;
+    let cluster = Cluster::start().await;
+    let (leader, _) = leader_and_other(&cluster).await;
+    let (partition, key) = ("lobby".into(), "count".into());
+    let increment = v1::IncrementRequest { partition, key, delta: 1, ..Default::default() };
+    let call = |tag| v1::Call { tag, request: Some(call::Request::Increment(increment.clone())) };
+    let flood = v1::StreamRequest { timeout_ms: 0, calls: (0..CALLS).map(call).collect() };
+
+    let mut stub = StoreClient::new(connect(&cluster, leader).await);
+    let ping_then_flood = futures::stream::iter([v1::StreamRequest::default(), flood]);
+    let mut messages = stub.stream(ping_then_flood).await.unwrap().into_inner();
+    assert_eq!(messages.message().await.unwrap().unwrap().replies, []);
+    let mut applied = BTreeMap::new();
+    while let Some(message) = messages.message().await.unwrap() {
+        for v1::Reply { tag, result } in message.replies {
+            if let Some(reply::Result::Error(error)) = &result {
+                assert!(!Error::from(error.clone()).is_outcome_unknown());
+            }
+            let is_applied = matches!(result, Some(reply::Result::Write(_)));
+            assert_eq!(applied.insert(tag, is_applied), None, "one reply for each call");
+        }
+    }
+
+    assert!(applied.keys().copied().eq(0..CALLS));
+    let count = applied.values().filter(|&&is_applied| is_applied).count();
+    assert_eq!(cluster.run("get lobby count").await.text().trim(), count.to_string());
+    assert!(cluster.metric(leader, "flotilla_overloaded_total").await > 0);
+    assert_eq!(cluster.metric(leader, "flotilla_requests_in_flight").await, 0);
+}
+
+#[tokio::test]
+async fn health_and_reflection_are_served() {
+    let cluster = Cluster::start().await;
+    let channel = connect(&cluster, 0).await;
+    eventually("the node is healthy", async || {
+        let reply = HealthClient::new(channel.clone()).check(HealthCheckRequest::default()).await;
+        reply.unwrap().get_ref().status() == ServingStatus::Serving
+    })
+    .await;
+
+    let message_request = Some(MessageRequest::ListServices(String::new()));
+    let list =
+        futures::stream::iter([ServerReflectionRequest { host: String::new(), message_request }]);
+    let replies = ServerReflectionClient::new(channel).server_reflection_info(list).await;
+    let services = replies.unwrap().into_inner().next().await.unwrap().unwrap();
+    assert!(format!("{services:?}").contains("flotilla.v1.Store"));
+}
+
+#[tokio::test]
+async fn a_node_listens_beyond_loopback_only_when_told_that_it_may() {
+    let dir = tempfile::tempdir().unwrap();
+    let node = format!("node --data-dir {} --join 127.0.0.1:1", dir.path().display());
+    run(&format!("{node} --listen 0.0.0.0:0")).await.fails(1, "--insecure");
+    run(&format!("{node} --listen 127.0.0.1:1 --http 0.0.0.0:0")).await.fails(1, "--insecure");
+    run(&format!("{node} --listen 0.0.0.0:0 --insecure")).await.fails(1, "--advertise");
+}
