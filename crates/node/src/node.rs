@@ -70,6 +70,7 @@ struct Node {
 pub fn run(options: Options) -> ! {
     process::stop_on_panic();
     process::raise_file_limit();
+    let huge_pages = process::postpone_huge_pages();
     let logging = process::log_to_stderr();
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads((process::cores() / 2).clamp(1, 4))
@@ -78,6 +79,7 @@ pub fn run(options: Options) -> ! {
         .enable_all()
         .build()
         .unwrap_or_else(|error| failure::stop(error));
+    runtime.spawn(huge_pages);
     runtime.block_on(serve(options)).unwrap_or_else(|error| failure::stop(error));
     drop(logging);
     process::exit(0)
