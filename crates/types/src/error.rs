@@ -7,7 +7,7 @@ use crate::NodeId;
 pub enum Error {
     #[error("not applied: this node does not lead the shard")]
     NotLeader { leader: Option<NodeId> },
-    #[error("not applied: this node cannot reach a majority of the shard's replicas")]
+    #[error("not applied: no majority of the shard's replicas can be reached")]
     NoQuorum,
     #[error("not applied: the node or shard is overloaded; retry after a pause")]
     Overloaded,
