@@ -120,7 +120,7 @@ where
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 18, y)], style));
         }
         let mut legend = chart.configure_series_labels();
-        legend.position(SeriesLabelPosition::UpperLeft).label_font(("sans-serif", 15));
+        legend.position(SeriesLabelPosition::LowerRight).label_font(("sans-serif", 15));
         legend.background_style(WHITE.mix(0.8)).draw()?;
         area.present()?;
     }

@@ -3,6 +3,7 @@
 //! Nothing here is timed. Tests wait for what should happen, with patience enough for a busy machine.
 
 mod bad_input;
+mod bench;
 mod commands;
 mod failures;
 mod front_end;
