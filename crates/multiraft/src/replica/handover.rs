@@ -121,18 +121,21 @@ impl Replica {
             health.is_willing() && peer(member).and_then(|it| it.up_since).is_some_and(is_steady)
         };
         let load_with_ours = |member: &Member| peer(member).map_or(0, |it| it.beat.load) + load;
-        let is_hot = |percent| env.load >= BUSY_LOAD && load * 100 >= env.load * percent;
+        let is_hot = env.load >= BUSY_LOAD && load * 100 >= env.load * 2;
 
-        // The gap between these two thresholds keeps a shard that was shed from coming back.
+        // Each limit for going home is short of its twin for shedding, so a shard stays where it went.
         let going_home = self.successor(env, |member, health| {
-            let has_room = !is_hot(1) || load_with_ours(member) * 100 <= env.load * 115;
+            let at_home = load_with_ours(member);
+            let has_room = at_home < BUSY_LOAD * 4 / 5
+                || load * 100 < at_home
+                || at_home * 100 <= env.load * 115;
             Some(member.id.node) == home && is_ready(member, health) && has_room
         });
         let shedding = || {
             let is_far_lighter = |member: &Member| load_with_ours(member) * 130 < env.load * 100;
             let to =
                 self.successor(env, |it, health| is_ready(it, health) && is_far_lighter(it))?;
-            (is_hot(2) && env.shed_permit.swap(false, Ordering::Relaxed)).then_some(to)
+            (is_hot && env.shed_permit.swap(false, Ordering::Relaxed)).then_some(to)
         };
         let has_settled = self.lead.as_ref().is_some_and(|lead| is_steady(lead.since));
         if has_settled && let Some(to) = going_home.or_else(shedding) {
