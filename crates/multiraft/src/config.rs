@@ -28,6 +28,13 @@ pub struct Config {
     pub scrub_interval: Option<Duration>,
 }
 
+impl Config {
+    /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.
+    pub(crate) fn chunk_bytes(&self) -> usize {
+        (self.checkpoint_bytes / 8).min(256 << 10)
+    }
+}
+
 impl Default for Config {
     fn default() -> Config {
         Config {

@@ -43,8 +43,12 @@ enum Work {
     /// For the scrub at the given index.
     Digest(ShardId, u64, Box<SnapshotReader>),
     Checkpoint(Checkpoint),
-    /// For a peer, in the given session.
-    CatchUp(NodeId, u64, Errand),
+    CatchUp {
+        peer: NodeId,
+        session: u64,
+        errand: Errand,
+        chunk_bytes: usize,
+    },
 }
 
 pub(crate) enum Finished {
@@ -72,15 +76,15 @@ impl Job {
         Job(Work::Checkpoint(checkpoint))
     }
 
-    pub(crate) fn catch_up(peer: NodeId, session: u64, errand: Errand) -> Job {
-        Job(Work::CatchUp(peer, session, errand))
+    pub(crate) fn catch_up(peer: NodeId, session: u64, errand: Errand, chunk_bytes: usize) -> Job {
+        Job(Work::CatchUp { peer, session, errand, chunk_bytes })
     }
 
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(_) => JobKind::Checkpoint,
-            Work::Chores(..) | Work::Digest(..) | Work::CatchUp(..) => JobKind::Background,
+            Work::Chores(..) | Work::Digest(..) | Work::CatchUp { .. } => JobKind::Background,
         }
     }
 
@@ -92,8 +96,8 @@ impl Job {
                 Finished::Digest(shard, index, Digested::read(reader)?)
             }
             Work::Checkpoint(checkpoint) => Finished::Checkpoint(engine.commit(checkpoint)?),
-            Work::CatchUp(peer, session, errand) => {
-                Finished::CatchUp(peer, session, errand.run(log)?)
+            Work::CatchUp { peer, session, errand, chunk_bytes } => {
+                Finished::CatchUp(peer, session, errand.run(log, chunk_bytes)?)
             }
         }))
     }

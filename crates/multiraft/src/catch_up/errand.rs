@@ -16,7 +16,6 @@ use crate::format::put_section;
 use crate::format::record::{Record, for_each_record};
 use crate::{JobError, Map};
 
-pub const CHUNK_BYTES: usize = 256 << 10;
 /// A scan that finds little still returns after reading this much, so that others get a turn.
 const MAX_SCAN_BYTES: usize = 16 << 20;
 
@@ -56,19 +55,24 @@ pub struct Outgoing {
 }
 
 impl Errand {
-    pub fn run(self, log: &Reader) -> Result<ErrandDone, JobError> {
+    pub fn run(self, log: &Reader, chunk_bytes: usize) -> Result<ErrandDone, JobError> {
         match self {
-            Errand::Scan { from, wanted } => scan(log, from, &wanted),
-            Errand::Snapshots(queue) => read_snapshots(queue),
+            Errand::Scan { from, wanted } => scan(log, from, &wanted, chunk_bytes),
+            Errand::Snapshots(queue) => read_snapshots(queue, chunk_bytes),
         }
     }
 }
 
-fn scan(log: &Reader, from: BatchNo, wanted: &Map<ShardId, u64>) -> Result<ErrandDone, JobError> {
+fn scan(
+    log: &Reader,
+    from: BatchNo,
+    wanted: &Map<ShardId, u64>,
+    chunk_bytes: usize,
+) -> Result<ErrandDone, JobError> {
     let mut found = Map::<_, Vec<_>>::default();
     let (mut next, mut found_bytes, mut scanned_bytes, mut at_head) = (from, 0, 0, false);
-    while found_bytes < CHUNK_BYTES && scanned_bytes < MAX_SCAN_BYTES && !at_head {
-        let batches = match log.read(next, CHUNK_BYTES) {
+    while found_bytes < chunk_bytes && scanned_bytes < MAX_SCAN_BYTES && !at_head {
+        let batches = match log.read(next, chunk_bytes) {
             Err(ReadError::Gone { oldest }) => return Ok(ErrandDone::LogGone { oldest }),
             other => other?,
         };
@@ -91,14 +95,17 @@ fn scan(log: &Reader, from: BatchNo, wanted: &Map<ShardId, u64>) -> Result<Erran
     Ok(ErrandDone::Scanned { found, next, at_head })
 }
 
-fn read_snapshots(mut queue: VecDeque<Outgoing>) -> Result<ErrandDone, JobError> {
+fn read_snapshots(
+    mut queue: VecDeque<Outgoing>,
+    chunk_bytes: usize,
+) -> Result<ErrandDone, JobError> {
     let (mut sections, mut finished) = (Vec::new(), Vec::new());
-    while let Some(outgoing) = queue.front_mut().filter(|_| sections.len() < CHUNK_BYTES) {
+    while let Some(outgoing) = queue.front_mut().filter(|_| sections.len() < chunk_bytes) {
         if !std::mem::replace(&mut outgoing.begun, true) {
             outgoing.bytes_left = outgoing.reader.estimated_bytes();
             put_section(&mut sections, SNAPSHOT_BEGIN, &outgoing.header.encode());
         }
-        if let Some(chunk) = outgoing.reader.next_chunk(CHUNK_BYTES)? {
+        if let Some(chunk) = outgoing.reader.next_chunk(chunk_bytes)? {
             outgoing.bytes_left = outgoing.bytes_left.saturating_sub(chunk.len() as u64);
             put_section(&mut sections, SNAPSHOT_CHUNK, &chunk);
         } else {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use flotilla_shard::View;
 use flotilla_types::{BatchNo, Moment, ShardId};
 
-use super::errand::{CHUNK_BYTES, Errand, ErrandDone, Outgoing};
+use super::errand::{Errand, ErrandDone, Outgoing};
 use super::stream::Stream;
 use super::{Need, Source};
 use crate::Map;
@@ -143,6 +143,7 @@ impl Feed {
         now: Moment,
         lanes: &mut [Lane],
         view: &Arc<dyn View>,
+        chunk_bytes: usize,
     ) -> Option<Errand> {
         if self.wake_at() > now {
             return None;
@@ -154,7 +155,7 @@ impl Feed {
         let tasks = &self.tasks;
         self.snapshots.retain(|it| is_sending_snapshot(tasks.get(&it.header.shard)));
         if self.snapshots.is_empty() {
-            self.take_snapshots(lanes, view);
+            self.take_snapshots(lanes, view, chunk_bytes);
         }
         // Equals take turns, or the log that some need could expire behind others' snapshots.
         let snapshots =
@@ -209,7 +210,7 @@ impl Feed {
     }
 
     /// Only as many as will be sent straight away, since each pins the state that it captured.
-    fn take_snapshots(&mut self, lanes: &mut [Lane], view: &Arc<dyn View>) {
+    fn take_snapshots(&mut self, lanes: &mut [Lane], view: &Arc<dyn View>, chunk_bytes: usize) {
         let Some((urgency, tasks)) = self.most_urgent(false) else { return };
         let (mut taken, mut bytes) = (VecDeque::new(), 0);
         for (&shard, task) in tasks.take(SNAPSHOTS_PER_ERRAND) {
@@ -223,7 +224,7 @@ impl Feed {
                     bytes_left: task.need.bytes,
                 });
             }
-            if bytes >= CHUNK_BYTES as u64 {
+            if bytes >= chunk_bytes as u64 {
                 break;
             }
         }

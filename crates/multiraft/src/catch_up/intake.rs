@@ -20,7 +20,7 @@ use crate::{Config, Identity, Map};
 
 const GRANT_INTERVAL: Duration = Duration::from_millis(10);
 /// Granted to one peer and not yet received.
-const MAX_CREDIT_BYTES: u64 = 2 << 20;
+const MAX_CREDIT_CHUNKS: u64 = 8;
 /// Senders repeat their want on every beat, so this much silence ends it.
 const WANT_LIFETIME: Duration = Duration::from_millis(600);
 const STAGING_LIFETIME: Duration = Duration::from_secs(5);
@@ -30,6 +30,7 @@ pub struct Intake {
     budget: Budget,
     /// Grants stop while this much of snapshots is in memory.
     max_staged_bytes: usize,
+    max_credit_bytes: u64,
     senders: Map<NodeId, Sender>,
     /// Received in full, and waiting for the next checkpoint.
     finished: Vec<Staged>,
@@ -68,6 +69,7 @@ impl Intake {
             me,
             budget: Budget::new(config.catch_up_bytes_per_s),
             max_staged_bytes: config.checkpoint_bytes,
+            max_credit_bytes: MAX_CREDIT_CHUNKS * config.chunk_bytes() as u64,
             senders: Map::default(),
             finished: Vec::new(),
             saving: Vec::new(),
@@ -186,8 +188,9 @@ impl Intake {
 
     /// A sender that leaves its credit unused stops being hungry, so it cannot starve the others.
     fn share_out(&mut self, bytes: u64) {
+        let max_credit_bytes = self.max_credit_bytes;
         let room = |it: &Sender| {
-            (it.received_bytes + MAX_CREDIT_BYTES).saturating_sub(it.grant.limit_bytes)
+            (it.received_bytes + max_credit_bytes).saturating_sub(it.grant.limit_bytes)
         };
         let hunger = |it: &Sender| it.want.filter(|_| room(it) > 0).map(|want| want.urgency);
         let Some(urgency) = self.senders.values().filter_map(hunger).max() else { return };

@@ -314,3 +314,25 @@ fn skip_committed(body: &mut Body, commit: u64) {
         *previous = EntryId { term: skipped.expect("at least one").term, index: commit };
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{Life, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn an_append_that_overlaps_the_commit_index_still_adds_its_new_entries() {
+        let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let [from, to] = [0, 1].map(|member| membership.members[member].id);
+        let (vote, start) = (Vote { term: 2, candidate: None }, EntryId { term: 1, index: 1 });
+        let mut follower = Consensus::new(to, vote, 1, &membership, Entries::new(start));
+        for count in [2, 5] {
+            let entry = Entry { term: 2, kind: EntryKind::Command, data: Bytes::new() };
+            let entries = vec![entry; count].into();
+            let body = Body::Append { previous: start, commit: 3, replicated: 0, entries };
+            follower.step(Message { from, to, term: 2, body });
+        }
+        assert_eq!(follower.last().index, 6);
+    }
+}

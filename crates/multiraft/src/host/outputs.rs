@@ -87,7 +87,7 @@ impl Host {
 
     pub(super) fn catch_up(&mut self, is_beat: bool, out: &mut Output) {
         let now = self.vitals.now.moment;
-        let traffic = &self.vitals.traffic;
+        let (traffic, chunk_bytes) = (&self.vitals.traffic, self.config.chunk_bytes());
         let leaders: u64 = self.lanes.iter().map(|lane| lane.out.counters.leaders).sum();
         for (&peer, session) in &mut self.sessions {
             let feed = &mut session.feed;
@@ -100,8 +100,10 @@ impl Host {
                 out.frames.push(Frame { peer, channel: Channel::Bulk, parts, can_wait: false })
             };
             feed.stream.take_frames(now, send);
-            let errand = feed.next_errand(now, &mut self.lanes, &self.view);
-            out.jobs.extend(errand.map(|errand| Job::catch_up(peer, session.number, errand)));
+            let errand = feed.next_errand(now, &mut self.lanes, &self.view, chunk_bytes);
+            out.jobs.extend(
+                errand.map(|errand| Job::catch_up(peer, session.number, errand, chunk_bytes)),
+            );
         }
         // Catch-up yields well before live entries would have to.
         let is_keeping_up =

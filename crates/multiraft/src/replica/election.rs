@@ -32,6 +32,8 @@ pub struct Election {
     campaign_at: Option<Moment>,
     ask_if_removed_at: Option<Moment>,
     tries: u8,
+    /// A real election that this replica voted in may take until then.
+    ballot_ends_at: Moment,
     /// The term that a leader handed over to this replica.
     handed_term: u64,
 }
@@ -72,7 +74,9 @@ impl Replica {
 
     fn campaign_when_due(&mut self, env: &Env) {
         // Each of these changes only with an event that brings another visit.
-        if !self.may_lead() || env.health.disk_stalled || !self.reaches_quorum(env) {
+        // A congested node could not serve, and each campaign would add to a log that is full.
+        let is_able = !env.health.disk_stalled && !env.health.congested;
+        if !self.may_lead() || !is_able || !self.reaches_quorum(env) {
             (self.election.campaign_at, self.election.tries) = (None, 0);
             return;
         }
@@ -112,7 +116,8 @@ impl Replica {
     }
 
     fn await_ballot(&mut self, env: &Env) {
-        self.election.campaign_at = Some(env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env));
+        self.election.ballot_ends_at = env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env);
+        self.election.campaign_at = Some(self.election.ballot_ends_at);
     }
 
     pub(super) fn on_vote_request(&mut self, message: Message, env: &Env, out: &mut Outbox) {
@@ -138,7 +143,7 @@ impl Replica {
             self.make_way_for(candidate, last > self.consensus.last(), env);
         } else if standing == Standing::Follower && last < self.consensus.last() {
             // The first in rank cannot win, so there is no point in waiting for it.
-            self.election.campaign_at = Some(env.now);
+            self.election.campaign_at = Some(env.now.max(self.election.ballot_ends_at));
         }
     }
 

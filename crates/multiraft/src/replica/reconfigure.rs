@@ -13,7 +13,7 @@ use crate::membership::{Member, Membership, Role};
 
 impl Replica {
     pub(super) fn reconfigure(&mut self, env: &Env) {
-        if !self.leading().misplaced || !self.consensus.may_change_membership() {
+        if !self.leading().misplaced || env.backlogged || !self.consensus.may_change_membership() {
             return;
         }
         self.leading().misplaced = !self.is_placed(env);
