@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{Done, Input, Job, OneCore, Output, Reply, Ticket};
 use flotilla_shard::Lookup;
-use flotilla_types::{BatchNo, Moment, NodeId};
+use flotilla_types::{BatchNo, Moment, NodeId, Now};
 
 use crate::check::Tick;
 use crate::clients::Attempt;
@@ -75,7 +75,7 @@ impl Sim {
         }
     }
 
-    pub(crate) fn host_clocks(&mut self, node: NodeId) -> flotilla_types::Now {
+    pub(crate) fn host_clocks(&mut self, node: NodeId) -> Now {
         let started = self.machines[node].running().started;
         self.clocks(node, started)
     }
@@ -84,7 +84,7 @@ impl Sim {
         if let Input::Frame { payload, .. } = &mut input {
             *payload = self.as_received(node, std::mem::take(payload));
         }
-        let now = self.host_clocks(node);
+        let now = self.read_beats(node);
         self.machines[node].running().host.handle(now, input);
         let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
         self.wake(node, when);
@@ -98,8 +98,15 @@ impl Sim {
         }
     }
 
-    fn take_turn(&mut self, node: NodeId) {
+    fn read_beats(&mut self, node: NodeId) -> Now {
         let now = self.host_clocks(node);
+        let process = self.machines[node].running();
+        process.unread.drain(..).for_each(|beat| process.host.handle(now, beat));
+        now
+    }
+
+    fn take_turn(&mut self, node: NodeId) {
+        let now = self.read_beats(node);
         let mut out = Output::default();
         let process = self.machines[node].running();
         process.host.turn(now, &OneCore, &mut out);

@@ -37,7 +37,11 @@ impl Sim {
     pub(crate) fn send_frame(&mut self, from: NodeId, frame: Frame) {
         self.trace.absorb((frame.peer, &frame.parts));
         if let Some(&session) = self.machines[from].running().links.get(&frame.peer) {
-            let packet = Packet::Frame { session, payload: frame.parts.concat().into() };
+            let packet = Packet::Frame {
+                session,
+                payload: frame.parts.concat().into(),
+                can_wait: frame.can_wait,
+            };
             self.send(Route::new(from, frame.peer, frame.channel), packet);
         }
     }
@@ -101,6 +105,7 @@ impl Sim {
         let boots = self.machines[node].boots;
         let process = self.machines[node].running();
         let current = process.links.get(&peer).copied();
+        let can_wait = matches!(packet, Packet::Frame { can_wait: true, .. });
         let input = match packet {
             Packet::Open { session, life, boot } if boot == boots => {
                 process.links.insert(peer, session);
@@ -109,10 +114,10 @@ impl Sim {
                 trace!(self, Everything, "n{node} has a link to n{peer}");
                 Input::LinkUp { peer, life }
             }
-            Packet::Frame { session, payload } if current == Some(session) => {
+            Packet::Frame { session, payload, .. } if current == Some(session) => {
                 Input::Frame { peer, channel, payload }
             }
-            Packet::Frame { session, payload } if channel == Channel::Bulk => {
+            Packet::Frame { session, payload, .. } if channel == Channel::Bulk => {
                 if !process.sessions.contains(&session) {
                     return;
                 }
@@ -134,6 +139,10 @@ impl Sim {
                 trace!(self, Everything, "n{node} <- n{peer} {line}");
             }
         }
-        self.give(node, input);
+        if can_wait {
+            self.machines[node].running().unread.push(input);
+        } else {
+            self.give(node, input);
+        }
     }
 }

@@ -163,6 +163,8 @@ pub(crate) struct Process {
     pub pending: BTreeMap<u64, (Attempt, Tick)>,
     /// Events that came due while it was paused or its disk hung.
     pub held: VecDeque<ProcessEvent>,
+    /// Mere beats, which do not wake the host.
+    pub unread: Vec<Input>,
     pub checkpointing: bool,
     /// As of the last turn.
     pub counters: Counters,
@@ -222,6 +224,7 @@ impl Sim {
             sessions: BTreeSet::new(),
             pending: BTreeMap::new(),
             held: VecDeque::new(),
+            unread: Vec::new(),
             checkpointing: false,
             counters: Counters::default(),
             turns: 0,

@@ -26,6 +26,7 @@ pub(crate) enum Packet {
     Frame {
         session: Session,
         payload: Bytes,
+        can_wait: bool,
     },
     Close {
         session: Session,

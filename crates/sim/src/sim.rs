@@ -64,12 +64,16 @@ pub struct Sim {
 impl Sim {
     /// A cluster that has been founded, and has a leader for every shard.
     pub fn new(seed: Seed, shape: Shape) -> Sim {
-        let mut sim = Sim::unstarted(seed, Dice::new(seed), shape, Detail::from_environment());
+        let mut sim = Sim::founding(seed, shape);
         sim.wait_until_settled();
         sim
     }
 
-    /// The founding map is on its way to the nodes.
+    /// A cluster whose nodes are about to learn that they are one.
+    pub fn founding(seed: Seed, shape: Shape) -> Sim {
+        Sim::unstarted(seed, Dice::new(seed), shape, Detail::from_environment())
+    }
+
     pub(crate) fn unstarted(seed: Seed, mut dice: Dice, shape: Shape, detail: Detail) -> Sim {
         let ids = (1..=shape.nodes).map(NodeId);
         let machines = Machines(ids.map(|id| Machine::new(id, &shape, &mut dice)).collect());

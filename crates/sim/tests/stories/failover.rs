@@ -1,6 +1,6 @@
 //! The awkward failures. Half the shards are idle in each, and must fail over all the same.
 
-use flotilla_sim::{Fault, Quality, Rare, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Error, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, leaders_on, tell};
@@ -242,4 +242,23 @@ fn overload_is_refused_and_causes_no_election() {
         });
         assert!(sim.coverage().count(Rare::Overloaded) > 0);
     });
+}
+
+#[test]
+fn a_node_that_leads_two_hot_shards_sheds_one_and_it_stays_away() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 6));
+    let home = sim.leader(ROOM);
+    let hot = sim.map().shards().filter(|shard| sim.leader(*shard) == home);
+    let hot: Vec<_> = hot.take(2).collect();
+    let transfers = sim.coverage().count(Rare::Transfer);
+    for _ in 0..15_000 {
+        for &shard in &hot {
+            let leader = sim.leader(shard).or(home).unwrap();
+            (0..4).for_each(|_| sim.ask(leader, sim.whole_log(shard)));
+        }
+        sim.run_for(ms(1));
+    }
+    assert_ne!(sim.leader(hot[0]), sim.leader(hot[1]));
+    assert_eq!(sim.coverage().count(Rare::Transfer), transfers + 1);
+    sim.finish();
 }

@@ -5,6 +5,7 @@
 mod disks;
 mod failover;
 mod membership;
+mod regressions;
 mod requests;
 mod seeds;
 mod storage;
