@@ -38,6 +38,7 @@ pub(crate) struct DataDirectory {
     pub pledges: Pledges,
     pub last_handed_out: BatchNo,
     pub checkpoints: u64,
+    pub starts_since_checkpoint: u64,
     /// It has been restored or damaged, so the node may give it up at any time.
     pub tainted: bool,
     /// A strict rejoin is due or under way.
@@ -57,6 +58,7 @@ impl DataDirectory {
             pledges: Pledges::default(),
             last_handed_out: BatchNo(0),
             checkpoints: 0,
+            starts_since_checkpoint: 0,
             tainted: false,
             suspected: false,
         }
@@ -192,6 +194,7 @@ impl Sim {
             machine.wanted && !machine.removed && !machine.hung_disk && machine.process.is_none();
         let Some(map) = machine.data.map.clone().filter(|_| can_start) else { return };
         machine.boots += 1;
+        machine.data.starts_since_checkpoint += 1;
         self.disturbed_at = self.now();
         let (host, wal, custody, stamps) = match self.recover(node) {
             Ok(recovered) => recovered,

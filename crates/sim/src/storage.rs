@@ -18,6 +18,9 @@ use crate::machine::Ending;
 use crate::sim::Sim;
 use crate::trace::{Detail, trace};
 
+/// Two pages, and the segments' own share of them.
+const RESTART_BYTES: u64 = 10 << 10;
+
 pub(crate) struct LogWriter {
     wal: Wal,
     stamps: StampFiles,
@@ -86,6 +89,9 @@ impl Sim {
 
     pub(crate) fn sync(&mut self, node: NodeId) {
         let machine = &mut self.machines[node];
+        if machine.running().log.release.is_some() {
+            machine.data.starts_since_checkpoint = 0;
+        }
         let log = &mut machine.running().log;
         let pledges = log.syncing.take().expect("a sync is under way");
         let oldest = log.wal.reader().oldest();
@@ -101,7 +107,12 @@ impl Sim {
             Err(error) => panic!("node {node} cannot write to a healthy disk: {error}"),
         };
         let (used, cap) = (machine.data.disk.used_bytes(), self.shape.log.cap_bytes);
-        assert!(used <= cap, "node {node}'s log takes {used} bytes, over its cap of {cap}");
+        // Every start writes the tail again and seals it, even if it dies before any checkpoint.
+        let restarts = machine.data.starts_since_checkpoint.saturating_sub(1);
+        assert!(
+            used <= cap + restarts * RESTART_BYTES,
+            "node {node}'s log takes {used} bytes, over its cap of {cap}"
+        );
         machine.running().log.stamps.record(batch).expect("no trap is set here");
         machine.data.pledges = pledges;
         if machine.disk_has_failed() {
