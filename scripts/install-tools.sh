@@ -49,10 +49,10 @@ install_rust() {
 packages=()
 have c++ || packages+=(g++)
 have_libclang || packages+=(libclang-dev)
+have rsync || packages+=(rsync) # Tests restore directories with it.
 have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 if [[ ${1:-} == faults ]]; then
   have go || packages+=(golang-go)
-  have rsync || packages+=(rsync)
   if ((EUID == 0)); then # Only root can run the faults that use these.
     have nft || packages+=(nftables)
     have ip || packages+=(iproute2)

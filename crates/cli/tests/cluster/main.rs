@@ -5,6 +5,7 @@
 mod bad_input;
 mod bench;
 mod commands;
+mod disks;
 mod failures;
 mod front_end;
 mod harness;

@@ -78,6 +78,11 @@ impl Cluster {
         self.data_dir(node).with_extension("log")
     }
 
+    /// What all of the node's processes have logged.
+    pub fn log_text(&self, node: usize) -> String {
+        fs::read_to_string(self.log(node)).unwrap_or_default()
+    }
+
     fn command(&self, node: usize, data_dir_of: usize) -> Command {
         let (addr, http, join) = (self.addr(node), self.http(node), self.addrs().join(","));
         let mut command = Command::new(BINARY);

@@ -1,0 +1,293 @@
+//! Disks that come back empty, old, moved, damaged or cloned. Every node is started with its usual
+//! command line, and the harness fails a test in which one exits by itself.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
+
+use rustix::process::Signal;
+use tokio::process::Command;
+
+use crate::harness::{Cluster, Load, eventually, run};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+
+/// Checkpoints come often, so that the engine has files.
+const BUSY: &str = "checkpoint_bytes = '256 KiB'\n";
+/// Leaves inodes and times as a running node would, and so stands in for a volume snapshot.
+const BLOCK_LEVEL: &str = "rsync -rc --inplace --delete --exclude seal copy/ node-1";
+
+#[derive(Clone, Copy, PartialEq)]
+enum Copied {
+    BeforeTheCut,
+    AfterTheCut,
+}
+use Copied::*;
+
+/// Runs `script` beside the data directories.
+async fn shell(cluster: &Cluster, script: &str) {
+    let dir = cluster.data_dir(0).with_file_name("");
+    let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status().await.unwrap();
+    assert!(status.success(), "`{script}` failed");
+}
+
+async fn copy_b(cluster: &mut Cluster) {
+    cluster.signal(B, Signal::STOP);
+    shell(cluster, "cp -a node-1 copy").await;
+    cluster.signal(B, Signal::CONT);
+}
+
+async fn await_healed(cluster: &Cluster) {
+    cluster.await_whole().await;
+    for node in cluster.nodes() {
+        let set_aside = cluster.data_dir(node).join("set-aside");
+        eventually("the old files are deleted", async || !set_aside.exists()).await;
+    }
+}
+
+/// C is cut off while A and B acknowledge writes. A stops, B is `restored`, and C returns.
+async fn the_shards_wait_for_a(config: &str, copied: Copied, restore: &str) -> Cluster {
+    let mut cluster = Cluster::with_config(&format!("{BUSY}{config}")).await;
+    let load = Load::start(&cluster, 200).await;
+    load.progress(10).await;
+    if copied == BeforeTheCut {
+        copy_b(&mut cluster).await;
+        load.progress(10).await;
+    }
+    cluster.kill([C]);
+    load.progress(10).await;
+    if copied == AfterTheCut {
+        copy_b(&mut cluster).await;
+    }
+    load.progress(10).await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([A, B]);
+
+    shell(&cluster, restore).await;
+    cluster.restart(B);
+    cluster.restart(C);
+    eventually("B and C are linked", async || {
+        cluster.http_get(C, "/metrics").await.contains("flotilla_peers_up 1")
+    })
+    .await;
+    let (read, write) = tokio::join!(
+        cluster.run("get lobby topic --timeout 4s"),
+        cluster.run("put lobby other 1 --timeout 4s")
+    );
+    assert!(read.status == Some(1) && write.status != Some(0), "{read:?} {write:?}");
+
+    cluster.restart(A);
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+    load.progress(10).await;
+    await_healed(&cluster).await;
+    cluster.kill([A]);
+    load.stop().await.verify(&cluster).await;
+    cluster
+}
+
+/// With a copy from before the cut, and with one from after it.
+async fn survives(restore: &str) {
+    tokio::join!(
+        the_shards_wait_for_a("", BeforeTheCut, restore),
+        the_shards_wait_for_a("", AfterTheCut, restore),
+    );
+}
+
+#[tokio::test]
+async fn an_empty_disk_makes_no_majority_with_a_stale_one() {
+    the_shards_wait_for_a("", AfterTheCut, "rm -r node-1").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_disk_restored_by_cp() {
+    survives("rm -r node-1; cp -a copy node-1").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_disk_restored_by_cp_in_place() {
+    survives("cp -a copy/. node-1").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_disk_restored_by_tar() {
+    survives("rm -r node-1/*; tar -C copy -cf - . | tar -C node-1 -xf -").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_disk_restored_by_rsync() {
+    survives("rsync -a --delete copy/ node-1").await;
+}
+
+#[tokio::test]
+async fn nor_does_a_disk_restored_by_rsync_in_place() {
+    survives("rsync -a --delete --inplace --modify-window=-1 copy/ node-1").await;
+}
+
+#[tokio::test]
+async fn a_block_level_rollback_is_caught_by_a_neighbour_that_holds_a_later_stamp() {
+    let cluster = the_shards_wait_for_a("", BeforeTheCut, BLOCK_LEVEL).await;
+    let log = cluster.log_text(B);
+    assert!(log.contains("node 3 saw this disk hold") && !log.contains("restored"), "{log}");
+}
+
+#[tokio::test]
+async fn strict_rejoin_makes_a_block_level_rollback_safe_without_a_witness() {
+    the_shards_wait_for_a("strict_rejoin = true", AfterTheCut, BLOCK_LEVEL).await;
+}
+
+#[tokio::test]
+async fn a_stamp_file_makes_a_block_level_rollback_safe_without_a_witness() {
+    let cluster = the_shards_wait_for_a("stamp_dir = 'stamps'", AfterTheCut, BLOCK_LEVEL).await;
+    assert!(cluster.log_text(B).contains("was synced, but"), "{}", cluster.log_text(B));
+}
+
+#[tokio::test]
+async fn crashes_raise_no_suspicion_and_moving_every_directory_costs_none_its_life() {
+    let mut cluster = Cluster::with_config(BUSY).await;
+    let load = Load::start(&cluster, 200).await;
+    for _ in 0..5 {
+        load.progress(10).await;
+        cluster.kill(cluster.nodes());
+        cluster.restart_all();
+    }
+    load.progress(10).await;
+    cluster.kill(cluster.nodes());
+    let any_logged =
+        |cluster: &Cluster, text| cluster.nodes().any(|n| cluster.log_text(n).contains(text));
+    assert!(!any_logged(&cluster, "restored"));
+
+    shell(&cluster, "for n in node-?; do cp -a $n copy; rm -r $n; mv copy $n; done").await;
+    cluster.restart_all();
+    load.progress(10).await;
+    for node in cluster.nodes() {
+        eventually("it has rejoined", async || cluster.log_text(node).contains("been rejoined"))
+            .await;
+    }
+    cluster.kill(cluster.nodes());
+    cluster.restart(A);
+    cluster.restart(B);
+    load.stop().await.verify(&cluster).await;
+    assert!(!any_logged(&cluster, "cannot be trusted"));
+}
+
+/// B's files whose paths within the data directory contain `kind`, with their lengths.
+fn files_of_kind(cluster: &Cluster, kind: &str) -> Vec<(fs::File, u64)> {
+    let root = cluster.data_dir(B);
+    let entries = ["", "wal", "state"].iter().flat_map(|dir| fs::read_dir(root.join(dir)).unwrap());
+    let paths = entries.map(|entry| entry.unwrap().path());
+    let is_of_kind =
+        |path: &PathBuf| path.strip_prefix(&root).unwrap().to_str().unwrap().contains(kind);
+    let open = |path: PathBuf| {
+        (
+            fs::File::options().read(true).write(true).open(&path).unwrap(),
+            path.metadata().unwrap().len(),
+        )
+    };
+    let files: Vec<_> = paths.filter(is_of_kind).map(open).filter(|(_, len)| *len > 0).collect();
+    assert!(!files.is_empty(), "there is no file like {kind}");
+    files
+}
+
+fn flip_a_bit(file: &fs::File, offset: u64) {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, offset).unwrap();
+    file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
+}
+
+fn lives_of_b(cluster: &Cluster) -> usize {
+    1 + cluster.log_text(B).matches("cannot be trusted").count()
+}
+
+/// Damages each kind of file in turn: every file of the kind, since a crash leaves unused ones
+/// behind. In the end B carries its shards with only one other node.
+async fn heals_unaided(damage: impl Fn(&fs::File, u64)) {
+    let mut cluster = Cluster::with_config(&format!("{BUSY}scrub_interval = '2s'")).await;
+    let load = Load::start(&cluster, 200).await;
+    let vital =
+        ["founding", "wal/", ".sst", "MANIFEST", "CURRENT", "SEAL", "identity", "membership"];
+    for kind in vital.into_iter().chain(["OPTIONS", "IDENTITY", "stamp", "seal"]) {
+        let has_checkpointed = async || cluster.metric(B, "flotilla_checkpoints_total").await > 1;
+        eventually("B has checkpointed", has_checkpointed).await;
+        cluster.kill([B]);
+        let lives = lives_of_b(&cluster);
+        files_of_kind(&cluster, kind).iter().for_each(|(file, len)| damage(file, *len));
+        cluster.restart(B);
+        if vital.contains(&kind) {
+            eventually(&format!("damage to {kind} is found"), async || {
+                lives_of_b(&cluster) > lives
+            })
+            .await;
+        }
+        load.progress(10).await;
+        await_healed(&cluster).await;
+    }
+    cluster.kill([A]);
+    load.stop().await.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn flipped_bits_in_any_kind_of_file_heal_unaided() {
+    // One in every page, since parts of a file may be padding.
+    heals_unaided(|file, len| {
+        (len.min(40) / 2..len).step_by(4096).for_each(|at| flip_a_bit(file, at))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn truncated_files_of_any_kind_heal_unaided() {
+    heals_unaided(|file, len| file.set_len(len / 2).unwrap()).await;
+}
+
+#[tokio::test]
+async fn the_scrub_finds_a_flipped_bit_that_no_client_reads() {
+    let mut cluster = Cluster::with_config(&format!("{BUSY}scrub_interval = '2s'")).await;
+    let load = Load::start(&cluster, 2000).await;
+    load.progress(40).await;
+    let acknowledged = load.stop().await;
+    cluster.stop(B).await;
+    files_of_kind(&cluster, ".sst").iter().for_each(|(file, len)| flip_a_bit(file, len / 2));
+    cluster.restart(B);
+    eventually("the damage is found", async || lives_of_b(&cluster) > 1).await;
+    await_healed(&cluster).await;
+    cluster.kill([A]);
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_lone_node_keeps_a_damaged_directory_as_it_is() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.restart(0);
+    cluster.run("init --shards 2").await.text();
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([0]);
+    shell(&cluster, "mv node-0/wal wal").await;
+    cluster.try_node(0, 0).await.fails(1, "left untouched");
+
+    shell(&cluster, "rm -rf node-0/wal; mv wal node-0").await;
+    cluster.restart(0);
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn a_cloned_directory_cannot_join_as_a_second_node() {
+    let mut cluster = Cluster::start().await;
+    let load = Load::start(&cluster, 200).await;
+    copy_b(&mut cluster).await;
+    load.progress(10).await;
+
+    let clone = cluster.data_dir(B).with_file_name("copy");
+    let (listen, join) = (cluster.addr(3), cluster.addr(A));
+    let command = format!("node --data-dir {} --listen {listen} --join {join}", clone.display());
+    run(&command).await.fails(1, "cannot join as a second node");
+    let impostor = format!("{command} --advertise {}", cluster.addr(B));
+    run(&impostor).await.fails(1, "cannot join as a second node");
+
+    cluster.await_whole().await;
+    assert_eq!(cluster.run("status --json").await.json()["nodes"].as_array().unwrap().len(), 3);
+    cluster.kill([A]);
+    load.stop().await.verify(&cluster).await;
+    assert!(!cluster.log_text(B).contains("cannot be trusted"));
+}
