@@ -131,6 +131,7 @@ impl Peers {
         let report = |(&node, peer): (&NodeId, &Peer)| PeerReport {
             node,
             up: peer.up_since.is_some(),
+            retiring: peer.beat.health.retiring,
             life: peer.life,
             map_version: peer.beat.map_version,
             silent_for: awake - peer.heard_at,

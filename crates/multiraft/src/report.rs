@@ -61,6 +61,8 @@ counters! {
 pub struct PeerReport {
     pub node: NodeId,
     pub up: bool,
+    /// It is stopping or drained, and takes no leadership.
+    pub retiring: bool,
     pub life: Life,
     pub map_version: u64,
     pub silent_for: Duration,

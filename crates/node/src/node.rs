@@ -315,8 +315,10 @@ impl Node {
         tracing::info!("handing leadership over");
         front.retire();
         self.host.input(Input::Retire);
-        let can_hand_over =
-            |host: &Host| host.counters().leaders > 0 && host.peers().iter().any(|peer| peer.up);
+        // When a whole cluster stops at once, there is nobody to wait for.
+        let can_hand_over = |host: &Host| {
+            host.counters().leaders > 0 && host.peers().iter().any(|peer| peer.up && !peer.retiring)
+        };
         let hand_over = async {
             while self.host.inspect(can_hand_over).await == Some(true) {
                 sleep(Duration::from_millis(10)).await;
