@@ -18,7 +18,11 @@ trap clean_up EXIT
 say() { printf '\n# %s\n' "$*"; }
 
 run() {
-  echo "\$ $*"
+  local word line='$'
+  for word; do
+    [[ $word == *' '* ]] && line+=" '$word'" || line+=" $word"
+  done
+  echo "$line"
   "$@"
 }
 
