@@ -66,6 +66,11 @@ pub enum Input {
     },
     /// Hand all leadership over and take no more, for the node is about to stop.
     Retire,
+    /// An operator's order, for a group that has lost its majority for good: the replica here
+    /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
+    Rescue(ShardId),
+    /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
+    StartAfresh(ShardId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

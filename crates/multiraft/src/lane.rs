@@ -66,6 +66,8 @@ pub struct Grave {
 
 pub enum Birth {
     Founding(ShardId, Membership, Shard),
+    /// An operator has given up on every earlier replica.
+    Afresh(ShardId, Shard),
     /// The state is durable already.
     Snapshot(SnapshotHeader, Shard),
 }
@@ -231,6 +233,12 @@ impl Lane {
             Birth::Founding(shard, membership, state) => {
                 let mut replica = Replica::found(shard, membership, state, env, &mut self.out);
                 replica.inherit_suspicion(None, env);
+                self.seat(shard, replica, true);
+            }
+            Birth::Afresh(shard, _) if self.seats.contains_key(&shard) => {}
+            Birth::Afresh(shard, state) => {
+                let last_serial = self.graves.remove(&shard).map_or(0, |grave| grave.serial);
+                let replica = Replica::afresh(shard, last_serial, state, env, &mut self.out);
                 self.seat(shard, replica, true);
             }
             Birth::Snapshot(header, state) => self.install(header, state, env),

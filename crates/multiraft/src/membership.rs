@@ -5,7 +5,7 @@
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Life, NodeId};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaId {
@@ -55,6 +55,11 @@ impl Membership {
         };
         let members: SmallVec<_> = nodes.zip(1..).map(voter).collect();
         Membership { next_serial: members.len() as u32 + 1, members, map_version: 1 }
+    }
+
+    pub fn sole(id: ReplicaId, life: Life) -> Membership {
+        let members = smallvec![Member { id, life, role: Role::Voter }];
+        Membership { members, next_serial: id.serial + 1, map_version: 1 }
     }
 
     pub fn get(&self, id: ReplicaId) -> Option<&Member> {
@@ -124,6 +129,24 @@ impl Membership {
         })
     }
 
+    /// The ordinary steps that leave `survivor` the only member, with the next `skipped` ids spent.
+    pub fn steps_to_only(&self, survivor: ReplicaId, skipped: u32) -> Vec<Membership> {
+        let step = |last: &Membership| {
+            let other = last.members.iter().find(|member| member.id != survivor);
+            Some(if last.is_joint() {
+                last.leaving_joint()
+            } else if !last.get(survivor)?.votes() {
+                last.entering_joint(Some(survivor), None)
+            } else if other?.votes() {
+                last.entering_joint(None, Some(other?.id))
+            } else {
+                last.without_learner(other?.id)
+            })
+        };
+        let start = Membership { next_serial: self.next_serial + skipped, ..self.clone() };
+        std::iter::successors(step(&start), step).collect()
+    }
+
     fn with_roles(&self, role: impl Fn(&Member) -> Role) -> Membership {
         let mut next = self.clone();
         next.members.iter_mut().for_each(|member| member.role = role(member));
@@ -173,6 +196,17 @@ impl ReplicaId {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn even_an_outgoing_voter_can_be_left_alone() {
+        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let grown = old.with_learner(NodeId(4), Life(0));
+        let survivor = grown.members[2];
+        let joint = grown.entering_joint(Some(grown.members[3].id), Some(survivor.id));
+        let alone = joint.steps_to_only(survivor.id, 100).pop().unwrap();
+        assert_eq!(alone.members[..], [survivor]);
+        assert!(alone.has_removed(ReplicaId { node: NodeId(5), serial: 104 }));
+    }
 
     #[test]
     fn a_joint_quorum_needs_both_halves() {

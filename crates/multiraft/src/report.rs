@@ -98,6 +98,9 @@ pub struct ShardReport {
     pub term: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    /// It may have been restored from a copy, and waits for its peers before it votes.
+    pub rejoining: bool,
+    pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,
     pub applied: u64,

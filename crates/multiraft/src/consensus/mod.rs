@@ -206,6 +206,23 @@ impl Consensus {
         self.raft.bcast_append();
     }
 
+    /// Enters `term`, puts `entries` in place of whatever follows index `after`, and commits them
+    /// without asking anyone. This is outside Raft, and only for a rescue.
+    pub fn decree(
+        &mut self,
+        term: u64,
+        after: u64,
+        entries: impl Iterator<Item = (EntryKind, Bytes)>,
+    ) {
+        let entry = |((kind, data), index)| to_raft(Entry { term, kind, data }, index);
+        let entries: Vec<_> = entries.zip(after + 1..).map(entry).collect();
+        self.raft.become_follower(term, raft::INVALID_ID);
+        let log = &mut self.raft.raft_log;
+        log.persisted = log.persisted.min(after);
+        let last = log.append(&entries);
+        log.commit_to(last);
+    }
+
     pub fn may_change_membership(&self) -> bool {
         !self.raft.has_pending_conf() && self.has_committed_in_term()
     }

@@ -42,6 +42,11 @@ impl Host {
             }
             Input::Done(done) => self.on_done(done.0),
             Input::Map(map) => self.on_map(map),
+            Input::Rescue(shard) => self.push(shard, Event::Rescue),
+            Input::StartAfresh(shard) => {
+                let state = Shard::new(self.checkpointer.new_slot());
+                self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, state));
+            }
             Input::FreeSpace { bytes } => self.vitals.free_bytes = bytes,
             Input::Retire => self.vitals.told_to_retire = true,
         }

@@ -15,6 +15,7 @@ mod rejoin;
 mod replication;
 mod requests;
 mod scrub;
+mod rescue;
 mod watches;
 
 use std::hash::BuildHasher;
@@ -67,6 +68,7 @@ pub enum Event {
     Message(Message, Channel),
     Request(Request),
     Unwatch(Ticket),
+    Rescue,
     Fetched(Slot, Fetched),
     Chores(Vec<Command>),
     /// It is this shard's turn.
@@ -127,6 +129,7 @@ impl Replica {
             Event::Message(message, channel) => self.on_message(message, channel, env, out),
             Event::Request(request) => self.on_request(request, env, out),
             Event::Unwatch(ticket) => self.lead.iter_mut().for_each(|l| l.watches.remove(ticket)),
+            Event::Rescue => self.rescue(env, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),
             Event::Scrub => self.begin_scrub(env, out),
@@ -172,7 +175,8 @@ impl Replica {
 
     fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
         if message.body == Body::Removed {
-            self.removed |= message.to == self.id;
+            // After a rescue, the lost replicas' idea of the group counts for nothing.
+            self.removed |= message.to == self.id && !self.membership.has_removed(message.from);
             return;
         }
         if self.membership.has_removed(message.from) {
@@ -295,6 +299,8 @@ impl Replica {
             term: self.consensus.term(),
             voters: self.membership.voters().map(|member| member.id.node).collect(),
             learners: self.membership.learners().map(|member| member.id.node).collect(),
+            rejoining: self.rejoin.is_some(),
+            last_term: self.consensus.last().term,
             last_index: self.consensus.last().index,
             committed: self.consensus.commit(),
             applied: self.consensus.entries().applied(),

@@ -1,0 +1,86 @@
+//! An operator's rescue of a group that has lost its majority for good. It may lose writes.
+//!
+//! The survivor commits its whole log by decree, followed by ordinary changes of membership that
+//! leave it the only member. That is one record of the shared log, so a crash leaves all of it or
+//! none. It then elects itself and refills the group as any leader would.
+//!
+//! The lost replicas may have gone further than the survivor knows. So terms, replica ids, versions
+//! and positions all leap past anything that they can have used, and any of them that is heard from
+//! again is told that it has been removed.
+
+use bytes::Bytes;
+use flotilla_shard::{Command, Shard};
+use flotilla_types::codec::Decoder;
+use flotilla_types::{ShardId, WallTime};
+
+use super::Replica;
+use crate::entries::EntryKind;
+use crate::env::Env;
+use crate::membership::{Membership, ReplicaId};
+use crate::outbox::Outbox;
+
+/// How far each count leaps.
+struct Leap {
+    terms: u64,
+    serials: u32,
+    positions: u64,
+}
+
+const PAST_A_SURVIVOR: Leap = Leap { terms: 1 << 20, serials: 1 << 16, positions: 1 << 40 };
+/// With nothing left to go by, it allows for 255 earlier rescues.
+const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24, positions: 1 << 48 };
+
+impl Replica {
+    /// Does nothing to a group that has a leader.
+    pub(super) fn rescue(&mut self, env: &Env, out: &mut Outbox) {
+        if self.consensus.leader().is_none() {
+            // The peers that a strict rejoin waits for will never answer.
+            self.rejoin = None;
+            self.go_on_alone(&PAST_A_SURVIVOR);
+            self.track_leadership(env, out);
+        }
+    }
+
+    /// An empty replica of a shard that has none left. `last_serial` is the last to have lived here.
+    pub fn afresh(
+        shard: ShardId,
+        last_serial: u32,
+        state: Shard,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Self {
+        let id = ReplicaId { node: env.me.node, serial: last_serial + FROM_NOTHING.serials };
+        let mut replica = Replica::found(shard, Membership::sole(id, env.me.life), state, env, out);
+        replica.go_on_alone(&FROM_NOTHING);
+        replica.record_changes(env, out);
+        replica
+    }
+
+    fn go_on_alone(&mut self, leap: &Leap) {
+        // An entry that is not known to be committed may still have been acknowledged, so all are
+        // kept, short of one that would remove this very replica.
+        let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
+        for entry in self.consensus.entries().from(kept + 1) {
+            if entry.kind == EntryKind::Membership {
+                let next =
+                    Membership::decode(&mut Decoder(&entry.data)).expect("checked on arrival");
+                if next.has_removed(self.id) {
+                    break;
+                }
+                latest = next;
+            }
+            kept += 1;
+        }
+        if kept < self.consensus.commit() {
+            return;
+        }
+        let steps = latest.steps_to_only(self.id, leap.serials).into_iter().map(|step| {
+            let mut data = Vec::new();
+            step.encode(&mut data);
+            (EntryKind::Membership, Bytes::from(data))
+        });
+        let jump = Command::jump_counter(leap.positions).stamp(WallTime(0), WallTime(0));
+        let entries = [(EntryKind::Command, jump)].into_iter().chain(steps);
+        self.consensus.decree(self.consensus.term() + leap.terms, kept, entries);
+    }
+}
