@@ -37,6 +37,8 @@ enum Command {
     Resume(commands::retire::Args),
     /// Move every replica off nodes, and remove them for good
     Decommission(commands::retire::Args),
+    /// Bring back shards that have lost their majority for good; may lose writes
+    Recover(commands::recover::Args),
     /// Verify and print a stopped node's log
     Inspect(commands::inspect::Args),
     /// Put a cluster under load, check its answers and measure it
@@ -56,6 +58,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Locate(args) => block_on(commands::status::locate(args)),
         Command::Drain(args) => block_on(commands::retire::run(Action::Drain, args)),
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
+        Command::Recover(args) => block_on(commands::recover::run(args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
         Command::Inspect(args) => commands::inspect::run(args),
         Command::Bench(args) => block_on(commands::bench::run(args)),

@@ -96,7 +96,7 @@ impl<L: LocalNode> Control<L> {
 
     /// What a client that has version `since` of the routes needs. `None` without a membership.
     pub fn routes(&self, since: u64) -> Option<v1::RoutesReply> {
-        let map = self.0.seat.membership()?.map;
+        let map = self.0.in_good_standing()?.map;
         Some(routes::reply(&map, self.0.seat.deltas(since, map.version())))
     }
 
@@ -105,6 +105,13 @@ impl<L: LocalNode> Control<L> {
         let internal =
             ControlServer::new(self.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         routes.add_service(internal).add_service(AdminServer::new(self.clone()))
+    }
+
+    /// Call before the host starts. It takes half a second at most, and never needs the directory.
+    pub async fn confirm_seat(&self) -> Result<(), ControlError> {
+        spread::confirm_seat(&self.0).await;
+        let removed = self.0.seat.membership().filter(is_removed);
+        removed.map_or(Ok(()), |membership| Err(ControlError::Removed(membership.node)))
     }
 
     /// Joins a cluster, and then plays this node's part in it. Ends only if the node must stop.
@@ -142,6 +149,11 @@ impl<L> Shared<L> {
     /// For work that only starts once the node is a member.
     pub fn member(&self) -> Membership {
         self.seat.membership().expect("a member stays a member")
+    }
+
+    /// A removed node is about to stop, and must not pass its last map on meanwhile.
+    pub fn in_good_standing(&self) -> Option<Membership> {
+        self.seat.membership().filter(|membership| !is_removed(membership))
     }
 
     pub fn describe(&self) -> wire::Newcomer {

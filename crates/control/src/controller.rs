@@ -3,10 +3,12 @@
 //! It keeps no state of its own. For each batch of changes it reads the directory, decides, and
 //! commits one delta under a guard, so it can be interrupted or replaced at any point.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use flotilla_placement::ClusterMap;
 use flotilla_proto::metadata::pinned;
-use flotilla_types::{Error, ShardId};
+use flotilla_types::{Error, NodeId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -18,7 +20,7 @@ use crate::dial::{call, is_refusal};
 use crate::directory::{self, Head};
 use crate::survey::Survey;
 use crate::wire::change::Kind;
-use crate::{LocalNode, Membership, blocking, policy, spread, wire};
+use crate::{LocalNode, blocking, policy, spread, wire};
 
 /// Beyond this, changes are turned away; their senders try again.
 const INBOX_CHANGES: usize = 4096;
@@ -44,11 +46,23 @@ impl Default for Inbox {
 
 /// Has the controller, wherever it is, make a change, and fetches the map that results.
 pub(crate) async fn submit<L>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
-    let map = node.member().map;
-    let mut candidates =
-        [map.replicas(ShardId::DIRECTORY), map.previous_replicas(ShardId::DIRECTORY)].concat();
-    candidates.sort_unstable();
-    candidates.dedup();
+    let (version, leader) = submit_to(&node.member().map, None, change).await?;
+    if version > node.member().map.version() {
+        spread::fetch(node, &leader).await?;
+    }
+    Ok(version)
+}
+
+/// Offers a change to the nodes where `map` has the directory, and to `also`. Returns a version of
+/// the map that has the change, and the address of the node that made it.
+pub(crate) async fn submit_to(
+    map: &ClusterMap,
+    also: Option<NodeId>,
+    change: Kind,
+) -> Result<(u64, String), Status> {
+    let mapped =
+        map.replicas(ShardId::DIRECTORY).iter().chain(map.previous_replicas(ShardId::DIRECTORY));
+    let candidates: BTreeSet<_> = mapped.copied().chain(also).collect();
     // All are asked at once: those that do not lead say so at no cost, and a paused one delays nothing.
     let mut answers = FuturesUnordered::new();
     for seat in candidates.into_iter().filter_map(|id| map.node(id)) {
@@ -59,12 +73,7 @@ pub(crate) async fn submit<L>(node: &Shared<L>, change: Kind) -> Result<u64, Sta
     }
     while let Some((answer, seat)) = answers.next().await {
         match answer {
-            Ok(wire::MapVersion { version }) => {
-                if version > node.member().map.version() {
-                    spread::fetch(node, &seat.addr).await?;
-                }
-                return Ok(version);
-            }
+            Ok(wire::MapVersion { version }) => return Ok((version, seat.addr.clone())),
             Err(status) if is_refusal(&status) => return Err(status),
             Err(_) => {}
         }
@@ -106,14 +115,8 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
 
 /// How far the directory has applied, if this node leads it.
 async fn applied_as_leader<L: LocalNode>(node: &Shared<L>) -> Option<u64> {
-    let Membership { node: me, map } = node.member();
-    // A replica here is in the target or among the previous nodes, unless our map is stale.
-    let shard = ShardId::DIRECTORY;
-    if !map.replicas(shard).contains(&me) && !map.previous_replicas(shard).contains(&me) {
-        return None;
-    }
-    let report = node.local.shard_report(shard).await?;
-    (report.leader == Some(me)).then_some(report.applied)
+    let report = node.local.shard_report(ShardId::DIRECTORY).await?;
+    (report.leader == Some(node.member().node)).then_some(report.applied)
 }
 
 /// Brings this node's map up to the directory's.

@@ -70,7 +70,7 @@ pub(crate) async fn welcome<L: LocalNode>(
             "the address is empty, or it or the rack is too long",
         ));
     }
-    let Some(membership) = node.seat.membership() else {
+    let Some(membership) = node.in_good_standing() else {
         let mut waiting = node.waiting.lock();
         if waiting.len() < MAX_WAITING {
             waiting.insert(newcomer.addr);
@@ -80,5 +80,5 @@ pub(crate) async fn welcome<L: LocalNode>(
     if membership.map.node_at(&newcomer.addr).is_none() {
         controller::submit(node, Kind::Join(newcomer)).await?;
     }
-    Ok(wire::MapUpdate { map: node.member().map.encode().into(), deltas: Vec::new() })
+    Ok(wire::MapUpdate { map: node.member().map.encode().into(), ..Default::default() })
 }

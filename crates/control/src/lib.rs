@@ -4,7 +4,7 @@
 //! map. Nothing here is on the path of a read, a write, a failover or a restart, and a cluster in
 //! which nothing changes makes no calls and no writes.
 //!
-//! [`init`] and [`Admin`] are the operator's side, for the command line.
+//! [`init`], [`Admin`] and [`Recovery`] are the operator's side, for the command line.
 
 mod admin;
 mod control;
@@ -15,6 +15,7 @@ mod init;
 mod join;
 mod local;
 mod policy;
+mod recover;
 mod routes;
 mod seat;
 mod service;
@@ -26,6 +27,7 @@ pub use admin::{Admin, AdminError};
 pub use control::{Control, ControlError, Settings};
 pub use init::{Founded, InitError, InitOptions, init};
 pub use local::LocalNode;
+pub use recover::{RecoverError, Recovery, Rescue, Survivor};
 pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};
 
 use flotilla_proto::internal::v1 as wire;

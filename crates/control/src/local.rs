@@ -28,6 +28,12 @@ pub trait LocalNode: Send + Sync + 'static {
 
     fn shard_report(&self, shard: ShardId) -> impl Future<Output = Option<ShardReport>> + Send;
 
+    /// Has the replica of `shard` carry on alone: [`Input::Rescue`](flotilla_multiraft::Input::Rescue).
+    fn rescue(&self, shard: ShardId);
+
+    /// Begins `shard` again, empty: [`Input::StartAfresh`](flotilla_multiraft::Input::StartAfresh).
+    fn start_afresh(&self, shard: ShardId);
+
     /// Cheap, and at most a fraction of a second old.
     fn peers(&self) -> Vec<PeerReport>;
 }

@@ -28,6 +28,7 @@ pub(crate) fn needs_survey(map: &ClusterMap, change: &Kind) -> bool {
     match change {
         Kind::Operator(request) => request.action() != Action::Resume,
         Kind::Silent(id) => map.node(NodeId(*id)).is_some_and(|node| node.state.holds_replicas()),
+        Kind::Lost(_) => true,
         Kind::Join(_) | Kind::Returned(_) | Kind::Settled(_) => false,
     }
 }
@@ -55,6 +56,7 @@ impl Draft<'_> {
                 return self.obey(&request).inspect_err(|_| self.nodes = before);
             }
             Kind::Silent(id) => return self.give_up_on(NodeId(id)),
+            Kind::Lost(lost) => return self.remove(&lost.nodes),
             Kind::Returned(id) => {
                 let node = self.node(NodeId(id))?;
                 if node.state == NodeState::Dead {
@@ -101,6 +103,18 @@ impl Draft<'_> {
             return Err(format!("{down} nodes are down, which looks like an outage"));
         }
         self.node(id)?.state = NodeState::Dead;
+        Ok(())
+    }
+
+    fn remove(&mut self, lost: &[u32]) -> Verdict {
+        for id in lost.iter().copied().map(NodeId) {
+            self.node(id)?;
+            if self.survey.is_up(id) {
+                return Err(format!("node {id} is alive"));
+            }
+        }
+        let lost = self.nodes.iter_mut().filter(|node| lost.contains(&node.id.0));
+        lost.for_each(|node| node.state = NodeState::Removed);
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use std::io;
 use std::sync::Arc;
 
 use flotilla_disk::{Disk, read_checked, write_atomic};
-use flotilla_placement::{ClusterMap, Delta, DeltaError};
+use flotilla_placement::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{ClusterId, NodeId};
 use parking_lot::Mutex;
@@ -177,6 +177,18 @@ impl Seat {
             deltas.into_iter().for_each(|delta| self.remember(delta, old.shard_count()));
         }
         Ok(())
+    }
+
+    /// Records that the cluster has removed this node. The cluster's map may not follow from ours,
+    /// if its directory was rescued, so this is a last version of our own that nobody else takes.
+    pub fn leave(&self) -> Result<(), SeatError> {
+        let _one_at_a_time = self.promise.lock();
+        let Membership { node, map } = self.membership().ok_or(SeatError::NoSeat)?;
+        let seat =
+            map.node(node).map(|seat| NodeInfo { state: NodeState::Removed, ..seat.clone() });
+        let mut last = (*map).clone();
+        last.apply(&Delta { nodes: seat.into_iter().collect(), ..map.next_delta() })?;
+        Ok(self.publish(node, last)?)
     }
 
     /// The deltas from version `since` to version `until`, if they are all still remembered.

@@ -6,21 +6,22 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use flotilla_placement::{ClusterMap, Delta};
+use flotilla_placement::{ClusterMap, Delta, NodeState};
 use flotilla_proto::metadata::pinned;
 use flotilla_types::{NodeId, ShardId};
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
 use crate::control::Shared;
-use crate::dial::call;
+use crate::dial::{FAN_OUT, call};
 use crate::seat::Seat;
 use crate::{LocalNode, Membership, wire};
 
 const LOOK_EVERY: Duration = Duration::from_millis(250);
 const POLL_EVERY: Duration = Duration::from_secs(3);
+const CONFIRM_PATIENCE: Duration = Duration::from_millis(500);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
@@ -31,6 +32,7 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
         let Membership { node: me, map } = node.member();
         let peers = node.local.peers();
         let ahead = peers.iter().filter(|peer| peer.up && peer.map_version > map.version());
+        let ahead = ahead.filter(|peer| !is_removed(&map, peer.node));
         let source = ahead.choose(&mut rand::rng()).and_then(|peer| map.node(peer.node));
         if let Some(source) = source {
             if let Err(status) = fetch(node, &source.addr).await {
@@ -76,14 +78,21 @@ fn is_linked_to_directory(map: &ClusterMap, me: NodeId) -> bool {
 
 /// Brings this node's map up to that of the node at `addr`.
 pub(crate) async fn fetch<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
-    let map = node.member().map;
-    let request = pinned(wire::MapVersion { version: map.version() }, map.cluster());
+    fetch_since(node, addr, node.member().map.version()).await
+}
+
+async fn fetch_since<L>(node: &Shared<L>, addr: &str, version: u64) -> Result<(), Status> {
+    let Membership { node: me, map } = node.member();
+    let request = pinned(wire::FetchMapRequest { node: me.0, version }, map.cluster());
     let update =
         call(addr, FETCH_TIMEOUT, |mut peer| async move { peer.fetch_map(request).await }).await?;
     if update == wire::MapUpdate::default() {
         return Ok(());
     }
     node.change_seat(move |seat| {
+        if update.removed {
+            return seat.leave();
+        }
         let whole =
             (!update.map.is_empty()).then(|| ClusterMap::decode(&update.map)).transpose()?;
         let deltas = update.deltas.iter().map(|delta| Delta::decode(delta));
@@ -92,12 +101,47 @@ pub(crate) async fn fetch<L>(node: &Shared<L>, addr: &str) -> Result<(), Status>
     .await
 }
 
-/// What a node with version `since` lacks of `map`.
-pub(crate) fn update(seat: &Seat, map: &ClusterMap, since: u64) -> wire::MapUpdate {
+/// What the node that asks lacks of `map`.
+pub(crate) fn update(
+    seat: &Seat,
+    map: &ClusterMap,
+    asker: &wire::FetchMapRequest,
+) -> wire::MapUpdate {
     let mut update = wire::MapUpdate::default();
-    match seat.deltas(since, map.version()) {
+    match seat.deltas(asker.version, map.version()) {
+        _ if is_removed(map, NodeId(asker.node)) => update.removed = true,
         Some(deltas) => update.deltas = deltas.iter().map(|delta| delta.encode().into()).collect(),
         None => update.map = map.encode().into(),
     }
     update
+}
+
+pub(crate) fn is_removed(map: &ClusterMap, node: NodeId) -> bool {
+    map.node(node).is_some_and(|seat| seat.state == NodeState::Removed)
+}
+
+/// The nodes that `me` shares a shard with, or did before a move that is not yet confirmed.
+pub(crate) fn neighbours(map: &ClusterMap, me: NodeId) -> BTreeSet<NodeId> {
+    let groups =
+        map.shards().map(|shard| map.replicas(shard).iter().chain(map.previous_replicas(shard)));
+    let ours = groups.filter(|nodes| nodes.clone().any(|&node| node == me));
+    let mut neighbours = BTreeSet::new();
+    neighbours.extend(ours.flatten());
+    neighbours.retain(|&node| node != me && !is_removed(map, node));
+    neighbours
+}
+
+/// Gives the neighbours a moment to say that this node was removed while it was away. Otherwise
+/// two nodes that `recover` has given up on could come back, and for that moment form a majority.
+pub(crate) async fn confirm_seat<L>(node: &Shared<L>) {
+    let Some(Membership { node: me, map }) = node.seat.membership() else { return };
+    let neighbours = neighbours(&map, me).into_iter().filter_map(|id| map.node(id));
+    let asks: Vec<_> =
+        neighbours.take(FAN_OUT).map(|seat| ask_if_removed(node, &seat.addr)).collect();
+    timeout(CONFIRM_PATIENCE, join_all(asks)).await.ok();
+}
+
+/// Leaves the map alone, unless the node at `addr` says that this one has been removed.
+pub(crate) async fn ask_if_removed<L>(node: &Shared<L>, addr: &str) {
+    fetch_since(node, addr, u64::MAX).await.ok();
 }

@@ -114,7 +114,6 @@ impl Survey {
             replicas: report.replicas,
             leaders: report.led.iter().filter(|&&shard| shard != ShardId::DIRECTORY.0).count()
                 as u32,
-            neighbours: report.neighbours,
             map_version: report.map_version,
             disk_full: report.disk_full,
             disk_stalled: report.disk_stalled,
@@ -138,7 +137,6 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> wire::Node
         replicas: (counters.replicas as u32).saturating_sub(directory.is_some().into()),
         led: report.led.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
-        neighbours: peers.len() as u32,
         neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
         disk_full: report.disk_full,
         disk_stalled: report.disk_stalled,
@@ -151,6 +149,27 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> wire::Node
     }
 }
 
+/// This node's view of those of `shards` that it has a replica of.
+pub(crate) async fn own_shard_reports(
+    local: &impl LocalNode,
+    shards: Vec<u32>,
+) -> Vec<wire::ShardReport> {
+    let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
+    let reports = stream::iter(shards).map(|shard| async move {
+        local.shard_report(ShardId(shard)).await.map(|report| wire::ShardReport {
+            shard,
+            leader: report.leader.unwrap_or_default().0,
+            term: report.term,
+            voters: ids(&report.voters),
+            learners: ids(&report.learners),
+            rejoining: report.rejoining,
+            last_term: report.last_term,
+            last_index: report.last_index,
+        })
+    });
+    reports.buffered(FAN_OUT).collect::<Vec<_>>().await.into_iter().flatten().collect()
+}
+
 /// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the
 /// search ends early only when a second node agrees.
 pub(crate) async fn locate(map: &ClusterMap, shard: ShardId) -> v1::Location {
@@ -158,10 +177,12 @@ pub(crate) async fn locate(map: &ClusterMap, shard: ShardId) -> v1::Location {
     let holders: BTreeSet<_> = target.iter().chain(map.previous_replicas(shard)).collect();
     let mut asks = FuturesUnordered::new();
     for seat in holders.into_iter().filter_map(|&id| map.node(id)) {
-        let request = pinned(wire::Shard { id: shard.0 }, map.cluster());
+        let request = pinned(wire::Shards { ids: vec![shard.0] }, map.cluster());
         let report =
-            call(&seat.addr, PATIENCE, |mut n| async move { n.report_shard(request).await });
-        asks.push(async move { (seat.id.0, report.await.unwrap_or_default()) });
+            call(&seat.addr, PATIENCE, |mut n| async move { n.report_shards(request).await });
+        asks.push(async move {
+            (seat.id.0, report.await.unwrap_or_default().reports.pop().unwrap_or_default())
+        });
     }
     let mut reports = Vec::new();
     let mut location = v1::Location {

@@ -3,22 +3,21 @@
 //!
 //! Each is worked out afresh from the present state, so anything lost is simply said again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use flotilla_multiraft::PeerReport;
-use flotilla_placement::NodeState;
+use flotilla_placement::{NodeInfo, NodeState};
 use futures::future::join_all;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::control::Shared;
 use crate::dial::call;
 use crate::wire::change::Kind;
-use crate::{LocalNode, Membership, controller, wire};
+use crate::{LocalNode, Membership, controller, spread, wire};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
-const SILENCE_EVERY: Duration = Duration::from_secs(3);
+const SILENCE_EVERY: Duration = Duration::from_secs(2);
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
     tokio::join!(report_progress(node), report_silence(node));
@@ -56,24 +55,34 @@ async fn finished_moves<L: LocalNode>(
 }
 
 async fn report_silence<L: LocalNode>(node: &Shared<L>) {
+    let (mut version, mut heard_at) = (0, BTreeMap::new());
     loop {
         sleep(SILENCE_EVERY).await;
-        let peers = node.local.peers();
-        join_all(peers.iter().filter(|peer| !peer.up).map(|peer| mind_silent(node, peer))).await;
+        let (Membership { node: me, map }, now) = (node.member(), Instant::now());
+        if std::mem::replace(&mut version, map.version()) != map.version() {
+            let neighbours = spread::neighbours(&map, me).into_iter();
+            heard_at = neighbours.map(|id| (id, *heard_at.get(&id).unwrap_or(&now))).collect();
+        }
+        for peer in node.local.peers().iter().filter(|peer| peer.up) {
+            heard_at.entry(peer.node).and_modify(|heard_at| *heard_at = now);
+        }
+        let silent = heard_at.iter().filter(|&(_, &heard_at)| heard_at < now);
+        let silent = silent.filter_map(|(&id, &heard_at)| Some((map.node(id)?, now - heard_at)));
+        join_all(silent.map(|(seat, span)| mind_silent(node, seat, span)).collect::<Vec<_>>())
+            .await;
     }
 }
 
-async fn mind_silent<L: LocalNode>(node: &Shared<L>, peer: &PeerReport) {
-    let map = node.member().map;
-    let Some(seat) = map.node(peer.node).filter(|seat| seat.state != NodeState::Removed) else {
-        return;
-    };
+/// A neighbour may be silent because it is dead, has lost its disk, or takes this node for removed.
+async fn mind_silent<L: LocalNode>(node: &Shared<L>, seat: &NodeInfo, silent_for: Duration) {
     let invitation = wire::Invitation { addr: node.settings.advertise.clone() };
     let invite =
         call(&seat.addr, LOOK_EVERY, |mut peer| async move { peer.invite(invitation).await });
-    invite.await.ok();
-    if peer.silent_for >= node.settings.dead_after && seat.state.holds_replicas() {
-        tell(node, Kind::Silent(peer.node.0)).await;
+    if invite.await.is_ok() {
+        spread::ask_if_removed(node, &seat.addr).await;
+    }
+    if silent_for >= node.settings.dead_after && seat.state.holds_replicas() {
+        tell(node, Kind::Silent(seat.id.0)).await;
     }
 }
 

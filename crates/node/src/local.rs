@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_control::LocalNode;
-use flotilla_multiraft::{Host, Operation, PeerReport, Reply, Report, ShardReport};
+use flotilla_multiraft::{Host, Input, Operation, PeerReport, Reply, Report, ShardReport};
 use flotilla_shard::Command;
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
 
@@ -53,6 +53,14 @@ impl LocalNode for Local {
 
     async fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
         self.0.inspect(move |host| host.shard_report(shard)).await?
+    }
+
+    fn rescue(&self, shard: ShardId) {
+        self.0.input(Input::Rescue(shard));
+    }
+
+    fn start_afresh(&self, shard: ShardId) {
+        self.0.input(Input::StartAfresh(shard));
     }
 
     fn peers(&self) -> Vec<PeerReport> {

@@ -136,6 +136,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
         let router = http::router(node.exporter().into_registry(), front.clone());
         tokio::spawn(axum::serve(socket, router).into_future());
     }
+    control.confirm_seat().await?;
     tokio::spawn(async move { failure::stop(control.run().await) });
     tokio::spawn(node.clone().host_when_member(poll, stamps));
     tracing::info!(%address, life = %node.data_dir.life, "listening");

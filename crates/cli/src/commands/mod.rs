@@ -6,5 +6,6 @@ pub mod init;
 pub mod inspect;
 pub mod local;
 pub mod node;
+pub mod recover;
 pub mod retire;
 pub mod status;

@@ -66,7 +66,7 @@ pub async fn run(action: Action, args: Args) -> anyhow::Result<()> {
 }
 
 /// Turns ids and addresses into ids.
-pub(super) fn resolve(status: &ClusterStatus, names: &[String]) -> Result<Vec<NodeId>, Failure> {
+fn resolve(status: &ClusterStatus, names: &[String]) -> Result<Vec<NodeId>, Failure> {
     let resolve = |name: &String| {
         let by_addr = status.nodes.iter().find(|node| node.addr == *name).map(|node| node.id);
         let id = by_addr.or(name.parse().ok()).map(NodeId);

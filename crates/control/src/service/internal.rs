@@ -1,7 +1,9 @@
 //! The service that nodes, and `init`, call.
 
+use std::collections::BTreeSet;
+
 use flotilla_placement::ClusterMap;
-use flotilla_types::{ClusterId, NodeId, ShardId};
+use flotilla_types::{ClusterId, ShardId};
 use tonic::{Request, Response, Status};
 
 use super::Reply;
@@ -49,9 +51,9 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
         Ok(Response::new(Empty {}))
     }
 
-    async fn fetch_map(&self, request: Request<wire::MapVersion>) -> Reply<wire::MapUpdate> {
+    async fn fetch_map(&self, request: Request<wire::FetchMapRequest>) -> Reply<wire::MapUpdate> {
         let map = self.admit(&request)?.map;
-        Ok(Response::new(spread::update(&self.0.seat, &map, request.get_ref().version)))
+        Ok(Response::new(spread::update(&self.0.seat, &map, request.get_ref())))
     }
 
     async fn report(&self, request: Request<Empty>) -> Reply<wire::NodeReport> {
@@ -59,16 +61,24 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
         Ok(Response::new(survey::own_report(&self.0.local, me).await))
     }
 
-    async fn report_shard(&self, request: Request<wire::Shard>) -> Reply<wire::ShardReport> {
+    async fn report_shards(&self, request: Request<wire::Shards>) -> Reply<wire::ShardReports> {
         self.admit(&request)?;
-        let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
-        let report = self.0.local.shard_report(ShardId(request.get_ref().id)).await;
-        Ok(Response::new(report.map_or_else(Default::default, |report| wire::ShardReport {
-            leader: report.leader.unwrap_or_default().0,
-            term: report.term,
-            voters: ids(&report.voters),
-            learners: ids(&report.learners),
-        })))
+        let reports = survey::own_shard_reports(&self.0.local, request.into_inner().ids).await;
+        Ok(Response::new(wire::ShardReports { reports }))
+    }
+
+    async fn rescue(&self, request: Request<wire::RescueOrder>) -> Reply<Empty> {
+        let known: BTreeSet<_> = self.admit(&request)?.map.shards().collect();
+        let wire::RescueOrder { map, survivors, afresh } = request.into_inner();
+        self.0
+            .change_seat(move |seat| seat.advance(Some(ClusterMap::decode(&map)?), Vec::new()))
+            .await?;
+        let shards =
+            |ids: Vec<u32>| ids.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        tracing::warn!("rescuing {} shards, and starting {} afresh", survivors.len(), afresh.len());
+        shards(survivors).for_each(|shard| self.0.local.rescue(shard));
+        shards(afresh).for_each(|shard| self.0.local.start_afresh(shard));
+        Ok(Response::new(Empty {}))
     }
 
     async fn submit(&self, request: Request<wire::Change>) -> Reply<wire::MapVersion> {

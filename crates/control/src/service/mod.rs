@@ -13,7 +13,7 @@ type Reply<T> = Result<Response<T>, Status>;
 impl<L> Control<L> {
     /// Admits a call that only a member can answer, and only for its own cluster.
     fn admit<T>(&self, request: &Request<T>) -> Result<Membership, Status> {
-        let membership = self.0.seat.membership().ok_or_else(|| {
+        let membership = self.0.in_good_standing().ok_or_else(|| {
             let addr = &self.0.settings.advertise;
             Status::unavailable(format!(
                 "{addr} is not in a cluster yet; has `flotilla init` been run?"

@@ -1,0 +1,103 @@
+//! `flotilla recover`: gives up on lost replicas, so that their shards can serve again.
+
+use std::fmt::Write;
+
+use flotilla_control::{Recovery, Rescue};
+use flotilla_types::{NodeId, ShardId};
+use serde_json::{Value, json};
+
+use crate::ClientOptions;
+use crate::exit::Failure;
+
+/// More shards than this are only counted. `--json` lists them all.
+const LISTED_SHARDS: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Ids of nodes that are gone for good. Not needed for a node that is back with an empty disk
+    #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
+    lost: Vec<u32>,
+
+    /// Only say what would be done, and what may be lost
+    #[arg(long, conflicts_with = "accept_data_loss")]
+    dry_run: bool,
+
+    /// Do it. Acknowledged writes may be lost
+    #[arg(long)]
+    accept_data_loss: bool,
+
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    if !args.dry_run && !args.accept_data_loss {
+        let advice =
+            "recover can lose acknowledged writes: pass --dry-run, and then --accept-data-loss";
+        return Err(Failure::Usage(advice.into()).into());
+    }
+    let lost = args.lost.into_iter().map(NodeId).collect();
+    let recovery = Recovery::plan(&args.client.addr, lost).await?;
+    if args.accept_data_loss {
+        recovery.carry_out(args.client.timeout).await?;
+    }
+    let outcome = if args.dry_run { "This was a dry run: nothing has changed." } else { "Done." };
+    let waiting =
+        recovery.waiting.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
+    let value = json!({
+        "dry_run": args.dry_run,
+        "removed": recovery.lost,
+        "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
+        "waiting": waiting.collect::<Vec<_>>(),
+    });
+    args.client.print(&value, describe(&recovery)? + outcome)
+}
+
+fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
+    json!({
+        "shard": if shard == ShardId::DIRECTORY { json!("directory") } else { json!(shard) },
+        "node": node,
+        "empty": survivor.is_none(),
+        "last_term": survivor.map(|end| end.last_term),
+        "last_index": survivor.map(|end| end.last_index),
+    })
+}
+
+fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
+    let mut text = String::new();
+    for node in &recovery.lost {
+        writeln!(text, "node {node} is removed from the cluster, and its disk may never return")?;
+    }
+    let (directory, shards): (Vec<&Rescue>, Vec<_>) =
+        recovery.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
+    for Rescue { node, .. } in directory {
+        writeln!(
+            text,
+            "the directory carries on at node {node}, from the newest map that any node has"
+        )?;
+    }
+    for Rescue { shard, node, survivor } in shards.iter().take(LISTED_SHARDS) {
+        match survivor {
+            Some(end) => writeln!(
+                text,
+                "shard {shard} carries on from node {node}: writes after entry {} of term {} are lost, if any",
+                end.last_index, end.last_term
+            )?,
+            None => writeln!(text, "shard {shard} has no replica left: ALL its data is lost")?,
+        }
+    }
+    let emptied = shards.iter().filter(|rescue| rescue.survivor.is_none()).count();
+    let survived = shards.len() - emptied;
+    writeln!(
+        text,
+        "in all, {survived} shards may lose their latest writes, and {emptied} lose everything"
+    )?;
+    if let Some((shard, nodes)) = recovery.waiting.first() {
+        let (count, node) = (recovery.waiting.len(), nodes[0]);
+        writeln!(
+            text,
+            "{count} shards are left waiting for nodes that may return, as shard {shard} is for node {node}"
+        )?;
+    }
+    Ok(text)
+}

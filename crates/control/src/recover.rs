@@ -1,0 +1,284 @@
+//! Brings back shards that have lost their majority for good, at the cost of any writes that only
+//! the lost replicas had. Only an operator starts it.
+//!
+//! The directory goes first, since the lost nodes must be removed from the map, and so shut out of
+//! every link, before any other shard carries on without them. Every step is safe to repeat.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_placement::ClusterMap;
+use flotilla_proto::metadata::pinned;
+use flotilla_types::{NodeId, ShardId};
+use futures::future::select_ok;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use tonic::Status;
+
+use crate::dial::{FAN_OUT, call};
+use crate::survey::Survey;
+use crate::wire::change::Kind;
+use crate::{controller, spread, wire};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// What a recovery would do. Making one changes nothing.
+#[derive(Debug)]
+pub struct Recovery {
+    map: ClusterMap,
+    /// They will be removed from the cluster.
+    pub lost: BTreeSet<NodeId>,
+    pub rescues: Vec<Rescue>,
+    /// Shards that are left alone, because they wait for these nodes, which are not declared lost.
+    pub waiting: Vec<(ShardId, Vec<NodeId>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Rescue {
+    pub shard: ShardId,
+    /// Where it carries on.
+    pub node: NodeId,
+    /// `None` if no replica is left, so that the shard begins again empty.
+    pub survivor: Option<Survivor>,
+}
+
+/// The end of the best log that is left. Whatever came after it is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Survivor {
+    pub last_term: u64,
+    pub last_index: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum RecoverError {
+    #[error("there is no node {0}")]
+    UnknownNode(NodeId),
+    #[error("node {0} is alive; use `flotilla decommission`, or switch it off for good first")]
+    Alive(NodeId),
+    #[error("the directory waits for nodes {0:?}; bring them back, or declare them lost too")]
+    DirectoryWaits(Vec<u32>),
+    #[error("{0}; it is safe to run this again")]
+    Interrupted(String),
+}
+
+impl From<Status> for RecoverError {
+    fn from(status: Status) -> RecoverError {
+        RecoverError::Interrupted(status.message().into())
+    }
+}
+
+/// What the nodes that answered hold of one shard.
+type Replicas = BTreeMap<NodeId, wire::ShardReport>;
+
+impl Recovery {
+    /// Works out which shards cannot go on without the `lost` nodes, or without disks that have
+    /// been replaced by empty ones.
+    pub async fn plan(addrs: &[String], lost: BTreeSet<NodeId>) -> Result<Recovery, RecoverError> {
+        let (map, survey) = newest_map(addrs).await?;
+        for &node in &lost {
+            map.node(node).ok_or(RecoverError::UnknownNode(node))?;
+            if survey.is_up(node) || survey.is_heard_by_a_neighbour(node) {
+                return Err(RecoverError::Alive(node));
+            }
+        }
+        let leaders = survey.leaders();
+        let leaderless = map.shards().filter(|shard| !leaders.contains_key(shard)).collect();
+        let replicas = find_replicas(&map, &survey, leaderless).await?;
+        let mut recovery = Recovery { map, lost, rescues: Vec::new(), waiting: Vec::new() };
+        replicas.iter().for_each(|(&shard, replicas)| recovery.judge(shard, replicas, &survey));
+        match recovery.waiting.last() {
+            Some((ShardId::DIRECTORY, nodes)) => {
+                Err(RecoverError::DirectoryWaits(nodes.iter().map(|n| n.0).collect()))
+            }
+            _ => Ok(recovery),
+        }
+    }
+
+    fn judge(&mut self, shard: ShardId, replicas: &Replicas, survey: &Survey) {
+        let end =
+            |r: &wire::ShardReport| Survivor { last_term: r.last_term, last_index: r.last_index };
+        let best = replicas.iter().max_by_key(|(_, report)| end(report));
+        let voters = best.map_or(&[][..], |(_, report)| &report.voters);
+        // A learner at a voter's seat is a new disk there. It has no vote, and nor has a restored copy.
+        let votes = |id: &&u32| {
+            replicas.get(&NodeId(**id)).is_some_and(|r| !r.learners.contains(id) && !r.rejoining)
+        };
+        if voters.iter().filter(votes).count() * 2 > voters.len() {
+            return;
+        }
+        let mapped = self.map.replicas(shard).iter().chain(self.map.previous_replicas(shard));
+        let mut absent: BTreeSet<_> =
+            mapped.copied().chain(voters.iter().copied().map(NodeId)).collect();
+        absent.retain(|&n| {
+            !survey.is_up(n) && !self.lost.contains(&n) && !spread::is_removed(&self.map, n)
+        });
+        if !absent.is_empty() {
+            return self.waiting.push((shard, absent.into_iter().collect()));
+        }
+        let anywhere =
+            || survey.reports.keys().cycle().nth(shard.0 as usize % survey.reports.len());
+        let node = best.map(|(node, _)| node).or_else(anywhere).expect("some node answered");
+        self.rescues.push(Rescue {
+            shard,
+            node: *node,
+            survivor: best.map(|(_, report)| end(report)),
+        });
+    }
+
+    /// Returns once every rescued shard has a leader, giving each step `patience`.
+    pub async fn carry_out(&self, patience: Duration) -> Result<(), RecoverError> {
+        let (directory, shards): (Vec<_>, Vec<_>) =
+            self.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
+        self.rescue(&directory, patience).await?;
+        let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
+        let rescuer = directory.first().map(|rescue| rescue.node);
+        let deadline = Instant::now() + patience;
+        while let Err(status) = controller::submit_to(&self.map, rescuer, lost.clone()).await {
+            if Instant::now() >= deadline {
+                return Err(status.into());
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+        self.rescue(&shards, patience).await
+    }
+
+    async fn rescue(&self, rescues: &[&Rescue], patience: Duration) -> Result<(), RecoverError> {
+        if rescues.is_empty() {
+            return Ok(());
+        }
+        // The survivors are handed the newest map, so that they have shut the lost nodes out.
+        let addrs: Vec<_> =
+            rescues.iter().take(3).map(|rescue| addr(&self.map, rescue.node).into()).collect();
+        let (map, _) = newest_map(&addrs).await?;
+        let blank = wire::RescueOrder { map: Bytes::from(map.encode()), ..Default::default() };
+        let mut orders = BTreeMap::new();
+        for rescue in rescues {
+            let order = orders.entry(rescue.node).or_insert_with(|| blank.clone());
+            let list =
+                if rescue.survivor.is_some() { &mut order.survivors } else { &mut order.afresh };
+            list.push(rescue.shard.0);
+        }
+        let sent = stream::iter(orders).map(|(node, order)| {
+            let order = pinned(order, map.cluster());
+            call(addr(&map, node), CALL_TIMEOUT, |mut node| async move { node.rescue(order).await })
+        });
+        sent.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await?;
+
+        let deadline = Instant::now() + patience;
+        loop {
+            sleep(RETRY_PAUSE).await;
+            let leaders = Survey::take(&map).await.leaders();
+            match rescues.iter().filter(|rescue| !leaders.contains_key(&rescue.shard)).count() {
+                0 => return Ok(()),
+                left if Instant::now() >= deadline => {
+                    return Err(RecoverError::Interrupted(format!(
+                        "{left} shards still have no leader"
+                    )));
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+fn addr(map: &ClusterMap, node: NodeId) -> &str {
+    &map.node(node).expect("the node is from this map or an older one").addr
+}
+
+/// The newest map that any node has, and a survey of its nodes.
+async fn newest_map(addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
+    if addrs.is_empty() {
+        return Err(Status::invalid_argument("no address was given"));
+    }
+    let (mut map, _) = select_ok(addrs.iter().map(|addr| Box::pin(whole_map(addr)))).await?;
+    loop {
+        let survey = Survey::take(&map).await;
+        match survey.reports.iter().max_by_key(|(_, report)| report.map_version) {
+            Some((&node, report)) if report.map_version > map.version() => {
+                map = whole_map(addr(&map, node)).await?;
+            }
+            Some(_) => return Ok((map, survey)),
+            None => return Err(Status::unavailable("no node answers at its advertised address")),
+        }
+    }
+}
+
+async fn whole_map(addr: &str) -> Result<ClusterMap, Status> {
+    let request = wire::FetchMapRequest::default();
+    let update =
+        call(addr, CALL_TIMEOUT, |mut node| async move { node.fetch_map(request).await }).await?;
+    ClusterMap::decode(&update.map).map_err(|error| Status::internal(error.to_string()))
+}
+
+/// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
+async fn find_replicas(
+    map: &ClusterMap,
+    survey: &Survey,
+    shards: Vec<ShardId>,
+) -> Result<BTreeMap<ShardId, Replicas>, Status> {
+    let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
+    let asks =
+        stream::iter(survey.reports.keys()).map(|&node| {
+            let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
+            let ask = call(addr(map, node), CALL_TIMEOUT, |mut n| async move {
+                n.report_shards(request).await
+            });
+            async move { Ok::<_, Status>((node, ask.await?.reports)) }
+        });
+    let mut found: BTreeMap<_, _> =
+        shards.into_iter().map(|shard| (shard, Replicas::new())).collect();
+    for (node, reports) in asks.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await? {
+        for report in reports {
+            found.entry(ShardId(report.shard)).or_default().insert(node, report);
+        }
+    }
+    Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::fixtures::map;
+
+    /// Judges shard 0 of three nodes. Each replica is its node, and the last term and index of its log.
+    fn judge(up: &[u32], lost: &[u32], replicas: &[(u32, u64, u64)]) -> Recovery {
+        let survey =
+            Survey { reports: up.iter().map(|&id| (NodeId(id), Default::default())).collect() };
+        let report = |&(node, last_term, last_index)| {
+            let voters = vec![1, 2, 3];
+            (
+                NodeId(node),
+                wire::ShardReport { voters, last_term, last_index, ..Default::default() },
+            )
+        };
+        let lost = lost.iter().copied().map(NodeId).collect();
+        let mut recovery = Recovery { map: map(1, 3), lost, rescues: vec![], waiting: vec![] };
+        recovery.judge(ShardId(0), &replicas.iter().map(report).collect(), &survey);
+        recovery
+    }
+
+    #[test]
+    fn a_shard_that_still_has_a_majority_is_left_to_elect() {
+        let recovery = judge(&[1, 2], &[3], &[(1, 2, 9), (2, 2, 9)]);
+        assert!(recovery.rescues.is_empty() && recovery.waiting.is_empty());
+    }
+
+    #[test]
+    fn a_node_that_may_return_is_waited_for() {
+        let recovery = judge(&[1], &[3], &[(1, 2, 9)]);
+        assert_eq!(
+            (recovery.rescues, recovery.waiting),
+            (vec![], vec![(ShardId(0), vec![NodeId(2)])])
+        );
+    }
+
+    #[test]
+    fn an_emptied_disk_counts_as_lost() {
+        let survivor = Some(Survivor { last_term: 2, last_index: 9 });
+        let rescue = Rescue { shard: ShardId(0), node: NodeId(2), survivor };
+        assert_eq!(judge(&[1, 2], &[3], &[(2, 2, 9)]).rescues, [rescue]);
+        assert_eq!(judge(&[1, 2], &[3], &[]).rescues[0].survivor, None);
+    }
+}
