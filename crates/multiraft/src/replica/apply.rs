@@ -88,5 +88,9 @@ impl Replica {
             self.consensus.stand_down();
             self.track_leadership(env, out);
         }
+        if self.consensus.leader().is_none() {
+            // The new members may be able to elect where the old could not.
+            self.election.reconsider(env.now);
+        }
     }
 }

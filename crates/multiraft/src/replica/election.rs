@@ -44,6 +44,11 @@ impl Election {
         timers.into_iter().flatten().min().unwrap_or(Moment::NEVER)
     }
 
+    /// Brings another visit, unless a campaign is planned already.
+    pub fn reconsider(&mut self, now: Moment) {
+        self.campaign_at.get_or_insert(now);
+    }
+
     pub fn was_handed(&self, term: u64) -> bool {
         self.handed_term == term
     }
