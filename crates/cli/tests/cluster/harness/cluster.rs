@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use flotilla_client::{Client, Options};
 use flotilla_control::Admin;
+use flotilla_proto::v1::ClusterStatus;
 use flotilla_types::NodeId;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
@@ -22,6 +23,8 @@ pub struct Cluster {
     /// Each cluster has a loopback address of its own, so no port is ever contested.
     host: Ipv4Addr,
     processes: Vec<Option<Child>>,
+    /// Every node names the first so many in `--join`.
+    seeds: usize,
 }
 
 impl Cluster {
@@ -44,7 +47,7 @@ impl Cluster {
             (std::process::id() % 60_000 + 256) << 8 | CLUSTERS.fetch_add(1, Ordering::Relaxed);
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let processes = (0..nodes).map(|_| None).collect();
-        let cluster = Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes };
+        let cluster = Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes, seeds: 3 };
         cluster.configure(config);
         cluster
     }
@@ -52,6 +55,24 @@ impl Cluster {
     /// Takes effect as nodes restart.
     pub fn configure(&self, config: &str) {
         fs::write(self.dir.path().join("config.toml"), config).unwrap();
+    }
+
+    pub fn with_one_seed(nodes: usize, config: &str) -> Cluster {
+        let mut cluster = Cluster::stopped(nodes, config);
+        cluster.seeds = 1;
+        cluster
+    }
+
+    /// Starts the first `nodes`, and founds a cluster on them. Each has its index plus 1 as its id.
+    pub async fn found(&mut self, nodes: usize, shards: u32) {
+        (0..nodes).for_each(|node| self.restart(node));
+        let addr = self.addr(0);
+        run(&format!(
+            "init --shards {shards} --nodes {nodes} --addr {addr} --timeout {PATIENCE:?}"
+        ))
+        .await
+        .text();
+        self.await_whole().await;
     }
 
     pub fn nodes(&self) -> std::ops::Range<usize> {
@@ -84,7 +105,9 @@ impl Cluster {
     }
 
     fn command(&self, node: usize, data_dir_of: usize) -> Command {
-        let (addr, http, join) = (self.addr(node), self.http(node), self.addrs().join(","));
+        let (addr, http) = (self.addr(node), self.http(node));
+        let join =
+            self.nodes().take(self.seeds).map(|seed| self.addr(seed)).collect::<Vec<_>>().join(",");
         let mut command = Command::new(BINARY);
         command
             .current_dir(&self.dir)
@@ -136,6 +159,26 @@ impl Cluster {
         assert!(self.processes[node].take().unwrap().wait().unwrap().success());
     }
 
+    /// Waits until the node has stopped by itself, because the cluster has removed it.
+    pub async fn await_removal(&mut self, node: usize) {
+        let process = self.processes[node].as_mut().unwrap();
+        eventually("the removed node exits", async || process.try_wait().unwrap().is_some()).await;
+        assert!(
+            fs::read_to_string(self.log(node))
+                .unwrap()
+                .contains("has been removed from its cluster")
+        );
+        self.processes[node] = None;
+    }
+
+    pub async fn status(&self) -> ClusterStatus {
+        self.admin().status().await.unwrap()
+    }
+
+    pub fn wipe(&self, node: usize) {
+        fs::remove_dir_all(self.data_dir(node)).unwrap();
+    }
+
     pub async fn client(&self) -> Client {
         Client::connect(&self.addrs(), Options { timeout: PATIENCE, ..Options::default() })
             .await
@@ -159,7 +202,7 @@ impl Cluster {
     /// Waits until every node is up and every shard has a leader and all its replicas.
     pub async fn await_whole(&self) {
         eventually("the cluster is whole", async || {
-            let status = self.admin().status().await.unwrap();
+            let status = self.status().await;
             status.nodes.iter().all(|node| node.up)
                 && status.leaderless == 0
                 && status.under_replicated == 0
@@ -168,13 +211,13 @@ impl Cluster {
     }
 
     pub async fn id(&self, node: usize) -> NodeId {
-        let seats = self.admin().status().await.unwrap().nodes;
+        let seats = self.status().await.nodes;
         NodeId(seats.iter().find(|seat| seat.addr == self.addr(node)).unwrap().id)
     }
 
     /// The node that acknowledges a write of the key `probe` in `partition`.
     pub async fn leader_of(&self, partition: &str) -> usize {
-        let seats = self.admin().status().await.unwrap().nodes;
+        let seats = self.status().await.nodes;
         let written = self.run(&format!("put {partition} probe 1 --json")).await.json();
         let leader = seats.iter().find(|seat| seat.id == written["leader"]).unwrap();
         self.addrs().iter().position(|addr| *addr == leader.addr).unwrap()
