@@ -115,7 +115,7 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
 
 /// How far the directory has applied, if this node leads it.
 async fn applied_as_leader<L: LocalNode>(node: &Shared<L>) -> Option<u64> {
-    let report = node.local.shard_report(ShardId::DIRECTORY).await?;
+    let (_, report) = node.local.shard_reports(vec![ShardId::DIRECTORY]).await?.pop()?;
     (report.leader == Some(node.member().node)).then_some(report.applied)
 }
 

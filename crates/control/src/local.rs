@@ -23,10 +23,15 @@ pub trait LocalNode: Send + Sync + 'static {
         timeout: Duration,
     ) -> impl Future<Output = Result<Answer, Error>> + Send;
 
-    /// Walks every replica, so it is not called while the cluster is at rest.
-    fn report(&self) -> impl Future<Output = Report> + Send;
+    /// Walks every replica, so it is not called while the cluster is at rest. `None` until the host
+    /// has recovered, which must never be mistaken for having no replicas.
+    fn report(&self) -> impl Future<Output = Option<Report>> + Send;
 
-    fn shard_report(&self, shard: ShardId) -> impl Future<Output = Option<ShardReport>> + Send;
+    /// Of those of `shards` that have a replica here. `None` until the host has recovered.
+    fn shard_reports(
+        &self,
+        shards: Vec<ShardId>,
+    ) -> impl Future<Output = Option<Vec<(ShardId, ShardReport)>>> + Send;
 
     /// Has the replica of `shard` carry on alone: [`Input::Rescue`](flotilla_multiraft::Input::Rescue).
     fn rescue(&self, shard: ShardId);

@@ -128,13 +128,14 @@ fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
 }
 
 /// This node's answer to a survey.
-pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> wire::NodeReport {
-    let (report, directory) = tokio::join!(local.report(), local.shard_report(ShardId::DIRECTORY));
+pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wire::NodeReport> {
+    let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
+    let report = local.report().await?;
     let Report { counters, peers, catch_up, .. } = &report;
-    wire::NodeReport {
+    Some(wire::NodeReport {
         id: me.0,
         map_version: report.map_version,
-        replicas: (counters.replicas as u32).saturating_sub(directory.is_some().into()),
+        replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
         led: report.led.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
         neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
@@ -146,28 +147,27 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> wire::Node
             bytes_per_s: progress.bytes_per_s,
             seconds_left: progress.bytes_left.checked_div(progress.bytes_per_s),
         }),
-    }
+    })
 }
 
 /// This node's view of those of `shards` that it has a replica of.
 pub(crate) async fn own_shard_reports(
     local: &impl LocalNode,
-    shards: Vec<u32>,
-) -> Vec<wire::ShardReport> {
+    shards: &[u32],
+) -> Option<wire::ShardReports> {
     let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
-    let reports = stream::iter(shards).map(|shard| async move {
-        local.shard_report(ShardId(shard)).await.map(|report| wire::ShardReport {
-            shard,
-            leader: report.leader.unwrap_or_default().0,
-            term: report.term,
-            voters: ids(&report.voters),
-            learners: ids(&report.learners),
-            rejoining: report.rejoining,
-            last_term: report.last_term,
-            last_index: report.last_index,
-        })
+    let reports = local.shard_reports(shards.iter().copied().map(ShardId).collect()).await?;
+    let reports = reports.into_iter().map(|(shard, report)| wire::ShardReport {
+        shard: shard.0,
+        leader: report.leader.unwrap_or_default().0,
+        term: report.term,
+        voters: ids(&report.voters),
+        learners: ids(&report.learners),
+        rejoining: report.rejoining,
+        last_term: report.last_term,
+        last_index: report.last_index,
     });
-    reports.buffered(FAN_OUT).collect::<Vec<_>>().await.into_iter().flatten().collect()
+    Some(wire::ShardReports { reports: reports.collect() })
 }
 
 /// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the

@@ -46,7 +46,7 @@ async fn finished_moves<L: LocalNode>(
     if ours.is_empty() {
         return None;
     }
-    let report = node.local.report().await;
+    let report = node.local.report().await?;
     let unfinished: BTreeSet<_> = report.moving.iter().collect();
     let finished =
         report.led.iter().filter(|shard| ours.contains(shard) && !unfinished.contains(shard));

@@ -47,12 +47,13 @@ impl LocalNode for Local {
         }
     }
 
-    async fn report(&self) -> Report {
-        self.0.inspect(Host::report).await.unwrap_or_default()
+    async fn report(&self) -> Option<Report> {
+        self.0.inspect(Host::report).await
     }
 
-    async fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
-        self.0.inspect(move |host| host.shard_report(shard)).await?
+    async fn shard_reports(&self, shards: Vec<ShardId>) -> Option<Vec<(ShardId, ShardReport)>> {
+        let report = |host: &Host, shard| Some((shard, host.shard_report(shard)?));
+        self.0.inspect(move |host| shards.iter().filter_map(|&it| report(host, it)).collect()).await
     }
 
     fn rescue(&self, shard: ShardId) {

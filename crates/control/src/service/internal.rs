@@ -58,13 +58,13 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
 
     async fn report(&self, request: Request<Empty>) -> Reply<wire::NodeReport> {
         let me = self.admit(&request)?.node;
-        Ok(Response::new(survey::own_report(&self.0.local, me).await))
+        survey::own_report(&self.0.local, me).await.map(Response::new).ok_or_else(still_starting)
     }
 
     async fn report_shards(&self, request: Request<wire::Shards>) -> Reply<wire::ShardReports> {
         self.admit(&request)?;
-        let reports = survey::own_shard_reports(&self.0.local, request.into_inner().ids).await;
-        Ok(Response::new(wire::ShardReports { reports }))
+        let reports = survey::own_shard_reports(&self.0.local, &request.get_ref().ids).await;
+        reports.map(Response::new).ok_or_else(still_starting)
     }
 
     async fn rescue(&self, request: Request<wire::RescueOrder>) -> Reply<Empty> {
@@ -87,4 +87,8 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
             request.into_inner().kind.ok_or(Status::invalid_argument("the change is empty"))?;
         Ok(Response::new(wire::MapVersion { version: controller::accept(&self.0, change).await? }))
     }
+}
+
+fn still_starting() -> Status {
+    Status::unavailable("the node is still reading its log")
 }

@@ -47,7 +47,8 @@ impl Cluster {
             (std::process::id() % 60_000 + 256) << 8 | CLUSTERS.fetch_add(1, Ordering::Relaxed);
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let processes = (0..nodes).map(|_| None).collect();
-        let cluster = Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes, seeds: 3 };
+        let cluster =
+            Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes, seeds: 3 };
         cluster.configure(config);
         cluster
     }
