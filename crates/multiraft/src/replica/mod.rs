@@ -37,7 +37,7 @@ use crate::entries::Entry;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
-use crate::membership::{Member, Membership, ReplicaId};
+use crate::membership::{Member, Membership, ReplicaId, Role};
 use crate::outbox::{Outbox, Route};
 use crate::report::{Pledge, Report, ShardReport};
 use crate::{Channel, Request, Ticket};
@@ -269,8 +269,10 @@ impl Replica {
             return;
         }
         report.led.push(self.shard);
-        let sound = self.membership.voters().filter(|voter| self.is_sound(voter, env)).count();
-        if sound < self.membership.voters().count().max(env.target(self.shard).len()) {
+        // Until a group that is growing has left its joint configuration, it needs all its old voters.
+        let seated = self.membership.voters().filter(|voter| voter.role != Role::Incoming).count();
+        let all_sound = self.membership.voters().all(|voter| self.is_sound(voter, env));
+        if !all_sound || seated < env.target(self.shard).len() {
             report.under_replicated.push(self.shard);
         }
         if !self.is_placed(env) {
