@@ -13,7 +13,7 @@ use tonic::Status;
 use crate::control::Shared;
 use crate::dial::call;
 use crate::wire::change::Kind;
-use crate::{LocalNode, controller, wire};
+use crate::{LocalNode, blocking, controller, spread, wire};
 
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const ASK_AT_ONCE: usize = 3;
@@ -37,6 +37,9 @@ pub(crate) async fn keep_asking<L>(node: &Shared<L>) {
                 Err(status) => tracing::debug!("no seat yet: {}", status.message()),
             }
         }
+        if ask_a_fellow_founder(node).await.is_some() {
+            return;
+        }
         tokio::time::sleep(pause).await;
         pause = (pause * 2).min(LONGEST_PAUSE);
     }
@@ -50,6 +53,16 @@ async fn ask<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
     let me = node.describe();
     let update = call(addr, ASK_TIMEOUT, |mut peer| async move { peer.join(me).await }).await?;
     node.change_seat(move |seat| seat.join(ClusterMap::decode(&update.map)?)).await
+}
+
+/// An init that was interrupted or outbid may have founded its cluster only on nodes that nobody
+/// names in `--join`. This asks for no seat: it only takes one that was made for this very disk.
+async fn ask_a_fellow_founder<L>(node: &Shared<L>) -> Option<()> {
+    let seat = node.seat.clone();
+    let addr = blocking(move || seat.fellow_founder()).await?;
+    let map = spread::whole_map(&addr, ASK_TIMEOUT).await.ok()?;
+    map.node_at(&node.settings.advertise).filter(|seat| seat.life == node.life)?;
+    node.change_seat(move |seat| seat.join(map)).await.ok()
 }
 
 /// Notes a member to ask. A node that was told whom to join listens to nobody else, since its

@@ -192,24 +192,18 @@ async fn newest_map(addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
     if addrs.is_empty() {
         return Err(Status::invalid_argument("no address was given"));
     }
-    let (mut map, _) = select_ok(addrs.iter().map(|addr| Box::pin(whole_map(addr)))).await?;
+    let (mut map, _) =
+        select_ok(addrs.iter().map(|addr| Box::pin(spread::whole_map(addr, CALL_TIMEOUT)))).await?;
     loop {
         let survey = Survey::take(&map).await;
         match survey.reports.iter().max_by_key(|(_, report)| report.map_version) {
             Some((&node, report)) if report.map_version > map.version() => {
-                map = whole_map(addr(&map, node)).await?;
+                map = spread::whole_map(addr(&map, node), CALL_TIMEOUT).await?;
             }
             Some(_) => return Ok((map, survey)),
             None => return Err(Status::unavailable("no node answers at its advertised address")),
         }
     }
-}
-
-async fn whole_map(addr: &str) -> Result<ClusterMap, Status> {
-    let request = wire::FetchMapRequest::default();
-    let update =
-        call(addr, CALL_TIMEOUT, |mut node| async move { node.fetch_map(request).await }).await?;
-    ClusterMap::decode(&update.map).map_err(|error| Status::internal(error.to_string()))
 }
 
 /// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.

@@ -16,6 +16,7 @@ use flotilla_placement::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{ClusterId, NodeId};
 use parking_lot::Mutex;
+use rand::seq::IndexedRandom;
 use tokio::sync::watch;
 
 use crate::{ControlError, wire};
@@ -113,6 +114,12 @@ impl Seat {
     pub fn promised(&self) -> Option<wire::Ballot> {
         let promise = self.promise.lock();
         promise.as_ref().map(|p| wire::Ballot { round: p.round, cluster: p.map.cluster().0 })
+    }
+
+    /// The address of one node of the promised map, at random.
+    pub fn fellow_founder(&self) -> Option<String> {
+        let promise = self.promise.lock();
+        Some(promise.as_ref()?.map.nodes().choose(&mut rand::rng())?.addr.clone())
     }
 
     /// Promises to found `map`, and so to found nothing under a lower ballot.

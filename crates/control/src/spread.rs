@@ -101,6 +101,14 @@ async fn fetch_since<L>(node: &Shared<L>, addr: &str, version: u64) -> Result<()
     .await
 }
 
+/// For a caller that has no map.
+pub(crate) async fn whole_map(addr: &str, patience: Duration) -> Result<ClusterMap, Status> {
+    let request = wire::FetchMapRequest::default();
+    let update =
+        call(addr, patience, |mut node| async move { node.fetch_map(request).await }).await?;
+    ClusterMap::decode(&update.map).map_err(|error| Status::internal(error.to_string()))
+}
+
 /// What the node that asks lacks of `map`.
 pub(crate) fn update(
     seat: &Seat,

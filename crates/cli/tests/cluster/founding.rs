@@ -4,11 +4,12 @@ use flotilla_placement::{NodeInfo, NodeState, found};
 use flotilla_proto::internal::v1::control_client::ControlClient;
 use flotilla_proto::internal::v1::{Ballot, Empty, Proposal};
 use flotilla_types::{ClusterId, Life, NodeId};
+use tonic::transport::Channel;
 
 use crate::harness::{Cluster, PATIENCE, eventually, run};
 
 /// Plays an init up to the point where every node has promised itself to cluster 7.
-async fn promise_everywhere(cluster: &Cluster) {
+async fn promise_everywhere(cluster: &Cluster) -> (Vec<ControlClient<Channel>>, Vec<NodeInfo>) {
     let (mut clients, mut seats) = (Vec::new(), Vec::new());
     for (addr, id) in cluster.addrs().into_iter().zip(1..) {
         let connect = || ControlClient::connect(format!("http://{addr}"));
@@ -24,11 +25,14 @@ async fn promise_everywhere(cluster: &Cluster) {
         });
         clients.push(client);
     }
-    let proposal =
-        Proposal { round: 1, map: found(ClusterId(7), seats, 8, 16).unwrap().encode().into() };
-    for mut client in clients {
+    let proposal = Proposal {
+        round: 1,
+        map: found(ClusterId(7), seats.clone(), 8, 16).unwrap().encode().into(),
+    };
+    for client in &mut clients {
         client.promise(proposal.clone()).await.unwrap();
     }
+    (clients, seats)
 }
 
 #[tokio::test]
@@ -89,4 +93,19 @@ async fn an_init_that_founded_one_node_is_finished_by_the_others() {
     cluster.restart(2);
     cluster.await_whole().await;
     assert_eq!(cluster.status().await.cluster, ClusterId(7).to_string());
+}
+
+#[tokio::test]
+async fn an_outbid_init_that_founded_only_a_node_that_nobody_names_is_finished_too() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.restart_all();
+    let (mut nodes, seats) = promise_everywhere(&cluster).await;
+    let rival =
+        Proposal { round: 2, map: found(ClusterId(8), seats, 9, 16).unwrap().encode().into() };
+    for node in &mut nodes[..4] {
+        node.promise(rival.clone()).await.unwrap();
+    }
+    nodes[4].found(Ballot { round: 1, cluster: 7 }).await.unwrap();
+    cluster.await_whole().await;
+    assert_eq!(cluster.status().await.shards, 8);
 }
