@@ -14,8 +14,8 @@ mod reconfigure;
 mod rejoin;
 mod replication;
 mod requests;
-mod scrub;
 mod rescue;
+mod scrub;
 mod watches;
 
 use std::hash::BuildHasher;

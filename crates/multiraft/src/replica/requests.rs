@@ -137,7 +137,9 @@ impl Replica {
             } else if env.backlogged {
                 out.fail(ticket, Error::Overloaded);
             } else if !has_room && !command.only_frees_space() {
-                out.fail(ticket, Error::DiskFull);
+                // A change of membership may have just left too few voters in reach to have room.
+                let is_full = self.reaches_quorum(env);
+                out.fail(ticket, if is_full { Error::DiskFull } else { Error::NoQuorum });
             } else if command
                 .id()
                 .is_some_and(|id| id.time() > time.latest + limits::REQUEST_ID_LEAD)
