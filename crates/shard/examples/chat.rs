@@ -29,7 +29,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const ROOMS: f64 = 10e6;
 const WRITES_PER_MS: u64 = 300;
 const TURN: u64 = 1000;
-const CHECKPOINT_BYTES: usize = 64 << 20;
 
 #[derive(Parser)]
 struct Args {
@@ -41,6 +40,8 @@ struct Args {
     reads_per_write: u64,
     #[arg(long, default_value_t = 256)]
     cache_mib: usize,
+    #[arg(long, default_value_t = 64)]
+    checkpoint_mib: usize,
 }
 
 fn main() -> Result<()> {
@@ -52,15 +53,18 @@ fn main() -> Result<()> {
     let (lookups, lookup_queue) = crossbeam_channel::bounded(16);
     let (checkpoints, checkpoint_queue) = sync_channel(1);
     let (views, view_queue) = sync_channel(1);
-    let (host, commit, looked_up) = thread::scope(|scope| {
+    let (host, (commit, runs), looked_up) = thread::scope(|scope| {
         let readers = [(); 4].map(|()| scope.spawn(|| look_up(&lookup_queue)));
         let committer = scope.spawn(move || {
+            let mut runs = Vec::new();
             for checkpoint in checkpoint_queue {
                 views.send(engine.commit(checkpoint).expect("commit")).expect("the host waits");
+                runs.push(engine.stats().sorted_runs);
             }
-            cpu(ClockId::ThreadCPUTime)
+            (cpu(ClockId::ThreadCPUTime), runs.iter().sum::<u64>() as f64 / runs.len() as f64)
         });
-        let host = Host::new(&args, engine.view(), checkpoints, view_queue).run(&args, lookups);
+        let host =
+            Host::new(&args, engine.view(), checkpoints, view_queue).run(&args, engine, lookups);
         (host, committer.join().expect("commit"), readers.map(|r| r.join().expect("lookup")))
     });
     let seconds = started.elapsed().as_secs_f64();
@@ -90,11 +94,10 @@ fn main() -> Result<()> {
         per_read(logs, 0.2)
     );
     println!(
-        "values {} MB, written {} MB, on disk {} MB, compaction debt {} MB",
+        "values {} MB, written {} MB, on disk {} MB, {runs:.1} sorted runs on average",
         host.value_bytes / 1_000_000,
         bytes_written()? / 1_000_000,
-        stats.disk_bytes / 1_000_000,
-        stats.compaction_debt_bytes / 1_000_000
+        stats.disk_bytes / 1_000_000
     );
     Ok(())
 }
@@ -130,13 +133,22 @@ impl Host {
         Host { shards, view, checkpoints, views, committing: false, buffered_bytes: 0, spent }
     }
 
-    fn run(mut self, args: &Args, lookups: crossbeam_channel::Sender<[Vec<Lookup>; 2]>) -> Spent {
+    fn run(
+        mut self,
+        args: &Args,
+        engine: &RocksEngine,
+        lookups: crossbeam_channel::Sender<[Vec<Lookup>; 2]>,
+    ) -> Spent {
         let mut chat = Chat::new(args.shards);
+        let memtable = std::env::var("MEMTABLE").is_ok();
         for _ in 0..args.writes / TURN {
             let commands: Vec<_> = (0..TURN).map(|_| chat.write()).collect();
             let queries: Vec<_> = (0..TURN * args.reads_per_write).map(|_| chat.query()).collect();
             let mut deferred = [Vec::new(), Vec::new()];
-            self.spent.apply += timed(|| commands.iter().for_each(|(s, c)| self.apply(*s, c)));
+            self.spent.apply += timed(|| match memtable {
+                true => self.view = engine.apply_to_memtable(&mut self.shards, &commands),
+                false => commands.iter().for_each(|(s, c)| self.apply(*s, c)),
+            });
             self.spent.read += timed(|| {
                 for (shard, query) in queries {
                     let kind = usize::from(matches!(query, Query::Read { .. }));
@@ -146,10 +158,12 @@ impl Host {
                 }
             });
             lookups.send(deferred).expect("readers outlive the host");
-            self.spent.freeze += timed(|| self.checkpoint(CHECKPOINT_BYTES));
+            self.spent.freeze += timed(|| self.checkpoint(args.checkpoint_mib << 20));
         }
-        self.checkpoint(0);
-        self.views.recv().expect("the last checkpoint");
+        if !memtable {
+            self.checkpoint(0);
+            self.views.recv().expect("the last checkpoint");
+        }
         Spent { value_bytes: chat.value_bytes, ..self.spent }
     }
 

@@ -96,7 +96,7 @@ impl Shard {
         let id = id.filter(|id| id.time() < self.stored_ids_before);
         let mut keys = Vec::new();
         for_each_dependency(self.slot, body, |key| match self.buffered(&key) {
-            Some(entry) => facts.learn(key, entry.value).expect("buffered values are well formed"),
+            Some(entry) => facts.learn(&key, entry.value).expect("buffered values are well formed"),
             None => keys.push(key),
         });
         if id.is_none() && keys.is_empty() {

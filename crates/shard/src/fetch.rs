@@ -1,11 +1,12 @@
 //! What a command must know before it can run, and how the rest of it is read from the engine.
 
-use std::collections::BTreeMap;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::RequestId;
 use flotilla_types::codec::Malformed;
+use foldhash::fast::FixedState;
 
 use crate::keys::{Key, Space};
 use crate::request_ids::{Outcome, packs};
@@ -15,8 +16,8 @@ use crate::{EngineError, Slot, View};
 /// The state of the keys and logs that one command depends on. Empty for a blind write.
 #[derive(Debug, Default)]
 pub(crate) struct Facts {
-    pub items: BTreeMap<Key, Option<ItemState>>,
-    pub logs: BTreeMap<Key, LogState>,
+    pub items: HashMap<Key, Option<ItemState>, FixedState>,
+    pub logs: HashMap<Key, LogState, FixedState>,
     /// If the request id has been applied before.
     pub first_outcome: Option<Outcome>,
 }
@@ -29,14 +30,15 @@ pub(crate) struct ItemState {
 }
 
 impl Facts {
-    pub fn learn(&mut self, key: Key, stored: Option<&[u8]>) -> Result<(), Malformed> {
-        if Space::of(&key) == Some(Space::Logs) {
-            self.logs.insert(key, stored.map(LogState::decode).transpose()?.unwrap_or_default());
+    pub fn learn(&mut self, key: &Key, stored: Option<&[u8]>) -> Result<(), Malformed> {
+        if Space::of(key) == Some(Space::Logs) {
+            self.logs
+                .insert(key.clone(), stored.map(LogState::decode).transpose()?.unwrap_or_default());
         } else {
             let item = stored.map(values::split).transpose()?;
             let state =
                 |(version, value)| ItemState { version, counter: values::parse_counter(value) };
-            self.items.insert(key, item.map(state));
+            self.items.insert(key.clone(), item.map(state));
         }
         Ok(())
     }
@@ -72,7 +74,7 @@ impl Fetch {
         }
         for key in keys {
             let stored = view.get(&key)?;
-            known.facts.learn(key, stored.as_deref())?;
+            known.facts.learn(&key, stored.as_deref())?;
         }
         Ok(known)
     }

@@ -99,7 +99,7 @@ impl Shard {
         };
         let any_record = keys::record(&read.log, 0);
         let mut found = smallvec::SmallVec::<[Entry; 16]>::new();
-        let history = self.buffers().flat_map(|buffer| buffer.history(&any_record));
+        let history = self.buffers().flat_map(|buffer| buffer.history(keys::group(&any_record)));
         for (step, entry) in history.take_while(|e| position(e) >= wanted.start).enumerate() {
             if step == LONGEST_WALK {
                 return false;

@@ -26,6 +26,7 @@ pub struct Shard {
     pub(crate) memory: Option<Box<Memory>>,
     pub(crate) fetched: Option<Box<Fetched>>,
     pub(crate) chunks_installed: u32,
+    pub(crate) appetite: Appetite,
 }
 
 #[derive(Debug, Default)]
@@ -38,6 +39,14 @@ pub(crate) struct Memory {
     frozen: Option<(Arc<Buffer>, u64)>,
 }
 
+/// How much the last buffer took. The next starts that large, since with many shards it would
+/// otherwise be moved in memory for every other write.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Appetite {
+    entries: u16,
+    bytes_in_64s: u16,
+}
+
 impl Shard {
     pub fn new(slot: Slot) -> Shard {
         Shard {
@@ -48,6 +57,7 @@ impl Shard {
             memory: None,
             fetched: None,
             chunks_installed: 0,
+            appetite: Appetite::default(),
         }
     }
 
@@ -74,6 +84,10 @@ impl Shard {
         let buffer = Arc::new(mem::take(&mut memory.active));
         memory.frozen = Some((buffer.clone(), self.header.counter));
         memory.changed = false;
+        self.appetite = Appetite {
+            entries: buffer.groups().min(4096) as u16,
+            bytes_in_64s: (buffer.bytes() / 64).min(4096) as u16,
+        };
         Some(Frozen { slot: self.slot, header: self.header, buffer, ids: memory.ids.freeze() })
     }
 
@@ -93,7 +107,12 @@ impl Shard {
     #[inline]
     pub(crate) fn change(&mut self) -> &mut Memory {
         let memory = self.memory.get_or_insert_default();
-        memory.changed = true;
+        if !mem::replace(&mut memory.changed, true) {
+            let Appetite { entries, bytes_in_64s } = self.appetite;
+            let roomy = |count: u16| usize::from(count) * 3 / 2;
+            memory.active.reserve(roomy(entries), roomy(bytes_in_64s) * 64);
+            memory.ids.reserve(roomy(entries));
+        }
         memory
     }
 
@@ -107,7 +126,7 @@ impl Shard {
 
     /// The key's latest entry, unless only the engine knows.
     #[inline]
-    pub(crate) fn buffered(&self, key: &[u8]) -> Option<Entry<'_>> {
+    pub(crate) fn buffered<'a>(&'a self, key: &'a [u8]) -> Option<Entry<'a>> {
         self.buffers().find_map(|buffer| buffer.history(key).next())
     }
 

@@ -40,15 +40,25 @@ pub(crate) struct Buffer {
     pub installed: bool,
 }
 
-/// The last entry of a [group](keys::group).
+/// The last entry whose [group](keys::group) has this hash. Groups that collide share a chain, and
+/// readers tell them apart, so a write never has to look at an older entry.
 #[derive(Clone, Copy, Debug)]
 struct Indexed {
-    /// Kept so that growing the index does not visit the pages.
     hash: u32,
     place: Place,
 }
 
 impl Buffer {
+    /// Makes room for about `entries` of `bytes` in all, up to one page.
+    pub fn reserve(&mut self, entries: usize, bytes: usize) {
+        self.index.reserve(entries, |indexed| widen(indexed.hash));
+        self.open.reserve(bytes.min(PAGE_BYTES));
+    }
+
+    pub fn groups(&self) -> usize {
+        self.index.len()
+    }
+
     pub fn bytes(&self) -> usize {
         self.full_bytes + self.open.len() + self.index.len() * size_of::<Indexed>()
     }
@@ -71,19 +81,19 @@ impl Buffer {
         self.push(key, 0, None::<fn(&mut Vec<u8>)>);
     }
 
-    /// The entries of `key`'s group, newest first.
+    /// The entries of `group`, newest first.
     #[inline]
-    pub fn history<'a>(&'a self, key: &[u8]) -> impl Iterator<Item = Entry<'a>> + use<'a> {
-        let group = keys::group(key);
+    pub fn history(&self, group: &[u8]) -> impl Iterator<Item = Entry<'_>> {
         let hash = short_hash(group);
-        let matches = |indexed: &Indexed| indexed.is(hash, group, &self.full, &self.open);
-        let mut next = self.index.find(widen(hash), matches).map_or(Place::NOWHERE, |i| i.place);
-        std::iter::from_fn(move || {
+        let last = self.index.find(widen(hash), |indexed| indexed.hash == hash);
+        let mut next = last.map_or(Place::NOWHERE, |indexed| indexed.place);
+        let chain = std::iter::from_fn(move || {
             let Place { page, offset } = Some(next).filter(|&place| place != Place::NOWHERE)?;
-            let page = page_at(page, &self.full, &self.open);
+            let page = self.full.get(page as usize).map_or(&self.open, |page| page);
             next = page.previous(offset);
             Some(page.entry(offset))
-        })
+        });
+        chain.filter(move |entry| keys::group(entry.key) == group)
     }
 
     /// Every entry, oldest first.
@@ -112,9 +122,8 @@ impl Buffer {
         self.open.reserve(bytes);
 
         let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
-        let group = keys::group(key);
-        let hash = short_hash(group);
-        let matches = |indexed: &Indexed| indexed.is(hash, group, &self.full, &self.open);
+        let hash = short_hash(keys::group(key));
+        let matches = |indexed: &Indexed| indexed.hash == hash;
         let previous = match self.index.entry(widen(hash), matches, |indexed| widen(indexed.hash)) {
             hash_table::Entry::Occupied(last) => mem::replace(&mut last.into_mut().place, place),
             hash_table::Entry::Vacant(vacant) => {
@@ -124,19 +133,6 @@ impl Buffer {
         };
         self.open.push(key, previous, write);
     }
-}
-
-impl Indexed {
-    #[inline]
-    fn is(&self, hash: u32, group: &[u8], full: &[Arc<Page>], open: &Page) -> bool {
-        let Place { page, offset } = self.place;
-        self.hash == hash && keys::group(page_at(page, full, open).entry(offset).key) == group
-    }
-}
-
-#[inline]
-fn page_at<'a>(number: u32, full: &'a [Arc<Page>], open: &'a Page) -> &'a Page {
-    full.get(number as usize).map_or(open, |page| page)
 }
 
 #[inline]

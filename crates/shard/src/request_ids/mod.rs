@@ -63,6 +63,10 @@ impl RecentIds {
         self.open.is_empty() && self.closed.is_empty()
     }
 
+    pub fn reserve(&mut self, ids: usize) {
+        self.open.reserve(ids);
+    }
+
     pub fn buffered_bytes(&self) -> usize {
         self.open.bytes() + self.closed_bytes
     }

@@ -29,6 +29,10 @@ impl IdSet {
         self.sorted.is_empty()
     }
 
+    pub fn reserve(&mut self, ids: usize) {
+        self.sorted.reserve(ids);
+    }
+
     pub fn bytes(&self) -> usize {
         let entries = self.sorted.len() + 2 * self.stragglers.len();
         entries * size_of::<(RequestId, u64)>() + self.details.len()

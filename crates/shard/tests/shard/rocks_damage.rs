@@ -92,6 +92,19 @@ fn a_file_cut_short_or_removed_never_takes_the_engine_back_in_time() {
     });
 }
 
+#[test]
+fn a_manifest_record_that_looks_recycled_does_not_hang_the_open() {
+    let directory = tempfile::tempdir().unwrap();
+    Replica::new(open_rocks(directory.path()).unwrap()).checkpoint();
+    let current = fs::read_to_string(directory.path().join("CURRENT")).unwrap();
+    let path = directory.path().join(current.trim());
+    let mut manifest = fs::read(&path).unwrap();
+    let second_record = 7 + usize::from(u16::from_le_bytes([manifest[4], manifest[5]]));
+    manifest[second_record + 6] ^= 4;
+    fs::write(path, manifest).unwrap();
+    assert!(matches!(open_rocks(directory.path()), Err(EngineError::Damaged(_))));
+}
+
 /// Runs itself as a child process that commits until it is killed.
 #[test]
 fn a_crash_during_a_commit_leaves_the_old_checkpoint_or_the_new() {

@@ -12,10 +12,10 @@ use std::time::Duration;
 
 use flotilla_types::codec::Decoder;
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use rocksdb::{BottommostLevelCompaction, CompactOptions, DB};
 
+use super::compactor::Compactor;
 use super::seal::Seal;
-use super::view::{LiveViews, approximate_bytes};
+use super::view::LiveViews;
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::values::LogState;
@@ -33,7 +33,7 @@ pub(super) type Garbage = [u64; 4];
 pub(super) struct Janitor(Arc<Shared>);
 
 struct Shared {
-    db: Arc<DB>,
+    compactor: Arc<Compactor>,
     views: Arc<LiveViews>,
     quiet_for: Duration,
     state: Mutex<State>,
@@ -49,11 +49,16 @@ struct State {
 }
 
 impl Janitor {
-    pub fn new(db: Arc<DB>, views: Arc<LiveViews>, seal: Seal, quiet_for: Duration) -> Janitor {
+    pub fn new(
+        compactor: Arc<Compactor>,
+        views: Arc<LiveViews>,
+        seal: Seal,
+        quiet_for: Duration,
+    ) -> Janitor {
         let state =
             State { seal, bytes_committed: 0, thread: None, working: false, stopping: false };
         let (state, stopped) = (Mutex::new(state), Condvar::new());
-        Janitor(Arc::new(Shared { db, views, quiet_for, state, stopped }))
+        Janitor(Arc::new(Shared { compactor, views, quiet_for, state, stopped }))
     }
 
     /// Seals a checkpoint of `bytes` that made `garbage`.
@@ -73,13 +78,14 @@ impl Janitor {
         Ok(())
     }
 
-    pub fn stop(&self) {
+    /// `interrupt` must end any compaction that the janitor is waiting for.
+    pub fn stop(&self, interrupt: impl FnOnce()) {
         let mut state = self.0.state.lock();
         state.stopping = true;
         let thread = state.thread.take();
         drop(state);
         self.0.stopped.notify_all();
-        self.0.db.disable_manual_compaction();
+        interrupt();
         thread.map(JoinHandle::join);
     }
 }
@@ -102,7 +108,7 @@ impl Shared {
                 continue;
             }
             for index in spaces {
-                MutexGuard::unlocked(&mut state, || self.compact(SPACES[index]));
+                MutexGuard::unlocked(&mut state, || self.compactor.reclaim(SPACES[index].range()));
                 if !state.stopping {
                     state.seal.garbage[index] -= garbage[index];
                 }
@@ -115,18 +121,10 @@ impl Shared {
 
     fn worth_compacting(&self, garbage: Garbage) -> Vec<usize> {
         let worthwhile = |&index: &usize| {
-            let size = || approximate_bytes(&self.db, &SPACES[index].range());
+            let size = || self.views.approximate_bytes(&SPACES[index].range());
             garbage[index] >= LEAST_GARBAGE_BYTES && garbage[index] >= size() / GARBAGE_ONE_IN
         };
         (0..SPACES.len()).filter(worthwhile).collect()
-    }
-
-    fn compact(&self, space: Space) {
-        let mut options = CompactOptions::default();
-        options.set_exclusive_manual_compaction(false);
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
-        let Range { start, end } = space.range();
-        self.db.compact_range_opt(Some(start), Some(end), &options);
     }
 }
 

@@ -7,20 +7,26 @@
 //! The manifest edit is the commit point, so a crash leaves the old checkpoint or the new one.
 //! RocksDB's own log and memtable are never used.
 
+mod compactor;
 mod janitor;
-mod options;
+mod manifest;
+mod memtable;
+pub(crate) mod options;
+mod resident;
 mod seal;
+mod tails;
+mod tiers;
 mod view;
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
-use std::{fmt, fs, io, thread};
+use std::{fmt, fs, io};
 
 use flotilla_types::codec::{Decoder, Encode};
 use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
 
+use self::compactor::Compactor;
 use self::janitor::{Janitor, Sample};
 pub use self::options::RocksOptions;
 use self::seal::Seal;
@@ -32,14 +38,12 @@ const ENGINE_KEY: &[u8] = &[0];
 const FORMAT: u64 = 1;
 const INCOMING: &str = "incoming";
 
-/// Each file in level 0 is one more place for a read to look. Commits wait at this many.
-const MOST_LEVEL_0_FILES: u64 = 16;
-
 pub struct RocksEngine {
     db: Arc<DB>,
     options: rocksdb::Options,
     views: Arc<LiveViews>,
     current: Mutex<Arc<RocksView>>,
+    compactor: Arc<Compactor>,
     janitor: Janitor,
     /// Where the next checkpoint is written. Locked for a whole commit.
     incoming: Mutex<PathBuf>,
@@ -49,8 +53,9 @@ pub struct RocksEngine {
 pub struct RocksStats {
     pub disk_bytes: u64,
     pub files: u64,
-    pub level_0_files: u64,
-    /// What compaction would have to rewrite to catch up.
+    /// The places that a read may have to look. Commits wait when they are too many.
+    pub sorted_runs: u64,
+    /// What the merges under way are rewriting.
     pub compaction_debt_bytes: u64,
     pub cache_bytes: u64,
 }
@@ -60,15 +65,21 @@ impl RocksEngine {
     pub fn open(path: impl AsRef<Path>, settings: RocksOptions) -> Result<Self, EngineError> {
         let path = path.as_ref();
         let seal = Seal::open(path)?;
+        manifest::check_all(path)?;
         let incoming = path.join(INCOMING);
         if incoming.try_exists()? {
             fs::remove_file(&incoming)?;
         }
-        let views = Arc::new(LiveViews::default());
-        let mut options = options::database(&settings, views.clone())?;
+        let views = Arc::new(LiveViews(
+            Default::default(),
+            Arc::new(tails::Tails::new(options::knob("TAILS", 0))),
+        ));
+        let mut options =
+            options::database(&settings, views.clone(), options::knob("WHOLE", 1) < 2)?;
         options.create_if_missing(seal.checkpoint == 0);
         let db = Arc::new(DB::open(&options, path)?);
 
+        let options = options::database(&settings, views.clone(), options::knob("WHOLE", 1) < 1)?;
         // RocksDB takes a manifest that was cut short for one whose last write was torn.
         let number = last_checkpoint(&db)?;
         if number < seal.checkpoint {
@@ -78,39 +89,29 @@ impl RocksEngine {
             )));
         }
         let current = Mutex::new(views.create(db.clone(), number));
-        let janitor = Janitor::new(db.clone(), views.clone(), seal, settings.reclaim_after);
-        janitor.record(number, Default::default(), 0)?;
-        Ok(RocksEngine { db, options, views, current, janitor, incoming: Mutex::new(incoming) })
+        let compactor = Compactor::new(db.clone(), settings.background_threads.max(1));
+        let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
+        let incoming = Mutex::new(incoming);
+        let engine = RocksEngine { db, options, views, current, compactor, janitor, incoming };
+        engine.janitor.record(number, Default::default(), 0)?;
+        engine.compactor.start_merges()?;
+        Ok(engine)
     }
 
     /// Does not wait for the disk or for a commit.
     pub fn stats(&self) -> RocksStats {
-        let levels = 0..options::LEVELS;
+        let shelves = self.compactor.shelves().unwrap_or_default();
         RocksStats {
             disk_bytes: self.property(properties::TOTAL_SST_FILES_SIZE),
-            files: levels.map(|level| self.property(&properties::num_files_at_level(level))).sum(),
-            level_0_files: self.property(&properties::num_files_at_level(0)),
-            compaction_debt_bytes: self.property(properties::ESTIMATE_PENDING_COMPACTION_BYTES),
+            files: shelves.iter().map(|shelf| shelf.files.len() as u64).sum(),
+            sorted_runs: tiers::runs(&shelves) as u64,
+            compaction_debt_bytes: self.compactor.merging_bytes(),
             cache_bytes: self.property(properties::BLOCK_CACHE_USAGE),
         }
     }
 
     fn property(&self, name: &properties::PropName) -> u64 {
-        self.db.property_value(name).ok().flatten().and_then(|text| text.parse().ok()).unwrap_or(0)
-    }
-
-    /// Ingestion bypasses RocksDB's own write stalls, so this is all that bounds its backlog.
-    fn wait_for_compaction(&self) {
-        loop {
-            let stats = self.stats();
-            let behind = stats.level_0_files >= MOST_LEVEL_0_FILES
-                || stats.compaction_debt_bytes > (4 << 30).max(2 * stats.disk_bytes);
-            // After a failure, compaction stops for good and the ingestion will say why.
-            if !behind || self.property(properties::BACKGROUND_ERRORS) > 0 {
-                return;
-            }
-            thread::sleep(Duration::from_millis(5));
-        }
+        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
     }
 
     /// Returns the file's size, once it is synced.
@@ -124,12 +125,22 @@ impl RocksEngine {
         let file_options = options::checkpoint_file();
         let mut file = SstFileWriter::create_with_env_options(&self.options, &file_options);
         file.open(path)?;
+        let keep = options::knob("KEEP", 0) == 1;
+        let mut resident = resident::Resident::new(path)?;
         let mut stamp = Vec::new();
         stamp.varint(FORMAT);
         stamp.varint(number);
         file.put(ENGINE_KEY, stamp)?;
-        checkpoint.write(&mut |key, value| {
+        let on_records = |records: &[crate::buffer::Entry]| {
+            if self.views.1.is_on() {
+                self.views.1.update(number, records);
+            }
+        };
+        checkpoint.write_and(on_records, &mut |key, value| {
             sample.offer(key, value);
+            if keep {
+                resident.extend_to(file.file_size())?;
+            }
             Ok(match value {
                 Some(value) => file.put(key, value),
                 None => file.delete(key),
@@ -154,13 +165,14 @@ impl Engine for RocksEngine {
         let number = before.number + 1;
         let mut sample = Sample::default();
         let bytes = self.write_file(&incoming, number, &mut checkpoint, &mut sample)?;
-        self.wait_for_compaction();
+        self.compactor.wait_for_room()?;
         self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
 
         let garbage = sample.garbage(&*before, checkpoint.dropped_ranges())?;
         self.janitor.record(number, garbage, bytes)?;
         let view = self.views.create(self.db.clone(), number);
         *self.current.lock() = view.clone();
+        self.compactor.start_merges()?;
         Ok(view)
     }
 }
@@ -169,7 +181,7 @@ impl Drop for RocksEngine {
     /// Views may outlive the engine, and the last closes the database. That must not be one that a
     /// compaction has borrowed, or it would wait for itself.
     fn drop(&mut self) {
-        self.janitor.stop();
+        self.janitor.stop(|| self.compactor.stop());
         self.db.cancel_all_background_work(true);
     }
 }
