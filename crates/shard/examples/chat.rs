@@ -63,8 +63,7 @@ fn main() -> Result<()> {
             }
             (cpu(ClockId::ThreadCPUTime), runs.iter().sum::<u64>() as f64 / runs.len() as f64)
         });
-        let host =
-            Host::new(&args, engine.view(), checkpoints, view_queue).run(&args, engine, lookups);
+        let host = Host::new(&args, engine.view(), checkpoints, view_queue).run(&args, lookups);
         (host, committer.join().expect("commit"), readers.map(|r| r.join().expect("lookup")))
     });
     let seconds = started.elapsed().as_secs_f64();
@@ -133,22 +132,13 @@ impl Host {
         Host { shards, view, checkpoints, views, committing: false, buffered_bytes: 0, spent }
     }
 
-    fn run(
-        mut self,
-        args: &Args,
-        engine: &RocksEngine,
-        lookups: crossbeam_channel::Sender<[Vec<Lookup>; 2]>,
-    ) -> Spent {
+    fn run(mut self, args: &Args, lookups: crossbeam_channel::Sender<[Vec<Lookup>; 2]>) -> Spent {
         let mut chat = Chat::new(args.shards);
-        let memtable = std::env::var("MEMTABLE").is_ok();
         for _ in 0..args.writes / TURN {
             let commands: Vec<_> = (0..TURN).map(|_| chat.write()).collect();
             let queries: Vec<_> = (0..TURN * args.reads_per_write).map(|_| chat.query()).collect();
             let mut deferred = [Vec::new(), Vec::new()];
-            self.spent.apply += timed(|| match memtable {
-                true => self.view = engine.apply_to_memtable(&mut self.shards, &commands),
-                false => commands.iter().for_each(|(s, c)| self.apply(*s, c)),
-            });
+            self.spent.apply += timed(|| commands.iter().for_each(|(s, c)| self.apply(*s, c)));
             self.spent.read += timed(|| {
                 for (shard, query) in queries {
                     let kind = usize::from(matches!(query, Query::Read { .. }));
@@ -160,10 +150,8 @@ impl Host {
             lookups.send(deferred).expect("readers outlive the host");
             self.spent.freeze += timed(|| self.checkpoint(args.checkpoint_mib << 20));
         }
-        if !memtable {
-            self.checkpoint(0);
-            self.views.recv().expect("the last checkpoint");
-        }
+        self.checkpoint(0);
+        self.views.recv().expect("the last checkpoint");
         Spent { value_bytes: chat.value_bytes, ..self.spent }
     }
 

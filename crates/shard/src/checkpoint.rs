@@ -43,14 +43,6 @@ impl Checkpoint {
 
     /// Hands `store` the last change to each key, in key order.
     pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
-        self.write_and(|_| {}, store)
-    }
-
-    pub(crate) fn write_and(
-        &mut self,
-        on_records: impl FnOnce(&[Entry]),
-        store: &mut Store,
-    ) -> Result<(), EngineError> {
         self.records.sort_unstable_by_key(|&(number, _)| number);
         self.dropped.sort_unstable();
         self.shards.retain(|frozen| self.dropped.binary_search(&frozen.slot).is_err());
@@ -66,7 +58,6 @@ impl Checkpoint {
             store(&Space::Headers.head(frozen.slot), Some(&header))?;
         }
         let [logs, items, records] = self.sorted_entries();
-        on_records(&records);
         logs.iter().try_for_each(|entry| store(entry.key, entry.value))?;
         let mut scratch = Default::default();
         for Frozen { slot, ids, .. } in &self.shards {

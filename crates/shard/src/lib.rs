@@ -41,8 +41,3 @@ pub use keys::Slot;
 pub use read::{Lookup, Read};
 pub use shard::Shard;
 pub use snapshot::SnapshotReader;
-
-/// A setting under trial, read from the environment.
-pub(crate) fn knob(name: &str, default: usize) -> usize {
-    std::env::var(name).map_or(default, |text| text.parse().expect("a number"))
-}

@@ -17,8 +17,7 @@ use super::{IdSet, Outcome, Remembered};
 use crate::keys::{self, Slot};
 use crate::{Direction, EngineError, View};
 
-static IDS_PER_PACK: std::sync::LazyLock<usize> =
-    std::sync::LazyLock::new(|| crate::knob("PACK", 256));
+const IDS_PER_PACK: usize = 256;
 /// The leading bytes that all the ids of a period share.
 const SHARED: usize = 4;
 
@@ -34,7 +33,7 @@ pub(crate) fn write<'a>(
     ids.sort_by_key(|&(id, _)| rank(id));
     ids.dedup_by_key(|(id, _)| *id);
     let periods = ids.chunk_by(|a, b| period(a.0) == period(b.0));
-    for ids in periods.flat_map(|ids| ids.chunks(*IDS_PER_PACK)) {
+    for ids in periods.flat_map(|ids| ids.chunks(IDS_PER_PACK)) {
         pack.clear();
         for (id, outcome) in ids {
             pack.extend_from_slice(&id.0[SHARED..]);

@@ -105,6 +105,22 @@ fn a_manifest_record_that_looks_recycled_does_not_hang_the_open() {
     assert!(matches!(open_rocks(directory.path()), Err(EngineError::Damaged(_))));
 }
 
+#[test]
+fn damage_that_only_a_merge_meets_fails_a_commit_rather_than_stalling_it() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    replica.checkpoint();
+    (0..100).for_each(|_| _ = replica.write(append(4000)));
+    replica.checkpoint();
+    let (name, mut content) =
+        files(directory.path()).into_iter().max_by_key(|f| f.1.len()).unwrap();
+    content[200_000] ^= 1;
+    fs::write(directory.path().join(name), content).unwrap();
+
+    let failure = (0..100).find_map(|_| replica.engine.commit(Default::default()).err());
+    assert!(matches!(failure, Some(EngineError::Damaged(_))), "{failure:?}");
+}
+
 /// Runs itself as a child process that commits until it is killed.
 #[test]
 fn a_crash_during_a_commit_leaves_the_old_checkpoint_or_the_new() {

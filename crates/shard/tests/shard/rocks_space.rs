@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use flotilla_shard::{Checkpoint, Engine, RocksEngine};
+use flotilla_shard::{Checkpoint, Engine, RocksEngine, Shard, Slot, load};
 use flotilla_types::{LogRange, Mutation};
 use tempfile::TempDir;
 
@@ -71,6 +71,27 @@ fn a_dropped_slot_gives_its_space_back() {
 }
 
 #[test]
+fn dropping_a_slot_spares_its_neighbours() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    for slot in [254, 255, 256, u32::MAX] {
+        replica.shard = Shard::new(Slot(slot));
+        (0..100).for_each(|_| _ = replica.write(append(10_000)));
+        replica.checkpoint();
+    }
+    let dropped = vec![Slot(255), Slot(u32::MAX)];
+    replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
+    shrinks_below(5 * MB / 2, &replica.engine);
+
+    let shards = load(&replica.view).unwrap().shards;
+    assert_eq!(Vec::from_iter(shards.iter().map(Shard::slot)), [Slot(254), Slot(256)]);
+    for shard in shards {
+        replica.shard = shard;
+        assert_eq!(replica.positions().len(), 100);
+    }
+}
+
+#[test]
 fn expired_request_ids_give_their_space_back() {
     let directory = tempfile::tempdir().unwrap();
     let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
@@ -92,7 +113,7 @@ fn compaction_leaves_what_an_older_snapshot_or_lookup_still_needs() {
 
     replica.write(Mutation::Trim { log: LOG, before: u64::MAX });
     replica.wait(WINDOW * 2);
-    // Far more checkpoints than level 0 may hold, each spanning the records and the ids.
+    // More checkpoints than there may be sorted runs, each spanning the records and the ids.
     for _ in 0..40 {
         replica.write(Mutation::Append { log: "zzz".into(), record: vec![0; 200_000].into() });
         replica.checkpoint();

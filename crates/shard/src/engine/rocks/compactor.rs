@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use parking_lot::{Condvar, Mutex, MutexGuard};
+use parking_lot::{Condvar, Mutex};
 use rocksdb::{
     BottommostLevelCompaction, CompactOptions, CompactionCancellationToken, CompactionOptions, DB,
     DBCompressionType, ErrorKind, properties,
@@ -68,10 +68,6 @@ impl Compactor {
     pub fn wait_for_room(self: &Arc<Self>) -> Result<(), EngineError> {
         let mut state = self.state.lock();
         while state.failure.is_none() && tiers::runs(&self.shelves()?) >= MOST_RUNS {
-            if crate::knob("STYLE", 0) > 0 {
-                self.merge_ended.wait_for(&mut state, Duration::from_millis(5));
-                continue;
-            }
             self.start_merges_in(&mut state)?;
             self.merge_ended.wait(&mut state);
         }
@@ -103,8 +99,8 @@ impl Compactor {
         threads.into_iter().for_each(|thread| _ = thread.join());
     }
 
-    fn start_merges_in(self: &Arc<Self>, state: &mut MutexGuard<State>) -> Result<(), EngineError> {
-        if state.stopping || state.failure.is_some() || crate::knob("STYLE", 0) > 0 {
+    fn start_merges_in(self: &Arc<Self>, state: &mut State) -> Result<(), EngineError> {
+        if state.stopping || state.failure.is_some() {
             return Ok(());
         }
         state.threads.retain(|thread| !thread.is_finished());
@@ -112,9 +108,8 @@ impl Compactor {
         let disk = rustix::fs::statvfs(self.db.path()).map_err(std::io::Error::from)?;
         loop {
             let share = disk.f_bavail * disk.f_frsize / FREE_DISK_SHARE;
-            let room_bytes = share.saturating_sub(state.merging_bytes).max(PIECE_BYTES);
+            let room_bytes = share.max(PIECE_BYTES).saturating_sub(state.merging_bytes);
             let deep = state.claims.iter().filter(|claim| *claim.start() > 0).count();
-            let room_bytes = room_bytes.min((crate::knob("ROOM", 1 << 20) as u64) << 20);
             let tiers = Tiers { shelves: &shelves, claims: &state.claims };
             let (levels, inputs) =
                 match tiers.plan((deep < self.most_threads).then_some(room_bytes)) {
@@ -140,7 +135,7 @@ impl Compactor {
     fn merge(&self, shelves: &[Shelf], level: usize) -> Result<(), EngineError> {
         let mut options = CompactionOptions::default();
         options.set_compression(DBCompressionType::None);
-        options.set_output_file_size_limit(FILE_BYTES / crate::knob("SCALE", 1) as u64);
+        options.set_output_file_size_limit(FILE_BYTES);
         options.set_max_subcompactions(self.most_threads as u32);
         options.set_canceled(self.cancel.clone());
         let files: Vec<_> = shelves.iter().flat_map(|shelf| shelf.files.clone()).collect();
@@ -195,7 +190,5 @@ impl Compactor {
 /// Elsewhere, a priority belongs to the whole process.
 fn lower_priority() {
     #[cfg(target_os = "linux")]
-    if crate::knob("NICE", 1) == 1 {
-        _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19);
-    }
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19);
 }

@@ -1,4 +1,4 @@
-//! Looks through RocksDB's manifests for one kind of damage that RocksDB cannot report.
+//! Looks through RocksDB's manifests for damage that RocksDB does not report as such.
 //!
 //! A manifest is made of 32 KiB blocks, and a block of records:
 //!
@@ -18,7 +18,10 @@ const BLOCK_BYTES: usize = 32 << 10;
 /// Padding, a whole record, and the first, a middle and the last part of one.
 const LAST_KIND: u8 = 4;
 
-pub(super) fn check_all(directory: &Path) -> Result<(), EngineError> {
+pub(super) fn check(directory: &Path, must_exist: bool) -> Result<(), EngineError> {
+    if must_exist && !directory.join("CURRENT").try_exists()? {
+        return Err(EngineError::Damaged("the file CURRENT is missing".into()));
+    }
     for entry in fs::read_dir(directory)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();

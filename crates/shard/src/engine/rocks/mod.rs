@@ -5,16 +5,14 @@
 //! ```
 //!
 //! The manifest edit is the commit point, so a crash leaves the old checkpoint or the new one.
-//! RocksDB's own log and memtable are never used.
+//! RocksDB's own log, memtable and choice of compactions are never used.
 
 mod compactor;
 mod janitor;
 mod manifest;
-mod memtable;
-pub(crate) mod options;
-mod resident;
+mod options;
+mod sample;
 mod seal;
-mod tails;
 mod tiers;
 mod view;
 
@@ -27,8 +25,9 @@ use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
 
 use self::compactor::Compactor;
-use self::janitor::{Janitor, Sample};
+use self::janitor::{Footprint, Janitor};
 pub use self::options::RocksOptions;
+use self::sample::Sample;
 use self::seal::Seal;
 use self::view::{LiveViews, RocksView};
 use crate::{Checkpoint, Engine, EngineError, View};
@@ -40,7 +39,6 @@ const INCOMING: &str = "incoming";
 
 pub struct RocksEngine {
     db: Arc<DB>,
-    options: rocksdb::Options,
     views: Arc<LiveViews>,
     current: Mutex<Arc<RocksView>>,
     compactor: Arc<Compactor>,
@@ -65,21 +63,16 @@ impl RocksEngine {
     pub fn open(path: impl AsRef<Path>, settings: RocksOptions) -> Result<Self, EngineError> {
         let path = path.as_ref();
         let seal = Seal::open(path)?;
-        manifest::check_all(path)?;
+        manifest::check(path, seal.checkpoint > 0)?;
         let incoming = path.join(INCOMING);
         if incoming.try_exists()? {
             fs::remove_file(&incoming)?;
         }
-        let views = Arc::new(LiveViews(
-            Default::default(),
-            Arc::new(tails::Tails::new(options::knob("TAILS", 0))),
-        ));
-        let mut options =
-            options::database(&settings, views.clone(), options::knob("WHOLE", 1) < 2)?;
+        let views = Arc::new(LiveViews::default());
+        let mut options = options::database(settings.cache_bytes, views.clone())?;
         options.create_if_missing(seal.checkpoint == 0);
         let db = Arc::new(DB::open(&options, path)?);
 
-        let options = options::database(&settings, views.clone(), options::knob("WHOLE", 1) < 1)?;
         // RocksDB takes a manifest that was cut short for one whose last write was torn.
         let number = last_checkpoint(&db)?;
         if number < seal.checkpoint {
@@ -92,65 +85,23 @@ impl RocksEngine {
         let compactor = Compactor::new(db.clone(), settings.background_threads.max(1));
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
         let incoming = Mutex::new(incoming);
-        let engine = RocksEngine { db, options, views, current, compactor, janitor, incoming };
-        engine.janitor.record(number, Default::default(), 0)?;
+        let engine = RocksEngine { db, views, current, compactor, janitor, incoming };
+        engine.janitor.record(number, Footprint::default())?;
         engine.compactor.start_merges()?;
         Ok(engine)
     }
 
     /// Does not wait for the disk or for a commit.
     pub fn stats(&self) -> RocksStats {
+        let property = |name| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
         let shelves = self.compactor.shelves().unwrap_or_default();
         RocksStats {
-            disk_bytes: self.property(properties::TOTAL_SST_FILES_SIZE),
+            disk_bytes: property(properties::TOTAL_SST_FILES_SIZE),
             files: shelves.iter().map(|shelf| shelf.files.len() as u64).sum(),
             sorted_runs: tiers::runs(&shelves) as u64,
             compaction_debt_bytes: self.compactor.merging_bytes(),
-            cache_bytes: self.property(properties::BLOCK_CACHE_USAGE),
+            cache_bytes: property(properties::BLOCK_CACHE_USAGE),
         }
-    }
-
-    fn property(&self, name: &properties::PropName) -> u64 {
-        self.db.property_int_value(name).ok().flatten().unwrap_or(0)
-    }
-
-    /// Returns the file's size, once it is synced.
-    fn write_file(
-        &self,
-        path: &Path,
-        number: u64,
-        checkpoint: &mut Checkpoint,
-        sample: &mut Sample,
-    ) -> Result<u64, EngineError> {
-        let file_options = options::checkpoint_file();
-        let mut file = SstFileWriter::create_with_env_options(&self.options, &file_options);
-        file.open(path)?;
-        let keep = options::knob("KEEP", 0) == 1;
-        let mut resident = resident::Resident::new(path)?;
-        let mut stamp = Vec::new();
-        stamp.varint(FORMAT);
-        stamp.varint(number);
-        file.put(ENGINE_KEY, stamp)?;
-        let on_records = |records: &[crate::buffer::Entry]| {
-            if self.views.1.is_on() {
-                self.views.1.update(number, records);
-            }
-        };
-        checkpoint.write_and(on_records, &mut |key, value| {
-            sample.offer(key, value);
-            if keep {
-                resident.extend_to(file.file_size())?;
-            }
-            Ok(match value {
-                Some(value) => file.put(key, value),
-                None => file.delete(key),
-            }?)
-        })?;
-        for range in checkpoint.dropped_ranges() {
-            file.delete_range(range.start, range.end)?;
-        }
-        file.finish()?;
-        Ok(file.file_size())
     }
 }
 
@@ -164,12 +115,12 @@ impl Engine for RocksEngine {
         let before = self.current.lock().clone();
         let number = before.number + 1;
         let mut sample = Sample::default();
-        let bytes = self.write_file(&incoming, number, &mut checkpoint, &mut sample)?;
+        let bytes = write_file(&incoming, number, &mut checkpoint, &mut sample)?;
         self.compactor.wait_for_room()?;
         self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
 
-        let garbage = sample.garbage(&*before, checkpoint.dropped_ranges())?;
-        self.janitor.record(number, garbage, bytes)?;
+        let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
+        self.janitor.record(number, footprint)?;
         let view = self.views.create(self.db.clone(), number);
         *self.current.lock() = view.clone();
         self.compactor.start_merges()?;
@@ -192,6 +143,34 @@ impl fmt::Debug for RocksEngine {
     }
 }
 
+/// Returns the file's size, once it is synced.
+fn write_file(
+    path: &Path,
+    number: u64,
+    checkpoint: &mut Checkpoint,
+    sample: &mut Sample,
+) -> Result<u64, EngineError> {
+    let (format, writing) = options::checkpoint_file();
+    let mut file = SstFileWriter::create_with_env_options(&format, &writing);
+    file.open(path)?;
+    let mut stamp = Vec::new();
+    stamp.varint(FORMAT);
+    stamp.varint(number);
+    file.put(ENGINE_KEY, stamp)?;
+    checkpoint.write(&mut |key, value| {
+        sample.offer(key, value);
+        Ok(match value {
+            Some(value) => file.put(key, value),
+            None => file.delete(key),
+        }?)
+    })?;
+    for range in checkpoint.dropped_ranges() {
+        file.delete_range(range.start, range.end)?;
+    }
+    file.finish()?;
+    Ok(file.file_size())
+}
+
 fn last_checkpoint(db: &DB) -> Result<u64, EngineError> {
     let Some(stamp) = db.get(ENGINE_KEY)? else { return Ok(0) };
     let mut decoder = Decoder(&stamp);
@@ -203,12 +182,11 @@ fn last_checkpoint(db: &DB) -> Result<u64, EngineError> {
 
 impl From<rocksdb::Error> for EngineError {
     fn from(error: rocksdb::Error) -> EngineError {
-        use ErrorKind::*;
         let damaged = match error.kind() {
-            // The options never change, so if RocksDB objects to them, its files misled it.
-            Corruption | NotFound | InvalidArgument | NotSupported => true,
+            ErrorKind::Corruption => true,
             // The C interface has no code for a missing file, only these words.
-            IOError => error.as_ref().starts_with("IO error: No such file or directory"),
+            ErrorKind::IOError => error.as_ref().starts_with("IO error: No such file or directory"),
+            // Damage costs a node its data, so nothing that a bug of ours could cause counts as it.
             _ => false,
         };
         if damaged { EngineError::Damaged(error.into()) } else { EngineError::Io(error.into()) }

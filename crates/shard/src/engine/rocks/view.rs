@@ -31,7 +31,6 @@ self_cell::self_cell! {
 pub(super) struct RocksView {
     /// Of its checkpoint.
     pub number: u64,
-    tails: Arc<super::tails::Tails>,
     /// Shared by all gets. Dropped before the snapshot that they name.
     get_options: ReadOptions,
     pinned: Pinned,
@@ -49,55 +48,6 @@ impl View for RocksView {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        use flotilla_types::codec::Encode;
-        let group = keys::group(&range.start);
-        let one_log = keys::Space::of(group) == Some(keys::Space::Records)
-            && group == keys::group(&range.end);
-        if !self.tails.is_on() || !one_log || direction == Direction::Backward {
-            return self.scan_files(range, direction, visit);
-        }
-        let cached = self.tails.get(group, self.number);
-        let hit = cached.is_some();
-        let mut records = cached.unwrap_or_default();
-        let mut count = super::tails::pairs(&records).count();
-        if !hit {
-            let all = keys::record(group, u64::MAX)..range.end.clone();
-            self.scan_files(&all, direction, &mut |key, value| {
-                records.blob(key);
-                records.blob(value);
-                count += 1;
-                Ok(count < super::tails::RECORDS)
-            })?;
-            if count >= 3 {
-                self.tails.offer(group, self.number, records.clone());
-            }
-        }
-        let mut rest = range.clone();
-        for (key, value) in super::tails::pairs(&records) {
-            if key >= &range.end[..] || (key >= &range.start[..] && !visit(key, value)?) {
-                return Ok(());
-            }
-            rest.start = rest.start.max(keys::record(group, keys::position_of(key)? - 1));
-        }
-        if count < super::tails::RECORDS {
-            Ok(())
-        } else {
-            self.scan_files(&rest, direction, visit)
-        }
-    }
-
-    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
-        approximate_bytes(self.pinned.borrow_owner(), range)
-    }
-}
-
-impl RocksView {
-    fn scan_files(
-        &self,
-        range: &Range<Key>,
-        direction: Direction,
-        visit: &mut Visitor,
-    ) -> Result<(), EngineError> {
         let (start, end) = (&range.start[..], &range.end[..]);
         if start >= end {
             return Ok(());
@@ -107,9 +57,7 @@ impl RocksView {
         // Within one group, the filters rule out most files.
         options.set_total_order_seek(keys::group(start) != keys::group(end));
         // A range as wide as a shard is read once, and must not push the hot blocks out.
-        static FILL: std::sync::LazyLock<bool> =
-            std::sync::LazyLock::new(|| super::options::knob("FILL", 1) == 1);
-        options.fill_cache(end.len() > keys::HEAD && *FILL);
+        options.fill_cache(end.len() > keys::HEAD);
         let mut iterator = self.pinned.borrow_owner().raw_iterator_opt(options);
         match direction {
             Direction::Forward => iterator.seek(start),
@@ -126,14 +74,14 @@ impl RocksView {
         // An iterator that meets damage just ends.
         Ok(iterator.status()?)
     }
-}
 
-pub(super) fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
-    if range.is_empty() {
-        return 0;
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
+        if range.is_empty() {
+            return 0;
+        }
+        let range = rocksdb::Range::new(&range.start, &range.end);
+        self.pinned.borrow_owner().get_approximate_sizes(&[range]).map_or(0, |sizes| sizes[0])
     }
-    let sizes = db.get_approximate_sizes(&[rocksdb::Range::new(&range.start, &range.end)]);
-    sizes.map_or(0, |sizes| sizes[0])
 }
 
 impl Pinned {
@@ -152,18 +100,13 @@ impl fmt::Debug for RocksView {
 
 /// Every view that someone may still hold, oldest first. As a view itself, it reads the oldest,
 /// without keeping it alive between calls.
-#[derive(Debug)]
-pub(super) struct LiveViews(pub Mutex<VecDeque<Weak<RocksView>>>, pub Arc<super::tails::Tails>);
+#[derive(Debug, Default)]
+pub(super) struct LiveViews(Mutex<VecDeque<Weak<RocksView>>>);
 
 impl LiveViews {
     pub fn create(&self, db: Arc<DB>, number: u64) -> Arc<RocksView> {
         let pinned = Pinned::new(db, |db| db.snapshot());
-        let view = Arc::new(RocksView {
-            number,
-            tails: self.1.clone(),
-            get_options: pinned.read_options(),
-            pinned,
-        });
+        let view = Arc::new(RocksView { number, get_options: pinned.read_options(), pinned });
         let mut views = self.0.lock();
         views.retain(|view| view.strong_count() > 0);
         views.push_back(Arc::downgrade(&view));

@@ -1,0 +1,91 @@
+//! Estimates how much a checkpoint made obsolete. Writes are blind, so only a read can tell, and a
+//! sample keeps those reads few.
+
+use std::ops::Range;
+
+use flotilla_types::codec::Decoder;
+
+use super::janitor::{Footprint, SPACES};
+use crate::header::Header;
+use crate::keys::{self, Key, Space};
+use crate::values::LogState;
+use crate::{EngineError, View};
+
+const MOST_SAMPLES: usize = 128;
+
+/// Evenly spaced changes to a checkpoint's headers, logs and items.
+#[derive(Default)]
+pub(super) struct Sample([Strided; 3]);
+
+#[derive(Default)]
+struct Strided {
+    offered: u64,
+    /// One change in 2 to this power is kept.
+    sparsity: u32,
+    changes: Vec<(Key, Option<Key>)>,
+}
+
+impl Sample {
+    #[inline]
+    pub fn offer(&mut self, key: &[u8], value: Option<&[u8]>) {
+        let (strided, value) = match Space::of(key) {
+            Some(Space::Headers) => (&mut self.0[0], value),
+            Some(Space::Logs) => (&mut self.0[1], value),
+            Some(Space::Items) => (&mut self.0[2], None),
+            _ => return,
+        };
+        if strided.offered.trailing_zeros() >= strided.sparsity {
+            strided.changes.push((Key::from_slice(key), value.map(Key::from_slice)));
+            if strided.changes.len() == MOST_SAMPLES {
+                strided.changes = strided.changes.drain(..).step_by(2).collect();
+                strided.sparsity += 1;
+            }
+        }
+        strided.offered += 1;
+    }
+
+    /// `before` is the view that the checkpoint replaces.
+    pub fn footprint(
+        self,
+        before: &dyn View,
+        dropped: impl Iterator<Item = Range<Key>>,
+        written_bytes: u64,
+    ) -> Result<Footprint, EngineError> {
+        let (mut garbage, mut dropped_bytes) = ([0; SPACES.len()], 0);
+        let mut add = |key: &[u8], bytes: u64| {
+            let index = SPACES.iter().position(|&space| Some(space) == Space::of(key));
+            index.inspect(|&index| garbage[index] += bytes);
+        };
+        for range in dropped {
+            let bytes = before.approximate_bytes(&range);
+            add(&range.start, bytes);
+            dropped_bytes += bytes;
+        }
+        for Strided { offered, changes, .. } in self.0 {
+            let scaled = |bytes: u64| bytes * offered / changes.len() as u64;
+            for (key, value) in &changes {
+                let old = before.get(key)?;
+                match value {
+                    None => add(key, scaled(old.map_or(0, |old| key.len() + old.len()) as u64)),
+                    Some(new) => {
+                        let range = condemned(key, old.as_deref(), new)?;
+                        add(&range.start, scaled(before.approximate_bytes(&range)));
+                    }
+                }
+            }
+        }
+        Ok(Footprint { written_bytes, garbage, dropped_bytes })
+    }
+}
+
+/// The ids or records between the old and the new value of a header or a log.
+fn condemned(key: &[u8], old: Option<&[u8]>, new: &[u8]) -> Result<Range<Key>, EngineError> {
+    if Space::of(key) == Some(Space::Logs) {
+        let old = old.map(LogState::decode).transpose()?.unwrap_or_default();
+        return Ok(keys::records(key, old.mark..LogState::decode(new)?.mark));
+    }
+    let slot = keys::slot_of(key)?;
+    let header = |stored| Header::decode(&mut Decoder(stored));
+    let old = old.map_or(Ok(Header::EMPTY), header)?;
+    Ok(keys::first_id_pack(slot, old.id_floor)..keys::first_id_pack(slot, header(new)?.id_floor))
+}
