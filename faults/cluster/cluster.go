@@ -16,7 +16,7 @@ import (
 	"flotilla/faults/shell"
 )
 
-const port = "17400"
+const port, httpPort = "17400", "17401"
 
 // Options describe a cluster.
 type Options struct {

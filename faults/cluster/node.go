@@ -56,7 +56,7 @@ func (n *Node) Start() error {
 	fmt.Fprint(log, banner)
 
 	cmd := exec.Command(options.Binary, "node", "--data-dir", n.DataDir, "--listen", n.Addr,
-		"--join", strings.Join(n.Join, ","), "--config", n.cluster.configFile())
+		"--http", n.IP+":"+httpPort, "--join", strings.Join(n.Join, ","), "--config", n.cluster.configFile())
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

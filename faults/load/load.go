@@ -22,6 +22,8 @@ type Options struct {
 	Rooms         int           // Busy at once.
 	Rate          int           // Operations a second, at most.
 	ProbeInterval time.Duration // For each shard.
+	// Probes keep a shard busy. With this, seven in eight get none, and so are mostly idle when a fault strikes.
+	LetShardsIdle bool
 }
 
 // A Load is a running workload.

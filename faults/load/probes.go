@@ -18,25 +18,27 @@ const (
 	probeTimeout    = 3 * time.Second
 )
 
-// ServedSince reports whether a shard has acknowledged a probe that was sent after the given time.
-func (l *Load) ServedSince(shard uint32, since history.Time) bool {
-	return history.Time(l.served[shard].Load()) > since
+// Owes reports whether a shard has yet to acknowledge any of the probes sent after the given time.
+func (l *Load) Owes(shard uint32, since history.Time) bool {
+	return l.isProbed(shard) && history.Time(l.served[shard].Load()) <= since
 }
+
+func (l *Load) isProbed(shard uint32) bool { return !l.options.LetShardsIdle || shard%8 == 0 }
 
 func (l *Load) startProbes() {
 	var ctx context.Context
 	ctx, l.stopProbes = context.WithCancel(context.Background())
-	covered := map[uint32]bool{}
-	for i := 0; len(covered) < int(l.Shards()); i++ {
+	rooms := map[uint32]string{}
+	for i := 0; len(rooms) < int(l.Shards()); i++ {
 		room := fmt.Sprintf("%s-probe-%d", l.prefix, i)
-		if shard := l.ShardOf(room); !covered[shard] {
-			covered[shard] = true
-			l.probes.Go(func() {
-				for pause := rand.N(l.options.ProbeInterval); sleep(ctx, pause); pause = l.options.ProbeInterval {
-					l.probeUntilServed(ctx, shard, room)
-				}
-			})
-		}
+		rooms[l.ShardOf(room)] = room
+	}
+	for shard, room := range rooms {
+		l.probes.Go(func() {
+			for pause := rand.N(l.options.ProbeInterval); l.isProbed(shard) && sleep(ctx, pause); pause = l.options.ProbeInterval {
+				l.probeUntilServed(ctx, shard, room)
+			}
+		})
 	}
 }
 

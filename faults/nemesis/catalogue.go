@@ -60,6 +60,7 @@ var Catalogue = []Fault{
 
 	{"drain", drain, 0},
 	{"replace-node", replaceNode, grave},
+	{"dead-node", abandonNode, grave},
 }
 
 // Select returns the faults named in `only`, or all if that is empty, less those in `except`.

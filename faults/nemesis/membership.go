@@ -10,6 +10,9 @@ import (
 	"flotilla/faults/history"
 )
 
+// DeadAfter is the `dead_after` that the nodes must have. No other fault keeps one down for so long.
+const DeadAfter = 25 * time.Second
+
 // drain takes a node out for maintenance, as an operator would.
 func drain(t *turn) {
 	t.awaitWhole()
@@ -27,13 +30,39 @@ func drain(t *turn) {
 
 // replaceNode has the spare join and the victim leave, with crashes while the replicas move.
 func replaceNode(t *turn) {
+	t.admitSpare()
+	t.decommissionVictim()
+}
+
+// abandonNode leaves the victim down until its replicas have been rebuilt elsewhere. It then comes
+// back, with replicas that their groups have long since removed.
+func abandonNode(t *turn) {
+	t.admitSpare()
+	t.kill(t.victim)
+	asked := t.others()[0].Addr
+	time.Sleep(DeadAfter)
+	t.await("a dead node's replicas to be rebuilt", func() string {
+		status, err := t.status(asked)
+		if err != nil || status.Leaderless+status.UnderReplicated+status.Moving > 0 {
+			return fmt.Sprintf("the status is %v (error: %v)", status, err)
+		}
+		return ""
+	})
+	t.start(t.victim)
+	t.awaitWhole()
+	t.decommissionVictim()
+}
+
+func (t *turn) admitSpare() {
 	joiner := t.Cluster.Spare
 	joiner.Join = cluster.Addrs(t.Cluster.Members)
 	t.Cluster.Members = append(t.Cluster.Members, joiner)
 	t.start(joiner)
 	t.maybeCrashSomeone()
 	t.awaitWhole()
+}
 
+func (t *turn) decommissionVictim() {
 	t.victim.MayExit(true)
 	t.change(api.ChangeNodesRequest_DECOMMISSION, t.victim)
 	t.Cluster.Members, t.Cluster.Spare = t.others(), t.victim

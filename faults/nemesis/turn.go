@@ -86,7 +86,7 @@ func (t *turn) hold() {
 // waitingShards returns those that have a majority despite the harm, and have not served since the time given.
 func (t *turn) waitingShards(harm history.Harm, since history.Time) (shards []uint32) {
 	for shard := range t.Load.Shards() {
-		if harm.HasMajority(t.Load.Replicas(shard)) && !t.Load.ServedSince(shard, since) {
+		if harm.HasMajority(t.Load.Replicas(shard)) && t.Load.Owes(shard, since) {
 			shards = append(shards, shard)
 		}
 	}

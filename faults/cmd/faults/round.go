@@ -18,8 +18,10 @@ import (
 	"flotilla/faults/nemesis"
 )
 
-// idWindow is short enough that late retries outlive their ids.
-const idWindow = 30 * time.Second
+const (
+	idWindow   = 30 * time.Second // Short enough that late retries outlive their ids.
+	manyShards = 256              // Far more than there are busy rooms, so most can idle.
+)
 
 // A round is one cluster's life.
 type round struct {
@@ -58,7 +60,7 @@ func (c *campaign) playRound(ctx context.Context, seed uint64, duration time.Dur
 	}
 	record := r.recorder.Finish()
 	verdict, err := judge(record, check.Options{SearchTime: time.Minute}, dir)
-	if err == nil && verdict.Passed() {
+	if err == nil && verdict.Passed() && !c.keep {
 		err = os.RemoveAll(dir)
 	} else if err == nil {
 		err = record.Save(filepath.Join(dir, recordFile))
@@ -69,10 +71,11 @@ func (c *campaign) playRound(ctx context.Context, seed uint64, duration time.Dur
 // chooseShape keeps the log small. It wraps every few seconds, so checkpoints never stop, and a
 // node that was away for long needs snapshots.
 func (r *round) chooseShape(dir string) {
-	nodes, shards, logMiB := []int{3, 3, 4, 5}[r.dice.IntN(4)], []int{4, 12, 32}[r.dice.IntN(3)], 8<<r.dice.IntN(2)
+	nodes, shards, logMiB := []int{3, 3, 4, 5}[r.dice.IntN(4)], []int{4, 12, 32, manyShards}[r.dice.IntN(4)], 8<<r.dice.IntN(2)
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: shards, Rigged: r.network != nil,
-		Config: fmt.Sprintf("memory = \"256 MiB\"\nlog_cap = \"%d MiB\"\nrequest_id_window = %q\n", logMiB, idWindow),
+		Config: fmt.Sprintf("memory = \"256 MiB\"\nlog_cap = \"%d MiB\"\nrequest_id_window = %q\ndead_after = %q\n",
+			logMiB, idWindow, nemesis.DeadAfter),
 	}
 }
 
@@ -99,8 +102,10 @@ func (r *round) record(ctx context.Context, duration time.Duration) (faults int,
 		ctx, cancel = context.WithTimeout(ctx, duration)
 		defer cancel()
 	}
+	workload := r.load
+	workload.LetShardsIdle = r.shape.Shards == manyShards
 	attacker := &nemesis.Nemesis{
-		Cluster: nodes, Network: r.network, Load: load.Start(connected, r.load), Faults: r.faults,
+		Cluster: nodes, Network: r.network, Load: load.Start(connected, workload), Faults: r.faults,
 		Dice: r.dice, Log: log, Dir: filepath.Join(r.shape.Dir, cluster.ScratchDir),
 	}
 	if err := attacker.Run(ctx, duration == 0); err != nil {

@@ -26,7 +26,7 @@ type campaign struct {
 	seed            uint64
 	duration, round time.Duration
 	nodes           int
-	keepGoing       bool
+	keep, keepGoing bool
 	load            load.Options
 	faults          []nemesis.Fault
 	network         *network.Network // Nil outside a sandbox.
@@ -69,6 +69,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.DurationVar(&c.round, "round", 3*time.Minute, "how long to attack one cluster")
 	flags.IntVar(&c.nodes, "nodes", 0, "at least 3; 0 lets each round's seed choose")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
+	flags.BoolVar(&c.keep, "keep", false, "leave the evidence of rounds that pass too")
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
 	flags.IntVar(&c.load.Rate, "rate", 12000, "operations a second, if each took no time")
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
