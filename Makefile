@@ -14,6 +14,7 @@ test: tools
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
+	$(MAKE) test-faults
 
 # The judge's own tests, and then each fault once.
 test-faults: faults-tool

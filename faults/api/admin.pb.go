@@ -232,10 +232,11 @@ type NodeStatus struct {
 	Rack  string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
 	// "active", "drained", "leaving" or "dead".
 	State string `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
-	// Whether it answered. If not, `replicas` and `neighbours` come from the map.
-	Up         bool   `protobuf:"varint,5,opt,name=up,proto3" json:"up,omitempty"`
-	Replicas   uint32 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
-	Leaders    uint32 `protobuf:"varint,7,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	// Whether it answered. If not, `replicas` comes from the map.
+	Up       bool   `protobuf:"varint,5,opt,name=up,proto3" json:"up,omitempty"`
+	Replicas uint32 `protobuf:"varint,6,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	Leaders  uint32 `protobuf:"varint,7,opt,name=leaders,proto3" json:"leaders,omitempty"`
+	// The nodes that it shares shards with, once all moves are done.
 	Neighbours uint32 `protobuf:"varint,8,opt,name=neighbours,proto3" json:"neighbours,omitempty"`
 	// The replicas that it will have when all moves are done.
 	TargetReplicas uint32 `protobuf:"varint,9,opt,name=target_replicas,json=targetReplicas,proto3" json:"target_replicas,omitempty"`

@@ -111,9 +111,9 @@ func (l *Load) retryLater(op *history.Operation) {
 
 // retry repeats a write until it learns the outcome, or that it never will.
 func (l *Load) retry(op *history.Operation) {
-	for {
+	for pause := 200 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		attempt := l.Attempt(op, l.anyTarget(op.Shard), time.Second)
-		if attempt.IsAnswer() || attempt.Reason == history.ExpiredID || !sleep(l.retriesRun, rand.N(time.Second)) {
+		if attempt.IsAnswer() || attempt.Reason == history.ExpiredID || !sleep(l.retriesRun, rand.N(pause)) {
 			return
 		}
 	}

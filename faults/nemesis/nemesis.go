@@ -41,7 +41,7 @@ type Nemesis struct {
 var errLapsed = errors.New("the cluster did not recover")
 
 // Run deals the faults out like shuffled cards, with a mixture after every third, until ctx ends.
-// With `once` it stops after one pass through them.
+// With `once` it stops after one pass through them, with fewer mixtures.
 func (n *Nemesis) Run(ctx context.Context, once bool) error {
 	n.harm = map[*turn]history.Harm{}
 	stop := make(chan struct{})
@@ -49,8 +49,11 @@ func (n *Nemesis) Run(ctx context.Context, once bool) error {
 	go n.watchForStarvation(stop)
 
 	err := n.newTurn("calm", nil).play((*turn).awaitWhole)
-	for more := true; more && err == nil && ctx.Err() == nil; more = !once {
-		err = n.deal(ctx)
+	if once && err == nil {
+		err = n.deal(ctx, 8)
+	}
+	for !once && err == nil && ctx.Err() == nil {
+		err = n.deal(ctx, 3)
 	}
 	if err == nil {
 		err = n.newTurn("calm", nil).play((*turn).awaitWhole)
@@ -61,12 +64,12 @@ func (n *Nemesis) Run(ctx context.Context, once bool) error {
 	return err
 }
 
-func (n *Nemesis) deal(ctx context.Context) error {
+func (n *Nemesis) deal(ctx context.Context, mixEvery int) error {
 	for i, fault := range shuffled(n.Dice, n.Faults) {
 		if err := n.strike(fault); err != nil || ctx.Err() != nil {
 			return err
 		}
-		if i%3 != 2 {
+		if (i+1)%mixEvery != 0 {
 			continue
 		}
 		mixture := slices.DeleteFunc(shuffled(n.Dice, n.Faults), func(f Fault) bool { return f.traits&mixes == 0 })
