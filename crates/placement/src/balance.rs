@@ -40,6 +40,16 @@ impl<'a> Balancer<'a> {
         Balancer { layout, tolerated, wanted }
     }
 
+    /// Lets every node go one past its share. A node that is short cannot take a shard if all of
+    /// its neighbours are exactly full.
+    pub fn with_elbow_room(mut self) -> Balancer<'a> {
+        for (node, tolerated) in self.tolerated.iter_mut().enumerate() {
+            let high = self.layout.share(node).ceil() as u32 + 1;
+            *tolerated = *tolerated.start()..=high.max(*tolerated.end());
+        }
+        self
+    }
+
     /// Moves one replica of a shard at a time, under each of the rising neighbour `limits` in turn.
     /// What that cannot mend is mended by moving two or three, which costs more copying.
     pub fn run(mut self, limits: &[usize]) {

@@ -49,6 +49,7 @@ pub fn found(
         layout.put(shard, layout.complete(Vec::new(), max_neighbours));
     }
     Balancer::new(&mut layout, TOLERANCE).run(&[max_neighbours]);
+    Balancer::new(&mut layout, TOLERANCE).with_elbow_room().run(&[max_neighbours]);
     let targets = leaders::rank(&nodes, layout.into_placement(), &[]);
     let previous = BTreeMap::new();
     Ok(ClusterMap {

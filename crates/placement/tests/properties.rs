@@ -98,6 +98,11 @@ proptest! {
 }
 
 #[test]
+fn a_founder_whose_neighbours_are_all_full_still_gets_its_share() {
+    assert_sound(&cluster(119, 7, 1863), 0.03, 16);
+}
+
+#[test]
 fn growing_to_twelve_and_shrinking_to_six_copies_little_more_than_it_must() {
     let mut map = cluster(3, 3, 1200);
     assert_eq!(change(&mut map, (4..=12).map(|id| node(id, 3, Active))), 9 * 300);
