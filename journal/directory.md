@@ -41,6 +41,17 @@ integer. A node accepts only a higher ballot, and founding starts only when all 
 The promise holds the whole founding map, because only that map creates voters. A node that crashes between the two rounds and
 returns to a cluster at version 5 still founds its replicas first, which its groups may need for a majority.
 
+Safety held from the start, but progress did not. Four racing inits, repeated under load, once left a cluster founded on a single
+node that was nobody's seed, while the rest held a higher promise and asked only their seeds. A node with a promise now also asks
+the other nodes of its promised map.
+
+## Rebuilding
+
+Measured once, on a busy 32-core machine: `flotilla local --nodes 9 --shards 1200` with `dead_after = "2s"`, filled by
+`flotilla bench --workload puts --rate 40000 --duration 20s` (about 53 MB of values a node), and then one node killed with no load
+running. It was marked dead by 2.3 s. Its 400 replicas were whole elsewhere by 3.4 s, and all moves confirmed by 6.1 s, leaving 450
+replicas and 150 leaders on each survivor. At this size that shows only the fixed costs; with real data the catch-up budget decides.
+
 ## Recovering
 
 The survivor could have been restarted from a rewritten image, but its applied state is partly in memory, and a new image in the log

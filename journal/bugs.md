@@ -1,0 +1,9 @@
+# Bugs that lost data, gave a wrong answer or hung
+
+| What | How it was found | Regression test |
+|---|---|---|
+| A replica that applied a change of membership while leaderless never campaigned, because the visit had already decided that no quorum was in reach. A rescued directory hung | Real processes | `recover::a_lone_survivor_carries_on_and_reuses_no_position` |
+| A node still reading its log reported that it had no replicas, so `recover` chose to start the directory afresh beside its survivor | Real processes | The same test, which runs `recover` right after the survivor starts |
+| `status` called a group whole during the joint step from two voters to three. Killing an old voter then stalled it. The cause was inferred from one failure | Real processes | `recover::two_emptied_disks_are_refilled_from_the_third_only_on_an_operators_word` |
+| A leader with too few voters in reach, just after a change of membership, refused writes as "disk full", which clients do not retry. The cause was inferred from one failure | Real processes, repeated | `membership::a_cluster_grows_to_twelve_and_shrinks_to_six_through_crashes`, which meets it only by chance |
+| Racing inits founded a cluster only on a node that nobody named in `--join`, and the others waited for ever | Real processes, repeated | `founding::an_outbid_init_that_founded_only_a_node_that_nobody_names_is_finished_too` |
