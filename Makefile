@@ -4,7 +4,7 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: build test test-faults faults faults-tool demo tools
+.PHONY: build test sim planted test-faults faults faults-tool demo tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -15,6 +15,14 @@ test: tools
 	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	$(MAKE) test-faults
+
+# Runs the simulator over many seeds, on every core: see docs/simulator.md.
+sim: tools
+	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
+
+# Plants known bugs in a copy of the tree, and fails unless the simulator catches each.
+planted: tools
+	faults/planted/run.sh
 
 # The judge's own tests, and then each fault once.
 test-faults: faults-tool
