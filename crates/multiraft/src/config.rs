@@ -29,6 +29,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// A follower may be sent a shard's whole backlog at once, so that too must fit in the log.
+    pub(crate) fn backlog_bytes(&self) -> usize {
+        self.shard_backlog_bytes.min(self.checkpoint_bytes)
+    }
+
     /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.checkpoint_bytes / 8).min(256 << 10)

@@ -125,9 +125,7 @@ impl Replica {
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
-        while let Some(request) =
-            self.waiting.pop_if(|_, _| backlog < env.config.shard_backlog_bytes)
-        {
+        while let Some(request) = self.waiting.pop_if(|_, _| backlog < env.config.backlog_bytes()) {
             let Request { ticket, deadline, operation: Operation::Write(command), .. } = request
             else {
                 unreachable!("on a leader only writes wait");
@@ -230,7 +228,7 @@ impl Replica {
         lead.doing_chores = false;
         let is_free = lead.handover.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
-        if is_free && !commands.is_empty() && backlog < env.config.shard_backlog_bytes {
+        if is_free && !commands.is_empty() && backlog < env.config.backlog_bytes() {
             let passed = self.group_time(env).passed;
             self.propose_commands(commands, passed, passed, env);
         }
