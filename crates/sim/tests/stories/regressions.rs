@@ -2,7 +2,7 @@
 //!
 //! Where the bug was a race, the story is told once for each of many moments.
 
-use flotilla_sim::{Change, Fault, Seed, Shape, Sim, WriteNo, ms, secs};
+use flotilla_sim::{Change, Fault, Rare, Seed, Shape, Sim, WriteNo, ms, secs};
 use flotilla_types::{Mutation, NodeId, Query};
 
 use crate::{ROOM, append, append_many, cast, tell};
@@ -34,7 +34,10 @@ fn an_idle_shard_goes_home_to_a_node_that_missed_no_write() {
 
 #[test]
 fn a_leader_whose_engine_hangs_in_a_read_is_replaced() {
-    tell(Shape::plain(3, 2), |sim| {
+    // Its backlog is full, so it proposes nothing more and no sync can give the disk away.
+    let mut shape = Shape::plain(3, 1);
+    shape.config.shard_backlog_bytes = 1;
+    tell(shape, |sim| {
         let [leader, ..] = cast(sim, ROOM);
         let increment = write(sim, Mutation::Increment { key: "count".into(), delta: 1 });
         sim.send_to(leader, increment);
@@ -45,6 +48,8 @@ fn a_leader_whose_engine_hangs_in_a_read_is_replaced() {
         };
         assert!(sim.run_until(ms(1) / 100, secs(1), is_applying));
         sim.inject(Fault::HungDisk(leader));
+        sim.run_for(secs(2));
+        assert_ne!(sim.leader(ROOM), Some(leader));
         assert!(sim.expect_progress());
     });
 }
@@ -84,6 +89,8 @@ fn a_node_paused_at_any_moment_of_an_election_returns_without_another() {
         let crash = sim.inject(Fault::Kill(leader));
         sim.run_for(ms(moment) / 20);
         sim.inject(Fault::Pause(successor));
+        // Half the time the third node takes over, whose link to the paused one has never broken.
+        assert!(moment % 2 == 0 || sim.change(Change::Drain(leader)));
         sim.heal(&crash);
         assert!(sim.expect_progress());
         sim.expect_quiet_return(successor);
@@ -92,29 +99,36 @@ fn a_node_paused_at_any_moment_of_an_election_returns_without_another() {
 
 #[test]
 fn a_node_paused_at_any_moment_of_a_handover_returns_without_an_election() {
-    at_each_moment(60, Shape::plain(3, 4), |sim, moment| {
-        let [leader, successor, _] = cast(sim, ROOM);
-        let sigterm = sim.inject(Fault::Retire(leader));
-        sim.run_for(ms(moment) / 20);
-        sim.inject(Fault::Pause(successor));
-        sim.heal(&sigterm);
+    at_each_moment(30, Shape::plain(3, 1), |sim, moment| {
+        let [home, ..] = cast(sim, ROOM);
+        let crash = sim.inject(Fault::Kill(home));
+        sim.run_for(secs(1));
+        sim.heal(&crash);
+        sim.run_for(ms(1500 + 100 * moment));
+        sim.inject(Fault::Pause(home));
         assert!(sim.expect_progress());
-        sim.expect_quiet_return(successor);
+        sim.expect_quiet_return(home);
     });
 }
 
 #[test]
 fn a_follower_catches_up_however_much_of_the_log_it_missed() {
-    let mut shape = Shape { job_time: ms(50), ..Shape::plain(3, 1) };
-    shape.config.entry_cache_bytes = 0;
-    at_each_moment(60, shape, |sim, moment| {
-        let [.., follower] = cast(sim, ROOM);
-        let absence = sim.inject(Fault::Pause(follower));
-        append_many(sim, ROOM, moment as usize);
-        sim.heal(&absence);
-        sim.burst(100, ms(200));
-        sim.run_for(secs(1));
-    });
+    for moment in 0..60 {
+        let mut shape = Shape { job_time: ms(50), rooms: 1, ..Shape::plain(3, 1) };
+        shape.config.checkpoint_bytes = 32 << 10;
+        shape.config.entry_cache_bytes = 256 * moment as usize;
+        let mut sim = Sim::new(Seed(moment), shape);
+        let [.., follower] = cast(&sim, ROOM);
+        append_many(&mut sim, ROOM, 20);
+        // Too short for the leader to give it up, or to keep old log for it.
+        let pause = sim.inject(Fault::Pause(follower));
+        let until = sim.now() + ms(600);
+        while sim.now() < until {
+            append(&mut sim, ROOM, "missed");
+        }
+        sim.heal(&pause);
+        sim.finish();
+    }
 }
 
 #[test]
@@ -130,7 +144,11 @@ fn founders_that_crash_before_their_first_sync_still_found_their_replicas() {
 #[test]
 fn a_rebuilt_node_that_leads_removes_its_former_life() {
     at_each_moment(60, Shape::plain(3, 1), |sim, moment| {
-        let [leader, wiped, _] = cast(sim, ROOM);
+        let [.., drained] = cast(sim, ROOM);
+        assert!(sim.change(Change::Drain(drained)));
+        sim.wait_until_settled();
+        let [leader, b, c] = cast(sim, ROOM);
+        let wiped = if b == drained { c } else { b };
         let wipe = sim.inject(Fault::Wipe(wiped));
         sim.heal(&wipe);
         let is_joint = |sim: &mut Sim| sim.replicas(ROOM).any(|(_, it)| it.voters.len() == 4);
@@ -166,32 +184,33 @@ fn a_slow_clock_does_not_have_a_record_trimmed_before_its_age() {
 
 #[test]
 fn a_shard_moves_even_when_the_only_voter_that_stays_is_drained() {
-    tell(Shape::plain(3, 6), |sim| {
+    tell(Shape { map_delay: ms(1), ..Shape::plain(5, 10) }, |sim| {
         assert!(sim.change(Change::Drain(NodeId(1))));
         sim.wait_until_settled();
-        (0..2).for_each(|_| _ = sim.change(Change::Join));
         assert!(sim.change(Change::Dead(NodeId(2))) && sim.change(Change::Dead(NodeId(3))));
         sim.wait_until_settled();
+        assert!(sim.coverage().count(Rare::Transfer) < 60);
     });
 }
 
 #[test]
-fn a_move_ends_when_its_target_changes_at_any_moment() {
-    at_each_moment(40, Shape::plain(7, 4), |sim, moment| {
+fn a_move_ends_when_its_target_changes_during_the_joint_step() {
+    tell(Shape { map_delay: ms(1), ..Shape::plain(7, 4) }, |sim| {
         let [a, b, c] = cast(sim, ROOM);
         assert!(sim.change(Change::Dead(c)));
-        let is_joint = |sim: &mut Sim| sim.replicas(ROOM).any(|(_, it)| it.voters.len() == 4);
-        assert!(sim.run_until(ms(1) / 10, secs(10), is_joint));
-        // The next step cannot commit until the new targets are known.
-        let [x, y] = [b, c].map(|node| sim.inject(Fault::Pause(node)));
-        let newcomer = sim.map().replicas(ROOM).iter().copied().find(|it| ![a, b].contains(it));
-        for node in [a, b].into_iter().chain(newcomer) {
+        let learner = |sim: &Sim| sim.host(a)?.shard_report(ROOM)?.learners.pop();
+        assert!(sim.run_until(ms(1) / 10, secs(10), |sim| learner(sim).is_some()));
+        // The joint step is proposed, and cannot commit until no voter in it is wanted.
+        let pauses = [b, c].map(|node| sim.inject(Fault::Pause(node)));
+        sim.run_for(ms(500));
+        for node in [a, b, learner(sim).unwrap()] {
             assert!(sim.change(Change::Dead(node)));
         }
-        sim.run_for(ms(25 * moment));
-        sim.heal(&x);
-        sim.heal(&y);
-        sim.wait_until_settled();
+        sim.run_for(ms(10));
+        pauses.iter().for_each(|pause| sim.heal(pause));
+        let term = sim.host(a).unwrap().pledge(ROOM).unwrap().term;
+        sim.run_for(ms(50));
+        assert!(sim.replicas(ROOM).all(|(_, it)| it.term == term), "nobody is a better leader yet");
     });
 }
 
@@ -222,16 +241,15 @@ fn a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap() {
 }
 
 #[test]
-fn catch_up_keeps_a_small_log_under_its_cap() {
-    let mut shape = Shape { checkpoint_time: ms(100), ..Shape::plain(3, 1) };
-    shape.config.checkpoint_bytes = 32 << 10;
-    (shape.log.segment_bytes, shape.log.cap_bytes) = (32 << 10, 256 << 10);
-    shape.config.catch_up_bytes_per_s = None;
-    at_each_moment(20, shape, |sim, moment| {
-        let [.., follower] = cast(sim, ROOM);
-        append_many(sim, ROOM, moment as usize);
-        let absence = sim.inject(Fault::Kill(follower));
-        (0..moment).for_each(|_| append(sim, ROOM, &"x".repeat(12_000)));
-        sim.heal(&absence);
+fn a_backlog_that_arrives_all_at_once_fits_in_a_small_log() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        let pauses = [b, c].map(|node| sim.inject(Fault::Pause(node)));
+        for _ in 0..30 {
+            let write = sim.new_append(ROOM, "x".repeat(20_000));
+            sim.send_to(leader, write);
+            sim.run_for(ms(20));
+        }
+        pauses.iter().for_each(|pause| sim.heal(pause));
     });
 }
