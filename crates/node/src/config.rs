@@ -49,7 +49,6 @@ pub struct Config {
     pub(crate) dead_after: Duration,
     #[serde(with = "humantime_serde")]
     pub(crate) batch_delay: Option<Duration>,
-    pub(crate) batch_always: bool,
 }
 
 impl Default for Config {
@@ -72,7 +71,6 @@ impl Default for Config {
             disk_stall_after: host.disk_stall_after,
             dead_after: Duration::from_secs(300),
             batch_delay: None,
-            batch_always: false,
         }
     }
 }

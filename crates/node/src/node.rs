@@ -226,7 +226,7 @@ impl Node {
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),
-            pacer: Pacer::new(self.config.batch_delay, self.config.batch_always),
+            pacer: Pacer::new(self.config.batch_delay),
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
             on_healed: self.clone().on_healed(refilled, runtime),

@@ -18,12 +18,11 @@ pub struct Pacer {
     longest_gap: Duration,
     /// Averaged over the last several turns.
     in_flight: f64,
-    always: bool,
 }
 
 impl Pacer {
-    pub fn new(longest_gap: Option<Duration>, always: bool) -> Pacer {
-        Pacer { configured: longest_gap, longest_gap: Duration::ZERO, in_flight: 0.0, always }
+    pub fn new(longest_gap: Option<Duration>) -> Pacer {
+        Pacer { configured: longest_gap, longest_gap: Duration::ZERO, in_flight: 0.0 }
     }
 
     /// More neighbours mean more frames in each turn, and so call for fewer turns.
@@ -34,9 +33,6 @@ impl Pacer {
 
     /// The least time from the start of this turn to the start of the next.
     pub fn gap(&mut self, in_flight: usize) -> Duration {
-        if self.always {
-            return self.longest_gap;
-        }
         self.in_flight += ((in_flight as f64).min(2.0 * MANY) - self.in_flight) / 8.0;
         let gap = self.longest_gap.mul_f64(((self.in_flight - FEW) / (MANY - FEW)).clamp(0.0, 1.0));
         if gap < SHORTEST_GAP { Duration::ZERO } else { gap }
@@ -49,7 +45,7 @@ mod tests {
 
     #[test]
     fn a_crowd_is_paced_and_a_lone_writer_is_not() {
-        let mut pacer = Pacer::new(None, false);
+        let mut pacer = Pacer::new(None);
         pacer.set_neighbours(2);
         let mut settle = |in_flight| (0..50).map(|_| pacer.gap(in_flight)).last().unwrap();
         assert_eq!(settle(1), Duration::ZERO);
