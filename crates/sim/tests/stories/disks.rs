@@ -77,6 +77,44 @@ fn a_block_level_rollback_is_caught_by_a_neighbour_from_outside_the_group() {
 }
 
 #[test]
+fn two_stale_replicas_cannot_outrun_a_witness_that_is_slow_to_answer() {
+    tell(Shape::plain(5, 20), |sim| {
+        let [a, b, c] = cast(sim, ROOM);
+        let cut = cut_off(sim, c);
+        sim.back_up(b);
+        append(sim, ROOM, "on a and b");
+        sim.run_for(secs(1));
+        let stop = sim.inject(Fault::Kill(a));
+        let outsiders = sim.nodes().into_iter().filter(|node| ![a, b, c].contains(node));
+        let pauses: Vec<_> = outsiders.map(|node| sim.inject(Fault::Pause(node))).collect();
+        sim.heal(&cut);
+        bounce(sim, Fault::Restore(b, Restore::Blocks));
+        sim.run_for(ms(700));
+        assert_eq!(sim.leader(ROOM), None);
+
+        pauses.iter().for_each(|pause| sim.heal(pause));
+        assert_refuses(sim);
+        sim.heal(&stop);
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    });
+}
+
+#[test]
+fn a_rejoining_replica_enters_the_latest_term_with_its_vote_spent() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [moved, ..] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Move(moved));
+        append(sim, ROOM, "in a later term");
+        sim.heal(&absence);
+        sim.run_for(secs(1));
+
+        let pledge = |node| sim.host(node).unwrap().pledge(ROOM).unwrap();
+        let term = pledge(sim.leader(ROOM).unwrap()).term;
+        assert_eq!((pledge(moved).term, pledge(moved).voted_for), (term, Some(moved)));
+    });
+}
+
+#[test]
 fn strict_rejoin_makes_a_rollback_safe_without_a_witness() {
     let shape = Shape { strict_rejoin: true, ..Shape::plain(3, 2) };
     the_shard_waits_for_a(shape, Copied::AfterTheCut, Restore::Blocks);
