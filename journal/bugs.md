@@ -7,3 +7,5 @@
 | `status` called a group whole during the joint step from two voters to three. Killing an old voter then stalled it. The cause was inferred from one failure | Real processes | `recover::two_emptied_disks_are_refilled_from_the_third_only_on_an_operators_word` |
 | A leader with too few voters in reach, just after a change of membership, refused writes as "disk full", which clients do not retry. The cause was inferred from one failure | Real processes, repeated | `membership::a_cluster_grows_to_twelve_and_shrinks_to_six_through_crashes`, which meets it only by chance |
 | Racing inits founded a cluster only on a node that nobody named in `--join`, and the others waited for ever | Real processes, repeated | `founding::an_outbid_init_that_founded_only_a_node_that_nobody_names_is_finished_too` |
+| Strict rejoin, as designed, took its peers' reports one at a time, and both could miss a write that was committed between them | The model checker, before any code | `every_rule_is_needed` in `crates/witness/tests/model` |
+| With `strict_rejoin` on every node, the peer whose return convicted an old disk then waited for that disk for ever | The simulator | `disks::strict_rejoin_makes_a_rollback_safe_without_a_witness` |
