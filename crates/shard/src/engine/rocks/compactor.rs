@@ -17,10 +17,10 @@ use rocksdb::{
 
 use super::options::{FILE_BYTES, PIECE_BYTES};
 use super::tiers::{self, DEEPEST, MOST_RUNS, Plan, Shelf, Tiers};
+use super::view::approximate_bytes;
 use crate::EngineError;
 use crate::keys::Key;
 
-/// Merges together may borrow a third of the free disk.
 const FREE_DISK_SHARE: u64 = 3;
 
 pub(super) struct Compactor {
@@ -105,10 +105,9 @@ impl Compactor {
         }
         state.threads.retain(|thread| !thread.is_finished());
         let shelves = self.shelves()?;
-        let disk = rustix::fs::statvfs(self.db.path()).map_err(std::io::Error::from)?;
+        let all_room_bytes = self.room_bytes()?;
         loop {
-            let share = disk.f_bavail * disk.f_frsize / FREE_DISK_SHARE;
-            let room_bytes = share.max(PIECE_BYTES).saturating_sub(state.merging_bytes);
+            let room_bytes = all_room_bytes.saturating_sub(state.merging_bytes);
             let deep = state.claims.iter().filter(|claim| *claim.start() > 0).count();
             let tiers = Tiers { shelves: &shelves, claims: &state.claims };
             let (levels, inputs) =
@@ -152,17 +151,32 @@ impl Compactor {
         }
     }
 
+    /// Merges level 0, if it is among `shelves`, and as many more of the first as fit in `bytes`.
+    fn merge_newest(&self, shelves: &[Shelf], bytes: u64) -> Result<(), EngineError> {
+        let fits =
+            |&end: &usize| shelves[end - 1].level == 0 || tiers::bytes(&shelves[..end]) <= bytes;
+        let Some(end) = (1..=shelves.len()).take_while(fits).last() else { return Ok(()) };
+        self.merge(&shelves[..end], Tiers { shelves, claims: &[] }.output_level(&(0..end)))
+    }
+
+    /// How much of the disk all the merges together may borrow.
+    fn room_bytes(&self) -> Result<u64, EngineError> {
+        let disk = rustix::fs::statvfs(self.db.path()).map_err(std::io::Error::from)?;
+        Ok((disk.f_bavail * disk.f_frsize / FREE_DISK_SHARE).max(PIECE_BYTES))
+    }
+
     /// The caller has claimed every level.
-    fn push_down(self: &Arc<Self>, range: Option<Range<Key>>) -> Result<(), EngineError> {
+    fn push_down(&self, range: Option<Range<Key>>) -> Result<(), EngineError> {
         // RocksDB would merge level 0 straight into the next run, however large, in one piece.
-        let shelves = self.shelves()?;
-        if shelves.first().is_some_and(|shelf| shelf.level == 0) {
-            let level = Tiers { shelves: &shelves, claims: &[] }.output_level(&(0..1));
-            self.merge(&shelves[..1], level)?;
-        }
-        // Checkpoints that arrive meanwhile are merged above.
-        let top = self.shelves()?.iter().map(|shelf| shelf.level).find(|&level| level > 0);
-        self.state.lock().claims = vec![top.unwrap_or(DEEPEST)..=DEEPEST];
+        self.merge_newest(&self.shelves()?, 0)?;
+        // Checkpoints that arrive from now on are merged above the claim.
+        let mut shelves = self.shelves()?;
+        shelves.retain(|shelf| shelf.level > 0);
+        self.state.lock().claims = vec![shelves.first().map_or(DEEPEST, |s| s.level)..=DEEPEST];
+        // RocksDB rewrites what it pushes at every level, empty or not. Small runs can jump those.
+        let range_bytes =
+            range.as_ref().map_or(u64::MAX, |range| approximate_bytes(&self.db, range));
+        self.merge_newest(&shelves, self.room_bytes()?.min(range_bytes))?;
 
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
@@ -188,7 +202,7 @@ impl Compactor {
 }
 
 /// Elsewhere, a priority belongs to the whole process.
-fn lower_priority() {
+pub(super) fn lower_priority() {
     #[cfg(target_os = "linux")]
     let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19);
 }

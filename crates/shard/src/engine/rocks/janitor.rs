@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::compactor::Compactor;
+use super::compactor::{Compactor, lower_priority};
 use super::seal::Seal;
 use super::view::LiveViews;
 use crate::keys::Space;
@@ -109,6 +109,7 @@ impl Janitor {
 
 impl Shared {
     fn work(&self) {
+        lower_priority();
         let mut state = self.state.lock();
         while !state.stopping {
             let Seal { checkpoint, garbage, .. } = state.seal;

@@ -76,12 +76,16 @@ impl View for RocksView {
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
-        if range.is_empty() {
-            return 0;
-        }
-        let range = rocksdb::Range::new(&range.start, &range.end);
-        self.pinned.borrow_owner().get_approximate_sizes(&[range]).map_or(0, |sizes| sizes[0])
+        approximate_bytes(self.pinned.borrow_owner(), range)
     }
+}
+
+pub(super) fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
+    if range.is_empty() {
+        return 0;
+    }
+    let sizes = db.get_approximate_sizes(&[rocksdb::Range::new(&range.start, &range.end)]);
+    sizes.map_or(0, |sizes| sizes[0])
 }
 
 impl Pinned {
