@@ -180,7 +180,11 @@ impl Compactor {
 
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
-        options.set_bottommost_level_compaction(BottommostLevelCompaction::ForceOptimized);
+        // Not `ForceOptimized`, which gives up at the first piece that holds only fresh files.
+        options.set_bottommost_level_compaction(match range {
+            Some(_) => BottommostLevelCompaction::Force,
+            None => BottommostLevelCompaction::Skip,
+        });
         let (start, end) = range.map(|range| (range.start, range.end)).unzip();
         self.db.compact_range_opt(start, end, &options);
         // That call reports nothing. RocksDB keeps its error, and refuses even an empty write with it.
