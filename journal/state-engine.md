@@ -1,0 +1,112 @@
+# The state engine: buffers, sorted files and tiers
+
+Every write is applied on three replicas and read on one, so a design costs 3 × write + 1 × read. That sum chose
+between the options below.
+
+## How it was measured
+
+`crates/shard/examples/chat.rs` runs one replica of every shard through the chat mix, without Raft or a network:
+
+```
+cargo run --release -p flotilla-shard --features rocks --example chat -- --shards 40000
+```
+
+All figures are measured CPU µs from single runs, kernel and compaction included, unless marked otherwise. The machine
+was a 32-core virtual machine overloaded by other work (load 15 to 300), with all the data in the page cache. The rows
+of one table ran side by side and can be compared. Different tables cannot, and none is what a quiet machine would give.
+The 16-64 KiB records are left out of the mix, and no run was long enough for a request id to expire.
+
+The losers are in commit `2b215ad`, chosen by the environment variables shown. These comparisons ran compaction at normal
+priority (`NICE=0`), since on so busy a machine it otherwise starves.
+
+## Where it stands
+
+20 million writes, each with its read; 2.3 GB of values.
+
+| Shards | Write | = apply | + freeze | + commit | + merges | Read | = host | + 80% get | + 20% latest ten | Written | On disk |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 40,000 | 5.75 | 1.58 | 0.20 | 1.35 | 2.61 | 16.0 | 1.37 | 7.1 | 45 | 10.0 GB | 3.0 GB |
+| 400 | 4.43 | 1.01 | 0.01 | 1.05 | 2.36 | 13.0 | 1.07 | 5.9 | 36 | 10.2 GB | 2.9 GB |
+
+The design study's floor for a write was 1.35-2.0 µs, without request ids or reads. We hoped for 0.3 µs in `apply`, and
+the best seen was 0.72 (400 shards, no reads). Its profile is flat, and is heaviest where memory is first touched: the
+shard, its index, the end of its page, the end of its ids. Not comparing keys on a write and sizing each buffer from the
+last one took it from about 1.8 to 1.5 at 40,000 shards. Prefetching across a turn's commands is untried.
+
+## Buffers and sorted files, against the memtable
+
+5 million writes, 40,000 shards. The memtable got one sorted batch per 1,000 writes, and stored no request ids.
+
+| | Write | On the host's thread | Read |
+|---|---|---|---|
+| **Buffers, one ingested file per checkpoint** | 4.29 | 1.77 | 8.7 |
+| Memtable, universal (`MEMTABLE=1 STYLE=2 TRIGGER=10`) | 6.39 | 4.86 | 19.6 |
+
+Part of the gap in reads is not the memtable's fault: that side had partitioned filters in every file, and was allowed
+ten sorted runs where the other averaged four.
+
+## Levelled, universal, or our own tiers
+
+6 million writes, 400 shards, with checkpoints and files an eighth of their real size (`SCALE=8`, `--checkpoint-mib 8`),
+so that 0.9 GB has the shape of 7 GB. The tiers did not yet have their second rule against floating runs (see below).
+
+| | Write | Read | 3 × write + read | Written | Sorted runs | Free disk needed |
+|---|---|---|---|---|---|---|
+| Levelled (`STYLE=1`) | 6.93 | 15.5 | 36.3 | 5.5 GB | 7.2 | One piece |
+| Universal (`STYLE=2 TRIGGER=10`) | 4.42 | 19.7 | 32.9 | 2.8 GB | 9.9 | As much as there is data |
+| **Our tiers** | 5.03 | 18.3 | 33.4 | 3.6 GB | 7.5 | A third of what is free, or one piece |
+
+Levelled writes the most, and we expect it to fall further behind as data grows. Universal is the cheapest, but may
+rewrite everything in one job, so a half-full disk can stop the node, and a full one can never get space back. So
+`engine/rocks/tiers` picks merges itself. It merges like universal while there is room, and otherwise has RocksDB push
+the runs down in pieces. In a model of filling 40 GB (its unit test), a byte is rewritten 3.7-4.4 times, and commits
+never wait as long as one merge is four times as fast as the checkpoints arrive.
+
+The first version wrote 4.8 GB in one run and 9.4 GB in the next. We blamed the rule for choosing runs and rewrote it,
+which changed nothing. A trace showed the cause: with merges always under way, each new run landed on a higher level
+than the last, until all 63 were used up. RocksDB will not move a file to another level without rewriting it when a
+compaction filter is set. Hence the two rules against floating runs, and a model in which merges take time.
+
+Pushing down is slow, because RocksDB rewrites what it pushes at each level on the way. 2.4 GB in twelve runs on a
+3.4 GB disk took over a minute and borrowed under 500 MB. A nearly full disk under heavy writes will stall them.
+
+## The latest records: scanning, or a cache
+
+5 million writes, 40,000 shards. The cache held the last ten records of 32,768 logs, and each commit updated it.
+
+| | Write | Read | Latest ten | 3 × write + read |
+|---|---|---|---|---|
+| **Scan** | 4.29 | 8.66 | 21.1 | 21.5 |
+| Cache (`TAILS=32768`) | 4.38 | 7.54 | 15.7 | 20.7 |
+
+The cache won by 4%, for a projected 80 MB and a second copy of the data that every view must agree with. We left it
+out, and it is the first thing to bring back if reads limit a cluster. The busiest rooms never reach it, because the
+buffers answer them. Packing records into chunks was not built: a scan pays for a seek in each run that holds the log,
+and chunks would not make those fewer.
+
+## Request ids
+
+| 5 million writes, 40,000 shards | Write | On disk |
+|---|---|---|
+| **Packs: one key per shard, checkpoint and two-second period** | 4.29 | 793 MB |
+| One key for each id (`PACK=1`; its value repeats 12 bytes of the id) | 4.86 | 892 MB |
+
+At 40,000 shards a pack holds only about six ids, so this is its worst case. In memory, each checkpoint's ids are a
+sorted vector, 24 bytes each, which a fresh id only appends to. A busy shard keeps two seconds of them, and an idle one
+none. Ids from the future stay in memory until their time comes; otherwise one would make every fresh id look old.
+
+## Smaller things
+
+- Probing filters was most of a get. One pinned filter and index per file took a read from 13.3 to 8.2 µs, but their
+  memory grows with the data. Doing so only for checkpoint files is bounded, and gave 10.6. Partitions of 16 KiB instead
+  of 4 gained another 5%.
+- A 12 MiB block cache served reads about as well as 256 MiB (8.6 µs at 400 shards, 8.7 at 40,000), with the data in
+  the page cache. Reads from a cold disk are unmeasured.
+- `mmap` reads gave 6.1 µs against 8.2. We declined: mapped files count as the process's memory, and a failing disk
+  becomes a signal instead of an error.
+- RocksDB's file writer evicts each checkpoint from the page cache. Mapping the file to keep it there cost 0.4 µs more
+  per write than reading it back, and reading it back also verifies it.
+- A compaction filter ignores snapshots, so ours reads marks and floors from the oldest live view. Pointing it at the
+  newest makes `compaction_leaves_what_an_older_snapshot_or_lookup_still_needs` fail, as it should.
+- RocksDB opens a truncated manifest as if nothing were wrong. A small `SEAL` file, synced after each commit, says which
+  checkpoint the manifest must reach.
