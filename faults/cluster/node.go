@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -26,6 +26,7 @@ type Node struct {
 	cluster *Cluster
 	process *process
 	mayExit atomic.Bool
+	logRead int // How much of the log NewSuspicion has seen.
 }
 
 type process struct {
@@ -46,8 +47,7 @@ func (n *Node) Start() error {
 		return nil
 	}
 	options := n.cluster.options
-	logPath := filepath.Join(options.Dir, n.Name+".log")
-	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
+	log, err := os.OpenFile(n.logFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
@@ -73,19 +73,11 @@ func (n *Node) Start() error {
 		p.clean = cmd.Wait() == nil
 		exit := history.Exit{
 			At: n.cluster.recorder.Now(), Node: n.Addr, Status: cmd.ProcessState.String(),
-			Explained: p.killed.Load() || n.mayExit.Load(), Panic: findPanic(logPath, banner),
+			Explained: p.killed.Load() || n.mayExit.Load(), Panic: n.panicSince(banner),
 		}
 		n.cluster.recorder.Edit(func(record *history.Record) { record.Exits = append(record.Exits, exit) })
 	}()
 	return nil
-}
-
-var panicMessage = regexp.MustCompile(`panicked at .*\n.*`)
-
-func findPanic(logPath, after string) string {
-	log, _ := os.ReadFile(logPath)
-	_, log, _ = bytes.Cut(log, []byte(after))
-	return string(panicMessage.Find(log))
 }
 
 // MayExit says whether a fault now gives the node a reason to stop by itself.
@@ -118,12 +110,17 @@ func (n *Node) Terminate(patience time.Duration) bool {
 // Pause sends SIGSTOP, and returns once that has taken hold.
 func (n *Node) Pause() {
 	n.Signal(syscall.SIGSTOP)
-	for !n.AwaitExit(time.Millisecond) {
-		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.process.Pid))
-		if bytes.Contains(status, []byte("State:\tT")) {
-			return
-		}
+	for !n.AwaitExit(time.Millisecond) && !n.process.stopped() {
 	}
+}
+
+// stopped asks every thread, as one may still be finishing a system call.
+func (p *process) stopped() bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", p.Pid))
+	return !slices.ContainsFunc(threads, func(thread string) bool {
+		status, err := os.ReadFile(thread)
+		return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+	})
 }
 
 // AwaitExit reports whether the node has no process, after waiting for that at most so long.

@@ -1,15 +1,10 @@
 package nemesis
 
-// Disks that come back empty, old or damaged. The node gets its usual command line and no help.
+// Disks that come back empty or old. The node gets its usual command line and no help.
 
 import (
 	"fmt"
-	"maps"
 	"path/filepath"
-	"regexp"
-	"slices"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -50,6 +45,12 @@ func restoreOldBlocks(t *turn) {
 	t.kill(t.victim)
 	t.must(t.victim.Disk.Boot(snapshot))
 	t.startLeaving(doubtful(t.victim), t.victim)
+	t.await("a rollback to be noticed", func() string {
+		if t.victim.NewSuspicion() == "" {
+			return t.victim.Name + " has said nothing"
+		}
+		return ""
+	})
 	t.maybeInterruptRefill()
 }
 
@@ -69,86 +70,60 @@ func (t *turn) maybeInterruptRefill() {
 // forgetfulMajority leaves a majority of which one member missed some writes and the other has
 // forgotten them. It must refuse until the third returns.
 func forgetfulMajority(t *turn) {
-	others := t.others()
-	forgets, cutOff, remembers := t.victim, others[0], others[1]
 	backup, when := "", oneOf(t, "never", "before the cut", "after the cut")
 	if when == "before the cut" {
-		backup = t.copyData(forgets)
+		backup = t.copyData(t.victim)
 	}
-	t.note(doubtful(cutOff), "cutting off %v; %v is copied %s", cutOff, forgets, when)
-	lift := t.apply(bothWays([]*cluster.Node{cutOff}, t.Cluster.Members), network.Rule{LossPercent: 100})
+	c := t.cutOffAnother()
 	if when == "after the cut" {
-		backup = t.copyData(forgets)
+		backup = t.copyData(t.victim)
 	}
-	time.Sleep(time.Second)
-	t.hold()
-
-	t.note(doubtful(cutOff, forgets, remembers), "killing %v and %v", remembers, forgets)
-	remembers.Kill()
-	forgets.Kill()
-	t.note(down(remembers, forgets, cutOff), "killed both")
+	harm := c.killTheOtherTwo()
 	if backup == "" {
-		t.wipe(forgets)
+		t.wipe(t.victim)
 	} else {
-		t.restore(backup, forgets, down(remembers, forgets, cutOff))
+		t.restore(backup, t.victim, harm)
 	}
 	// The two must not make a majority, so the record has their link as cut although it works.
-	harm := doubtful(forgets)
-	harm.Down, harm.Cut = []string{remembers.Addr}, []history.Pair{{forgets.Addr, cutOff.Addr}}
-	t.note(harm, "%v is reconnected, and %v starts", cutOff, forgets)
-	lift()
-	t.must(forgets.Start())
-	time.Sleep(t.between(3*time.Second, 5*time.Second))
-	t.startLeaving(doubtful(forgets), remembers)
-	t.hold()
+	c.reunite(history.Harm{Cut: []history.Pair{{t.victim.Addr, c.cutOff.Addr}}})
 }
 
-// damageDisk spoils one file. If the node never comes across the damage, it could lie in wait until
-// another disk is lost too, which no promise covers. So the disk is replaced in the end.
-func damageDisk(t *turn) {
-	t.kill(t.victim)
-	path, size := t.pickFile(t.victim.DataDir)
-	if t.dice.IntN(3) == 0 {
-		length := t.dice.Int64N(size)
-		t.note(down(t.victim), "cutting %s from %d to %d bytes", path, size, length)
-		t.must(shell.Run("truncate", "-s", strconv.FormatInt(length, 10), path))
-	} else {
-		for range oneOf(t, 1, 8) {
-			t.flipBit(path, t.dice.Int64N(size))
-		}
-	}
-	t.startLeaving(doubtful(t.victim), t.victim)
-	t.hold()
-	t.awaitWhole()
-	t.note(doubtful(t.victim), "%v has had time to spread the damage", t.victim)
-	emptyDisk(t)
+// A corner is the worst moment for the victim's disk to go wrong: one peer has missed some writes,
+// and the only other one that remembers them is down.
+type corner struct {
+	*turn
+	cutOff, remembers *cluster.Node
+	lift              func()
 }
 
-var digits = regexp.MustCompile(`[0-9]+`)
-
-// pickFile gives each kind of file the same chance, however many there are of it.
-func (t *turn) pickFile(dir string) (path string, size int64) {
-	listing, err := shell.Pipe("", "find", dir, "-type", "f", "-size", "+0c", "-printf", `%s %p\n`)
-	t.must(err)
-	kinds := map[string][]string{}
-	for line := range strings.Lines(listing) {
-		kind := digits.ReplaceAllString(filepath.Base(line), "")
-		kinds[kind] = append(kinds[kind], line)
-	}
-	lines := kinds[oneOf(t, slices.Sorted(maps.Keys(kinds))...)]
-	length, path, _ := strings.Cut(strings.TrimSpace(oneOf(t, lines...)), " ")
-	size, err = strconv.ParseInt(length, 10, 64)
-	t.must(err)
-	return path, size
+func (t *turn) cutOffAnother() *corner {
+	others := t.others()
+	c := &corner{turn: t, cutOff: others[0], remembers: others[1]}
+	t.note(doubtful(c.cutOff), "cutting off %v", c.cutOff)
+	c.lift = t.apply(bothWays(others[:1], t.Cluster.Members), network.Rule{LossPercent: 100})
+	return c
 }
 
-func (t *turn) flipBit(path string, offset int64) {
-	t.note(down(t.victim), "flipping a bit of byte %d in %s", offset, path)
-	old, err := shell.Pipe("", "dd", "if="+path, "bs=1", "count=1", fmt.Sprint("skip=", offset))
-	t.must(err)
-	flipped := []byte{old[0] ^ 1<<t.dice.IntN(8)}
-	_, err = shell.Pipe(string(flipped), "dd", "of="+path, "bs=1", "conv=notrunc,fsync", fmt.Sprint("seek=", offset))
-	t.must(err)
+func (c *corner) killTheOtherTwo() history.Harm {
+	time.Sleep(time.Second)
+	c.hold()
+	c.note(doubtful(c.cutOff, c.victim, c.remembers), "killing %v and %v", c.remembers, c.victim)
+	c.remembers.Kill()
+	c.victim.Kill()
+	harm := down(c.cutOff, c.victim, c.remembers)
+	c.note(harm, "killed both")
+	return harm
+}
+
+// reunite leaves the victim alone with the peer that was cut off, and only then brings the other back.
+func (c *corner) reunite(harm history.Harm) {
+	harm.Down, harm.Doubtful = []string{c.remembers.Addr}, []string{c.victim.Addr}
+	c.note(harm, "%v is reconnected, and %v starts", c.cutOff, c.victim)
+	c.lift()
+	c.must(c.victim.Start())
+	time.Sleep(c.between(3*time.Second, 5*time.Second))
+	c.startLeaving(doubtful(c.victim), c.remembers)
+	c.hold()
 }
 
 // cloneNode starts a copy of a running node's data on the spare machine. It must not get in.
@@ -168,6 +143,10 @@ func cloneNode(t *turn) {
 	clone.Kill()
 	clone.MayExit(false)
 	t.wipe(clone)
+	clone.NewSuspicion() // It had cause.
+	if suspicion := t.victim.NewSuspicion(); suspicion != "" {
+		t.Load.Lapse(fmt.Sprintf("its clone made %v suspect an honest disk: %s", t.victim, suspicion))
+	}
 }
 
 // copyData copies a node's directory as of one moment. The pause counts as harm of its own.
@@ -176,11 +155,7 @@ func (t *turn) copyData(node *cluster.Node) (backup string) {
 	copying := t.newTurn(t.name, node)
 	copying.note(doubtful(node), "pausing %v to copy its files", node)
 	node.Pause()
-	t.must(shell.Run("rm", "-rf", backup))
-	// A thread may finish one last rename or delete after the rest have stopped.
-	if shell.Run("cp", "-a", node.DataDir, backup) != nil {
-		t.must(shell.Script([]string{"rm", "-rf", backup}, []string{"cp", "-a", node.DataDir, backup}))
-	}
+	t.must(shell.Script([]string{"rm", "-rf", backup}, []string{"cp", "-a", node.DataDir, backup}))
 	node.Signal(syscall.SIGCONT)
 	copying.note(history.Harm{}, "copied")
 	return backup

@@ -99,6 +99,7 @@ func (n *Nemesis) strike(faults ...Fault) error {
 				fault.run(t)
 				t.awaitWhole()
 				t.note(history.Harm{}, "every shard is whole")
+				t.victim.NewSuspicion() // It had cause.
 			})
 		})
 	}

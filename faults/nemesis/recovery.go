@@ -43,6 +43,11 @@ func (t *turn) recover() {
 		return ""
 	})
 	time.Sleep(t.between(0, time.Second))
+	for _, node := range t.Cluster.Members {
+		if suspicion := node.NewSuspicion(); suspicion != "" {
+			t.Load.Lapse(fmt.Sprintf("%v suspected an honest disk: %s", node, suspicion))
+		}
+	}
 }
 
 // reviveMembers restarts nodes that stopped unasked. The record has their exits already.

@@ -23,6 +23,13 @@ const (
 	manyShards = 256              // Far more than there are busy rooms, so most can idle.
 )
 
+const nodeConfig = `memory = "256 MiB"
+log_cap = "%d MiB"
+request_id_window = "%v"
+dead_after = "%v"
+scrub_interval = "20s"
+`
+
 // A round is one cluster's life.
 type round struct {
 	*campaign
@@ -74,8 +81,7 @@ func (r *round) chooseShape(dir string) {
 	nodes, shards, logMiB := []int{3, 3, 4, 5}[r.dice.IntN(4)], []int{4, 12, 32, manyShards}[r.dice.IntN(4)], 8<<r.dice.IntN(2)
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: shards, Rigged: r.network != nil,
-		Config: fmt.Sprintf("memory = \"256 MiB\"\nlog_cap = \"%d MiB\"\nrequest_id_window = %q\ndead_after = %q\n",
-			logMiB, idWindow, nemesis.DeadAfter),
+		Config: fmt.Sprintf(nodeConfig, logMiB, idWindow, nemesis.DeadAfter),
 	}
 }
 
