@@ -156,7 +156,8 @@ impl Sim {
             match self.host(**node).and_then(|host| host.shard_report(shard)) {
                 None => Some("a replica is missing"),
                 Some(replica)
-                    if BTreeSet::from_iter(&replica.voters) != target
+                    if replica.voters.len() != target.len()
+                        || BTreeSet::from_iter(&replica.voters) != target
                         || !replica.learners.is_empty() =>
                 {
                     Some("its members are not the map's")
