@@ -15,6 +15,7 @@ use super::budget::Budget;
 use crate::format::frame::{
     Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Want,
 };
+use crate::peers::Peers;
 use crate::report::CatchUpReport;
 use crate::{Config, Identity, Map};
 
@@ -51,6 +52,8 @@ struct Sender {
     want: Option<Want>,
     /// On the awake clock.
     wanted_at: Moment,
+    /// When it last had a want, or was not there to say so.
+    excused_at: Moment,
     /// A sender sends one snapshot at a time.
     staging: Option<Staged>,
 }
@@ -152,12 +155,22 @@ impl Intake {
         kept.map(drop)
     }
 
-    pub fn on_beat(&mut self, awake: Moment, beat_interval: Duration, strained: bool) {
-        for sender in self.senders.values_mut() {
+    pub fn on_beat(
+        &mut self,
+        awake: Moment,
+        beat_interval: Duration,
+        strained: bool,
+        peers: &Peers,
+    ) {
+        for (&peer, sender) in &mut self.senders {
+            // A sender that was paused carries on where it stopped, so its snapshot must be kept.
+            if sender.want.is_some() || peers.up(peer).is_none() {
+                sender.excused_at = awake;
+            }
             sender
                 .want
                 .take_if(|_| sender.wanted_at + WANT_LIFETIME.max(3 * beat_interval) <= awake);
-            let stale = sender.staging.take_if(|_| sender.wanted_at + STAGING_LIFETIME <= awake);
+            let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
             self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
         }
         if self.is_active() {

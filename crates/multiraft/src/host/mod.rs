@@ -219,7 +219,8 @@ impl Host {
         let counters = self.counters();
         let is_catching_up = self.intake.is_active() || self.is_feeding();
         self.vitals.traffic.sample(now, counters, is_catching_up);
-        self.intake.on_beat(awake, self.config.beat_interval, self.vitals.traffic.strained);
+        let strained = self.vitals.traffic.strained;
+        self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
         if (counters.cached_bytes as usize) < self.config.entry_cache_bytes * 3 / 4 {
             let wider = self.entry_window_bytes * 5 / 4 + 1;
             self.entry_window_bytes = wider.min(self.config.entry_cache_bytes);

@@ -253,3 +253,23 @@ fn a_backlog_that_arrives_all_at_once_fits_in_a_small_log() {
         pauses.iter().for_each(|pause| sim.heal(pause));
     });
 }
+
+#[test]
+fn a_snapshot_that_a_shard_depends_on_outlasts_a_long_pause_of_its_sender() {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.catch_up_bytes_per_s = Some(1 << 20);
+    tell(shape, |sim| {
+        let [sender, third, receiver] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(receiver));
+        (0..150).for_each(|_| append(sim, ROOM, &"x".repeat(2000)));
+        sim.heal(&absence);
+        let has_begun =
+            |sim: &mut Sim| sim.host(receiver).unwrap().counters().catch_up_bytes_received > 50_000;
+        assert!(sim.run_until(ms(1), secs(5), has_begun));
+        let pause = sim.inject(Fault::Pause(sender));
+        sim.inject(Fault::Kill(third));
+        sim.run_for(secs(6));
+        sim.heal(&pause);
+        assert!(sim.expect_progress());
+    });
+}
