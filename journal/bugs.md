@@ -11,3 +11,23 @@
 | With `strict_rejoin` on every node, the peer whose return convicted an old disk then waited for that disk for ever | The simulator | `disks::strict_rejoin_makes_a_rollback_safe_without_a_witness` |
 | One flipped bit in the kind of a manifest record made RocksDB spin for ever while opening, so the damage was never reported | Flipping bits at 500 places in each of the engine's files | `rocks_damage::a_manifest_record_that_looks_recycled_does_not_hang_the_open` |
 | A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones` |
+| Raft never ended the probing of a follower in an idle group, so it counted as under-replicated for ever and was never handed leadership | Simulator | `regressions::an_idle_shard_goes_home_to_a_node_that_missed_no_write` |
+| Raft dropped an append that began below the commit index. A catch-up that overlapped an earlier one never finished | Simulator, a story | `consensus::tests::an_append_that_overlaps_the_commit_index_still_adds_its_new_entries` |
+| A leader that had forgotten the terms of old entries scanned the log for a follower without end | Simulator | None that fails without the fix. A few seeds in 3,000 did |
+| With one slow clock and one replica away, a record was dated in the past and trimmed before its maximum age. So was one written just after a pause | Simulator | `regressions::a_slow_clock_does_not_have_a_record_trimmed_before_its_age` |
+| A leader whose engine hung in a read never handed over, because it first waited to apply | Simulator | `regressions::a_leader_whose_engine_hangs_in_a_read_is_replaced` |
+| A leader with a hung disk and nobody to hand over to kept leading | Simulator | `regressions::a_hung_leader_resigns_when_it_has_nobody_to_hand_over_to` |
+| A leader that only read, or refused writes behind a hung checkpoint, never saw its disk stall | Simulator | `regressions::a_leader_that_only_reads_notices_that_its_disk_has_hung` |
+| Founders that learnt a newer map before their first sync never made their replicas, and the shard had no majority | Simulator | `regressions::founders_that_crash_before_their_first_sync_still_found_their_replicas`, and `seat::tests::the_map_only_moves_forward` in `control` |
+| Any real vote request made a leader stand down, as it did not find itself among its peers. A pre-vote that sat out a pause raised the term | Simulator | `regressions::a_node_paused_at_any_moment_of_an_election_returns_without_another` |
+| A request to take over that sat out a pause deposed the leader that had sent it | Simulator | `regressions::a_node_paused_at_any_moment_of_a_handover_returns_without_an_election` |
+| A rebuilt node that became leader never removed the member that its old disk had been | Simulator | `regressions::a_rebuilt_node_that_leads_removes_its_former_life` |
+| A drained voter and one that the map no longer wanted passed leadership back and forth for ever | Simulator | `regressions::a_shard_moves_even_when_the_only_voter_that_stays_is_drained` |
+| Unwanted voters passed leadership around for ever in a joint configuration | Simulator | `regressions::a_move_ends_when_its_target_changes_during_the_joint_step` |
+| A leader that had slept through a move ignored the new member that needed its vote | Simulator | `regressions::a_leader_that_slept_through_a_move_votes_for_a_member_that_it_never_knew` |
+| A removed replica stayed for ever if it believed that it led, or was made by a late snapshot from a leader since removed | Simulator | None. Two seeds in 30,000 |
+| A voter began a rival campaign in the middle of an election, when a returning node asked for a pre-vote | Simulator | None. One seed in 30,000 |
+| A shard shed for load went straight home again, every few seconds | Simulator, a story | `failover::a_node_that_leads_two_hot_shards_sheds_one_and_it_stays_away` |
+| A small log overran its cap when a leader's backlog arrived in one turn | Simulator | `regressions::a_backlog_that_arrives_all_at_once_fits_in_a_small_log` |
+| A small log overran its cap with the votes of a node that was waiting for a checkpoint | Simulator | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |
+| A receiver dropped half a snapshot while its sender was paused. The sender finished it for nothing, and the shard stalled for 10 s | Simulator | `regressions::a_snapshot_that_a_shard_depends_on_outlasts_a_long_pause_of_its_sender` |
