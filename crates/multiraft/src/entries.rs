@@ -14,6 +14,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use flotilla_types::BatchNo;
+use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
 use smallvec::{SmallVec, smallvec};
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
@@ -133,6 +134,16 @@ impl Entries {
     /// Where a scan of the shared log must start to find every entry from `index` on.
     pub fn locate(&self, index: u64) -> Option<BatchNo> {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)
+    }
+
+    /// The oldest entry is the next to be applied or evicted, and often the only one.
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        match (reach, self.cached.front()) {
+            (Reach::Near, _) => prefetch_end(self.cached.as_slices().0),
+            (Reach::Far, Some(oldest)) => prefetch(&oldest.data[..oldest.data.len().min(256)]),
+            (Reach::Far, None) => {}
+        }
     }
 
     pub fn push(&mut self, entry: Entry) {

@@ -4,11 +4,12 @@
 //! events, sorts them by shard, and visits each of those replicas once.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use bytes::Bytes;
 use flotilla_shard::{Shard, Slot};
 use flotilla_types::codec::Decoder;
+use flotilla_types::prefetch::{Reach, prefetch};
 use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 use smallvec::SmallVec;
 
@@ -20,7 +21,7 @@ use crate::format::message::{Body, Message};
 use crate::format::record::Saved;
 use crate::membership::Membership;
 use crate::outbox::Outbox;
-use crate::replica::{Event, Footprint, Replica, answer_absent};
+use crate::replica::{Event, Footprint, ReadDesk, Replica, answer_absent};
 use crate::report::Counters;
 use crate::{Channel, Map};
 
@@ -28,13 +29,15 @@ use crate::{Channel, Map};
 const TIMER_GRID_MICROS: u64 = 5000;
 /// Replicas that one turn saves or releases, so that a checkpoint never makes a long turn.
 const CHECKPOINT_STRIDE: usize = 64;
+/// Replicas whose memory is fetched together. More would push each other out of the cache.
+const PARTY: usize = 32;
 /// In `visits`, for a visit with no event.
 const NO_EVENT: u32 = u32::MAX;
 
 #[derive(Default)]
 #[repr(align(128))] // Keeps lanes off each other's cache lines.
 pub struct Lane {
-    seats: Map<ShardId, Box<Seat>>,
+    seats: Map<ShardId, (Box<Seat>, ReadDesk)>,
     graves: Map<ShardId, Grave>,
     births: Vec<Birth>,
     sections: Vec<(NodeId, Channel, Bytes)>,
@@ -43,7 +46,7 @@ pub struct Lane {
     visits: Vec<(ShardId, u32)>,
     /// Stale entries are left in, and skipped when they differ from the seat's `wake_at`.
     timers: BinaryHeap<Reverse<(Moment, ShardId)>>,
-    awaiting_sync: VecDeque<(BatchNo, ShardId)>,
+    awaiting_sync: BinaryHeap<Reverse<(BatchNo, ShardId)>>,
     scratch: Scratch,
     pub changes: LaneChanges,
     pub out: Outbox,
@@ -52,6 +55,7 @@ pub struct Lane {
 struct Seat {
     replica: Replica,
     wake_at: Moment,
+    awaited_sync: Option<BatchNo>,
     footprint: Footprint,
     /// It has changed since it was last saved, and `changes` knows.
     unsaved: bool,
@@ -90,8 +94,8 @@ impl Lane {
         let footprint = replica.footprint();
         account(&mut self.out.counters, Footprint::default(), footprint);
         self.out.counters.replicas += 1;
-        self.seats
-            .insert(shard, Box::new(Seat { replica, wake_at: Moment::NEVER, footprint, unsaved }));
+        let seat = Seat { replica, wake_at: Moment::NEVER, awaited_sync: None, footprint, unsaved };
+        self.seats.insert(shard, (Box::new(seat), ReadDesk::Closed));
         self.visits.push((shard, NO_EVENT));
         self.changes.note(shard, unsaved);
     }
@@ -106,15 +110,17 @@ impl Lane {
     }
 
     pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
-        self.seats.get(&shard).map(|seat| &seat.replica)
+        self.seats.get(&shard).map(|(seat, _)| &seat.replica)
     }
 
     pub fn replica_mut(&mut self, shard: ShardId) -> Option<&mut Replica> {
-        self.seats.get_mut(&shard).map(|seat| &mut seat.replica)
+        let (seat, desk) = self.seats.get_mut(&shard)?;
+        *desk = ReadDesk::Closed;
+        Some(&mut seat.replica)
     }
 
     pub fn replicas(&self) -> impl Iterator<Item = (ShardId, &Replica)> {
-        self.seats.iter().map(|(&shard, seat)| (shard, &seat.replica))
+        self.seats.iter().map(|(&shard, (seat, _))| (shard, &seat.replica))
     }
 
     /// When [`Self::run`] next has something to do. `Moment(0)` if it has now.
@@ -135,8 +141,10 @@ impl Lane {
     }
 
     pub fn on_synced(&mut self, synced: BatchNo) {
-        while let Some((_, shard)) = self.awaiting_sync.pop_front_if(|(batch, _)| *batch <= synced)
+        while let Some(&Reverse((_, shard))) =
+            self.awaiting_sync.peek().filter(|it| it.0.0 <= synced)
         {
+            self.awaiting_sync.pop();
             self.visits.push((shard, NO_EVENT));
         }
     }
@@ -152,14 +160,31 @@ impl Lane {
         }
         let mut visits = std::mem::take(&mut self.visits);
         visits.sort_unstable();
-        for visit in visits.chunk_by(|a, b| a.0 == b.0) {
-            self.visit(visit[0].0, visit.iter().map(|&(_, event)| event), env);
+        let mut by_shard = visits.chunk_by(|a, b| a.0 == b.0);
+        loop {
+            let party: SmallVec<[_; PARTY]> = by_shard.by_ref().take(PARTY).collect();
+            if party.is_empty() {
+                break;
+            }
+            self.prefetch(party.iter().map(|visit| visit[0].0));
+            for visit in party {
+                self.visit(visit[0].0, visit.iter().map(|&(_, event)| event), env);
+            }
         }
         visits.clear();
         self.visits = visits;
         self.events.clear();
         self.events.shrink_to(512);
         self.continue_checkpoint();
+    }
+
+    fn prefetch(&self, shards: impl Iterator<Item = ShardId>) {
+        let seats = shards.filter_map(|shard| Some(&*self.seats.get(&shard)?.0));
+        let seats: SmallVec<[&Seat; PARTY]> = seats.collect();
+        seats.iter().for_each(|&seat| prefetch(seat));
+        for reach in [Reach::Near, Reach::Far] {
+            seats.iter().for_each(|seat| seat.replica.prefetch(reach));
+        }
     }
 
     fn decode_sections(&mut self, me: NodeId) {
@@ -171,7 +196,12 @@ impl Lane {
                     self.out.counters.bad_frames += 1;
                     break;
                 };
-                self.push(shard, Event::Message(message, channel));
+                let is_about_reads =
+                    matches!(message.body, Body::Confirm { .. } | Body::Confirmed { .. });
+                let seat = is_about_reads.then(|| self.seats.get(&shard)).flatten();
+                if !seat.is_some_and(|(_, desk)| desk.deal_with(shard, &message, &mut self.out)) {
+                    self.push(shard, Event::Message(message, channel));
+                }
             }
         }
         self.sections = sections;
@@ -180,7 +210,8 @@ impl Lane {
     fn fire_timers(&mut self, now: Moment) {
         while let Some(&Reverse((moment, shard))) = self.timers.peek().filter(|it| it.0.0 <= now) {
             self.timers.pop();
-            if let Some(seat) = self.seats.get_mut(&shard).filter(|seat| seat.wake_at == moment) {
+            if let Some((seat, _)) = self.seats.get_mut(&shard).filter(|it| it.0.wake_at == moment)
+            {
                 seat.wake_at = Moment::NEVER;
                 self.visits.push((shard, NO_EVENT));
             }
@@ -190,7 +221,7 @@ impl Lane {
     fn visit(&mut self, shard: ShardId, events: impl Iterator<Item = u32>, env: &Env) {
         let events = events.filter_map(|index| self.events.get_mut(index as usize)?.take());
         let out = &mut self.out;
-        let Some(seat) = self.seats.get_mut(&shard) else {
+        let Some((seat, desk)) = self.seats.get_mut(&shard) else {
             return events.for_each(|event| turn_away(shard, event, env, out));
         };
         let replica = &mut seat.replica;
@@ -205,9 +236,11 @@ impl Lane {
             seat.unsaved = true;
             self.changes.note(shard, true);
         }
-        if replica.awaits_sync_of(env.log.current) {
-            self.awaiting_sync.push_back((env.log.current, shard));
+        if let Some(batch) = replica.awaited_sync().filter(|&it| Some(it) != seat.awaited_sync) {
+            seat.awaited_sync = Some(batch);
+            self.awaiting_sync.push(Reverse((batch, shard)));
         }
+        *desk = replica.read_desk();
         let wake_at = match replica.wake_at(env.now) {
             soon if soon <= env.now => env.now,
             later => {
@@ -266,7 +299,7 @@ impl Lane {
     }
 
     fn unseat(&mut self, shard: ShardId, env: &Env) -> Option<Replica> {
-        let Seat { mut replica, footprint, .. } = *self.seats.remove(&shard)?;
+        let Seat { mut replica, footprint, .. } = *self.seats.remove(&shard)?.0;
         replica.close(env, &mut self.out);
         account(&mut self.out.counters, footprint, Footprint::default());
         self.out.counters.replicas -= 1;
@@ -294,7 +327,7 @@ impl Lane {
     }
 
     fn save(&mut self, shard: ShardId) {
-        if let Some(seat) = self.seats.get_mut(&shard) {
+        if let Some((seat, _)) = self.seats.get_mut(&shard) {
             let frozen = seat.replica.state().freeze();
             self.changes.saved(shard, seat.replica.save(), frozen);
             let footprint = seat.replica.footprint();

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use flotilla_types::WallTime;
+use flotilla_types::prefetch::{Reach, prefetch};
 
 use crate::buffer::{Buffer, Entry, Overlay};
 use crate::header::Header;
@@ -68,6 +69,19 @@ impl Shard {
     /// Whether it holds no memory besides its own few bytes.
     pub fn is_idle(&self) -> bool {
         self.memory.is_none() && self.fetched.is_none()
+    }
+
+    /// Gets ready for a write or a read that is about to come.
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        let Some(memory) = self.memory.as_deref() else { return };
+        match reach {
+            Reach::Near => prefetch(memory),
+            Reach::Far => {
+                memory.ids.prefetch();
+                memory.active.prefetch();
+            }
+        }
     }
 
     /// The memory that the next freeze will hand over. Zero only if it will hand over nothing.

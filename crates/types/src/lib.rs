@@ -4,6 +4,7 @@ pub mod codec;
 mod error;
 mod ids;
 pub mod limits;
+pub mod prefetch;
 mod read;
 mod time;
 mod write;

@@ -10,6 +10,7 @@ use std::cell::Cell;
 use std::sync::LazyLock;
 
 use bytes::Bytes;
+use flotilla_types::prefetch::{Reach, prefetch};
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{Progress, ProgressState, Raft, RaftState, StateRole};
 use smallvec::SmallVec;
@@ -50,9 +51,12 @@ pub struct Follower {
     pub paused: bool,
 }
 
-/// Space for Raft's outgoing messages, lent to each replica in turn so that it stays in the cache.
+/// Space for what Raft produces, lent to each replica in turn so that it stays in the cache.
 #[derive(Default)]
-pub struct Scratch(Vec<eraftpb::Message>);
+pub struct Scratch {
+    messages: Vec<eraftpb::Message>,
+    entries: Vec<eraftpb::Entry>,
+}
 
 impl Consensus {
     pub fn new(
@@ -129,6 +133,16 @@ impl Consensus {
 
     pub fn entries(&self) -> &Entries {
         &self.raft.store().entries
+    }
+
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        self.entries().prefetch(reach);
+        if self.raft.state == StateRole::Leader && reach == Reach::Near {
+            self.raft.prs().iter().for_each(|(_, progress)| prefetch(progress));
+            // Raft does not show where its voters are, so we can only read them early.
+            std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
+        }
     }
 
     pub fn step(&mut self, mut message: Message) {
@@ -237,9 +251,7 @@ impl Consensus {
         let raft::RaftLog { unstable, store, .. } = &mut self.raft.r.raft_log;
         let first = unstable.entries.first()?.index;
         store.entries.overwrite_from(first, log);
-        std::mem::take(&mut unstable.entries)
-            .into_iter()
-            .for_each(|entry| store.entries.push(from_raft(entry)));
+        unstable.entries.drain(..).for_each(|entry| store.entries.push(from_raft(entry)));
         (unstable.offset, unstable.entries_size) = (store.entries.last() + 1, 0);
         Some(first)
     }
@@ -263,7 +275,8 @@ impl Consensus {
     }
 
     pub fn swap_scratch(&mut self, scratch: &mut Scratch) {
-        std::mem::swap(&mut self.raft.msgs, &mut scratch.0);
+        std::mem::swap(&mut self.raft.msgs, &mut scratch.messages);
+        std::mem::swap(&mut self.raft.r.raft_log.unstable.entries, &mut scratch.entries);
     }
 
     pub fn take_messages(&mut self, replicated: u64) -> impl Iterator<Item = Message> {

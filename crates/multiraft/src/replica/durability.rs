@@ -125,10 +125,14 @@ impl Replica {
         (self.disk.last_batch, self.consensus.entries().applied())
     }
 
-    /// Only a leader acts on its own sync. A follower's acknowledgements are released by the link,
-    /// and it learns of the sync at its next visit.
-    pub fn awaits_sync_of(&self, batch: BatchNo) -> bool {
-        self.lead.is_some() && self.disk.last_batch == batch
+    /// The batch whose sync would commit something. Any other sync can wait to be noticed at the
+    /// next visit: a leader's usually ends before its followers answer, and a follower's
+    /// acknowledgements are released by the link.
+    pub fn awaited_sync(&self) -> Option<BatchNo> {
+        let &(batch, _) = self.disk.unsynced.first().filter(|_| self.lead.is_some())?;
+        let commit = self.consensus.commit();
+        let is_ahead = |id| id == self.id || self.consensus.follower(id).matched > commit;
+        self.membership.has_quorum(|voter| is_ahead(voter.id)).then_some(batch)
     }
 
     pub(super) fn has_synced_vote(&self, env: &Env) -> bool {

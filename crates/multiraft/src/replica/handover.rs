@@ -90,6 +90,9 @@ impl Replica {
 
     fn forced_successor(&self, env: &Env) -> Option<ReplicaId> {
         let misplaced = self.lead.as_ref().is_some_and(|lead| lead.misplaced);
+        if !misplaced && !env.health.is_unfit() {
+            return None;
+        }
         let target = env.target(self.shard);
         // A voter that the map no longer wants would hand it straight back to one that it does.
         let would_keep_it = |member: &Member| {

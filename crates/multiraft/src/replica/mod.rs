@@ -23,11 +23,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_shard::{Command, Fetched, Read, Shard, Slot, View};
+use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
 use flotilla_types::{Moment, Query, ShardId};
 
 use self::durability::Durability;
 use self::election::Election;
 use self::leadership::Leadership;
+pub use self::reads::ReadDesk;
 use self::rejoin::Rejoin;
 use self::requests::Waiting;
 pub use self::scrub::Digested;
@@ -115,6 +117,24 @@ impl Replica {
             waiting: Waiting::default(),
             rejoin: None,
             scrub: None,
+        }
+    }
+
+    /// Gets ready for a visit.
+    #[inline]
+    pub fn prefetch(&self, reach: Reach) {
+        self.consensus.prefetch(reach);
+        self.state.prefetch(reach);
+        match (reach, self.lead.as_deref()) {
+            (Reach::Near, Some(lead)) => {
+                prefetch(lead);
+                self.waiting.prefetch();
+            }
+            (Reach::Far, Some(lead)) => {
+                prefetch_end(lead.proposals.as_slices().0);
+                lead.reads.prefetch();
+            }
+            (_, None) => {}
         }
     }
 

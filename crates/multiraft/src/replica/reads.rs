@@ -9,6 +9,7 @@
 use std::collections::VecDeque;
 
 use flotilla_shard::Read;
+use flotilla_types::prefetch::{prefetch, prefetch_end};
 use flotilla_types::{Error, Moment, Query, ShardId};
 use smallvec::SmallVec;
 
@@ -31,6 +32,41 @@ pub struct Reads {
     confirmed: SmallVec<[(ReplicaId, u64); 2]>,
 }
 
+/// As much of a replica as it takes to deal with most messages about reads. Its lane keeps this at
+/// hand, so that those messages need no visit.
+#[derive(Clone, Copy)]
+pub enum ReadDesk {
+    /// Every message needs a visit.
+    Closed,
+    Following {
+        serial: u32,
+        leader: ReplicaId,
+        term: u64,
+    },
+    LeadingWithNoReads,
+}
+
+impl ReadDesk {
+    /// Returns whether `message` has been dealt with.
+    ///
+    /// The desk dates from the last visit. A vote that the replica casts later in this turn comes
+    /// after the confirmation, just as if the message had been its first event.
+    #[inline]
+    pub fn deal_with(self, shard: ShardId, message: &Message, out: &mut Outbox) -> bool {
+        match (self, &message.body) {
+            (ReadDesk::Following { serial, leader, term }, &Body::Confirm { round })
+                if (serial, leader, term) == (message.to.serial, message.from, message.term) =>
+            {
+                out.send(Route::Now, shard, &message.reply(term, Body::Confirmed { round }));
+                true
+            }
+            // The slower follower's answer. Any later read will wait for a later round.
+            (ReadDesk::LeadingWithNoReads, Body::Confirmed { .. }) => true,
+            _ => false,
+        }
+    }
+}
+
 struct PendingRead {
     ticket: Ticket,
     query: Query,
@@ -48,6 +84,11 @@ impl Reads {
         }
         let (round, index) = (self.round + 1, u64::MAX);
         self.pending.push_back(PendingRead { ticket, query, deadline, round, index });
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.pending.front().map_or_else(|| prefetch_end(self.pending.as_slices().0), prefetch);
     }
 
     /// Returns whether any reads remain.
@@ -86,6 +127,18 @@ impl Reads {
 }
 
 impl Replica {
+    pub fn read_desk(&self) -> ReadDesk {
+        match (&self.lead, self.consensus.leader()) {
+            (Some(lead), _) if lead.reads.pending.is_empty() => ReadDesk::LeadingWithNoReads,
+            (None, Some(leader))
+                if self.rejoin.is_none() && !self.membership.has_removed(leader) =>
+            {
+                ReadDesk::Following { serial: self.id.serial, leader, term: self.consensus.term() }
+            }
+            _ => ReadDesk::Closed,
+        }
+    }
+
     pub(super) fn serve_reads(&mut self, env: &Env, out: &mut Outbox) {
         let reads = &mut self.lead.as_mut().expect("called only on a leader").reads;
         let Some(newest) = reads.pending.back() else { return };

@@ -73,6 +73,11 @@ impl Waiting {
         self.queue.iter_mut().for_each(|(_, since)| *since = now);
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        flotilla_types::prefetch::prefetch_end(self.queue.as_slices().0);
+    }
+
     pub fn parked_until(&self) -> Moment {
         self.queue.front().map_or(Moment::NEVER, |&(_, since)| since + PARK_TIME)
     }

@@ -14,6 +14,7 @@ use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
 use flotilla_types::codec::Encode;
+use flotilla_types::prefetch::prefetch;
 use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table};
 
@@ -61,6 +62,13 @@ impl Buffer {
 
     pub fn bytes(&self) -> usize {
         self.full_bytes + self.open.len() + self.index.len() * size_of::<Indexed>()
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.open.prefetch();
+        // A small index fits in a line or two. In a large one this is the wrong line, but cheap.
+        self.index.get_bucket(self.index.num_buckets() - 1).inspect(|&it| prefetch(it));
     }
 
     /// Stores an item with its version, or a record with its time.

@@ -45,6 +45,11 @@ impl Page {
         self.bytes.len()
     }
 
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        flotilla_types::prefetch::prefetch_end(&self.bytes);
+    }
+
     pub(super) fn reserve(&mut self, bytes: usize) {
         self.bytes.reserve(bytes);
     }

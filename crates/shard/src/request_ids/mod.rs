@@ -67,6 +67,11 @@ impl RecentIds {
         self.open.reserve(ids);
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        self.open.prefetch();
+    }
+
     pub fn buffered_bytes(&self) -> usize {
         self.open.bytes() + self.closed_bytes
     }

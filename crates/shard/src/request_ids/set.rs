@@ -38,6 +38,11 @@ impl IdSet {
         entries * size_of::<(RequestId, u64)>() + self.details.len()
     }
 
+    #[inline]
+    pub fn prefetch(&self) {
+        flotilla_types::prefetch::prefetch_end(&self.sorted);
+    }
+
     /// When the oldest and the newest were made.
     pub fn span(&self) -> Option<(WallTime, WallTime)> {
         let (first, last) = (self.sorted.first()?.0, self.sorted.last()?.0);

@@ -1,0 +1,41 @@
+//! Hints that memory is about to be used.
+//!
+//! With tens of thousands of shards, each one's state has left the cache before its next write.
+//! Fetching many shards' state at once costs little more than fetching one's.
+
+const CACHE_LINE: usize = 64;
+
+/// What to fetch. Each step reads only what the one before it has fetched, to learn the addresses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// What a value points to.
+    Near,
+    /// What that points to in turn.
+    Far,
+}
+
+/// Starts loading all of `value` into the cache, and does not wait.
+#[inline(always)]
+pub fn prefetch<T: ?Sized>(value: &T) {
+    let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    (0..length).step_by(CACHE_LINE).for_each(|offset| line(start.wrapping_add(offset)));
+    line(start.wrapping_add(length.saturating_sub(1)));
+}
+
+/// Starts loading the end of `items`, and the space where the next will go.
+#[inline(always)]
+pub fn prefetch_end<T>(items: &[T]) {
+    let end = items.as_ptr_range().end.cast::<u8>();
+    [end.wrapping_sub(1), end.wrapping_add(CACHE_LINE - 1)].into_iter().for_each(line);
+}
+
+#[inline(always)]
+#[allow(unsafe_code, unused_variables)]
+fn line(address: *const u8) {
+    // SAFETY: a prefetch reads nothing and cannot fault, whatever the address.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
+        _mm_prefetch::<_MM_HINT_T0>(address.cast());
+    }
+}
