@@ -34,6 +34,8 @@ impl From<Error> for v1::Error {
             Error::FutureRequestId => Reason::FutureRequestId,
             Error::NotACounter => Reason::NotACounter,
             Error::CounterOverflow => Reason::CounterOverflow,
+            Error::Unauthenticated => Reason::Unauthenticated,
+            Error::Denied => Reason::Denied,
             Error::Interrupted => Reason::Interrupted,
             Error::ExpiredRequestId => Reason::ExpiredRequestId,
         };
@@ -60,6 +62,8 @@ impl From<v1::Error> for Error {
             Reason::FutureRequestId => Error::FutureRequestId,
             Reason::NotACounter => Error::NotACounter,
             Reason::CounterOverflow => Error::CounterOverflow,
+            Reason::Unauthenticated => Error::Unauthenticated,
+            Reason::Denied => Error::Denied,
             Reason::Interrupted => Error::Interrupted,
             Reason::ExpiredRequestId => Error::ExpiredRequestId,
             // A reason from a newer node: the outcome is all that can be relied on.
@@ -100,6 +104,8 @@ fn code(error: &Error) -> Code {
         Error::Invalid(_) | Error::FutureRequestId => Code::InvalidArgument,
         Error::GuardFailed { .. } | Error::NotACounter => Code::FailedPrecondition,
         Error::CounterOverflow => Code::OutOfRange,
+        Error::Unauthenticated => Code::Unauthenticated,
+        Error::Denied => Code::PermissionDenied,
         Error::ExpiredRequestId => Code::Unknown,
     }
 }
@@ -124,6 +130,8 @@ mod tests {
             GuardFailed { guard: 0, version: None },
             NotACounter,
             CounterOverflow,
+            Unauthenticated,
+            Denied,
             Interrupted,
             ExpiredRequestId,
         ] {

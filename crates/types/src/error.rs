@@ -26,6 +26,10 @@ pub enum Error {
     NotACounter,
     #[error("not applied: the counter would overflow")]
     CounterOverflow,
+    #[error("not applied: the cluster needs TLS, and a token or client certificate that it knows")]
+    Unauthenticated,
+    #[error("not applied: permission denied; the user's role or prefixes do not allow this")]
+    Denied,
     #[error("outcome unknown: the write was interrupted; retry with the same request id")]
     Interrupted,
     #[error("outcome unknown: the request id is too old for the shard to remember")]
