@@ -1,0 +1,174 @@
+//! TLS 1.3 settings, and what a certificate proves.
+//!
+//! One authority signs for nodes and clients. A node's certificate differs in two ways, and needs
+//! both: it may serve, and it has the DNS name [`NODE_NAME`]. Sessions are never resumed, so every
+//! connection is judged by the files as they are now.
+
+use std::io;
+use std::sync::Arc;
+
+use rustls::crypto::CryptoProvider;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsStream;
+use tokio_util::either::Either;
+use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+
+use crate::Session;
+use crate::files::{File, SetupError};
+
+/// In every node's certificate, and in no client's.
+pub const NODE_NAME: &str = "node.flotilla.internal";
+
+/// The protocols that a connection to a node's main port can ask for.
+pub const GRPC: &[u8] = b"h2";
+pub const LINK: &[u8] = b"flotilla-link";
+
+/// A connection, plain or encrypted.
+pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
+
+/// Whether an encrypted connection has asked to be a link between nodes.
+pub fn is_link(stream: &Stream) -> bool {
+    matches!(stream, Either::Right(tls) if tls.get_ref().1.alpn_protocol() == Some(LINK))
+}
+
+/// Takes a connection off the async runtime. The session may hold bytes that have not been read.
+pub fn into_parts(stream: Stream) -> io::Result<(std::net::TcpStream, Option<Box<Session>>)> {
+    let (socket, session) = match stream {
+        Either::Left(socket) => return Ok((socket.into_std()?, None)),
+        Either::Right(tls) => match *tls {
+            TlsStream::Client(tls) => widen(tls.into_inner()),
+            TlsStream::Server(tls) => widen(tls.into_inner()),
+        },
+    };
+    Ok((socket.into_std()?, Some(Box::new(session))))
+}
+
+fn widen((socket, session): (TcpStream, impl Into<Session>)) -> (TcpStream, Session) {
+    (socket, session.into())
+}
+
+/// What the other end of a connection has proved.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Peer {
+    /// It did not use TLS, so not even a token is accepted from it.
+    Plaintext,
+    Anonymous,
+    Client(String),
+    Node,
+}
+
+impl Peer {
+    /// `certificate` must have been verified.
+    pub(crate) fn of(certificate: &CertificateDer) -> Peer {
+        let Ok((_, certificate)) = X509Certificate::from_der(certificate) else {
+            return Peer::Anonymous;
+        };
+        let usage = certificate.extended_key_usage().ok().flatten();
+        let names = certificate.subject_alternative_name().ok().flatten();
+        let node_name = GeneralName::DNSName(NODE_NAME);
+        if usage.is_some_and(|usage| usage.value.server_auth)
+            && names.is_some_and(|names| names.value.general_names.contains(&node_name))
+        {
+            return Peer::Node;
+        }
+        let name = certificate.subject().iter_common_name().next();
+        let name = name.and_then(|name| name.as_str().ok());
+        name.map_or(Peer::Anonymous, |name| Peer::Client(name.into()))
+    }
+}
+
+/// `identity` is a certificate and its key.
+pub fn client_config(
+    ca: &File,
+    identity: Option<(&File, &File)>,
+) -> Result<ClientConfig, SetupError> {
+    let builder = ClientConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has TLS 1.3")
+        .with_root_certificates(roots(ca)?);
+    let mut config = match identity {
+        None => builder.with_no_client_auth(),
+        Some((certificate, key)) => builder
+            .with_client_auth_cert(certificates(certificate)?, private_key(key)?)
+            .map_err(|error| mismatch(key, error))?,
+    };
+    config.resumption = rustls::client::Resumption::disabled();
+    Ok(config)
+}
+
+/// Refuses a certificate that other nodes would refuse.
+pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig, SetupError> {
+    // A client may have a token instead of a certificate.
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots(ca)?.into(), provider())
+        .allow_unauthenticated()
+        .build()
+        .map_err(|error| ca.error(error))?;
+    let chain = certificates(node)?;
+    let verified = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
+    verified.map_err(|error| node.error(format!("other nodes would not trust it ({error})")))?;
+    if Peer::of(&chain[0]) != Peer::Node {
+        return Err(node.error("not a node's certificate; make one with `flotilla cert node`"));
+    }
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .expect("the provider has TLS 1.3")
+        .with_client_cert_verifier(verifier)
+        .with_single_cert(chain, private_key(key)?)
+        .map_err(|error| mismatch(key, error))?;
+    config.send_tls13_tickets = 0;
+    Ok(config)
+}
+
+#[expect(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn roots(ca: &File) -> Result<RootCertStore, SetupError> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(ca)? {
+        roots.add(certificate).map_err(|error| ca.error(error))?;
+    }
+    Ok(roots)
+}
+
+/// At least one.
+fn certificates(file: &File) -> Result<Vec<CertificateDer<'static>>, SetupError> {
+    let all: Result<Vec<_>, _> = CertificateDer::pem_slice_iter(file.text.as_bytes()).collect();
+    all.ok().filter(|all| !all.is_empty()).ok_or_else(|| file.error("not a certificate in PEM"))
+}
+
+fn private_key(file: &File) -> Result<PrivateKeyDer<'static>, SetupError> {
+    PrivateKeyDer::from_pem_slice(file.text.as_bytes())
+        .map_err(|_| file.error("not a private key in PEM"))
+}
+
+fn mismatch(key: &File, error: rustls::Error) -> SetupError {
+    key.error(format!("not usable with its certificate ({error})"))
+}
+
+#[cfg(test)]
+mod tests {
+    use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+
+    use super::*;
+
+    #[test]
+    fn only_a_certificate_with_both_marks_is_a_nodes() {
+        let is_node = |name: &str, usages: &[_]| {
+            let mut params = rcgen::CertificateParams::new([name.to_owned()]).unwrap();
+            params.distinguished_name.push(rcgen::DnType::CommonName, NODE_NAME);
+            params.extended_key_usages = usages.to_vec();
+            let key = rcgen::KeyPair::generate().unwrap();
+            Peer::of(params.self_signed(&key).unwrap().der()) == Peer::Node
+        };
+        assert!(is_node(NODE_NAME, &[ServerAuth, ClientAuth]));
+        assert!(!is_node(NODE_NAME, &[ClientAuth]));
+        assert!(!is_node(NODE_NAME, &[]));
+        assert!(!is_node("*.flotilla.internal", &[ServerAuth, ClientAuth]));
+    }
+}
