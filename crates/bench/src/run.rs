@@ -168,13 +168,13 @@ impl Bench {
 
     /// What the nodes spent over the measured part of the run, and how many cores we used.
     async fn measure_cpu(&self, start: Instant) -> (Option<Servers>, f64) {
-        let Settings { warmup, duration, metrics, .. } = &self.0.settings;
+        let Settings { warmup, duration, metrics, client, .. } = &self.0.settings;
         let own_cpu =
             || Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         sleep_until((start + *warmup).into()).await;
-        let (own_before, before) = (own_cpu(), Scrape::take(metrics).await);
+        let (own_before, before) = (own_cpu(), Scrape::take(&client.dialer, metrics).await);
         sleep_until((start + *warmup + *duration).into()).await;
-        let (own_after, after) = (own_cpu(), Scrape::take(metrics).await);
+        let (own_after, after) = (own_cpu(), Scrape::take(&client.dialer, metrics).await);
         (
             Servers::between(&before, &after, *duration),
             (own_after - own_before).div_duration_f64(*duration),

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::time::Duration;
 
+use flotilla_security::Dialer;
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -20,17 +21,20 @@ type Metrics = HashMap<String, f64>;
 pub struct Scrape(Vec<Option<Metrics>>);
 
 impl Scrape {
-    pub async fn take(addrs: &[String]) -> Scrape {
+    pub async fn take(dialer: &Dialer, addrs: &[String]) -> Scrape {
         let scrape = async |addr: &String| {
-            Some(parse(&timeout(SCRAPE_TIMEOUT, get(addr)).await.ok()?.ok()?))
+            Some(parse(&timeout(SCRAPE_TIMEOUT, get(dialer, addr)).await.ok()?.ok()?))
         };
         Scrape(join_all(addrs.iter().map(scrape)).await)
     }
 }
 
-async fn get(addr: &str) -> io::Result<String> {
-    let mut stream = TcpStream::connect(addr).await?;
-    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").await?;
+async fn get(dialer: &Dialer, addr: &str) -> io::Result<String> {
+    let mut stream = dialer.open_http(TcpStream::connect(addr).await?).await?;
+    let header = dialer.authorization().map(|value| format!("authorization: {value}\r\n"));
+    let request = format!("GET /metrics HTTP/1.0\r\n{}\r\n", header.unwrap_or_default());
+    stream.write_all(request.as_bytes()).await?;
+    stream.flush().await?;
     let mut response = String::new();
     stream.take(MOST_BYTES).read_to_string(&mut response).await?;
     Ok(response)

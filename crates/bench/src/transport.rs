@@ -4,11 +4,11 @@ use flotilla_client::{Completion, Options, Pipeline, Request, Response, Routes};
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{call, reply};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
+use flotilla_security::Channel;
 use flotilla_types::{Error, NodeId};
 use foldhash::HashMap;
 use tokio::task::JoinSet;
 use tonic::Status;
-use tonic::transport::Channel;
 
 /// Beyond this many in flight, a unary call fails as `Overloaded`.
 const MOST_UNARY_CALLS: usize = 16_384;
@@ -25,7 +25,8 @@ impl<T: Send + 'static> Transport<T> {
         }
         let mut stubs = HashMap::default();
         for (node, addr) in routes.nodes() {
-            let channel = options.endpoint(addr)?.timeout(options.timeout).connect_lazy();
+            let channel =
+                options.dialer.connect_lazy(options.endpoint(addr)?.timeout(options.timeout));
             stubs.insert(
                 node,
                 StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES),

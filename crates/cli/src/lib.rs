@@ -1,6 +1,7 @@
 //! The commands of the `flotilla` binary, and what they share.
 
 pub mod commands;
+mod credentials;
 pub mod exit;
 mod options;
 

@@ -39,6 +39,9 @@ enum Command {
     Decommission(commands::retire::Args),
     /// Bring back shards that have lost their majority for good; may lose writes
     Recover(commands::recover::Args),
+    /// Make the certificates, users and tokens of a secured cluster
+    #[command(subcommand, after_help = commands::cert::EXAMPLE)]
+    Cert(commands::cert::Command),
     /// Verify and print a stopped node's log
     Inspect(commands::inspect::Args),
     /// Put a cluster under load, check its answers and measure it
@@ -60,6 +63,7 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Resume(args) => block_on(commands::retire::run(Action::Resume, args)),
         Command::Recover(args) => block_on(commands::recover::run(args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
+        Command::Cert(command) => commands::cert::run(command),
         Command::Inspect(args) => commands::inspect::run(args),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Node(args) => commands::node::run(args),

@@ -3,7 +3,9 @@
 use std::io::Write;
 use std::time::{Duration, Instant};
 
-use flotilla_client::{Client, Options, Routes};
+use flotilla_client::{Client, Dialer, Options, Routes};
+
+use crate::credentials::Credentials;
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None, next_help_heading = "Client options")]
@@ -20,11 +22,18 @@ pub struct ClientOptions {
     /// Print the result as JSON
     #[arg(long)]
     pub json: bool,
+
+    #[command(flatten)]
+    credentials: Credentials,
 }
 
 impl ClientOptions {
+    pub fn dialer(&self) -> Dialer {
+        self.credentials.0.clone()
+    }
+
     pub fn client_options(&self) -> Options {
-        Options { timeout: self.timeout, ..Options::default() }
+        Options { timeout: self.timeout, dialer: self.dialer(), ..Options::default() }
     }
 
     /// A client whose calls may take what connecting has left of the timeout.
@@ -36,7 +45,7 @@ impl ClientOptions {
     }
 
     pub fn admin(&self) -> flotilla_control::Admin {
-        flotilla_control::Admin::new(self.addr.clone(), self.timeout)
+        flotilla_control::Admin::new(self.addr.clone(), self.timeout).with_dialer(self.dialer())
     }
 
     /// Prints a result on stdout: `value` as one line of JSON under `--json`, and otherwise `text`.

@@ -6,6 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_proto::v1::{RoutesReply, StreamReply};
 use flotilla_proto::{MAX_MESSAGE_BYTES, metadata};
+use flotilla_security::Dialer;
 use flotilla_types::{ClusterId, NodeId};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
@@ -49,6 +50,7 @@ pub struct Connection {
     pub node: NodeId,
     pub cluster: ClusterId,
     pub endpoint: Endpoint,
+    pub dialer: Dialer,
     pub events: mpsc::Sender<Event>,
     /// Cuts the pause before the next dial short.
     pub wanted: Arc<Notify>,
@@ -73,7 +75,7 @@ impl Connection {
     async fn relay(&self, failures: &mut u32) -> Option<()> {
         let (requests, queue) = mpsc::channel(SEND_QUEUE);
         requests.try_send(StreamRequest::default()).ok()?;
-        let channel = self.endpoint.connect().await.ok()?;
+        let channel = self.dialer.connect(self.endpoint.clone()).await.ok()?;
         let mut store = Grpc::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         store.ready().await.ok()?;
         let request = metadata::pinned(ReceiverStream::new(queue), self.cluster);

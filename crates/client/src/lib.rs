@@ -13,6 +13,8 @@
 //! # }
 //! ```
 //!
+//! For a secured cluster, set [`Options::dialer`].
+//!
 //! [`Client`] has one method for each operation. Beneath it is a [`Pipeline`], which a program that
 //! makes hundreds of thousands of calls a second can drive itself.
 //!
@@ -32,6 +34,7 @@ mod routes;
 
 pub use client::Client;
 pub use flotilla_proto::{Request, Response};
+pub use flotilla_security::{Dialer, SetupError, Token};
 pub use flotilla_types::{
     Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, Query, Record, RequestId,
     ScanPage, Write, Written,

@@ -7,11 +7,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_security::{Channel, Dialer};
 use flotilla_types::NodeId;
 use tokio::sync::{Notify, mpsc, watch};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
 use crate::calls::{Calls, Place, Tag};
 use crate::connection::{Connection, GIVE_UP_AFTER, StreamRequest};
@@ -29,6 +30,7 @@ const MESSAGE_BYTES: usize = 256 << 10;
 pub struct Link {
     node: NodeId,
     endpoint: Endpoint,
+    dialer: Dialer,
     task: JoinHandle<()>,
     wanted: Arc<Notify>,
     stream: Option<mpsc::Sender<StreamRequest>>,
@@ -58,6 +60,7 @@ impl Link {
         Link {
             node: connection.node,
             endpoint: connection.endpoint.clone(),
+            dialer: connection.dialer.clone(),
             wanted: connection.wanted.clone(),
             task: tokio::spawn(connection.run()),
             stream: None,
@@ -124,7 +127,10 @@ impl Link {
         let (channel, alive) = self.followers.get_or_insert_with(|| {
             // This connection can die alone, unseen by the pings on the other.
             let endpoint = self.endpoint.clone().http2_keep_alive_interval(IDLE_PING_AFTER);
-            (endpoint.keep_alive_timeout(GIVE_UP_AFTER).connect_lazy(), watch::Sender::new(()))
+            (
+                self.dialer.connect_lazy(endpoint.keep_alive_timeout(GIVE_UP_AFTER)),
+                watch::Sender::new(()),
+            )
         });
         Attachment { channel: channel.clone(), alive: alive.subscribe() }
     }

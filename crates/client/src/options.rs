@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_security::Dialer;
 use flotilla_types::ClusterId;
 use tonic::transport::Endpoint;
 
@@ -19,6 +20,8 @@ pub struct Options {
     pub max_pending_calls: usize,
     /// Likewise for the bytes in them.
     pub max_pending_bytes: usize,
+    /// TLS, and a token or certificate, for a secured cluster.
+    pub dialer: Dialer,
 }
 
 impl Default for Options {
@@ -30,12 +33,13 @@ impl Default for Options {
             keep_warm: false,
             max_pending_calls: 250_000,
             max_pending_bytes: 256 << 20,
+            dialer: Dialer::default(),
         }
     }
 }
 
 impl Options {
-    /// How to dial the node at `addr`, a `HOST:PORT`. Every connection is made through this.
+    /// How to dial the node at `addr`, a `HOST:PORT`. Every connection is `dialer`'s, to this.
     pub fn endpoint(&self, addr: &str) -> Result<Endpoint, tonic::transport::Error> {
         Ok(Endpoint::from_shared(format!("http://{addr}"))?
             .connect_timeout(Duration::from_secs(3))

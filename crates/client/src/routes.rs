@@ -10,6 +10,7 @@ use flotilla_proto::{MAX_MESSAGE_BYTES, ROUTE_WIDTH, metadata};
 use flotilla_types::{ClusterId, NodeId, ShardId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tonic::{Code, Status};
 
 use crate::Options;
 
@@ -35,7 +36,7 @@ pub struct Routes {
 }
 
 impl Routes {
-    /// Asks the nodes at `addrs` until one answers or the timeout passes.
+    /// Asks the nodes at `addrs` until one answers, all refuse our credentials, or time runs out.
     pub async fn discover(
         addrs: &[impl AsRef<str>],
         options: &Options,
@@ -43,7 +44,7 @@ impl Routes {
         let ask = async |addr: &str, pause: Duration| {
             sleep(pause).await;
             let reply = fetch(addr, options, 0).await?;
-            Routes::from_whole(reply).ok_or_else(|| "its routes are malformed".to_string())
+            Routes::from_whole(reply).ok_or_else(|| Status::internal("its routes are malformed"))
         };
         let attempt =
             |index: usize, pause| async move { (index, ask(addrs[index].as_ref(), pause).await) };
@@ -56,8 +57,12 @@ impl Routes {
                 Some((index, result)) = attempts.next() => match result {
                     Ok(routes) => return Ok(routes),
                     Err(why) => {
-                        cause = why;
-                        attempts.push(attempt(index, RETRY_PAUSE));
+                        cause = why.message().into();
+                        if why.code() != Code::Unauthenticated {
+                            attempts.push(attempt(index, RETRY_PAUSE));
+                        } else if attempts.is_empty() {
+                            break;
+                        }
                     }
                 },
                 () = sleep_until(deadline) => break,
@@ -136,20 +141,20 @@ pub(crate) async fn fetch(
     addr: &str,
     options: &Options,
     since_version: u64,
-) -> Result<RoutesReply, String> {
+) -> Result<RoutesReply, Status> {
     let message = RoutesRequest { since_version };
     let request = match options.cluster {
         Some(cluster) => metadata::pinned(message, cluster),
         None => tonic::Request::new(message),
     };
+    let unreachable = |error| Status::unavailable(root_cause(&error));
     let call = async {
-        let endpoint = options.endpoint(addr).map_err(|error| root_cause(&error))?;
-        let channel = endpoint.connect().await.map_err(|error| root_cause(&error))?;
+        let endpoint = options.endpoint(addr).map_err(unreachable)?;
+        let channel = options.dialer.connect(endpoint).await.map_err(unreachable)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let reply = store.routes(request).await.map_err(|status| status.message().to_string())?;
-        Ok(reply.into_inner())
+        Ok(store.routes(request).await?.into_inner())
     };
-    timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err("no answer".into()))
+    timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
 }
 
 fn root_cause(error: &dyn Error) -> String {

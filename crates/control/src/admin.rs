@@ -6,11 +6,11 @@ use bytes::Bytes;
 use flotilla_proto::v1;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_proto::v1::change_nodes_request::Action;
+use flotilla_security::{Channel, Dialer};
 use flotilla_types::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
-use tonic::transport::Channel;
 use tonic::{Response, Status};
 
 use crate::dial::{is_refusal, with_channel};
@@ -33,11 +33,17 @@ pub enum AdminError {
 pub struct Admin {
     addrs: Vec<String>,
     timeout: Duration,
+    dialer: Dialer,
 }
 
 impl Admin {
     pub fn new(addrs: Vec<String>, timeout: Duration) -> Admin {
-        Admin { addrs, timeout }
+        Admin { addrs, timeout, dialer: Dialer::default() }
+    }
+
+    /// For a secured cluster.
+    pub fn with_dialer(self, dialer: Dialer) -> Admin {
+        Admin { dialer, ..self }
     }
 
     pub async fn status(&self) -> Result<v1::ClusterStatus, AdminError> {
@@ -84,7 +90,8 @@ impl Admin {
                 },
                 () = sleep_until(next_ask), if !idle.is_empty() && asked.len() < ASK_AT_ONCE => {
                     let addr = idle.pop_front().expect("an address is idle");
-                    let answer = with_channel(addr, self.timeout, |channel| call(AdminClient::new(channel)));
+                    let call = |channel| call(AdminClient::new(channel));
+                    let answer = with_channel(&self.dialer, addr, self.timeout, call);
                     asked.push(async move { (answer.await, addr) });
                     next_ask = Instant::now() + HEDGE_AFTER;
                 }

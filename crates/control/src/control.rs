@@ -9,6 +9,7 @@ use flotilla_disk::Disk;
 use flotilla_placement::NodeState;
 use flotilla_proto::v1::admin_server::AdminServer;
 use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
+use flotilla_security::Dialer;
 use flotilla_types::{Life, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -30,6 +31,8 @@ pub struct Settings {
     pub rack: String,
     /// How long a neighbour may be silent before its replicas are rebuilt elsewhere.
     pub dead_after: Duration,
+    /// How to call other nodes.
+    pub dialer: Dialer,
 }
 
 /// Why the node cannot start, or must stop.

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
 use flotilla_types::{Error, NodeId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -46,7 +47,8 @@ impl Default for Inbox {
 
 /// Has the controller, wherever it is, make a change, and fetches the map that results.
 pub(crate) async fn submit<L>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
-    let (version, leader) = submit_to(&node.member().map, None, change).await?;
+    let (version, leader) =
+        submit_to(&node.settings.dialer, &node.member().map, None, change).await?;
     if version > node.member().map.version() {
         spread::fetch(node, &leader).await?;
     }
@@ -56,6 +58,7 @@ pub(crate) async fn submit<L>(node: &Shared<L>, change: Kind) -> Result<u64, Sta
 /// Offers a change to the nodes where `map` has the directory, and to `also`. Returns a version of
 /// the map that has the change, and the address of the node that made it.
 pub(crate) async fn submit_to(
+    dialer: &Dialer,
     map: &ClusterMap,
     also: Option<NodeId>,
     change: Kind,
@@ -67,8 +70,9 @@ pub(crate) async fn submit_to(
     let mut answers = FuturesUnordered::new();
     for seat in candidates.into_iter().filter_map(|id| map.node(id)) {
         let request = pinned(wire::Change { kind: Some(change.clone()) }, map.cluster());
-        let answer =
-            call(&seat.addr, SUBMIT_TIMEOUT, |mut peer| async move { peer.submit(request).await });
+        let answer = call(dialer, &seat.addr, SUBMIT_TIMEOUT, |mut peer| async move {
+            peer.submit(request).await
+        });
         answers.push(async move { (answer.await, seat) });
     }
     while let Some((answer, seat)) = answers.next().await {
@@ -137,7 +141,7 @@ async fn decide<L: LocalNode>(
     let head = catch_up(node).await?;
     let map = node.member().map;
     let survey = match changes.iter().any(|change| policy::needs_survey(&map, change)) {
-        true => Survey::take(&map).await,
+        true => Survey::take(&node.settings.dialer, &map).await,
         false => Survey::default(),
     };
     let decision = blocking(move || policy::decide(&map, &survey, changes)).await;

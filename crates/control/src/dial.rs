@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use flotilla_proto::MAX_MESSAGE_BYTES;
-use tonic::transport::{Channel, Endpoint};
+use flotilla_security::{Channel, Dialer};
+use tonic::transport::Endpoint;
 use tonic::{Code, Response, Status};
 
 use crate::wire::control_client::ControlClient;
@@ -13,15 +14,17 @@ pub(crate) const FAN_OUT: usize = 256;
 
 /// Calls the internal service of the node at `addr`.
 pub(crate) async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
+    dialer: &Dialer,
     addr: &str,
     timeout: Duration,
     call: impl FnOnce(ControlClient<Channel>) -> F,
 ) -> Result<T, Status> {
     let client = |channel| ControlClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-    with_channel(addr, timeout, |channel| call(client(channel))).await
+    with_channel(dialer, addr, timeout, |channel| call(client(channel))).await
 }
 
 pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Status>>>(
+    dialer: &Dialer,
     addr: &str,
     timeout: Duration,
     call: impl FnOnce(Channel) -> F,
@@ -29,7 +32,7 @@ pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Statu
     let attempt = async {
         let endpoint = Endpoint::from_shared(format!("http://{addr}"))
             .map_err(|_| Status::unavailable(format!("{addr} is not HOST:PORT")))?;
-        let channel = (endpoint.connect().await)
+        let channel = (dialer.connect(endpoint).await)
             .map_err(|error| Status::unavailable(format!("{addr}: {}", root_cause(&error))))?;
         call(channel).await.map(Response::into_inner)
     };
@@ -39,7 +42,11 @@ pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Statu
 
 /// Whether the node understood the call and said no, so that asking again is pointless.
 pub(crate) fn is_refusal(status: &Status) -> bool {
-    matches!(status.code(), Code::FailedPrecondition | Code::InvalidArgument)
+    use Code::*;
+    matches!(
+        status.code(),
+        FailedPrecondition | InvalidArgument | Unauthenticated | PermissionDenied
+    )
 }
 
 fn root_cause(mut error: &dyn std::error::Error) -> String {

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError, NodeInfo, NodeState};
+use flotilla_security::Dialer;
 use flotilla_types::{ClusterId, Life, NodeId};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -36,11 +37,13 @@ pub struct InitOptions {
     pub max_neighbours: usize,
     /// How long to wait for the nodes.
     pub timeout: Duration,
+    pub dialer: Dialer,
 }
 
 impl InitOptions {
     pub fn new(addrs: Vec<String>, shards: u32, timeout: Duration) -> InitOptions {
-        InitOptions { addrs, shards, nodes: 1, max_neighbours: DEFAULT_NEIGHBOURS, timeout }
+        let (max_neighbours, dialer) = (DEFAULT_NEIGHBOURS, Dialer::default());
+        InitOptions { addrs, shards, nodes: 1, max_neighbours, timeout, dialer }
     }
 }
 
@@ -59,6 +62,8 @@ pub enum InitError {
     AlreadyFounded { addr: String, cluster: ClusterId, shards: u32 },
     #[error("every --join address must answer before a cluster is founded: {0}")]
     Unreachable(String),
+    #[error("refused: {0}")]
+    Refused(String),
     #[error(
         "found only {found} of {wanted} nodes; check that the others name one of them in --join"
     )]
@@ -74,22 +79,24 @@ pub enum InitError {
 /// Founds a cluster on every node that can be found from `options.addrs`. Nodes are numbered in
 /// the order of their addresses.
 pub async fn init(options: &InitOptions) -> Result<Founded, InitError> {
-    let nodes = discover(options).await?;
+    let (nodes, dialer) = (discover(options).await?, &options.dialer);
     if let Some((addr, cluster)) =
         nodes.iter().find_map(|(addr, node)| Some((addr, membership(node)?)))
     {
-        return finish(&nodes, addr, cluster, options.shards).await;
+        return finish(dialer, &nodes, addr, cluster, options.shards).await;
     }
     let round = 1 + nodes.values().filter_map(promise).map(|b| b.round).max().unwrap_or(0);
     let map = draw_map(&nodes, options).await?;
     let ballot = wire::Ballot { round, cluster: map.cluster().0 };
     let proposal = &wire::Proposal { round, map: Bytes::from(map.encode()) };
     on_every(nodes.keys().cloned().collect(), |addr| async move {
-        call(&addr, WRITE_TIMEOUT, |mut node| async move { node.promise(proposal.clone()).await })
-            .await
+        call(dialer, &addr, WRITE_TIMEOUT, |mut node| async move {
+            node.promise(proposal.clone()).await
+        })
+        .await
     })
     .await?;
-    found(nodes.keys().cloned().collect(), ballot).await?;
+    found(dialer, nodes.keys().cloned().collect(), ballot).await?;
     Ok(Founded { cluster: map.cluster(), nodes: nodes.len() })
 }
 
@@ -109,9 +116,12 @@ async fn discover(options: &InitOptions) -> Result<Nodes, InitError> {
     let deadline = Instant::now() + options.timeout;
     loop {
         let started = Instant::now();
-        let (nodes, unanswered) = probe_all(&options.addrs).await;
+        let (nodes, unanswered) = probe_all(&options.dialer, &options.addrs).await;
         let problem = match unanswered {
             _ if nodes.values().any(|node| membership(node).is_some()) => return Ok(nodes),
+            Some(status) if is_refusal(&status) => {
+                return Err(InitError::Refused(status.message().into()));
+            }
             Some(status) => InitError::Unreachable(status.message().into()),
             None if nodes.len() >= options.nodes => return Ok(nodes),
             None => InitError::TooFewNodes { found: nodes.len(), wanted: options.nodes },
@@ -125,16 +135,18 @@ async fn discover(options: &InitOptions) -> Result<Nodes, InitError> {
 
 /// Returns the nodes that can be reached from `seeds`, and the failure of any that had to answer.
 /// A node that once asked for a cluster, and that nobody names, may have gone for good.
-async fn probe_all(seeds: &[String]) -> (Nodes, Option<Status>) {
+async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<Status>) {
     let (mut nodes, mut failures) = (Nodes::new(), BTreeMap::new());
     let mut required: BTreeSet<_> = seeds.iter().cloned().collect();
     let (mut seen, mut next) = (required.clone(), seeds.to_vec());
     while !next.is_empty() {
-        let probes = stream::iter(std::mem::take(&mut next)).map(|addr| async move {
-            let probe =
-                call(&addr, PROBE_TIMEOUT, |mut n| async move { n.probe(wire::Empty {}).await });
-            (probe.await, addr)
-        });
+        let probes =
+            stream::iter(std::mem::take(&mut next)).map(|addr| async move {
+                let probe = call(dialer, &addr, PROBE_TIMEOUT, |mut n| async move {
+                    n.probe(wire::Empty {}).await
+                });
+                (probe.await, addr)
+            });
         for (answer, addr) in probes.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await {
             match answer {
                 Ok(mut node) => {
@@ -175,6 +187,7 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
 
 /// Finishes the init that founded `cluster`, if it was the same as this one and left nodes out.
 async fn finish(
+    dialer: &Dialer,
     nodes: &Nodes,
     member: &str,
     cluster: wire::Founded,
@@ -192,13 +205,13 @@ async fn finish(
             shards: cluster.shards,
         });
     };
-    found(left_out.into_iter().map(|(addr, _)| addr).collect(), ballot).await?;
+    found(dialer, left_out.into_iter().map(|(addr, _)| addr).collect(), ballot).await?;
     Ok(Founded { cluster: id, nodes: nodes.len() })
 }
 
-async fn found(addrs: Vec<String>, ballot: wire::Ballot) -> Result<(), InitError> {
+async fn found(dialer: &Dialer, addrs: Vec<String>, ballot: wire::Ballot) -> Result<(), InitError> {
     on_every(addrs, |addr| async move {
-        call(&addr, WRITE_TIMEOUT, |mut node| async move { node.found(ballot).await }).await
+        call(dialer, &addr, WRITE_TIMEOUT, |mut node| async move { node.found(ballot).await }).await
     })
     .await
 }

@@ -51,7 +51,14 @@ fn others_to_join<L>(node: &Shared<L>) -> Vec<String> {
 
 async fn ask<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
     let me = node.describe();
-    let update = call(addr, ASK_TIMEOUT, |mut peer| async move { peer.join(me).await }).await?;
+    let update =
+        call(
+            &node.settings.dialer,
+            addr,
+            ASK_TIMEOUT,
+            |mut peer| async move { peer.join(me).await },
+        )
+        .await?;
     node.change_seat(move |seat| seat.join(ClusterMap::decode(&update.map)?)).await
 }
 
@@ -60,7 +67,7 @@ async fn ask<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
 async fn ask_a_fellow_founder<L>(node: &Shared<L>) -> Option<()> {
     let seat = node.seat.clone();
     let addr = blocking(move || seat.fellow_founder()).await?;
-    let map = spread::whole_map(&addr, ASK_TIMEOUT).await.ok()?;
+    let map = spread::whole_map(&node.settings.dialer, &addr, ASK_TIMEOUT).await.ok()?;
     map.node_at(&node.settings.advertise).filter(|seat| seat.life == node.life)?;
     node.change_seat(move |seat| seat.join(map)).await.ok()
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
 use flotilla_types::{NodeId, ShardId};
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,6 +28,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// What a recovery would do. Making one changes nothing.
 #[derive(Debug)]
 pub struct Recovery {
+    dialer: Dialer,
     map: ClusterMap,
     /// They will be removed from the cluster.
     pub lost: BTreeSet<NodeId>,
@@ -75,8 +77,12 @@ type Replicas = BTreeMap<NodeId, wire::ShardReport>;
 impl Recovery {
     /// Works out which shards cannot go on without the `lost` nodes, or without disks that have
     /// been replaced by empty ones.
-    pub async fn plan(addrs: &[String], lost: BTreeSet<NodeId>) -> Result<Recovery, RecoverError> {
-        let (map, survey) = newest_map(addrs).await?;
+    pub async fn plan(
+        dialer: &Dialer,
+        addrs: &[String],
+        lost: BTreeSet<NodeId>,
+    ) -> Result<Recovery, RecoverError> {
+        let (map, survey) = newest_map(dialer, addrs).await?;
         for &node in &lost {
             map.node(node).ok_or(RecoverError::UnknownNode(node))?;
             if survey.is_up(node) || survey.is_heard_by_a_neighbour(node) {
@@ -85,8 +91,14 @@ impl Recovery {
         }
         let leaders = survey.leaders();
         let leaderless = map.shards().filter(|shard| !leaders.contains_key(shard)).collect();
-        let replicas = find_replicas(&map, &survey, leaderless).await?;
-        let mut recovery = Recovery { map, lost, rescues: Vec::new(), waiting: Vec::new() };
+        let replicas = find_replicas(dialer, &map, &survey, leaderless).await?;
+        let mut recovery = Recovery {
+            dialer: dialer.clone(),
+            map,
+            lost,
+            rescues: Vec::new(),
+            waiting: Vec::new(),
+        };
         replicas.iter().for_each(|(&shard, replicas)| recovery.judge(shard, replicas, &survey));
         match recovery.waiting.last() {
             Some((ShardId::DIRECTORY, nodes)) => {
@@ -135,7 +147,9 @@ impl Recovery {
         let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
         let rescuer = directory.first().map(|rescue| rescue.node);
         let deadline = Instant::now() + patience;
-        while let Err(status) = controller::submit_to(&self.map, rescuer, lost.clone()).await {
+        while let Err(status) =
+            controller::submit_to(&self.dialer, &self.map, rescuer, lost.clone()).await
+        {
             if Instant::now() >= deadline {
                 return Err(status.into());
             }
@@ -151,7 +165,7 @@ impl Recovery {
         // The survivors are handed the newest map, so that they have shut the lost nodes out.
         let addrs: Vec<_> =
             rescues.iter().take(3).map(|rescue| addr(&self.map, rescue.node).into()).collect();
-        let (map, _) = newest_map(&addrs).await?;
+        let (map, _) = newest_map(&self.dialer, &addrs).await?;
         let blank = wire::RescueOrder { map: Bytes::from(map.encode()), ..Default::default() };
         let mut orders = BTreeMap::new();
         for rescue in rescues {
@@ -162,14 +176,16 @@ impl Recovery {
         }
         let sent = stream::iter(orders).map(|(node, order)| {
             let order = pinned(order, map.cluster());
-            call(addr(&map, node), CALL_TIMEOUT, |mut node| async move { node.rescue(order).await })
+            call(&self.dialer, addr(&map, node), CALL_TIMEOUT, |mut node| async move {
+                node.rescue(order).await
+            })
         });
         sent.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await?;
 
         let deadline = Instant::now() + patience;
         loop {
             sleep(RETRY_PAUSE).await;
-            let leaders = Survey::take(&map).await.leaders();
+            let leaders = Survey::take(&self.dialer, &map).await.leaders();
             match rescues.iter().filter(|rescue| !leaders.contains_key(&rescue.shard)).count() {
                 0 => return Ok(()),
                 left if Instant::now() >= deadline => {
@@ -188,17 +204,18 @@ fn addr(map: &ClusterMap, node: NodeId) -> &str {
 }
 
 /// The newest map that any node has, and a survey of its nodes.
-async fn newest_map(addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
+async fn newest_map(dialer: &Dialer, addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
     if addrs.is_empty() {
         return Err(Status::invalid_argument("no address was given"));
     }
     let (mut map, _) =
-        select_ok(addrs.iter().map(|addr| Box::pin(spread::whole_map(addr, CALL_TIMEOUT)))).await?;
+        select_ok(addrs.iter().map(|addr| Box::pin(spread::whole_map(dialer, addr, CALL_TIMEOUT))))
+            .await?;
     loop {
-        let survey = Survey::take(&map).await;
+        let survey = Survey::take(dialer, &map).await;
         match survey.reports.iter().max_by_key(|(_, report)| report.map_version) {
             Some((&node, report)) if report.map_version > map.version() => {
-                map = spread::whole_map(addr(&map, node), CALL_TIMEOUT).await?;
+                map = spread::whole_map(dialer, addr(&map, node), CALL_TIMEOUT).await?;
             }
             Some(_) => return Ok((map, survey)),
             None => return Err(Status::unavailable("no node answers at its advertised address")),
@@ -208,19 +225,19 @@ async fn newest_map(addrs: &[String]) -> Result<(ClusterMap, Survey), Status> {
 
 /// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
 async fn find_replicas(
+    dialer: &Dialer,
     map: &ClusterMap,
     survey: &Survey,
     shards: Vec<ShardId>,
 ) -> Result<BTreeMap<ShardId, Replicas>, Status> {
     let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
-    let asks =
-        stream::iter(survey.reports.keys()).map(|&node| {
-            let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
-            let ask = call(addr(map, node), CALL_TIMEOUT, |mut n| async move {
-                n.report_shards(request).await
-            });
-            async move { Ok::<_, Status>((node, ask.await?.reports)) }
+    let asks = stream::iter(survey.reports.keys()).map(|&node| {
+        let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
+        let ask = call(dialer, addr(map, node), CALL_TIMEOUT, |mut n| async move {
+            n.report_shards(request).await
         });
+        async move { Ok::<_, Status>((node, ask.await?.reports)) }
+    });
     let mut found: BTreeMap<_, _> =
         shards.into_iter().map(|shard| (shard, Replicas::new())).collect();
     for (node, reports) in asks.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await? {
@@ -248,7 +265,13 @@ mod tests {
             )
         };
         let lost = lost.iter().copied().map(NodeId).collect();
-        let mut recovery = Recovery { map: map(1, 3), lost, rescues: vec![], waiting: vec![] };
+        let mut recovery = Recovery {
+            dialer: Dialer::default(),
+            map: map(1, 3),
+            lost,
+            rescues: vec![],
+            waiting: vec![],
+        };
         recovery.judge(ShardId(0), &replicas.iter().map(report).collect(), &survey);
         recovery
     }

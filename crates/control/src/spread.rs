@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeState};
 use flotilla_proto::metadata::pinned;
+use flotilla_security::Dialer;
 use flotilla_types::{NodeId, ShardId};
 use futures::future::join_all;
 use rand::seq::IteratorRandom;
@@ -84,8 +85,10 @@ pub(crate) async fn fetch<L>(node: &Shared<L>, addr: &str) -> Result<(), Status>
 async fn fetch_since<L>(node: &Shared<L>, addr: &str, version: u64) -> Result<(), Status> {
     let Membership { node: me, map } = node.member();
     let request = pinned(wire::FetchMapRequest { node: me.0, version }, map.cluster());
-    let update =
-        call(addr, FETCH_TIMEOUT, |mut peer| async move { peer.fetch_map(request).await }).await?;
+    let update = call(&node.settings.dialer, addr, FETCH_TIMEOUT, |mut peer| async move {
+        peer.fetch_map(request).await
+    })
+    .await?;
     if update == wire::MapUpdate::default() {
         return Ok(());
     }
@@ -102,10 +105,15 @@ async fn fetch_since<L>(node: &Shared<L>, addr: &str, version: u64) -> Result<()
 }
 
 /// For a caller that has no map.
-pub(crate) async fn whole_map(addr: &str, patience: Duration) -> Result<ClusterMap, Status> {
+pub(crate) async fn whole_map(
+    dialer: &Dialer,
+    addr: &str,
+    patience: Duration,
+) -> Result<ClusterMap, Status> {
     let request = wire::FetchMapRequest::default();
     let update =
-        call(addr, patience, |mut node| async move { node.fetch_map(request).await }).await?;
+        call(dialer, addr, patience, |mut node| async move { node.fetch_map(request).await })
+            .await?;
     ClusterMap::decode(&update.map).map_err(|error| Status::internal(error.to_string()))
 }
 

@@ -8,6 +8,7 @@ use flotilla_multiraft::Report;
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
 use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
+use flotilla_security::Dialer;
 use flotilla_types::{NodeId, ShardId};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
@@ -25,20 +26,22 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
-    pub async fn take(map: &ClusterMap) -> Survey {
+    pub async fn take(dialer: &Dialer, map: &ClusterMap) -> Survey {
         let patience = PATIENCE + PATIENCE_PER_NODE * map.nodes().len() as u32;
-        let asks: Vec<_> = (present(map))
-            .map(|seat| async move {
-                let request = pinned(wire::Empty {}, map.cluster());
-                let report =
-                    call(&seat.addr, patience, |mut n| async move { n.report(request).await });
-                report
-                    .await
-                    .ok()
-                    .filter(|report| report.id == seat.id.0)
-                    .map(|report| (seat.id, report))
-            })
-            .collect();
+        let asks: Vec<_> =
+            (present(map))
+                .map(|seat| async move {
+                    let request = pinned(wire::Empty {}, map.cluster());
+                    let report = call(dialer, &seat.addr, patience, |mut n| async move {
+                        n.report(request).await
+                    });
+                    report
+                        .await
+                        .ok()
+                        .filter(|report| report.id == seat.id.0)
+                        .map(|report| (seat.id, report))
+                })
+                .collect();
         let answers: Vec<_> = stream::iter(asks).buffer_unordered(FAN_OUT).collect().await;
         Survey { reports: answers.into_iter().flatten().collect() }
     }
@@ -172,14 +175,19 @@ pub(crate) async fn own_shard_reports(
 
 /// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the
 /// search ends early only when a second node agrees.
-pub(crate) async fn locate(map: &ClusterMap, shard: ShardId) -> v1::Location {
+pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) -> v1::Location {
     let target = map.replicas(shard);
     let holders: BTreeSet<_> = target.iter().chain(map.previous_replicas(shard)).collect();
     let mut asks = FuturesUnordered::new();
     for seat in holders.into_iter().filter_map(|&id| map.node(id)) {
         let request = pinned(wire::Shards { ids: vec![shard.0] }, map.cluster());
         let report =
-            call(&seat.addr, PATIENCE, |mut n| async move { n.report_shards(request).await });
+            call(
+                dialer,
+                &seat.addr,
+                PATIENCE,
+                |mut n| async move { n.report_shards(request).await },
+            );
         asks.push(async move {
             (seat.id.0, report.await.unwrap_or_default().reports.pop().unwrap_or_default())
         });

@@ -76,8 +76,9 @@ async fn report_silence<L: LocalNode>(node: &Shared<L>) {
 /// A neighbour may be silent because it is dead, has lost its disk, or takes this node for removed.
 async fn mind_silent<L: LocalNode>(node: &Shared<L>, seat: &NodeInfo, silent_for: Duration) {
     let invitation = wire::Invitation { addr: node.settings.advertise.clone() };
-    let invite =
-        call(&seat.addr, LOOK_EVERY, |mut peer| async move { peer.invite(invitation).await });
+    let invite = call(&node.settings.dialer, &seat.addr, LOOK_EVERY, |mut peer| async move {
+        peer.invite(invitation).await
+    });
     if invite.await.is_ok() {
         spread::ask_if_removed(node, &seat.addr).await;
     }

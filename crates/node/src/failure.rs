@@ -23,9 +23,12 @@ pub enum Failure {
     #[error("cannot listen on {0}: {1}")]
     Listen(String, io::Error),
     #[error(
-        "anyone who can reach {0} could read and change all data. Listen on loopback, or pass --insecure"
+        "anyone who can reach {0} could read and change all data. Secure the node with --certs \
+         (see `flotilla cert`), listen on loopback, or pass --insecure"
     )]
     Exposed(SocketAddr),
+    #[error("cannot use {0}")]
+    Certificates(#[from] flotilla_security::SetupError),
     #[error("other nodes cannot dial {0}. Say where they can reach this one, with --advertise")]
     Unreachable(SocketAddr),
     #[error(transparent)]

@@ -6,9 +6,12 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use flotilla_security::Security;
 use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
 
 use crate::front::Front;
+use crate::security;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -18,6 +21,13 @@ pub fn router(registry: Registry, front: Arc<Front>) -> Router {
         .route("/metrics", get(move || metrics(registry)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))
+}
+
+pub async fn serve(socket: TcpListener, router: Router, security: Option<Arc<Security>>) {
+    match security {
+        Some(security) => security::serve_http(socket, router, security).await,
+        None => _ = axum::serve(socket, router).await,
+    }
 }
 
 async fn metrics(registry: Arc<Registry>) -> impl IntoResponse {

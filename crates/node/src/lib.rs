@@ -26,6 +26,7 @@ mod metrics;
 mod node;
 mod process;
 mod rebirth;
+mod security;
 mod workers;
 
 pub use config::{Config, ConfigError};

@@ -5,6 +5,8 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use flotilla_security::{Peer, Port, Security, Stream, is_link};
+use futures::future::Either;
 use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -13,13 +15,14 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tonic::service::Routes;
-use tonic::transport::server::Connected;
+use tonic::transport::server::{Connected, TcpConnectInfo};
 
 use crate::admission::{Admission, Share};
 use crate::link::{self, Connector, HandshakeError};
+use crate::security::Caller;
 
-/// How long a new connection may stay silent.
-const FIRST_BYTE: Duration = Duration::from_secs(10);
+/// How long a new connection may take to show what it is.
+pub const OPENING: Duration = Duration::from_secs(10);
 /// Room for all of a large cluster's nodes or clients to connect at once.
 const BACKLOG: u32 = 4096;
 
@@ -38,6 +41,13 @@ pub struct Listener {
     /// Asks clients to finish their calls and go.
     pub closing: CancellationToken,
     pub clients: TaskTracker,
+    pub security: Option<Arc<Security>>,
+}
+
+enum Arrival {
+    /// With a caller whose every request is checked, if the node is secured.
+    Client(Stream, Option<Caller>),
+    Node(Stream),
 }
 
 impl Listener {
@@ -63,28 +73,53 @@ impl Listener {
 
     async fn serve(&self, stream: TcpStream) -> Result<(), HandshakeError> {
         stream.set_nodelay(true)?;
-        let mut first = [0];
-        tokio::time::timeout(FIRST_BYTE, stream.peek(&mut first))
-            .await
-            .map_err(io::Error::from)??;
-        if first[0] != link::MAGIC[0] {
-            let served = self.clients.track_future(self.serve_client(stream)).await;
-            return served.map_err(|error| io::Error::other(error).into());
-        }
-        match self.connector.get() {
-            Some(connector) => connector.accept(stream).await,
-            None => Ok(()),
+        let addresses = stream.connect_info();
+        let arrival = tokio::time::timeout(OPENING, self.sort(stream)).await;
+        match arrival.map_err(io::Error::from)?? {
+            Arrival::Client(stream, caller) => {
+                let serving = self.serve_client(stream, addresses, caller);
+                let served = self.clients.track_future(serving).await;
+                served.map_err(|error| io::Error::other(error).into())
+            }
+            Arrival::Node(stream) => match self.connector.get() {
+                Some(connector) => connector.accept(stream).await,
+                None => Ok(()),
+            },
         }
     }
 
-    async fn serve_client(&self, stream: TcpStream) -> hyper::Result<()> {
-        let (share, addresses) =
-            (Arc::new(Share::new(self.admission.clone())), stream.connect_info());
+    async fn sort(&self, socket: TcpStream) -> io::Result<Arrival> {
+        let Some(security) = self.security.clone() else {
+            let mut first = [0];
+            socket.peek(&mut first).await?;
+            return Ok(match first[0] == link::MAGIC[0] {
+                true => Arrival::Node(Stream::Left(socket)),
+                false => Arrival::Client(Stream::Left(socket), None),
+            });
+        };
+        let (stream, peer) = security.accept(socket, Port::Main).await?;
+        match (is_link(&stream), peer) {
+            (true, Peer::Node) => Ok(Arrival::Node(stream)),
+            (true, _) => Err(io::Error::other("a link needs a node's certificate")),
+            (false, peer) => Ok(Arrival::Client(stream, Some(Caller { security, peer }))),
+        }
+    }
+
+    async fn serve_client(
+        &self,
+        stream: Stream,
+        addresses: TcpConnectInfo,
+        caller: Option<Caller>,
+    ) -> hyper::Result<()> {
+        let share = Arc::new(Share::new(self.admission.clone()));
         let routes = TowerToHyperService::new(self.routes.clone());
         let service = service_fn(move |mut request| {
             request.extensions_mut().insert(share.clone());
             request.extensions_mut().insert(addresses.clone());
-            routes.call(request)
+            match &caller {
+                None => Either::Left(routes.call(request)),
+                Some(caller) => Either::Right(caller.grpc(request, &routes)),
+            }
         });
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 
 use flotilla_control::{Control, Membership, Settings};
 use flotilla_multiraft::{Host, Identity, Input, Recovery};
+use flotilla_security::{Dialer, Security};
 use flotilla_shard::{Engine, RocksEngine, RocksOptions};
 use flotilla_wal::Wal;
 use flotilla_witness::StampFiles;
@@ -31,7 +32,7 @@ use crate::listener::{self, Listener};
 use crate::local::Local;
 use crate::metrics::{Exporter, Metrics};
 use crate::workers::{Crew, Log, Workers};
-use crate::{Config, clock, http, process, rebirth};
+use crate::{Config, clock, http, process, rebirth, security};
 
 /// The longest that a retiring node waits for others to take over its shards.
 const HAND_OVER: Duration = Duration::from_secs(5);
@@ -48,6 +49,8 @@ pub struct Options {
     pub join: Vec<String>,
     pub rack: String,
     pub http: Option<String>,
+    /// The directory of certificates and users. Without it, anyone who can connect is trusted.
+    pub certs: Option<PathBuf>,
     pub insecure: bool,
     pub config: Config,
 }
@@ -58,6 +61,7 @@ struct Node {
     data_dir: DataDir,
     /// The address that outgoing connections come from.
     source: Option<IpAddr>,
+    dialer: Dialer,
     membership: watch::Receiver<Option<Membership>>,
     host: Arc<HostHandle>,
     admission: Arc<Admission>,
@@ -87,12 +91,16 @@ pub fn run(options: Options) -> ! {
 
 /// Returns once the node has been asked to stop, and has retired.
 async fn serve(options: Options) -> Result<(), Failure> {
-    let Options { data_dir: path, listen, advertise, join, rack, http, insecure, config } = options;
+    let Options { data_dir: path, listen, advertise, join, rack, http, certs, insecure, config } =
+        options;
     let (mut terminate, mut interrupt) =
         (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
 
-    let address = resolve(&listen, insecure)?;
-    let http = http.map(|http| resolve(&http, insecure)).transpose()?;
+    let security = certs.as_deref().map(security::start).transpose()?;
+    let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
+    let exposed = insecure || security.is_some();
+    let address = resolve(&listen, exposed)?;
+    let http = http.map(|http| resolve(&http, exposed)).transpose()?;
     if advertise.is_none() && (address.ip().is_unspecified() || address.port() == 0) {
         return Err(Failure::Unreachable(address));
     }
@@ -106,7 +114,8 @@ async fn serve(options: Options) -> Result<(), Failure> {
     let poll = Poll::new()?;
     let host = Arc::new(HostHandle::new(poll.registry())?);
     let source = Some(address.ip()).filter(|ip| !ip.is_unspecified());
-    let settings = Settings { advertise, join, rack, dead_after: config.dead_after };
+    let settings =
+        Settings { advertise, join, rack, dead_after: config.dead_after, dialer: dialer.clone() };
     let control =
         Control::open(settings, data_dir.life, data_dir.disk.clone(), Local(host.clone()))?;
     let node = Arc::new(Node {
@@ -118,11 +127,16 @@ async fn serve(options: Options) -> Result<(), Failure> {
         config,
         data_dir,
         source,
+        dialer: dialer.clone(),
         host,
     });
 
-    let front =
-        Arc::new(Front::new(node.host.clone(), control.clone(), node.metrics.clone(), source));
+    let front = Arc::new(Front::new(
+        node.host.clone(),
+        control.clone(),
+        node.metrics.clone(),
+        dialer.bound_to(source),
+    ));
     let clients = TaskTracker::new();
     let listener = Listener {
         routes: control.add_services(front::services(front.clone())).prepare(),
@@ -130,11 +144,12 @@ async fn serve(options: Options) -> Result<(), Failure> {
         connector: node.connector.clone(),
         closing: front.closing.clone(),
         clients: clients.clone(),
+        security: security.clone(),
     };
     tokio::spawn(listener.run(socket));
     if let Some(socket) = http {
         let router = http::router(node.exporter().into_registry(), front.clone());
-        tokio::spawn(axum::serve(socket, router).into_future());
+        tokio::spawn(http::serve(socket, router, security));
     }
     control.confirm_seat().await?;
     tokio::spawn(async move { failure::stop(control.run().await) });
@@ -150,18 +165,14 @@ async fn serve(options: Options) -> Result<(), Failure> {
     Ok(())
 }
 
-fn resolve(text: &str, insecure: bool) -> Result<SocketAddr, Failure> {
+fn resolve(text: &str, exposed: bool) -> Result<SocketAddr, Failure> {
     let first =
         |mut found: std::vec::IntoIter<_>| found.next().ok_or(std::io::ErrorKind::NotFound.into());
     let address: SocketAddr = text
         .to_socket_addrs()
         .and_then(first)
         .map_err(|error| Failure::Listen(text.into(), error))?;
-    if insecure || address.ip().is_loopback() {
-        Ok(address)
-    } else {
-        Err(Failure::Exposed(address))
-    }
+    if exposed || address.ip().is_loopback() { Ok(address) } else { Err(Failure::Exposed(address)) }
 }
 
 fn bind(address: SocketAddr) -> Result<TcpListener, Failure> {
@@ -288,6 +299,7 @@ impl Node {
         let connector = Connector {
             us,
             source: self.source,
+            dialer: self.dialer.clone(),
             runtime,
             seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),
             deliver: Box::new(move |connection| host.send(Message::Connected(connection))),

@@ -27,7 +27,8 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let Args { shards, nodes, neighbours: max_neighbours, client } = args;
     let (addrs, timeout) = (client.addr.clone(), client.timeout);
-    let options = InitOptions { addrs, shards, nodes, max_neighbours, timeout };
+    let options =
+        InitOptions { addrs, shards, nodes, max_neighbours, timeout, dialer: client.dialer() };
     let flotilla_control::Founded { cluster, nodes } = flotilla_control::init(&options).await?;
     client.print(
         &json!({ "cluster": cluster.to_string(), "shards": shards, "nodes": nodes }),

@@ -1,6 +1,7 @@
 //! One module for each command, or family of commands.
 
 pub mod bench;
+pub mod cert;
 pub mod data;
 pub mod init;
 pub mod inspect;

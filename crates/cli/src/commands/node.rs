@@ -37,18 +37,31 @@ pub struct Args {
     /// A TOML file, as described in docs/configuration.md
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
-    /// Listen beyond loopback, although anyone who can connect can read and change all data
-    #[arg(long)]
+    /// Require TLS and credentials. DIR has ca.crt, node.crt, node.key and access.toml
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    /// Listen beyond loopback without --certs: anyone who can connect can read and change all data
+    #[arg(long, conflicts_with = "certs")]
     insecure: bool,
 }
 
 /// Returns only if the arguments are unusable.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { data_dir, listen, advertise, join, rack, http, config, insecure } = args;
+    let Args { data_dir, listen, advertise, join, rack, http, config, certs, insecure } = args;
     let load = |path: PathBuf| {
         Config::load(&path).map_err(|error| Failure::Usage(format!("{}: {error}", path.display())))
     };
     let (config, rack) =
         (config.map(load).transpose()?.unwrap_or_default(), rack.unwrap_or_default());
-    flotilla_node::run(Options { data_dir, listen, advertise, join, rack, http, insecure, config })
+    flotilla_node::run(Options {
+        data_dir,
+        listen,
+        advertise,
+        join,
+        rack,
+        http,
+        certs,
+        insecure,
+        config,
+    })
 }

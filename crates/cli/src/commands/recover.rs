@@ -37,7 +37,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Err(Failure::Usage(advice.into()).into());
     }
     let lost = args.lost.into_iter().map(NodeId).collect();
-    let recovery = Recovery::plan(&args.client.addr, lost).await?;
+    let recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
     if args.accept_data_loss {
         recovery.carry_out(args.client.timeout).await?;
     }

@@ -89,6 +89,7 @@ impl Nodes {
                     node,
                     cluster: self.routes.cluster(),
                     endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
+                    dialer: self.options.dialer.clone(),
                     events: self.events.clone(),
                     wanted: Default::default(),
                 };

@@ -13,13 +13,13 @@ use crate::{Control, LocalNode, controller};
 impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
     async fn status(&self, request: Request<v1::StatusRequest>) -> Reply<v1::ClusterStatus> {
         let map = self.admit(&request)?.map;
-        Ok(Response::new(Survey::take(&map).await.status(&map)))
+        Ok(Response::new(Survey::take(&self.0.settings.dialer, &map).await.status(&map)))
     }
 
     async fn locate(&self, request: Request<v1::LocateRequest>) -> Reply<v1::Location> {
         let map = self.admit(&request)?.map;
         let shard = ShardId::of(&request.get_ref().partition, map.shard_count());
-        Ok(Response::new(survey::locate(&map, shard).await))
+        Ok(Response::new(survey::locate(&self.0.settings.dialer, &map, shard).await))
     }
 
     async fn change_nodes(

@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_control::Membership;
 use flotilla_multiraft::Operation;
-use flotilla_proto::{Response, error_from_status, status_from_error, v1};
+use flotilla_proto::{Request, Response, error_from_status, status_from_error, v1};
 use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use tonic::Status;
 
 use super::forward::Hop;
 use super::tail::Tail;
-use super::{Context, DEFAULT_TIMEOUT, Front};
+use super::{Context, DEFAULT_TIMEOUT, Front, authorise};
 use crate::clock;
 use crate::host::Call;
 
@@ -52,6 +52,7 @@ impl Front {
         request: v1::FollowRequest,
     ) -> Result<Replies, Error> {
         next_page(&request).validate()?;
+        authorise(context.pass.as_deref(), &Request::Read(next_page(&request)))?;
         // The names are kept for long, and would otherwise pin the buffer that they arrived in.
         let [partition, log] =
             [&request.partition, &request.log].map(|name| Bytes::copy_from_slice(name));

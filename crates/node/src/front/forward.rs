@@ -5,7 +5,6 @@
 //! the client is told "not applied" only if the shard recorded that under the id.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,13 +12,14 @@ use flotilla_control::Membership;
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
+use flotilla_security::{Channel, Dialer};
 use flotilla_types::{ClusterId, Error, Moment, NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::metadata::MetadataValue;
-use tonic::transport::{Channel, Endpoint};
+use tonic::transport::Endpoint;
 
 use super::{Context, Front};
 use crate::clock;
@@ -162,14 +162,14 @@ type SharedChannel = Arc<OnceCell<Channel>>;
 
 /// gRPC connections to other nodes, made when they are first needed.
 pub struct Forwarder {
-    source: Option<IpAddr>,
+    dialer: Dialer,
     /// Each with the time of its last use.
     channels: Mutex<HashMap<NodeId, (SharedChannel, Instant)>>,
 }
 
 impl Forwarder {
-    pub fn new(source: Option<IpAddr>) -> Forwarder {
-        Forwarder { source, channels: Mutex::default() }
+    pub fn new(dialer: Dialer) -> Forwarder {
+        Forwarder { dialer, channels: Mutex::default() }
     }
 
     pub fn close_idle(&self) {
@@ -187,11 +187,10 @@ impl Forwarder {
         };
         let dial = || async {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?
-                .local_address(self.source)
                 .connect_timeout(PATIENCE)
                 .http2_keep_alive_interval(PATIENCE / 4)
                 .keep_alive_timeout(PATIENCE);
-            endpoint.connect().await
+            self.dialer.connect(endpoint).await
         };
         let channel = cell.get_or_try_init(dial).await.ok()?.clone();
         Some(StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))

@@ -10,7 +10,6 @@ mod stream;
 mod tail;
 mod unary;
 
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,6 +17,7 @@ use std::time::Duration;
 use flotilla_control::{Control, Membership};
 use flotilla_multiraft::Operation;
 use flotilla_proto::{Request, metadata};
+use flotilla_security::{Dialer, Pass, Role};
 use flotilla_shard::Command;
 use flotilla_types::{Error, Moment, ShardId};
 use tokio::sync::watch;
@@ -52,6 +52,8 @@ struct Context {
     share: Arc<Share>,
     deadline: Moment,
     may_forward: bool,
+    /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
+    pass: Option<Arc<Pass>>,
 }
 
 impl Front {
@@ -59,7 +61,7 @@ impl Front {
         host: Arc<HostHandle>,
         control: Control<Local>,
         metrics: Arc<Metrics>,
-        source: Option<IpAddr>,
+        dialer: Dialer,
     ) -> Front {
         Front {
             tails: Arc::new(Tails::new(host.clone())),
@@ -67,7 +69,7 @@ impl Front {
             membership: control.membership(),
             control,
             metrics,
-            forwarder: Forwarder::new(source),
+            forwarder: Forwarder::new(dialer),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
         }
@@ -107,6 +109,7 @@ impl Front {
             share: request.extensions().get().cloned().expect("each connection has a share"),
             deadline: clock::moment() + timeout,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
+            pass: request.extensions().get().cloned(),
         };
         Ok((context, membership))
     }
@@ -115,6 +118,12 @@ impl Front {
         self.metrics.overloaded.inc();
         Error::Overloaded
     }
+}
+
+/// Comes before any forwarding, since the leader then sees only this node's certificate.
+fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
+    let role = if matches!(request, Request::Write(_)) { Role::Write } else { Role::Read };
+    pass.map_or(Ok(()), |pass| pass.check(role, request.partition()))
 }
 
 /// Encodes a write here, to spare the host thread.

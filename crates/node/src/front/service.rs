@@ -140,7 +140,7 @@ impl Store for StoreService {
         request: Request<Streaming<v1::StreamRequest>>,
     ) -> Outcome<Self::StreamStream> {
         let (context, _) = self.0.context(&request).map_err(status_from_error)?;
-        Ok(Response::new(self.0.stream(context.share, request.into_inner())))
+        Ok(Response::new(self.0.stream(context, request.into_inner())))
     }
 
     async fn routes(&self, request: Request<v1::RoutesRequest>) -> Outcome<v1::RoutesReply> {

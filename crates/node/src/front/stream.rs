@@ -9,11 +9,12 @@ use std::time::Duration;
 
 use flotilla_multiraft::Reply;
 use flotilla_proto::{Request, v1};
+use flotilla_security::Pass;
 use flotilla_types::Error;
 use futures::stream::{BoxStream, StreamExt};
 use tonic::{Status, Streaming};
 
-use super::{DEFAULT_TIMEOUT, Front, call_for};
+use super::{Context, DEFAULT_TIMEOUT, Front, authorise, call_for};
 use crate::admission::{Gate, Share};
 use crate::clock;
 use crate::host::{Call, Mailbox, Submission};
@@ -24,6 +25,7 @@ const CALLS_PER_MESSAGE: usize = 100_000;
 struct Exchange {
     front: Arc<Front>,
     share: Arc<Share>,
+    pass: Option<Arc<Pass>>,
     mailbox: Arc<Mailbox>,
     requests: Streaming<v1::StreamRequest>,
     taking_requests: bool,
@@ -33,13 +35,20 @@ struct Exchange {
 impl Front {
     pub(super) fn stream(
         self: &Arc<Self>,
-        share: Arc<Share>,
+        Context { share, pass, .. }: Context,
         requests: Streaming<v1::StreamRequest>,
     ) -> BoxStream<'static, Result<v1::StreamReply, Status>> {
         let mailbox = Arc::new(Mailbox::charged_to(share.clone()));
         let front = self.clone();
-        let exchange =
-            Exchange { front, share, mailbox, requests, taking_requests: true, unanswered: 0 };
+        let exchange = Exchange {
+            front,
+            share,
+            pass,
+            mailbox,
+            requests,
+            taking_requests: true,
+            unanswered: 0,
+        };
         futures::stream::try_unfold(Box::new(exchange), |mut exchange| async {
             let Some(replies) = exchange.next_replies().await? else { return Ok(None) };
             let membership = exchange.front.membership();
@@ -112,7 +121,9 @@ impl Exchange {
         if gate.is_full() {
             return Err(self.front.overloaded());
         }
-        let call = call_for(call.tag, Request::try_from(call)?, shard_count);
+        let (tag, request) = (call.tag, Request::try_from(call)?);
+        authorise(self.pass.as_deref(), &request)?;
+        let call = call_for(tag, request, shard_count);
         if gate.admit(call.cost()) { Ok(call) } else { Err(self.front.overloaded()) }
     }
 }

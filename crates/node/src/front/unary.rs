@@ -9,7 +9,7 @@ use prost::Message;
 use tonic::Status;
 
 use super::forward::Hop;
-use super::{Context, Front, call_for};
+use super::{Context, Front, authorise, call_for};
 use crate::admission::{Load, Share};
 use crate::host::{Call, Mailbox, OVERHEAD_BYTES};
 
@@ -20,6 +20,7 @@ impl Front {
         membership: &Membership,
         request: Request,
     ) -> Result<Response, Error> {
+        authorise(context.pass.as_deref(), &request)?;
         let shard_count = membership.map.shard_count();
         let here = || self.call_host(context, call_for(0, request.clone(), shard_count));
         let there = |hop| self.call_peer(hop, &context.share, request.clone());

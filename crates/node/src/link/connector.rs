@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Channel;
 use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_security::{Dialer, Stream};
 use flotilla_types::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -27,8 +28,16 @@ const PATIENCE: Duration = Duration::from_secs(4);
 /// A non-blocking socket whose next byte starts a frame.
 pub struct Established {
     pub socket: std::net::TcpStream,
+    pub tls: Option<Box<flotilla_security::Session>>,
     pub theirs: Greeting,
     pub we_dialled: bool,
+}
+
+impl Established {
+    fn new(stream: Stream, theirs: Greeting, we_dialled: bool) -> io::Result<Established> {
+        let (socket, tls) = flotilla_security::into_parts(stream)?;
+        Ok(Established { socket, tls, theirs, we_dialled })
+    }
 }
 
 /// Keeps trying until it succeeds or is dropped.
@@ -38,6 +47,7 @@ pub struct Connector {
     pub us: Member,
     /// Where outgoing connections come from, so that a firewall can tell nodes apart.
     pub source: Option<IpAddr>,
+    pub dialer: Dialer,
     pub runtime: Handle,
     /// Looks a node up in the newest map.
     pub seat_of: Box<dyn Fn(NodeId) -> Option<NodeInfo> + Send + Sync>,
@@ -45,13 +55,14 @@ pub struct Connector {
 }
 
 impl Connector {
-    pub async fn accept(&self, mut stream: TcpStream) -> Result<(), HandshakeError> {
+    /// On a secured node, the other end must have shown a node's certificate.
+    pub async fn accept(&self, mut stream: Stream) -> Result<(), HandshakeError> {
         // A node that our map does not show yet is welcome: its own map is newer.
         let is_removed =
             |node| (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed);
         let answered = timeout(PATIENCE, handshake::answer(&mut stream, self.us, is_removed)).await;
         let theirs = answered.map_err(io::Error::from)??;
-        (self.deliver)(Established { socket: stream.into_std()?, theirs, we_dialled: false });
+        (self.deliver)(Established::new(stream, theirs, false)?);
         Ok(())
     }
 
@@ -74,7 +85,8 @@ impl Connector {
             sleep(pause.mul_f64(rand::random_range(0.1..1.0))).await;
             match self.try_once(ours).await {
                 Ok(established) => return (self.deliver)(established),
-                Err(HandshakeError::Io(error)) => {
+                // Invalid data is how TLS reports a certificate that either side distrusts.
+                Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
                     tracing::debug!(peer = %ours.to, %error, "no link")
                 }
                 Err(_) if warned => {}
@@ -89,10 +101,12 @@ impl Connector {
 
     async fn try_once(&self, ours: Greeting) -> Result<Established, HandshakeError> {
         let seat = (self.seat_of)(ours.to).ok_or(io::Error::other("not in the map"))?;
-        let mut stream = self.connect(&seat.addr).await?;
+        let socket = self.connect(&seat.addr).await?;
+        let opened = timeout(PATIENCE, self.dialer.open_link(socket)).await;
+        let mut stream = opened.map_err(io::Error::from)??;
         let offered = timeout(PATIENCE, handshake::offer(&mut stream, ours)).await;
         let theirs = offered.map_err(io::Error::from)??;
-        Ok(Established { socket: stream.into_std()?, theirs, we_dialled: true })
+        Ok(Established::new(stream, theirs, true)?)
     }
 
     /// Overlaps attempts, since the kernel would wait a second or more before repeating a lost one.

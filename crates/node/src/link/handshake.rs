@@ -9,7 +9,8 @@
 //! | session: 8 | CRC-32: 4 |
 //! ```
 //!
-//! Integers are little-endian. Every version starts with the same two fields.
+//! Integers are little-endian. Every version starts with the same two fields. Between secured
+//! nodes, all of this and the frames that follow are inside TLS.
 
 use std::io;
 
@@ -65,10 +66,10 @@ pub async fn offer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     ours: Greeting,
 ) -> Result<Greeting, HandshakeError> {
-    stream.write_all(&ours.encode()).await?;
+    send(stream, &ours.encode()).await?;
     let theirs = Greeting::read(stream).await?;
     check(ours.from.cluster, &theirs, ours.to, theirs.from.node)?;
-    stream.write_u8(CONFIRMED).await?;
+    send(stream, &[CONFIRMED]).await?;
     Ok(theirs)
 }
 
@@ -81,7 +82,7 @@ pub async fn answer(
     let theirs = match Greeting::read(stream).await {
         Ok(theirs) => theirs,
         Err(error @ HandshakeError::Version(_)) => {
-            stream.write_all(&prefix()).await?;
+            send(stream, &prefix()).await?;
             return Err(error);
         }
         Err(error) => return Err(error),
@@ -89,12 +90,17 @@ pub async fn answer(
     if theirs.from.cluster == us.cluster && is_removed(theirs.from.node) {
         return Err(HandshakeError::Removed(theirs.from.node));
     }
-    stream.write_all(&Greeting { from: us, to: theirs.from.node, ..theirs }.encode()).await?;
+    send(stream, &Greeting { from: us, to: theirs.from.node, ..theirs }.encode()).await?;
     check(us.cluster, &theirs, theirs.to, us.node)?;
     if theirs.from.node == us.node || stream.read_u8().await? != CONFIRMED {
         return Err(HandshakeError::Garbage);
     }
     Ok(theirs)
+}
+
+async fn send(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> io::Result<()> {
+    stream.write_all(bytes).await?;
+    stream.flush().await
 }
 
 /// `expected` is whom the dialler wanted, and `found` is who listens.

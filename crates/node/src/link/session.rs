@@ -74,7 +74,7 @@ impl Session {
             we_dialled: live.we_dialled,
             began: now,
             last_wanted: now,
-            live: Connection::open(live.socket, registry, token(peer, LIVE), now)?,
+            live: Connection::open(live, registry, token(peer, LIVE), now)?,
             live_outbox: Outbox::new(queue_bytes),
             bulk_in: None,
             bulk_out: None,
@@ -91,8 +91,9 @@ impl Session {
         if bulk.theirs.session != self.id {
             return;
         }
-        let open = |socket| Connection::open(bulk.socket, registry, token(self.peer, socket), now);
-        if !bulk.we_dialled {
+        let we_dialled = bulk.we_dialled;
+        let open = |socket| Connection::open(bulk, registry, token(self.peer, socket), now);
+        if !we_dialled {
             self.bulk_in = open(BULK_IN).ok();
         } else if self.bulk_out.as_ref().is_some_and(|out| out.connection.is_none()) {
             let opened = self.bulk_out.take().zip(open(BULK_OUT).ok());

@@ -6,6 +6,7 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_security::{Authority, Dialer, Port, Security, Stream};
 use flotilla_types::{ClusterId, Life};
 use mio::{Events, Poll};
 use tokio::net::TcpListener;
@@ -37,7 +38,13 @@ struct Pair {
 }
 
 impl Side {
-    fn new(node: u32, listener: TcpListener, peer_address: SocketAddr, runtime: &Runtime) -> Side {
+    fn new(
+        node: u32,
+        listener: TcpListener,
+        peer_address: SocketAddr,
+        runtime: &Runtime,
+        security: Option<Arc<Security>>,
+    ) -> Side {
         let (sender, established) = mpsc::channel();
         let connector = Arc::new(Connector {
             us: Member {
@@ -47,6 +54,7 @@ impl Side {
                 process: 0,
             },
             source: Some(peer_address.ip()),
+            dialer: security.as_deref().map_or_else(Dialer::default, Security::dialer),
             runtime: runtime.handle().clone(),
             seat_of: Box::new(move |id| {
                 let (addr, rack) = (peer_address.to_string(), String::new());
@@ -56,7 +64,11 @@ impl Side {
         });
         let acceptor = connector.clone();
         runtime.spawn(async move {
-            while let Ok((stream, _)) = listener.accept().await {
+            while let Ok((socket, _)) = listener.accept().await {
+                let stream = match &security {
+                    Some(security) => security.accept(socket, Port::Main).await.unwrap().0,
+                    None => Stream::Left(socket),
+                };
                 acceptor.accept(stream).await.ok();
             }
         });
@@ -92,16 +104,35 @@ impl Side {
 
 impl Pair {
     fn new() -> Pair {
+        Pair::with(None)
+    }
+
+    fn with(security: Option<Arc<Security>>) -> Pair {
         let runtime = Runtime::new().unwrap();
         let [one, two] =
             [(); 2].map(|_| runtime.block_on(TcpListener::bind("127.0.0.1:0")).unwrap());
         let [to_one, to_two] = [&one, &two].map(|listener| listener.local_addr().unwrap());
-        let sides = [Side::new(1, one, to_two, &runtime), Side::new(2, two, to_one, &runtime)];
+        let sides = [
+            Side::new(1, one, to_two, &runtime, security.clone()),
+            Side::new(2, two, to_one, &runtime, security),
+        ];
         Pair { sides, now: Instant::now(), _runtime: runtime }
     }
 
     fn linked() -> Pair {
-        let mut pair = Pair::new();
+        Pair::linked_with(None)
+    }
+
+    /// One pair in plaintext, and one under TLS.
+    fn linked_each_way() -> [Pair; 2] {
+        let (dir, lifetime) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+        let authority = Authority::create(dir.path(), lifetime).unwrap();
+        authority.issue_node(dir.path(), &[], lifetime).unwrap();
+        [None, Some(Arc::new(Security::open(dir.path()).unwrap()))].map(Pair::linked_with)
+    }
+
+    fn linked_with(security: Option<Arc<Security>>) -> Pair {
+        let mut pair = Pair::with(security);
         pair.sides[1].dial();
         pair.expect([&[Heard::Up(Life(2))], &[Heard::Up(Life(1))]]);
         pair
@@ -122,35 +153,37 @@ impl Pair {
 
 #[test]
 fn frames_cross_both_ways_on_both_channels() {
-    let mut pair = Pair::linked();
-    let large = Bytes::from_iter((0..9_000_000u32).map(|i| (i % 251) as u8));
-    for channel in [Channel::Live, Channel::Bulk] {
-        assert!(pair.sides[0].send(channel, "small", pair.now));
-        assert!(pair.sides[1].send(channel, large.clone(), pair.now));
-        let (large, small) = (large.clone(), "small".into());
-        pair.expect([&[Heard::Frame(channel, large)], &[Heard::Frame(channel, small)]]);
+    for mut pair in Pair::linked_each_way() {
+        let large = Bytes::from_iter((0..9_000_000u32).map(|i| (i % 251) as u8));
+        for channel in [Channel::Live, Channel::Bulk] {
+            assert!(pair.sides[0].send(channel, "small", pair.now));
+            assert!(pair.sides[1].send(channel, large.clone(), pair.now));
+            let (large, small) = (large.clone(), "small".into());
+            pair.expect([&[Heard::Frame(channel, large)], &[Heard::Frame(channel, small)]]);
+        }
     }
 }
 
 #[test]
 fn a_beat_is_fetched_by_a_later_turn_or_when_news_follows() {
-    let mut pair = Pair::linked();
-    let heard = |payload: &'static str| Heard::Frame(Channel::Live, payload.into());
-    let beat = || Frame {
-        peer: NodeId(2),
-        channel: Channel::Live,
-        parts: vec!["beat".into()],
-        can_wait: true,
-    };
+    for mut pair in Pair::linked_each_way() {
+        let heard = |payload: &'static str| Heard::Frame(Channel::Live, payload.into());
+        let beat = || Frame {
+            peer: NodeId(2),
+            channel: Channel::Live,
+            parts: vec!["beat".into()],
+            can_wait: true,
+        };
 
-    pair.sides[0].links.send([beat()], pair.now);
-    while pair.sides[1].heard.is_empty() {
-        pair.now += BEAT_DELAY;
-        pair.sides[1].turn(pair.now);
+        pair.sides[0].links.send([beat()], pair.now);
+        while pair.sides[1].heard.is_empty() {
+            pair.now += BEAT_DELAY;
+            pair.sides[1].turn(pair.now);
+        }
+        pair.sides[0].links.send([beat()], pair.now);
+        pair.sides[0].send(Channel::Live, "news", pair.now);
+        pair.expect([&[], &[heard("beat"), heard("beat"), heard("news")]]);
     }
-    pair.sides[0].links.send([beat()], pair.now);
-    pair.sides[0].send(Channel::Live, "news", pair.now);
-    pair.expect([&[], &[heard("beat"), heard("beat"), heard("news")]]);
 }
 
 #[test]
@@ -171,11 +204,12 @@ fn simultaneous_dials_settle_on_one_connection_in_any_order() {
 
 #[test]
 fn a_closed_connection_is_reported_after_its_last_frame_and_dialled_again() {
-    let mut pair = Pair::linked();
-    pair.sides[0].send(Channel::Live, "last words", pair.now);
-    pair.sides[0].links.sessions.clear();
-    let last_words = Heard::Frame(Channel::Live, "last words".into());
-    pair.expect([&[Heard::Up(Life(2))], &[last_words, Heard::Down, Heard::Up(Life(1))]]);
+    for mut pair in Pair::linked_each_way() {
+        pair.sides[0].send(Channel::Live, "last words", pair.now);
+        pair.sides[0].links.sessions.clear();
+        let last_words = Heard::Frame(Channel::Live, "last words".into());
+        pair.expect([&[Heard::Up(Life(2))], &[last_words, Heard::Down, Heard::Up(Life(1))]]);
+    }
 }
 
 #[test]
@@ -188,14 +222,15 @@ fn a_silent_connection_is_replaced() {
 
 #[test]
 fn a_peer_that_stops_reading_loses_whole_frames_and_keeps_the_rest_in_order() {
-    let mut pair = Pair::linked();
-    let payloads = (0..=255).map(|number| Bytes::from(vec![number; 300_001]));
-    let queued: Vec<_> = payloads
-        .filter(|payload| pair.sides[0].send(Channel::Live, payload.clone(), pair.now))
-        .map(|payload| Heard::Frame(Channel::Live, payload))
-        .collect();
-    assert!(queued.len() < 256, "the queue is bounded");
-    pair.expect([&[], &queued]);
+    for mut pair in Pair::linked_each_way() {
+        let payloads = (0..=255).map(|number| Bytes::from(vec![number; 300_001]));
+        let queued: Vec<_> = payloads
+            .filter(|payload| pair.sides[0].send(Channel::Live, payload.clone(), pair.now))
+            .map(|payload| Heard::Frame(Channel::Live, payload))
+            .collect();
+        assert!(queued.len() < 256, "the queue is bounded");
+        pair.expect([&[], &queued]);
+    }
 }
 
 #[test]
@@ -204,5 +239,17 @@ fn garbage_ends_the_session_and_nothing_else() {
     pair.sides[1].dial();
     let mut vandal = pair.sides[1].established.recv().unwrap();
     vandal.socket.write_all(&[0xff; 1000]).unwrap();
+    pair.expect([&[Heard::Up(Life(2)), Heard::Down], &[]]);
+}
+
+#[test]
+fn bytes_slipped_into_an_encrypted_link_end_it() {
+    let [_, mut pair] = Pair::linked_each_way();
+    pair.sides[1].links.sessions.clear();
+    pair.expect([&[Heard::Down], &[]]);
+    pair.sides[1].dial();
+    let mut vandal = pair.sides[1].established.recv().unwrap();
+    let forged = [Bytes::from(vec![7; 1000])];
+    vandal.socket.write_all(&[&frame::header(&forged)[..], &forged[0]].concat()).unwrap();
     pair.expect([&[Heard::Up(Life(2)), Heard::Down], &[]]);
 }

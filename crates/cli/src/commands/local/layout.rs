@@ -21,10 +21,12 @@ pub struct Layout {
     pub shards: u32,
     pub port: u16,
     pub racks: Option<NonZero<u16>>,
+    #[serde(default)]
+    pub secure: bool,
 }
 
 impl Layout {
-    const DEFAULT: Layout = Layout { nodes: 3, shards: 64, port: 7400, racks: None };
+    const DEFAULT: Layout = Layout { nodes: 3, shards: 64, port: 7400, racks: None, secure: false };
 
     /// Combines the arguments with what an earlier run left in `dir`.
     pub fn choose(args: &Args, dir: &Path) -> anyhow::Result<Layout> {
@@ -39,12 +41,14 @@ impl Layout {
             shards: args.shards.unwrap_or(base.shards),
             port: args.port.unwrap_or(base.port),
             racks: args.racks.or(base.racks),
+            secure: args.secure || base.secure,
         };
         if saved.is_some_and(|saved| saved != layout) {
             let Layout { nodes, shards, port, .. } = base;
             anyhow::bail!(Failure::Usage(format!(
                 "{} holds a cluster of {nodes} nodes and {shards} shards from port {port}. \
-                 Leave out --nodes, --shards, --port and --racks to resume it, or use another --dir",
+                 Leave out --nodes, --shards, --port, --racks and --secure to resume it, or use \
+                 another --dir",
                 dir.display()
             )));
         }

@@ -1,5 +1,6 @@
 //! `flotilla local`: a whole cluster on this machine, each node a process of its own.
 
+mod certs;
 mod layout;
 mod processes;
 
@@ -11,6 +12,7 @@ use anyhow::Context;
 use clap::value_parser;
 use flotilla_control::{Admin, InitError, InitOptions};
 use flotilla_proto::v1::ClusterStatus;
+use flotilla_security::Dialer;
 use serde::Serialize;
 use serde_json::json;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -50,6 +52,9 @@ pub struct Args {
     /// A configuration file for every node
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
+    /// Require TLS and credentials. DIR/certs gets the certificates, and DIR/admin.env names an admin's
+    #[arg(long)]
+    secure: bool,
 }
 
 /// An entry of the manifest.
@@ -94,6 +99,7 @@ async fn supervise(
     processes: &mut Processes,
 ) -> anyhow::Result<()> {
     let mut exits = signal(SignalKind::child())?;
+    let dialer = if layout.secure { certs::prepare(dir)? } else { Dialer::default() };
     let mut nodes = Vec::new();
     for index in 0..layout.nodes {
         let data_dir = dir.join(format!("node-{}", index + 1));
@@ -104,7 +110,7 @@ async fn supervise(
     }
 
     let status = tokio::select! {
-        status = found_and_await_leaders(layout, dir) => status?,
+        status = found_and_await_leaders(layout, dir, dialer) => status?,
         notices = next_exits(&mut exits, processes) => anyhow::bail!("a node failed to start: {}", notices[0]),
     };
     for node in &mut nodes {
@@ -119,6 +125,9 @@ async fn supervise(
         layout.addr(0),
         dir.display()
     );
+    if layout.secure {
+        eprintln!("To act as its admin: . {}", dir.join(certs::ENV_FILE).display());
+    }
     loop {
         next_exits(&mut exits, processes).await.iter().for_each(|notice| eprintln!("{notice}"));
     }
@@ -155,19 +164,27 @@ fn command_line(
     if let Some(racks) = layout.racks {
         option("--rack", format!("rack-{}", index % racks + 1));
     }
+    if layout.secure {
+        option("--certs", text(&data_dir.with_file_name(certs::DIR))?);
+    }
     if let Some(config) = &args.config {
         option("--config", text(&absolute(config)?)?);
     }
     Ok(argv)
 }
 
-async fn found_and_await_leaders(layout: &Layout, dir: &Path) -> anyhow::Result<ClusterStatus> {
+async fn found_and_await_leaders(
+    layout: &Layout,
+    dir: &Path,
+    dialer: Dialer,
+) -> anyhow::Result<ClusterStatus> {
     let addrs = (0..layout.nodes).map(|index| layout.addr(index).to_string()).collect();
-    match flotilla_control::init(&InitOptions::new(addrs, layout.shards, PATIENCE)).await {
+    let options = InitOptions { dialer, ..InitOptions::new(addrs, layout.shards, PATIENCE) };
+    match flotilla_control::init(&options).await {
         Ok(_) | Err(InitError::AlreadyFounded { .. }) => layout.save(dir)?,
         Err(error) => return Err(error.into()),
     }
-    let admin = Admin::new(layout.seeds(), PATIENCE);
+    let admin = Admin::new(layout.seeds(), PATIENCE).with_dialer(options.dialer);
     loop {
         let status = admin.status().await?;
         let mut members = status.nodes.iter().filter(|node| layout.has(&node.addr));
