@@ -2,12 +2,13 @@
 
 use std::net::TcpListener;
 use std::path::Path;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
 use tokio::process::{Child, Command};
 
-use crate::harness::{eventually, flotilla, run};
+use crate::harness::{BINARY, eventually, flotilla, run};
 
 /// Stops its nodes even if the test fails.
 struct Local {
@@ -61,7 +62,10 @@ fn is_running(node: &Value) -> bool {
 
 /// The first of eight free ports, below those that the kernel hands out by itself.
 fn free_ports() -> u16 {
-    let candidates = (20_000..27_000).step_by(8).cycle().skip(std::process::id() as usize % 800);
+    // Tests that run at once search from different places.
+    static SEARCHES: AtomicUsize = AtomicUsize::new(0);
+    let start = std::process::id() as usize % 800 + SEARCHES.fetch_add(200, Ordering::Relaxed);
+    let candidates = (20_000..27_000).step_by(8).cycle().skip(start);
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
     candidates.take(800).find(|&first| (first..first + 8).all(is_free)).unwrap()
 }
@@ -107,6 +111,25 @@ async fn a_local_cluster_can_be_scripted_stopped_and_resumed() {
     let resumed = Local::start(dir.path(), "").await;
     assert_eq!(client("get lobby topic").await.text(), "boats\n");
     resumed.stop(Signal::TERM).await;
+}
+
+#[tokio::test]
+async fn a_secured_local_cluster_stays_secured_and_can_be_measured() {
+    let (dir, port) = (tempfile::tempdir().unwrap(), free_ports());
+    let arguments = format!(" --secure --shards 8 --port {port}");
+    Local::start(dir.path(), &arguments).await.stop(Signal::TERM).await;
+    let local = Local::start(dir.path(), "").await;
+    run(&format!("get lobby topic --addr 127.0.0.1:{port}")).await.fails(1, "needs TLS");
+
+    let script = ". ./admin.env && export FLOTILLA_TOKEN=$($0 cert token admin) && \
+                  until $0 status --addr $1 >&2; do sleep 0.1; done && \
+                  $0 bench --workload chat --rate 200 --duration 1s --cluster cluster.json --json";
+    let mut shell = Command::new("sh");
+    shell.args(["-c", script, BINARY, &format!("127.0.0.1:{port}")]).current_dir(&dir);
+    let report = crate::harness::finish(shell).await.json();
+    assert_eq!(report["servers"]["nodes_measured"], 3);
+    assert!(!std::fs::read_to_string(dir.path().join("cluster.json")).unwrap().contains("flt_"));
+    local.stop(Signal::TERM).await;
 }
 
 #[tokio::test]

@@ -13,4 +13,5 @@ mod harness;
 mod local;
 mod membership;
 mod recover;
+mod security;
 mod shared_log;

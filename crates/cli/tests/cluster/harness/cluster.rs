@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::{Child, Command};
 use std::sync::atomic::{AtomicU32, Ordering};
 
-use flotilla_client::{Client, Options};
+use flotilla_client::{Client, Dialer, Options};
 use flotilla_control::Admin;
 use flotilla_proto::v1::ClusterStatus;
 use flotilla_types::NodeId;
@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{BINARY, Outcome, PATIENCE, eventually, run};
+use super::{BINARY, Outcome, PATIENCE, eventually, flotilla, run};
 
 /// Nodes are named by their index, which need not be their id.
 pub struct Cluster {
@@ -25,6 +25,7 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     /// Every node names the first so many in `--join`.
     seeds: usize,
+    secured: bool,
 }
 
 impl Cluster {
@@ -47,10 +48,44 @@ impl Cluster {
             (std::process::id() % 60_000 + 256) << 8 | CLUSTERS.fetch_add(1, Ordering::Relaxed);
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let processes = (0..nodes).map(|_| None).collect();
-        let cluster =
-            Cluster { dir, host: Ipv4Addr::from_bits(127 << 24 | unique), processes, seeds: 3 };
+        let cluster = Cluster {
+            dir,
+            host: Ipv4Addr::from_bits(127 << 24 | unique),
+            processes,
+            seeds: 3,
+            secured: false,
+        };
         cluster.configure(config);
         cluster
+    }
+
+    /// Makes certificates for the nodes, and for an admin whom the harness then acts as.
+    pub async fn secure(&mut self) {
+        self.cert("ca").await;
+        self.cert(&format!("node --host {}", self.host)).await;
+        self.cert("client admin --role admin").await;
+        self.secured = true;
+    }
+
+    pub fn certs(&self) -> PathBuf {
+        self.dir.path().join("certs")
+    }
+
+    /// Runs `flotilla cert` on the directory that the nodes share.
+    pub async fn cert(&self, line: &str) -> String {
+        run(&format!("cert {line} --dir {}", self.certs().display())).await.text()
+    }
+
+    pub fn dialer(&self) -> Dialer {
+        if !self.secured {
+            return Dialer::default();
+        }
+        let [ca, certificate, key] = self.admin_files();
+        Dialer::with_certificate(&ca, &certificate, &key).unwrap()
+    }
+
+    fn admin_files(&self) -> [PathBuf; 3] {
+        ["ca.crt", "client.admin.crt", "client.admin.key"].map(|name| self.certs().join(name))
     }
 
     /// Takes effect as nodes restart.
@@ -114,6 +149,9 @@ impl Cluster {
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
         command.args(["--config", "config.toml", "--data-dir"]).arg(self.data_dir(data_dir_of));
+        if self.secured {
+            command.arg("--certs").arg(self.certs()).env("FLOTILLA_LOG", "debug");
+        }
         command
     }
 
@@ -181,9 +219,12 @@ impl Cluster {
     }
 
     pub async fn client(&self) -> Client {
-        Client::connect(&self.addrs(), Options { timeout: PATIENCE, ..Options::default() })
-            .await
-            .unwrap()
+        Client::connect(
+            &self.addrs(),
+            Options { timeout: PATIENCE, dialer: self.dialer(), ..Options::default() },
+        )
+        .await
+        .unwrap()
     }
 
     /// Runs a client command, patiently unless it has a timeout of its own.
@@ -193,11 +234,16 @@ impl Cluster {
         } else {
             format!(" --timeout {PATIENCE:?}")
         };
-        run(&format!("{line} --addr {}{timeout}", self.addrs().join(","))).await
+        let mut command = flotilla(&format!("{line} --addr {}{timeout}", self.addrs().join(",")));
+        if self.secured {
+            let names = ["FLOTILLA_TLS_CA", "FLOTILLA_TLS_CERT", "FLOTILLA_TLS_KEY"];
+            command.envs(names.into_iter().zip(self.admin_files()));
+        }
+        super::finish(command).await
     }
 
     pub fn admin(&self) -> Admin {
-        Admin::new(self.addrs(), PATIENCE)
+        Admin::new(self.addrs(), PATIENCE).with_dialer(self.dialer())
     }
 
     /// Waits until every node is up and every shard has a leader and all its replicas.

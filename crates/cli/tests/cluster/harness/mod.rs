@@ -44,7 +44,7 @@ pub async fn run(line: &str) -> Outcome {
     finish(flotilla(line)).await
 }
 
-async fn finish(mut command: Command) -> Outcome {
+pub async fn finish(mut command: Command) -> Outcome {
     let output = tokio::time::timeout(2 * PATIENCE, command.kill_on_drop(true).output()).await;
     let Output { status, stdout, stderr } =
         output.unwrap_or_else(|_| panic!("{command:?} hangs")).unwrap();

@@ -1,0 +1,215 @@
+//! Every way in, tried by callers who should not get through, beside one who should.
+
+use flotilla_client::{Client, Options};
+use flotilla_proto::DESCRIPTOR_SET;
+use flotilla_security::NODE_NAME;
+use flotilla_types::Error;
+use prost::Message;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::body::Body;
+use tonic::codegen::{Service, http};
+
+use super::*;
+use crate::harness::{eventually, run};
+
+/// Every method that the binary's descriptors name, so that new ones are tested unasked.
+fn methods() -> Vec<String> {
+    let mut paths = Vec::new();
+    for file in prost_types::FileDescriptorSet::decode(DESCRIPTOR_SET).unwrap().file {
+        for service in &file.service {
+            let service_path = format!("/{}.{}", file.package(), service.name());
+            paths.extend(service.method.iter().map(|m| format!("{service_path}/{}", m.name())));
+        }
+    }
+    paths
+}
+
+/// Sends no message, so that a call that is let in does nothing.
+async fn knock(channel: &mut Channel, path: &str) -> Code {
+    let request = http::Request::post(path).header("content-type", "application/grpc");
+    std::future::poll_fn(|context| channel.poll_ready(context)).await.unwrap();
+    let response = channel.call(request.body(Body::empty()).unwrap()).await.unwrap();
+    Status::from_header_map(response.headers()).map_or(Code::Ok, |status| status.code())
+}
+
+#[tokio::test]
+async fn each_method_admits_only_the_roles_that_it_is_for() {
+    let secured = Secured::start().await;
+    secured.cluster.cert("client unlisted --role admin").await;
+    secured.cluster.cert("revoke unlisted").await;
+    let unlisted = secured.certificate(&secured.cluster.certs(), "unlisted");
+    eventually("the user is gone", async || {
+        secured.all_say(&unlisted, Code::Unauthenticated).await
+    })
+    .await;
+    let mut paths = methods();
+    paths.push("/flotilla.v1.Future/Method".into());
+
+    for stranger in [Dialer::default(), secured.anonymous(), secured.token("guess"), unlisted] {
+        let mut channel = secured.channel(&stranger, 0);
+        for path in &paths {
+            assert_eq!(knock(&mut channel, path).await, Code::Unauthenticated, "{path}");
+        }
+        assert_ne!(
+            knock(&mut channel, "/grpc.health.v1.Health/Check").await,
+            Code::Unauthenticated
+        );
+    }
+
+    let admitted = async |dialer: Dialer| {
+        let (mut channel, mut names) = (secured.channel(&dialer, 0), Vec::new());
+        for path in &paths {
+            if knock(&mut channel, path).await != Code::PermissionDenied {
+                names.push(path.rsplit('.').next().unwrap());
+            }
+        }
+        names.sort_unstable();
+        names
+    };
+    let mut allowed = vec!["Admin/Locate", "Admin/Status", "Store/Follow", "Store/Get"];
+    allowed.extend(["Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
+    assert_eq!(admitted(secured.token(&secured.reader)).await, allowed);
+    allowed.extend(["Store/Append", "Store/Batch", "Store/Delete", "Store/Increment"]);
+    allowed.extend(["Store/Put", "Store/SetMaxAge", "Store/Trim"]);
+    allowed.sort_unstable();
+    assert_eq!(admitted(secured.token(&secured.writer)).await, allowed);
+
+    let for_admin = admitted(secured.cluster.dialer()).await;
+    assert!(for_admin.contains(&"Admin/ChangeNodes"));
+    assert!(
+        ["Control/Join", "Control/Invite", "Future/Method"].iter().all(|m| !for_admin.contains(m))
+    );
+}
+
+#[tokio::test]
+async fn prefixes_hold_at_the_leader_through_a_forwarder_and_on_the_stream() {
+    let secured = Secured::start().await;
+    let writers =
+        [secured.token(&secured.writer), secured.certificate(&secured.cluster.certs(), "writer")];
+
+    // At most one of the nodes leads a partition, so the others forward.
+    for (node, writer) in secured.cluster.nodes().flat_map(|n| writers.iter().map(move |w| (n, w)))
+    {
+        let mut stub = secured.stub(writer, node);
+        for (partition, wanted) in [("chat/a", Code::Ok), ("bank/a", Code::PermissionDenied)] {
+            assert_eq!(code(stub.put(patiently(put(partition))).await), wanted);
+            assert_eq!(code(stub.get(patiently(get(partition))).await), wanted);
+            assert_eq!(code(stub.follow(patiently(follow(partition))).await), wanted);
+        }
+    }
+
+    let connect = async |token| {
+        let options =
+            Options { dialer: secured.token(token), timeout: PATIENCE, ..Options::default() };
+        Client::connect(&secured.cluster.addrs(), options).await.unwrap()
+    };
+    let (reader, writer) = (connect(&secured.reader).await, connect(&secured.writer).await);
+    writer.append("chat/a", "messages", "hello").await.unwrap();
+    reader.follow("chat/a", "messages", 0).next().await.unwrap();
+    assert_eq!(reader.put("chat/b", "k", "v").await, Err(Error::Denied));
+    assert_eq!(reader.get("bank/a", "k").await, Err(Error::Denied));
+    assert_eq!(reader.follow("bank/a", "messages", 0).next().await, Err(Error::Denied));
+    assert_eq!(writer.put("bank/a", "k", "v").await, Err(Error::Denied));
+
+    let admin = secured.cluster.client().await;
+    assert_eq!(admin.get("bank/a", "k").await, Ok(None));
+    assert_eq!(admin.get("chat/b", "k").await, Ok(None));
+}
+
+async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, bytes: &[u8]) -> String {
+    let mut answer = Vec::new();
+    _ = stream.write_all(bytes).await;
+    _ = stream.flush().await;
+    _ = stream.read_to_end(&mut answer).await;
+    String::from_utf8_lossy(&answer).into()
+}
+
+#[tokio::test]
+async fn only_a_nodes_certificate_opens_a_link() {
+    let secured = Secured::start().await;
+    let certs = secured.cluster.certs();
+    // A node answers a greeting of an unknown version with its own, if it listens at all.
+    let is_answered = async |dialer: Dialer| {
+        let socket = TcpStream::connect(secured.cluster.addr(0)).await.unwrap();
+        let Ok(stream) = dialer.open_link(socket).await else { return false };
+        let greeting = [&b"FLOTILLA\xff\xff"[..], &[0; 64]].concat();
+        exchange(stream, &greeting).await.starts_with("FLOTILLA")
+    };
+    let node_from = |dir: &Path| {
+        Dialer::with_certificate(
+            &certs.join("ca.crt"),
+            &dir.join("node.crt"),
+            &dir.join("node.key"),
+        )
+    };
+    assert!(is_answered(node_from(&certs).unwrap()).await);
+
+    let mut foreign = Cluster::stopped(0, "");
+    foreign.secure().await;
+    secured.cluster.cert(&format!("client {NODE_NAME} --role admin")).await;
+    for impostor in [
+        Dialer::default(),
+        secured.anonymous(),
+        secured.cluster.dialer(),
+        secured.certificate(&certs, NODE_NAME),
+        node_from(&foreign.certs()).unwrap(),
+    ] {
+        assert!(!is_answered(impostor).await);
+    }
+
+    // Another authority's admin is nobody here, and does not believe our nodes either.
+    assert!(!secured.all_say(&secured.certificate(&foreign.certs(), "admin"), Code::Ok).await);
+    assert!(secured.all_say(&foreign.dialer(), Code::Unavailable).await);
+
+    // Nor does a node start with a client's certificate.
+    let (certificate, key) = client_files(&foreign.certs(), "admin");
+    std::fs::copy(certificate, foreign.certs().join("node.crt")).unwrap();
+    std::fs::copy(key, foreign.certs().join("node.key")).unwrap();
+    foreign.try_node(0, 0).await.fails(1, "not a node's certificate");
+}
+
+#[tokio::test]
+async fn the_http_port_shows_strangers_only_its_health() {
+    let secured = Secured::start().await;
+    let status = async |dialer: &Dialer, authorization: Option<&str>, line: &str| {
+        let socket = TcpStream::connect(secured.cluster.http(0)).await.unwrap();
+        let header = authorization.map(|value| format!("authorization: {value}\r\n"));
+        let request = format!("{line} HTTP/1.0\r\n{}\r\n", header.unwrap_or_default());
+        exchange(dialer.open_http(socket).await.unwrap(), request.as_bytes()).await[9..12]
+            .to_owned()
+    };
+    let (plain, tls, bearer) =
+        (Dialer::default(), secured.anonymous(), format!("Bearer {}", secured.reader));
+    for line in ["GET /metrics", "GET /", "GET /api/anything", "GET /healthz/../metrics"] {
+        assert_eq!(status(&plain, Some(&bearer), line).await, "403");
+        assert_eq!(status(&tls, None, line).await, "401");
+        assert_eq!(status(&tls, Some("Bearer guess"), line).await, "401");
+    }
+    assert_eq!(status(&tls, Some(&bearer), "GET /metrics").await, "200");
+    assert_eq!(status(&secured.cluster.dialer(), None, "GET /metrics").await, "200");
+    assert_eq!(status(&tls, Some(&bearer), "POST /").await, "403");
+    for dialer in [plain, tls] {
+        assert_eq!(status(&dialer, None, "GET /healthz").await, "200");
+        eventually("it is ready", async || status(&dialer, None, "GET /readyz").await == "200")
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn commands_say_at_once_what_they_lack() {
+    let Secured { cluster, writer, .. } = Secured::start().await;
+    // Were a refusal retried, this timeout would outlast the test's patience.
+    for command in ["init --shards 8", "drain 1", "put bank/a k v"] {
+        let as_writer = format!("{command} --token {writer} --timeout 1h");
+        cluster.run(&as_writer).await.fails(1, "permission denied");
+        let plain = format!("{command} --addr {} --timeout 1h", cluster.addr(0));
+        run(&plain).await.fails(1, "needs TLS");
+    }
+    cluster.run(&format!("recover --dry-run --token {writer}")).await.fails(1, "permission denied");
+    for command in ["recover --dry-run", "drain 1", "resume 1"] {
+        cluster.run(command).await.text();
+    }
+    cluster.run(&format!("put chat/a k v --token {writer}")).await.text();
+    run(&format!("get chat/a k --token {writer}")).await.fails(2, "only sent under TLS");
+}
