@@ -21,7 +21,7 @@ const port, httpPort = "17400", "17401"
 // Options describe a cluster.
 type Options struct {
 	Binary        string
-	Dir           string // Gets the configuration, the nodes' logs, and under ScratchDir their data.
+	Dir           string // Gets the nodes' settings and logs, and under ScratchDir their data.
 	Nodes, Shards int
 	Config        string
 	// Gives each node a disk.Volume and a clock that can be stepped. Needs a sandbox.
@@ -44,9 +44,6 @@ type Cluster struct {
 // Start starts the members and founds the cluster. The caller must Close it, even after an error.
 func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
 	c := &Cluster{options: options, recorder: recorder}
-	if err := os.WriteFile(c.configFile(), []byte(options.Config), 0o644); err != nil {
-		return c, err
-	}
 	// Outside a sandbox, this keeps runs that share a machine apart.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
 	for i := 1; i <= options.Nodes+1; i++ {
@@ -66,8 +63,6 @@ func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
 	return c, shell.Run(options.Binary, "init", "--addr", strings.Join(Addrs(c.Members), ","), "--timeout", "60s",
 		"--shards", strconv.Itoa(options.Shards), "--nodes", strconv.Itoa(options.Nodes))
 }
-
-func (c *Cluster) configFile() string { return filepath.Join(c.options.Dir, "node.toml") }
 
 func (c *Cluster) newNode(name, ip string) (*Node, error) {
 	home := filepath.Join(c.options.Dir, ScratchDir, name)

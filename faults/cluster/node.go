@@ -21,6 +21,7 @@ type Node struct {
 	Name, IP, Addr string
 	DataDir        string
 	Join           []string
+	Settings       string       // Added to the cluster's configuration from the next start.
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
 	cluster *Cluster
@@ -47,6 +48,10 @@ func (n *Node) Start() error {
 		return nil
 	}
 	options := n.cluster.options
+	config := filepath.Join(options.Dir, n.Name+".toml")
+	if err := os.WriteFile(config, []byte(options.Config+n.Settings), 0o644); err != nil {
+		return err
+	}
 	log, err := os.OpenFile(n.logFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
@@ -56,7 +61,7 @@ func (n *Node) Start() error {
 	fmt.Fprint(log, banner)
 
 	cmd := exec.Command(options.Binary, "node", "--data-dir", n.DataDir, "--listen", n.Addr,
-		"--http", n.IP+":"+httpPort, "--join", strings.Join(n.Join, ","), "--config", n.cluster.configFile())
+		"--http", n.IP+":"+httpPort, "--join", strings.Join(n.Join, ","), "--config", config)
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

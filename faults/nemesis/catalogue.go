@@ -56,6 +56,7 @@ var Catalogue = []Fault{
 	{"old-blocks", restoreOldBlocks, rigged | grave},
 	{"damaged-disk", damageDisk, grave},
 	{"forgetful-majority", forgetfulMajority, rigged | grave},
+	{"rolled-back-majority", rolledBackMajority, rigged | grave},
 	{"damaged-majority", damagedMajority, rigged | grave},
 	{"clone", cloneNode, grave},
 

@@ -35,15 +35,6 @@ func damageDisk(t *turn) {
 	t.replaceDamagedDisk()
 }
 
-// damagedMajority cuts a file short in the corner. The node may serve if it lost nothing that
-// matters. No bit is flipped, as one in the very last batch is admitted to look like a torn tail.
-func damagedMajority(t *turn) {
-	c := t.cutOffAnother()
-	t.cutFile(c.killTheOtherTwo())
-	c.reunite(history.Harm{})
-	t.replaceDamagedDisk()
-}
-
 // Damage that the node never came across could lie in wait until another disk is lost too, which
 // no promise covers. So once it has had its chance to spread, the disk is replaced.
 func (t *turn) replaceDamagedDisk() {

@@ -10,7 +10,6 @@ import (
 
 	"flotilla/faults/cluster"
 	"flotilla/faults/history"
-	"flotilla/faults/network"
 	"flotilla/faults/shell"
 )
 
@@ -65,65 +64,6 @@ func (t *turn) maybeInterruptRefill() {
 		t.startLeaving(doubtful(t.victim), t.victim)
 	}
 	t.hold()
-}
-
-// forgetfulMajority leaves a majority of which one member missed some writes and the other has
-// forgotten them. It must refuse until the third returns.
-func forgetfulMajority(t *turn) {
-	backup, when := "", oneOf(t, "never", "before the cut", "after the cut")
-	if when == "before the cut" {
-		backup = t.copyData(t.victim)
-	}
-	c := t.cutOffAnother()
-	if when == "after the cut" {
-		backup = t.copyData(t.victim)
-	}
-	harm := c.killTheOtherTwo()
-	if backup == "" {
-		t.wipe(t.victim)
-	} else {
-		t.restore(backup, t.victim, harm)
-	}
-	// The two must not make a majority, so the record has their link as cut although it works.
-	c.reunite(history.Harm{Cut: []history.Pair{{t.victim.Addr, c.cutOff.Addr}}})
-}
-
-// A corner is the worst moment for the victim's disk to go wrong: one peer has missed some writes,
-// and the only other one that remembers them is down.
-type corner struct {
-	*turn
-	cutOff, remembers *cluster.Node
-	lift              func()
-}
-
-func (t *turn) cutOffAnother() *corner {
-	others := t.others()
-	c := &corner{turn: t, cutOff: others[0], remembers: others[1]}
-	t.note(doubtful(c.cutOff), "cutting off %v", c.cutOff)
-	c.lift = t.apply(bothWays(others[:1], t.Cluster.Members), network.Rule{LossPercent: 100})
-	return c
-}
-
-func (c *corner) killTheOtherTwo() history.Harm {
-	time.Sleep(time.Second)
-	c.hold()
-	c.note(doubtful(c.cutOff, c.victim, c.remembers), "killing %v and %v", c.remembers, c.victim)
-	c.remembers.Kill()
-	c.victim.Kill()
-	harm := down(c.cutOff, c.victim, c.remembers)
-	c.note(harm, "killed both")
-	return harm
-}
-
-// reunite leaves the victim alone with the peer that was cut off, and only then brings the other back.
-func (c *corner) reunite(harm history.Harm) {
-	harm.Down, harm.Doubtful = []string{c.remembers.Addr}, []string{c.victim.Addr}
-	c.note(harm, "%v is reconnected, and %v starts", c.cutOff, c.victim)
-	c.lift()
-	c.must(c.victim.Start())
-	time.Sleep(c.between(3*time.Second, 5*time.Second))
-	c.startLeaving(doubtful(c.victim), c.remembers)
-	c.hold()
 }
 
 // cloneNode starts a copy of a running node's data on the spare machine. It must not get in.
