@@ -10,36 +10,24 @@
 //! Invariant: every unapplied entry is cached, so applying never reads the disk and a checkpoint
 //! can save the whole tail. Older entries are only ever needed by a follower that trails.
 
-use std::collections::VecDeque;
+use std::ops::Range;
 
-use bytes::Bytes;
 use flotilla_types::BatchNo;
-use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
+use flotilla_types::prefetch::{prefetch, prefetch_end};
 use smallvec::{SmallVec, smallvec};
+
+use crate::format::run::{Entry, Run};
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
 const MAX_MARKS: usize = 48;
+/// A cache this small keeps its memory when it empties.
+const SMALL_CACHE_BYTES: usize = 1 << 10;
 
 /// Names an entry in every replica of its group. Ordered as Raft compares logs.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
     pub term: u64,
     pub index: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Entry {
-    pub term: u64,
-    pub kind: EntryKind,
-    pub data: Bytes,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EntryKind {
-    /// For the shard, or empty at the start of a term.
-    Command,
-    /// The whole of the next membership.
-    Membership,
 }
 
 /// Entries from `index` on lie in the shared log at or after `batch`.
@@ -62,34 +50,32 @@ pub struct LogSpan {
 
 #[derive(Debug)]
 pub struct Entries {
-    cached: VecDeque<Entry>,
+    /// Encoded entries, of which the first few may have been evicted.
+    bytes: Vec<u8>,
+    /// Where in `bytes` each entry from `first_held` on begins, and lastly where they all end.
+    offsets: SmallVec<[usize; 4]>,
+    first_held: u64,
     first_cached: u64,
     applied: u64,
-    applied_bytes: usize,
-    unapplied_bytes: usize,
     /// The first entry known, then the first of each later term.
     terms: SmallVec<[EntryId; 2]>,
-    marks: SmallVec<[Mark; 3]>,
-}
-
-impl Entry {
-    /// Roughly the memory that it takes.
-    pub fn weight(&self) -> usize {
-        self.data.len() + 64
-    }
+    marks: Vec<Mark>,
+    /// Spares each write a look at `marks`.
+    last_marked: BatchNo,
 }
 
 impl Entries {
     /// An empty log after `applied`.
     pub fn new(applied: EntryId) -> Entries {
         Entries {
-            cached: VecDeque::new(),
+            bytes: Vec::new(),
+            offsets: smallvec![0],
+            first_held: applied.index + 1,
             first_cached: applied.index + 1,
             applied: applied.index,
-            applied_bytes: 0,
-            unapplied_bytes: 0,
             terms: smallvec![applied],
-            marks: SmallVec::new(),
+            marks: Vec::new(),
+            last_marked: BatchNo(0),
         }
     }
 
@@ -106,15 +92,19 @@ impl Entries {
     }
 
     pub fn last(&self) -> u64 {
-        self.first_cached + self.cached.len() as u64 - 1
+        self.first_held + self.offsets.len() as u64 - 2
     }
 
     pub fn applied_bytes(&self) -> usize {
-        self.applied_bytes
+        self.offset(self.applied + 1) - self.offset(self.first_cached)
     }
 
     pub fn unapplied_bytes(&self) -> usize {
-        self.unapplied_bytes
+        self.bytes.len() - self.offset(self.applied + 1)
+    }
+
+    fn offset(&self, index: u64) -> usize {
+        self.offsets[(index - self.first_held) as usize]
     }
 
     pub fn id_at(&self, index: u64) -> Option<EntryId> {
@@ -126,9 +116,15 @@ impl Entries {
         self.id_at(self.applied).expect("the applied entry's term is never forgotten")
     }
 
+    /// They must be cached.
+    pub fn range(&self, indexes: Range<u64>) -> Run<&[u8]> {
+        let bytes = &self.bytes[self.offset(indexes.start)..self.offset(indexes.end)];
+        Run::of_encoded((indexes.end - indexes.start) as usize, bytes)
+    }
+
     /// The entries from `index`, which must be cached, to the last.
-    pub fn from(&self, index: u64) -> impl ExactSizeIterator<Item = &Entry> {
-        self.cached.range((index - self.first_cached) as usize..)
+    pub fn from(&self, index: u64) -> Run<&[u8]> {
+        self.range(index..self.last() + 1)
     }
 
     /// Where a scan of the shared log must start to find every entry from `index` on.
@@ -136,26 +132,25 @@ impl Entries {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)
     }
 
-    /// The oldest entry is the next to be applied or evicted, and often the only one.
+    /// The next entry to apply is usually the last, and a new one will follow it.
     #[inline]
-    pub fn prefetch(&self, reach: Reach) {
-        match (reach, self.cached.front()) {
-            (Reach::Near, _) => prefetch_end(self.cached.as_slices().0),
-            (Reach::Far, Some(oldest)) => prefetch(&oldest.data[..oldest.data.len().min(256)]),
-            (Reach::Far, None) => {}
-        }
+    pub fn prefetch(&self) {
+        let unapplied = &self.bytes[self.offset(self.applied + 1)..];
+        prefetch(&unapplied[..unapplied.len().min(256)]);
+        prefetch_end(&self.bytes);
     }
 
+    #[inline]
     pub fn push(&mut self, entry: Entry) {
         if self.terms.last().is_some_and(|start| start.term != entry.term) {
             self.terms.push(EntryId { term: entry.term, index: self.last() + 1 });
         }
-        self.unapplied_bytes += entry.weight();
-        self.cached.push_back(entry);
+        entry.encode(&mut self.bytes);
+        self.offsets.push(self.bytes.len());
     }
 
-    /// Prepares for entries from `first` on, written in the current batch. They replace the suffix.
-    pub fn overwrite_from(&mut self, first: u64, log: LogSpan) {
+    /// Makes way for new entries from `first` on, which replace the suffix.
+    pub fn truncate(&mut self, first: u64) {
         assert!(
             self.applied < first && first <= self.last() + 1,
             "writing at {first}, having applied {} of {}",
@@ -163,19 +158,25 @@ impl Entries {
             self.last(),
         );
         if first <= self.last() {
-            let replaced = self.cached.drain((first - self.first_cached) as usize..);
-            self.unapplied_bytes -= replaced.map(|entry| entry.weight()).sum::<usize>();
+            self.bytes.truncate(self.offset(first));
+            self.offsets.truncate((first - self.first_held) as usize + 1);
             self.terms.retain(|start| start.index < first);
             self.marks.retain(|mark| mark.index < first);
         }
-        if self.marks.last().is_none_or(|mark| mark.batch < log.checkpoint) {
-            self.marks.retain(|mark| mark.batch >= log.oldest);
-            if self.marks.len() == MAX_MARKS {
-                self.marks.remove(0);
-            }
-            self.marks.push(Mark { index: first, batch: log.current });
-            self.forget_terms_before(self.marks[0].index.min(self.first_cached) - 1);
+    }
+
+    /// Notes that the entries from `first` on go into the current batch.
+    pub fn mark(&mut self, first: u64, log: LogSpan) {
+        if self.last_marked >= log.checkpoint && !self.marks.is_empty() {
+            return;
         }
+        self.marks.retain(|mark| mark.batch >= log.oldest);
+        if self.marks.len() == MAX_MARKS {
+            self.marks.remove(0);
+        }
+        self.marks.push(Mark { index: first, batch: log.current });
+        self.last_marked = log.current;
+        self.forget_terms_before(self.marks[0].index.min(self.first_cached) - 1);
     }
 
     fn forget_terms_before(&mut self, index: u64) {
@@ -187,23 +188,27 @@ impl Entries {
 
     pub fn mark_next_applied(&mut self) {
         self.applied += 1;
-        let weight = self.cached[(self.applied - self.first_cached) as usize].weight();
-        self.unapplied_bytes -= weight;
-        self.applied_bytes += weight;
     }
 
     /// Lets go of applied entries that no follower lacks, and of the oldest beyond `window_bytes`.
     /// Entries after `durable` stay: a scan of the shared log could not find them yet.
     pub fn evict(&mut self, replicated: u64, durable: u64, window_bytes: usize) {
         while self.first_cached <= self.applied.min(durable)
-            && (self.first_cached <= replicated || self.applied_bytes > window_bytes)
+            && (self.first_cached <= replicated || self.applied_bytes() > window_bytes)
         {
-            let entry = self.cached.pop_front().expect("applied entries from here are cached");
-            self.applied_bytes -= entry.weight();
             self.first_cached += 1;
         }
-        if self.cached.capacity() > 64.max(8 * self.cached.len()) {
-            self.cached.shrink_to(2 * self.cached.len());
+        // Moving what is left only once it is the smaller part keeps the cost for each byte fixed.
+        let evicted = self.offset(self.first_cached);
+        if evicted > 0 && evicted >= self.bytes.len() / 2 {
+            self.bytes.drain(..evicted);
+            self.offsets.drain(..(self.first_cached - self.first_held) as usize);
+            self.offsets.iter_mut().for_each(|offset| *offset -= evicted);
+            self.first_held = self.first_cached;
+            if self.bytes.capacity() > SMALL_CACHE_BYTES.max(8 * self.bytes.len()) {
+                self.bytes.shrink_to(2 * self.bytes.len());
+                self.offsets.shrink_to_fit();
+            }
         }
     }
 }
@@ -211,13 +216,15 @@ impl Entries {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::format::run::EntryKind;
 
     fn write(entries: &mut Entries, first: u64, terms: &[u64], batch: u64) {
         let batch = BatchNo(batch);
         let log = LogSpan { oldest: BatchNo(1), checkpoint: batch, current: batch };
-        entries.overwrite_from(first, log);
+        entries.truncate(first);
+        entries.mark(first, log);
         for &term in terms {
-            entries.push(Entry { term, kind: EntryKind::Command, data: Bytes::new() });
+            entries.push(Entry { term, kind: EntryKind::Command, data: &[] });
         }
     }
 

@@ -19,6 +19,7 @@ use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
 use crate::format::record::Saved;
+use crate::format::run::Run;
 use crate::membership::Membership;
 use crate::outbox::Outbox;
 use crate::replica::{Event, Footprint, ReadDesk, Replica, answer_absent};
@@ -190,9 +191,11 @@ impl Lane {
     fn decode_sections(&mut self, me: NodeId) {
         let mut sections = std::mem::take(&mut self.sections);
         for (peer, channel, section) in sections.drain(..) {
+            // A reference count of its own, since other lanes are using the frame's.
+            let section = Bytes::from_owner(section);
             let mut input = Decoder(&section);
             while !input.is_empty() {
-                let Ok((shard, message)) = Message::decode(&mut input, peer, me) else {
+                let Ok((shard, message)) = Message::decode(&mut input, &section, peer, me) else {
                     self.out.counters.bad_frames += 1;
                     break;
                 };
@@ -293,7 +296,7 @@ impl Lane {
             self.out.counters.snapshots_installed += 1;
         }
         // The sender is answered as if it had asked whether we hold the snapshot's last entry.
-        let (commit, entries) = (applied.index, SmallVec::new());
+        let (commit, entries) = (applied.index, Run::default());
         let body = Body::Append { previous: applied, commit, replicated: 0, entries };
         self.push(shard, Event::Message(Message { from, to, term, body }, Channel::Bulk));
     }

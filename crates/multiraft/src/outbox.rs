@@ -5,6 +5,7 @@ use flotilla_types::{Error, NodeId, ShardId};
 
 use crate::catch_up::Need;
 use crate::format::message::Message;
+use crate::format::run::Run;
 use crate::membership::ReplicaId;
 use crate::report::Counters;
 use crate::{Job, Map, Reply, Ticket};
@@ -38,11 +39,22 @@ pub enum Route {
 
 impl Outbox {
     pub fn send(&mut self, route: Route, shard: ShardId, message: &Message) {
+        self.send_with(route, shard, message, None);
+    }
+
+    /// See [`Message::encode`] for `lent`.
+    pub fn send_with(
+        &mut self,
+        route: Route,
+        shard: ShardId,
+        message: &Message,
+        lent: Option<Run<&[u8]>>,
+    ) {
         let routes = self.messages.entry(message.to.node).or_default();
         if routes.iter().all(Vec::is_empty) {
             self.addressed.push(message.to.node);
         }
-        message.encode(shard, &mut routes[route as usize]);
+        message.encode(shard, lent, &mut routes[route as usize]);
     }
 
     pub fn fail(&mut self, ticket: Ticket, error: Error) {

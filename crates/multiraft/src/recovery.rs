@@ -208,7 +208,8 @@ impl LaneReplay {
                 if first <= image.commit || first > image.entries.last() + 1 {
                     return Err(Malformed("a replica's entries do not follow on"));
                 }
-                image.entries.overwrite_from(first, log);
+                image.entries.truncate(first);
+                image.entries.mark(first, log);
                 entries.iter().for_each(|entry| image.entries.push(entry));
                 image.commit = image.commit.max(commit.min(image.entries.last()));
             }

@@ -31,7 +31,7 @@ impl Shard {
     /// [`Error::Invalid`] and changes nothing.
     pub fn apply(
         &mut self,
-        command: &Bytes,
+        command: &[u8],
         view: &Arc<dyn View>,
         appended: &mut Appended,
     ) -> Applied {
@@ -85,7 +85,7 @@ impl Shard {
         &self,
         id: Option<RequestId>,
         body: &Body,
-        command: &Bytes,
+        command: &[u8],
         view: &Arc<dyn View>,
     ) -> Result<Facts, Fetch> {
         let first_outcome = id.and_then(|id| self.memory.as_ref()?.ids.get(id));
@@ -102,7 +102,7 @@ impl Shard {
         if id.is_none() && keys.is_empty() {
             return Ok(facts);
         }
-        let known = Fetched { command: command.clone(), facts };
+        let known = Fetched { command: Bytes::copy_from_slice(command), facts };
         Err(Fetch(Box::new(Missing { view: view.clone(), slot: self.slot, id, keys, known })))
     }
 

@@ -10,10 +10,10 @@ use flotilla_shard::SnapshotReader;
 use flotilla_types::{BatchNo, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
-use crate::entries::Entry;
 use crate::format::frame::{SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader};
 use crate::format::put_section;
 use crate::format::record::{Record, for_each_record};
+use crate::format::run::Run;
 use crate::{JobError, Map};
 
 /// A scan that finds little still returns after reading this much, so that others get a turn.
@@ -30,7 +30,7 @@ pub enum Errand {
 
 pub enum ErrandDone {
     Scanned {
-        found: Map<ShardId, Vec<(u64, Entry)>>,
+        found: Map<ShardId, Vec<(u64, Run)>>,
         next: BatchNo,
         at_head: bool,
     },
@@ -81,13 +81,12 @@ fn scan(
             (next, scanned_bytes) = (number.next(), scanned_bytes + batch.len());
             for_each_record(&batch, |shard, _, record| {
                 if let Record::Entries { first, entries, .. } = record
-                    && let Some(&lowest) = wanted.get(&shard)
+                    && wanted
+                        .get(&shard)
+                        .is_some_and(|&lowest| first + entries.len() as u64 > lowest)
                 {
-                    for (index, entry) in (first..).zip(entries.iter()).filter(|it| it.0 >= lowest)
-                    {
-                        found_bytes += entry.weight();
-                        found.entry(shard).or_default().push((index, entry));
-                    }
+                    found_bytes += entries.byte_len();
+                    found.entry(shard).or_default().push((first, entries.share(&batch)));
                 }
             })?;
         }

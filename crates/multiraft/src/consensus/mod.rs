@@ -9,17 +9,17 @@ mod translate;
 use std::cell::Cell;
 use std::sync::LazyLock;
 
-use bytes::Bytes;
-use flotilla_types::prefetch::{Reach, prefetch};
+use flotilla_types::prefetch::prefetch;
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{Progress, ProgressState, Raft, RaftState, StateRole};
 use smallvec::SmallVec;
 
-use self::storage::{Storage, from_raft, to_raft};
+use self::storage::{Storage, stand_in};
 use self::translate::{raft_id, replica_id};
-use crate::entries::{Entries, Entry, EntryId, EntryKind, LogSpan};
+use crate::entries::{Entries, EntryId, LogSpan};
 use crate::format::message::{Body, Message};
 use crate::format::record::Vote;
+use crate::format::run::{Entry, EntryKind, Run};
 use crate::membership::{Membership, ReplicaId};
 
 static SILENT: LazyLock<slog::Logger> =
@@ -27,6 +27,8 @@ static SILENT: LazyLock<slog::Logger> =
 
 pub struct Consensus {
     raft: Raft<Storage>,
+    /// The first entry that has changed since [`Self::take_new_entries`].
+    first_new: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +86,8 @@ impl Consensus {
         let hard_state = HardState { term, vote, commit, ..Default::default() };
         let initial = RaftState::new(hard_state, translate::conf_state(membership));
         let storage = Storage { entries, initial: Cell::new(Some(Box::new(initial))) };
-        Consensus { raft: Raft::new(&config, storage, &SILENT).expect("the settings are valid") }
+        let raft = Raft::new(&config, storage, &SILENT).expect("the settings are valid");
+        Consensus { raft, first_new: None }
     }
 
     pub fn term(&self) -> u64 {
@@ -122,7 +125,6 @@ impl Consensus {
         self.raft.raft_log.persisted
     }
 
-    /// Counts entries that [`Self::take_new_entries`] has yet to move, as does [`Self::holds`].
     pub fn last(&self) -> EntryId {
         EntryId { term: self.raft.raft_log.last_term(), index: self.raft.raft_log.last_index() }
     }
@@ -136,17 +138,16 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn prefetch(&self, reach: Reach) {
-        self.entries().prefetch(reach);
-        if self.raft.state == StateRole::Leader && reach == Reach::Near {
+    pub fn prefetch(&self) {
+        self.entries().prefetch();
+        if self.raft.state == StateRole::Leader {
             self.raft.prs().iter().for_each(|(_, progress)| prefetch(progress));
             // Raft does not show where its voters are, so we can only read them early.
             std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
         }
     }
 
-    pub fn step(&mut self, mut message: Message) {
-        skip_committed(&mut message.body, self.commit());
+    pub fn step(&mut self, message: Message) {
         let last = self.raft.raft_log.last_index();
         let impossible = match message.body {
             Body::Ping { commit, .. } => commit > last && message.term >= self.term(),
@@ -160,8 +161,14 @@ impl Consensus {
             _ => None,
         };
         let agrees_through = agrees_through.filter(|_| message.term == self.term());
-        if let Some(message) = translate::inbound(message).filter(|_| !impossible) {
-            self.raft.step(message).expect("only proposals can be refused");
+        if let Some(inbound) = translate::inbound(&message, self.commit()).filter(|_| !impossible) {
+            self.raft.step(inbound).expect("only proposals can be refused");
+            match &message.body {
+                Body::Append { previous, entries, .. } => {
+                    self.absorb(previous.index + 1, entries.as_slice().iter())
+                }
+                _ => self.absorb_opening_entry(),
+            }
         }
         agrees_through.inspect(|&index| self.end_probe(from, index));
         // A stale rejection can leave `next_idx` at or below what is known to match.
@@ -189,6 +196,7 @@ impl Consensus {
         if self.durable() == self.raft.raft_log.last_index() {
             let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
             self.raft.step(hup).expect("only proposals can be refused");
+            self.absorb_opening_entry();
         }
     }
 
@@ -206,35 +214,53 @@ impl Consensus {
     }
 
     /// Appends to the leader's log, from index `last + 1`, and sends to the followers.
-    pub fn propose(&mut self, proposals: impl IntoIterator<Item = (EntryKind, Bytes)>) {
+    pub fn propose(&mut self, kind: EntryKind, proposals: &[impl AsRef<[u8]>]) {
         assert_eq!(self.standing(), Standing::Leader);
-        let mut entries = SmallVec::<[_; 2]>::new();
-        for (kind, data) in proposals {
-            entries.push(to_raft(Entry { term: 0, kind, data }, 0));
-            if kind == EntryKind::Membership {
-                assert!(self.may_change_membership(), "one change of membership at a time");
-                self.raft.pending_conf_index = self.last().index + entries.len() as u64;
-            }
+        let (term, first) = (self.term(), self.entries().last() + 1);
+        if kind == EntryKind::Membership {
+            assert!(self.may_change_membership() && proposals.len() == 1, "one change at a time");
+            self.raft.pending_conf_index = first;
         }
-        assert!(self.raft.append_entry(&mut entries), "we set Raft no limit of its own");
+        let entries = proposals.iter().map(|data| Entry { term, kind, data: data.as_ref() });
+        let mut stand_ins: SmallVec<[_; 2]> = entries.clone().map(|it| stand_in(it, 0)).collect();
+        assert!(self.raft.append_entry(&mut stand_ins), "we set Raft no limit of its own");
+        self.absorb(first, entries);
         self.raft.bcast_append();
     }
 
     /// Enters `term`, puts `entries` in place of whatever follows index `after`, and commits them
     /// without asking anyone. This is outside Raft, and only for a rescue.
-    pub fn decree(
-        &mut self,
-        term: u64,
-        after: u64,
-        entries: impl Iterator<Item = (EntryKind, Bytes)>,
-    ) {
-        let entry = |((kind, data), index)| to_raft(Entry { term, kind, data }, index);
-        let entries: Vec<_> = entries.zip(after + 1..).map(entry).collect();
+    pub fn decree(&mut self, term: u64, after: u64, entries: &[(EntryKind, Vec<u8>)]) {
+        let entries = entries.iter().map(|(kind, data)| Entry { term, kind: *kind, data });
+        let indexed = entries.clone().zip(after + 1..);
+        let stand_ins: Vec<_> = indexed.map(|(entry, index)| stand_in(entry, index)).collect();
         self.raft.become_follower(term, raft::INVALID_ID);
         let log = &mut self.raft.raft_log;
         log.persisted = log.persisted.min(after);
-        let last = log.append(&entries);
+        let last = log.append(&stand_ins);
         log.commit_to(last);
+        self.absorb(after + 1, entries);
+    }
+
+    /// Puts into [`Entries`] those of `offered`, which start at `index`, whose stand-ins Raft has
+    /// just appended. It follows every call that can append, so the two logs never differ.
+    fn absorb<'a>(&mut self, index: u64, offered: impl Iterator<Item = Entry<'a>>) {
+        let raft::RaftLog { unstable, store, .. } = &mut self.raft.r.raft_log;
+        let Some(first) = unstable.entries.first().map(|entry| entry.index) else { return };
+        store.entries.truncate(first);
+        let mut offered = offered.skip((first - index) as usize);
+        for appended in unstable.entries.drain(..) {
+            let entry = offered.next().filter(|entry| entry.term == appended.term);
+            store.entries.push(entry.expect("Raft appends only what it is offered"));
+        }
+        (unstable.offset, unstable.entries_size) = (store.entries.last() + 1, 0);
+        self.first_new = Some(self.first_new.map_or(first, |earlier| earlier.min(first)));
+    }
+
+    /// The empty entry that Raft appends on winning an election.
+    fn absorb_opening_entry(&mut self) {
+        let entry = Entry { term: self.term(), kind: EntryKind::Command, data: &[] };
+        self.absorb(self.entries().last() + 1, [entry].into_iter());
     }
 
     pub fn may_change_membership(&self) -> bool {
@@ -246,14 +272,9 @@ impl Consensus {
         self.raft.apply_conf_change(&change).expect("leaders propose only valid steps");
     }
 
-    /// Moves what Raft has appended into [`Entries`]. Returns the first index that changed.
+    /// The first index that has changed since the last call. The caller must log from there on.
     pub fn take_new_entries(&mut self, log: LogSpan) -> Option<u64> {
-        let raft::RaftLog { unstable, store, .. } = &mut self.raft.r.raft_log;
-        let first = unstable.entries.first()?.index;
-        store.entries.overwrite_from(first, log);
-        unstable.entries.drain(..).for_each(|entry| store.entries.push(from_raft(entry)));
-        (unstable.offset, unstable.entries_size) = (store.entries.last() + 1, 0);
-        Some(first)
+        self.first_new.take().inspect(|&first| self.raft.mut_store().entries.mark(first, log))
     }
 
     pub fn on_durable(&mut self, through: EntryId) {
@@ -279,8 +300,29 @@ impl Consensus {
         std::mem::swap(&mut self.raft.r.raft_log.unstable.entries, &mut scratch.entries);
     }
 
-    pub fn take_messages(&mut self, replicated: u64) -> impl Iterator<Item = Message> {
-        self.raft.msgs.drain(..).map(move |message| translate::outbound(message, replicated))
+    /// Calls `send` with each message, and an append's entries beside it.
+    pub fn take_messages(
+        &mut self,
+        replicated: u64,
+        mut send: impl FnMut(&Message, Option<Run<&[u8]>>),
+    ) {
+        for queued in &self.raft.msgs {
+            let message = translate::outbound(queued, replicated);
+            match message.body {
+                // We have been deposed since, and our log may no longer hold what it meant to send.
+                Body::Append { .. } if message.term != self.term() => {}
+                Body::Append { .. } if queued.entries.is_empty() => send(&message, None),
+                Body::Append { previous, .. } => {
+                    let first = previous.index + 1;
+                    send(
+                        &message,
+                        Some(self.entries().range(first..first + queued.entries.len() as u64)),
+                    );
+                }
+                _ => send(&message, None),
+            }
+        }
+        self.raft.msgs.clear();
     }
 
     /// Whether the last step granted a vote or pre-vote.
@@ -334,17 +376,6 @@ impl Consensus {
     }
 }
 
-/// Raft throws away the whole of an append that begins below the commit index, new entries too.
-/// A catch-up that overlaps an earlier one would never send those again.
-fn skip_committed(body: &mut Body, commit: u64) {
-    if let Body::Append { previous, entries, .. } = body
-        && (previous.index + 1..previous.index + entries.len() as u64).contains(&commit)
-    {
-        let skipped = entries.drain(..(commit - previous.index) as usize).next_back();
-        *previous = EntryId { term: skipped.expect("at least one").term, index: commit };
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use flotilla_types::{Life, NodeId};
@@ -358,8 +389,8 @@ mod tests {
         let (vote, start) = (Vote { term: 2, candidate: None }, EntryId { term: 1, index: 1 });
         let mut follower = Consensus::new(to, vote, 1, &membership, Entries::new(start));
         for count in [2, 5] {
-            let entry = Entry { term: 2, kind: EntryKind::Command, data: Bytes::new() };
-            let entries = vec![entry; count].into();
+            let entry = Entry { term: 2, kind: EntryKind::Command, data: &[] };
+            let entries = std::iter::repeat_n(entry, count).collect();
             let body = Body::Append { previous: start, commit: 3, replicated: 0, entries };
             follower.step(Message { from, to, term: 2, body });
         }

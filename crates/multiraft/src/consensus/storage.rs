@@ -1,11 +1,13 @@
-//! Shows [`Entries`] to the `raft` crate.
+//! Shows [`Entries`] to the `raft` crate. It gets only their terms and kinds: it never needs their
+//! data, and would clone it at every step.
 
 use std::cell::Cell;
 
 use raft::eraftpb::{self, EntryType, Snapshot};
 use raft::{Error, GetEntriesContext, RaftState, StorageError};
 
-use crate::entries::{Entries, Entry, EntryKind};
+use crate::entries::Entries;
+use crate::format::run::{Entry, EntryKind};
 
 pub struct Storage {
     pub entries: Entries,
@@ -30,13 +32,13 @@ impl raft::Storage for Storage {
             return Err(Error::Store(StorageError::LogTemporarilyUnavailable));
         }
         let mut room = max_size.into().unwrap_or(u64::MAX);
-        let fits = |(entry, _): &(&Entry, u64)| {
+        let fits = |(entry, _): &(Entry, u64)| {
             let had_room = room > 0;
-            room = room.saturating_sub(entry.weight() as u64);
+            room = room.saturating_sub(entry.data.len() as u64 + 8);
             had_room
         };
-        let entries = self.entries.from(low).zip(low..high).take_while(fits);
-        Ok(entries.map(|(entry, index)| to_raft(entry.clone(), index)).collect())
+        let entries = self.entries.range(low..high).iter().zip(low..).take_while(fits);
+        Ok(entries.map(|(entry, index)| stand_in(entry, index)).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {
@@ -57,20 +59,11 @@ impl raft::Storage for Storage {
     }
 }
 
-/// Raft never parses a membership entry's data. The type only stops it from campaigning while one
-/// is committed but unapplied.
-pub fn to_raft(Entry { term, kind, data }: Entry, index: u64) -> eraftpb::Entry {
+/// The type stops Raft from campaigning while a change of membership is committed but unapplied.
+pub fn stand_in(Entry { term, kind, .. }: Entry, index: u64) -> eraftpb::Entry {
     let entry_type = match kind {
         EntryKind::Command => EntryType::EntryNormal,
         EntryKind::Membership => EntryType::EntryConfChangeV2,
     };
-    eraftpb::Entry { entry_type, term, index, data, ..Default::default() }
-}
-
-pub fn from_raft(entry: eraftpb::Entry) -> Entry {
-    let kind = match entry.entry_type {
-        EntryType::EntryNormal => EntryKind::Command,
-        _ => EntryKind::Membership,
-    };
-    Entry { term: entry.term, kind, data: entry.data }
+    eraftpb::Entry { entry_type, term, index, ..Default::default() }
 }

@@ -6,9 +6,10 @@ use raft::eraftpb::{
     MessageType::*,
 };
 
-use super::storage::{from_raft, to_raft};
+use super::storage::stand_in;
 use crate::entries::EntryId;
 use crate::format::message::{Ballot, Body, Message};
+use crate::format::run::Run;
 use crate::membership::{Membership, ReplicaId, Role};
 
 pub fn raft_id(id: ReplicaId) -> u64 {
@@ -19,14 +20,16 @@ pub fn replica_id(id: u64) -> Option<ReplicaId> {
     (id != 0).then_some(ReplicaId { node: NodeId((id >> 32) as u32), serial: id as u32 })
 }
 
-/// `None` for a message that Raft has no part in.
-pub fn inbound(Message { from, to, term, body }: Message) -> Option<eraftpb::Message> {
+/// `None` for a message that Raft has no part in. `committed` is the receiver's commit index.
+pub fn inbound(message: &Message, committed: u64) -> Option<eraftpb::Message> {
+    let Message { from, to, term, ref body } = *message;
     let mut m = eraftpb::Message { from: raft_id(from), to: raft_id(to), term, ..<_>::default() };
-    m.msg_type = match body {
-        Body::Append { previous, commit, entries, .. } => {
+    m.msg_type = match *body {
+        Body::Append { previous, commit, ref entries, .. } => {
             (m.log_term, m.index, m.commit) = (previous.term, previous.index, commit);
-            let indexed = entries.into_iter().zip(previous.index + 1..);
-            m.entries = indexed.map(|(entry, index)| to_raft(entry, index)).collect();
+            let indexed = entries.as_slice().iter().zip(previous.index + 1..);
+            m.entries = indexed.map(|(entry, index)| stand_in(entry, index)).collect();
+            skip_committed(&mut m, committed);
             MsgAppend
         }
         Body::Appended { index, commit } => {
@@ -64,15 +67,26 @@ pub fn inbound(Message { from, to, term, body }: Message) -> Option<eraftpb::Mes
     Some(m)
 }
 
-pub fn outbound(m: eraftpb::Message, replicated: u64) -> Message {
+/// Raft throws away the whole of an append that begins below the commit index, new entries too.
+/// A catch-up that overlaps an earlier one would never send those again.
+fn skip_committed(append: &mut eraftpb::Message, committed: u64) {
+    if (append.index + 1..append.index + append.entries.len() as u64).contains(&committed) {
+        let mut entries = append.take_entries().into_vec();
+        let skipped = entries.drain(..(committed - append.index) as usize).next_back();
+        (append.log_term, append.index) = (skipped.expect("at least one").term, committed);
+        append.entries = entries.into();
+    }
+}
+
+/// An append comes without its entries.
+pub fn outbound(m: &eraftpb::Message, replicated: u64) -> Message {
     let at = EntryId { term: m.log_term, index: m.index };
     let commit = EntryId { term: m.commit_term, index: m.commit };
     let vote = |ballot| Body::Vote { ballot, last: at, commit };
     let voted = |ballot| Body::Voted { ballot, granted: !m.reject, commit };
     let body = match m.msg_type {
         MsgAppend => {
-            let entries = m.entries.into_iter().map(from_raft).collect();
-            Body::Append { previous: at, commit: m.commit, replicated, entries }
+            Body::Append { previous: at, commit: m.commit, replicated, entries: Run::default() }
         }
         MsgAppendResponse if m.reject => {
             let hint = EntryId { term: m.log_term, index: m.reject_hint };

@@ -40,13 +40,14 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
 }
 
 fn describe_messages(section: &[u8], lines: &mut Vec<String>) -> Result<(), Malformed> {
-    let mut input = Decoder(section);
+    let section = bytes::Bytes::copy_from_slice(section);
+    let mut input = Decoder(&section);
     while !input.is_empty() {
         let (shard, Message { from, to, term, body }) =
-            Message::decode(&mut input, NodeId(0), NodeId(0))?;
+            Message::decode(&mut input, &section, NodeId(0), NodeId(0))?;
         let body = match body {
             Body::Append { previous, commit, entries, .. } => {
-                format!("Append {} after {previous:?}, commit {commit}", entries.len())
+                format!("Append {} after {previous:?}, commit {commit}", entries.as_slice().len())
             }
             other => format!("{other:?}"),
         };

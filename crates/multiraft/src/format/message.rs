@@ -7,12 +7,13 @@
 //! The link supplies both node ids. The decoder admits only what we send, because the `raft`
 //! crate trusts its input.
 
+use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{NodeId, ShardId};
-use smallvec::SmallVec;
 
-use super::{EncodedEntries, counter, put_entries};
-use crate::entries::{Entry, EntryId, EntryKind};
+use super::counter;
+use super::run::{EntryKind, Run};
+use crate::entries::EntryId;
 use crate::membership::{Membership, ReplicaId};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,7 +31,7 @@ pub enum Body {
         previous: EntryId,
         commit: u64,
         replicated: u64,
-        entries: SmallVec<[Entry; 1]>,
+        entries: Run,
     },
     Appended {
         index: u64,
@@ -114,7 +115,8 @@ impl Message {
         Message { from: self.to, to: self.from, term, body }
     }
 
-    pub fn encode(&self, shard: ShardId, out: &mut Vec<u8>) {
+    /// An append carries `lent`, if given, in place of its own entries. That spares the leader a copy.
+    pub fn encode(&self, shard: ShardId, lent: Option<Run<&[u8]>>, out: &mut Vec<u8>) {
         out.varint(shard.0.into());
         out.varint(self.from.serial.into());
         out.varint(self.to.serial.into());
@@ -126,7 +128,7 @@ impl Message {
         match self.body {
             Body::Append { previous, commit, replicated, ref entries } => {
                 put(0, &[previous.term, previous.index, commit, replicated]);
-                put_entries(out, entries.iter());
+                lent.unwrap_or(entries.as_slice()).encode(out);
             }
             Body::Appended { index, commit } => put(1, &[index, commit]),
             Body::Rejected { index, hint, commit } => {
@@ -159,8 +161,10 @@ impl Message {
         }
     }
 
+    /// `input` must lie within `section`.
     pub fn decode(
         input: &mut Decoder,
+        section: &Bytes,
         sender: NodeId,
         receiver: NodeId,
     ) -> Result<(ShardId, Message), Malformed> {
@@ -172,7 +176,7 @@ impl Message {
             return Err(Malformed("terms start at 1"));
         }
         let body = match input.byte()? {
-            0 => decode_append(input, term)?,
+            0 => decode_append(input, section, term)?,
             1 => Body::Appended { index: counter(input)?, commit: counter(input)? },
             2 => Body::Rejected {
                 index: counter(input)?,
@@ -216,18 +220,18 @@ impl Message {
     }
 }
 
-fn decode_append(input: &mut Decoder, term: u64) -> Result<Body, Malformed> {
+fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body, Malformed> {
     let (previous, commit, replicated) =
         (EntryId::decode(input)?, counter(input)?, counter(input)?);
-    let entries: SmallVec<[Entry; 1]> = EncodedEntries::decode(input)?.iter().collect();
+    let entries = Run::decode(input)?;
     let terms = entries.iter().map(|entry| entry.term);
     if ![1, previous.term].into_iter().chain(terms).chain([term]).is_sorted() {
         return Err(Malformed("an append's terms are out of order"));
     }
     for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Membership) {
-        Membership::decode(&mut Decoder(&entry.data))?;
+        Membership::decode(&mut Decoder(entry.data))?;
     }
-    Ok(Body::Append { previous, commit, replicated, entries })
+    Ok(Body::Append { previous, commit, replicated, entries: entries.share(section) })
 }
 
 impl Ballot {
@@ -239,18 +243,21 @@ impl Ballot {
 
 #[cfg(test)]
 mod tests {
-    use bytes::Bytes;
-    use smallvec::smallvec;
-
     use super::*;
+    use crate::format::run::Entry;
 
     #[test]
     fn every_message_round_trips() {
         let id = EntryId { term: 2, index: 300 };
-        let entry = Entry { term: 3, kind: EntryKind::Command, data: Bytes::from_static(b"hi") };
+        let entry = Entry { term: 3, kind: EntryKind::Command, data: b"hi" };
         let membership = Membership::founding([(NodeId(1), Default::default())].into_iter());
         let bodies = [
-            Body::Append { previous: id, commit: 9, replicated: 8, entries: smallvec![entry] },
+            Body::Append {
+                previous: id,
+                commit: 9,
+                replicated: 8,
+                entries: Run::from_iter([entry]),
+            },
             Body::Appended { index: 1, commit: 2 },
             Body::Rejected { index: 1, hint: id, commit: 2 },
             Body::Ping { commit: 1, replicated: 2 },
@@ -273,8 +280,9 @@ mod tests {
         for body in bodies {
             let message = Message { from, to, term: 3, body };
             let mut bytes = Vec::new();
-            message.encode(ShardId(7), &mut bytes);
-            let decoded = Message::decode(&mut Decoder(&bytes), from.node, to.node);
+            message.encode(ShardId(7), None, &mut bytes);
+            let bytes = Bytes::from(bytes);
+            let decoded = Message::decode(&mut Decoder(&bytes), &bytes, from.node, to.node);
             assert_eq!(decoded, Ok((ShardId(7), message)));
         }
     }

@@ -20,8 +20,9 @@ use flotilla_shard::Slot;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
-use super::{EncodedEntries, counter, put_entries, sections};
-use crate::entries::{Entries, Entry, EntryId};
+use super::run::Run;
+use super::{counter, sections};
+use crate::entries::{Entries, EntryId};
 use crate::membership::{Membership, ReplicaId};
 
 pub const TESTIMONY: u8 = 0x80;
@@ -82,7 +83,7 @@ pub enum Record<'a> {
     Entries {
         first: u64,
         commit: u64,
-        entries: EncodedEntries<'a>,
+        entries: Run<&'a [u8]>,
     },
     Removed,
 }
@@ -103,16 +104,11 @@ impl<'a> RecordWriter<'a> {
         vote.encode(self.begin(1));
     }
 
-    pub fn entries<'e>(
-        self,
-        first: u64,
-        commit: u64,
-        entries: impl ExactSizeIterator<Item = &'e Entry>,
-    ) {
+    pub fn entries(self, first: u64, commit: u64, entries: Run<&[u8]>) {
         let out = self.begin(2);
         out.varint(first);
         out.varint(commit);
-        put_entries(out, entries);
+        entries.encode(out);
     }
 
     pub fn removed(self) {
@@ -137,7 +133,7 @@ impl<'a> Record<'a> {
             2 => Record::Entries {
                 first: counter(input)?,
                 commit: counter(input)?,
-                entries: EncodedEntries::decode(input)?,
+                entries: Run::decode(input)?,
             },
             3 => Record::Removed,
             _ => return Err(Malformed("unknown kind of record")),
@@ -165,7 +161,7 @@ impl ImageRef<'_> {
         out.varint(self.commit);
         self.entries.applied_id().encode(out);
         self.membership.encode(out);
-        put_entries(out, self.entries.from(self.entries.applied() + 1));
+        self.entries.from(self.entries.applied() + 1).encode(out);
     }
 }
 
@@ -174,7 +170,7 @@ impl Image {
         let (slot, vote, commit) = (Slot(input.varint32()?), Vote::decode(input)?, counter(input)?);
         let mut entries = Entries::new(EntryId::decode(input)?);
         let membership = Membership::decode(input)?;
-        EncodedEntries::decode(input)?.iter().for_each(|entry| entries.push(entry));
+        Run::decode(input)?.iter().for_each(|entry| entries.push(entry));
         Ok(Image { slot, vote, commit, membership, entries })
     }
 }
@@ -245,7 +241,7 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
                 format!("votes for node {} in term {term}", candidate.node)
             }
             Record::Entries { first, commit, entries } => {
-                let (count, bytes) = (entries.count, entries.bytes.len());
+                let (count, bytes) = (entries.len(), entries.byte_len());
                 format!("{count} entries from {first}, {bytes} bytes, commit {commit}")
             }
             Record::Removed => "is removed".into(),

@@ -5,9 +5,10 @@ use flotilla_types::codec::Decoder;
 use flotilla_types::{Effects, Error, Written};
 
 use super::Replica;
-use crate::entries::EntryKind;
+
 use crate::env::Env;
 use crate::format::message::Body;
+use crate::format::run::EntryKind;
 use crate::membership::Membership;
 use crate::outbox::Outbox;
 use crate::{Job, Reply};
@@ -26,18 +27,19 @@ impl Replica {
         let mut bytes = 0;
         while self.can_apply() && bytes < BYTES_PER_VISIT {
             let index = self.consensus.entries().applied() + 1;
-            let entry = self.consensus.entries().from(index).next().expect("it is committed");
-            bytes += entry.weight();
+            let entry =
+                self.consensus.entries().from(index).iter().next().expect("it is committed");
+            bytes += entry.data.len() + 64;
             if entry.kind == EntryKind::Membership {
                 let next =
-                    Membership::decode(&mut Decoder(&entry.data)).expect("checked on arrival");
+                    Membership::decode(&mut Decoder(entry.data)).expect("checked on arrival");
                 self.adopt(next, env, out);
             } else if !entry.data.is_empty() {
                 let watches = self.lead.as_ref().map(|lead| &lead.watches);
                 let mut appended = |partition: &[u8], log: &[u8], position, value: &[u8]| {
                     watches.inspect(|watches| watches.notify(partition, log, position, value, out));
                 };
-                match self.state.apply(&entry.data, env.view, &mut appended) {
+                match self.state.apply(entry.data, env.view, &mut appended) {
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),
                     Applied::Needs(fetch) => {
                         self.fetching = true;

@@ -181,10 +181,11 @@ impl Replica {
 
     pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
         let (vote_synced, all_synced) = (self.has_synced_vote(env), self.has_synced_all(env));
-        for message in self.consensus.take_messages(self.replicated) {
+        self.consensus.take_messages(self.replicated, |message, entries| {
             let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
             let may_go = all_synced || (is_append && vote_synced);
-            out.send(if may_go { Route::Now } else { Route::AfterSync }, self.shard, &message);
-        }
+            let route = if may_go { Route::Now } else { Route::AfterSync };
+            out.send_with(route, self.shard, message, entries);
+        });
     }
 }

@@ -8,14 +8,14 @@
 use std::sync::Arc;
 
 use flotilla_shard::{SnapshotReader, View};
-use smallvec::SmallVec;
 
 use super::Replica;
 use crate::catch_up::{Need, Source};
-use crate::entries::{Entry, EntryId};
+use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::{SnapshotHeader, Urgency};
 use crate::format::message::{Body, Message};
+use crate::format::run::Run;
 use crate::membership::ReplicaId;
 use crate::outbox::{Outbox, Route};
 
@@ -80,7 +80,7 @@ impl Replica {
             }
             // So far this is only a guess at where our logs part.
             Some(guess) => {
-                self.tell(id, self.append_after(guess, SmallVec::new()), out);
+                self.tell(id, self.append_after(guess, Run::default()), out);
                 self.consensus.pause(id);
             }
         }
@@ -120,7 +120,7 @@ impl Replica {
         Need { source, urgency, bytes: entries.last().saturating_sub(first) * TYPICAL_ENTRY_BYTES }
     }
 
-    fn append_after(&self, previous: EntryId, entries: SmallVec<[Entry; 1]>) -> Body {
+    fn append_after(&self, previous: EntryId, entries: Run) -> Body {
         let (commit, replicated) = (self.consensus.commit(), self.replicated);
         Body::Append { previous, commit, replicated, entries }
     }
@@ -132,7 +132,7 @@ impl Replica {
         for lag in lags {
             out.needs.push((self.shard, lag.to, Some(self.need(lag, env))));
             if let Some(sent) = lag.sent {
-                self.tell(lag.to, self.append_after(sent, SmallVec::new()), out);
+                self.tell(lag.to, self.append_after(sent, Run::default()), out);
             }
         }
         !lags.is_empty()
@@ -159,10 +159,12 @@ impl Replica {
 
     /// The shared log also holds entries that were later replaced. An index and a term identify an
     /// entry, so those are the ones whose term is not ours.
-    pub(super) fn on_scanned(&mut self, to: ReplicaId, found: Vec<(u64, Entry)>, out: &mut Outbox) {
+    pub(super) fn on_scanned(&mut self, to: ReplicaId, found: Vec<(u64, Run)>, out: &mut Outbox) {
         let Some(&Lag { sent: Some(previous), from_log: true, .. }) = self.lag(to) else { return };
-        let (mut last, mut entries) = (previous, SmallVec::new());
-        for (index, entry) in found {
+        let (mut last, mut entries) = (previous, Vec::new());
+        for (index, entry) in
+            found.iter().flat_map(|(first, run)| (*first..).zip(run.as_slice().iter()))
+        {
             let id = EntryId { term: entry.term, index };
             if index == last.index + 1 && self.consensus.entries().id_at(index) == Some(id) {
                 entries.push(entry);
@@ -170,11 +172,8 @@ impl Replica {
             }
         }
         if last != previous {
-            out.send(
-                Route::Bulk,
-                self.shard,
-                &self.message(to, self.append_after(previous, entries)),
-            );
+            let append = self.append_after(previous, entries.into_iter().collect());
+            out.send(Route::Bulk, self.shard, &self.message(to, append));
             self.lag_mut(to).expect("just seen").sent = Some(last);
         }
     }

@@ -35,10 +35,11 @@ use self::requests::Waiting;
 pub use self::scrub::Digested;
 use self::scrub::Scrub;
 use crate::consensus::{Consensus, Scratch};
-use crate::entries::Entry;
+
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
+use crate::format::run::Run;
 use crate::membership::{Member, Membership, ReplicaId, Role};
 use crate::outbox::{Outbox, Route};
 use crate::report::{Pledge, Report, ShardReport};
@@ -77,10 +78,10 @@ pub enum Event {
     Scrub,
     /// A step of the scrub at this index.
     Digested(u64, Digested),
-    /// Entries and their indexes, found in the shared log for a follower that lags.
+    /// Runs of entries and their first indexes, found in the shared log for a follower that lags.
     Scanned {
         to: ReplicaId,
-        entries: Vec<(u64, Entry)>,
+        entries: Vec<(u64, Run)>,
     },
     /// The catch-up of `to` cannot finish as it was begun.
     CatchUpFailed {
@@ -123,7 +124,9 @@ impl Replica {
     /// Gets ready for a visit.
     #[inline]
     pub fn prefetch(&self, reach: Reach) {
-        self.consensus.prefetch(reach);
+        if reach == Reach::Near {
+            self.consensus.prefetch();
+        }
         self.state.prefetch(reach);
         match (reach, self.lead.as_deref()) {
             (Reach::Near, Some(lead)) => {

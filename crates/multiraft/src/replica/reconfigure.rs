@@ -4,11 +4,9 @@
 //! point: add a learner, wait until it has caught up, swap it for a voter through a joint
 //! configuration, and remove the learner that the old voter has become.
 
-use bytes::Bytes;
-
 use super::Replica;
-use crate::entries::EntryKind;
 use crate::env::Env;
+use crate::format::run::EntryKind;
 use crate::membership::{Member, Membership, Role};
 
 impl Replica {
@@ -21,7 +19,7 @@ impl Replica {
             next.map_version = next.map_version.max(env.map.map_or(0, |map| map.version()));
             let mut data = Vec::new();
             next.encode(&mut data);
-            self.consensus.propose([(EntryKind::Membership, Bytes::from(data))]);
+            self.consensus.propose(EntryKind::Membership, &[data]);
         }
     }
 

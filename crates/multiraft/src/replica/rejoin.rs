@@ -17,9 +17,10 @@ use flotilla_types::codec::Decoder;
 
 use super::Replica;
 use crate::Suspicion;
-use crate::entries::{EntryId, EntryKind};
+use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
+use crate::format::run::EntryKind;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
 
@@ -170,11 +171,10 @@ impl Replica {
 
     fn committed_membership(&self) -> Membership {
         let entries = self.consensus.entries();
-        let unapplied = (self.consensus.commit() - entries.applied()) as usize;
-        let committed = entries.from(entries.applied() + 1).take(unapplied);
+        let committed = entries.range(entries.applied() + 1..self.consensus.commit() + 1).iter();
         match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {
             Some(change) => {
-                Membership::decode(&mut Decoder(&change.data)).expect("checked on arrival")
+                Membership::decode(&mut Decoder(change.data)).expect("checked on arrival")
             }
             None => self.membership.clone(),
         }

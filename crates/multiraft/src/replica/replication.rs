@@ -12,7 +12,7 @@ impl Replica {
     /// An append or a ping.
     pub(super) fn on_leader(&mut self, message: Message, channel: Channel, env: &Env) {
         let (replicated, has_entries) = match &message.body {
-            Body::Append { replicated, entries, .. } => (*replicated, !entries.is_empty()),
+            Body::Append { replicated, entries, .. } => (*replicated, entries.as_slice().len() > 0),
             Body::Ping { replicated, .. } => (*replicated, false),
             _ => return,
         };

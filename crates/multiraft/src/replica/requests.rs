@@ -11,8 +11,8 @@ use flotilla_types::{Error, Moment, WallTime, limits};
 use smallvec::SmallVec;
 
 use super::Replica;
-use crate::entries::EntryKind;
 use crate::env::Env;
+use crate::format::run::EntryKind;
 use crate::membership::Member;
 use crate::outbox::Outbox;
 use crate::{Job, Operation, Request, Ticket};
@@ -174,8 +174,9 @@ impl Replica {
         env: &Env,
     ) {
         let floor = passed - env.config.request_id_window;
-        let stamped = |command: Command| (EntryKind::Command, command.stamp(time, floor));
-        self.consensus.propose(commands.into_iter().map(stamped));
+        let stamped: SmallVec<[_; 2]> =
+            commands.into_iter().map(|it| it.stamp(time, floor)).collect();
+        self.consensus.propose(EntryKind::Command, &stamped);
         self.leading().proposed = true;
     }
 

@@ -8,14 +8,13 @@
 //! and positions all leap past anything that they can have used, and any of them that is heard from
 //! again is told that it has been removed.
 
-use bytes::Bytes;
 use flotilla_shard::{Command, Shard};
 use flotilla_types::codec::Decoder;
 use flotilla_types::{ShardId, WallTime};
 
 use super::Replica;
-use crate::entries::EntryKind;
 use crate::env::Env;
+use crate::format::run::EntryKind;
 use crate::membership::{Membership, ReplicaId};
 use crate::outbox::Outbox;
 
@@ -60,10 +59,10 @@ impl Replica {
         // An entry that is not known to be committed may still have been acknowledged, so all are
         // kept, short of one that would remove this very replica.
         let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
-        for entry in self.consensus.entries().from(kept + 1) {
+        for entry in self.consensus.entries().from(kept + 1).iter() {
             if entry.kind == EntryKind::Membership {
                 let next =
-                    Membership::decode(&mut Decoder(&entry.data)).expect("checked on arrival");
+                    Membership::decode(&mut Decoder(entry.data)).expect("checked on arrival");
                 if next.has_removed(self.id) {
                     break;
                 }
@@ -77,10 +76,11 @@ impl Replica {
         let steps = latest.steps_to_only(self.id, leap.serials).into_iter().map(|step| {
             let mut data = Vec::new();
             step.encode(&mut data);
-            (EntryKind::Membership, Bytes::from(data))
+            (EntryKind::Membership, data)
         });
         let jump = Command::jump_counter(leap.positions).stamp(WallTime(0), WallTime(0));
-        let entries = [(EntryKind::Command, jump)].into_iter().chain(steps);
-        self.consensus.decree(self.consensus.term() + leap.terms, kept, entries);
+        let entries: Vec<_> =
+            [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
+        self.consensus.decree(self.consensus.term() + leap.terms, kept, &entries);
     }
 }

@@ -1,0 +1,106 @@
+//! Consecutive Raft entries. They look the same in a frame, in the shared log and in memory, so
+//! passing them on is one copy.
+//!
+//! ```text
+//! count, (term << 2 | kind, length, data) * count
+//! ```
+
+use bytes::Bytes;
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Entry<'a> {
+    pub term: u64,
+    pub kind: EntryKind,
+    pub data: &'a [u8],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryKind {
+    /// For the shard, or empty at the start of a term.
+    Command,
+    /// The whole of the next membership.
+    Membership,
+}
+
+/// Invariant: `bytes` is exactly `count` well-formed entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Run<B = Bytes> {
+    count: usize,
+    bytes: B,
+}
+
+impl<'a> Entry<'a> {
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.reserve(self.data.len() + 8);
+        out.varint(self.term << 2 | self.kind as u64);
+        out.blob(self.data);
+    }
+
+    #[inline]
+    fn decode(input: &mut Decoder<'a>) -> Result<Entry<'a>, Malformed> {
+        let tag = input.varint()?;
+        let kind = match tag & 3 {
+            0 => EntryKind::Command,
+            1 => EntryKind::Membership,
+            _ => return Err(Malformed("unknown kind of entry")),
+        };
+        Ok(Entry { term: tag >> 2, kind, data: input.blob()? })
+    }
+}
+
+impl<'a> Run<&'a [u8]> {
+    /// `bytes` must be what [`Entry::encode`] made of `count` entries.
+    pub fn of_encoded(count: usize, bytes: &'a [u8]) -> Self {
+        Run { count, bytes }
+    }
+
+    #[inline]
+    pub fn decode(input: &mut Decoder<'a>) -> Result<Self, Malformed> {
+        let count = input.varint32()? as usize;
+        let start = input.0;
+        (0..count).try_for_each(|_| Entry::decode(input).map(drop))?;
+        Ok(Run { count, bytes: &start[..start.len() - input.0.len()] })
+    }
+
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.count as u64);
+        out.extend_from_slice(self.bytes);
+    }
+
+    #[inline]
+    pub fn iter(self) -> impl ExactSizeIterator<Item = Entry<'a>> {
+        let mut input = Decoder(self.bytes);
+        (0..self.count).map(move |_| Entry::decode(&mut input).expect("a run is well formed"))
+    }
+
+    pub fn len(self) -> usize {
+        self.count
+    }
+
+    pub fn byte_len(self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Keeps alive `whole`, of which this is a part.
+    pub fn share(self, whole: &Bytes) -> Run {
+        Run { count: self.count, bytes: whole.slice_ref(self.bytes) }
+    }
+}
+
+impl Run {
+    #[inline]
+    pub fn as_slice(&self) -> Run<&[u8]> {
+        Run { count: self.count, bytes: &self.bytes }
+    }
+}
+
+impl<'a> FromIterator<Entry<'a>> for Run {
+    fn from_iter<I: IntoIterator<Item = Entry<'a>>>(entries: I) -> Run {
+        let mut bytes = Vec::new();
+        let count = entries.into_iter().map(|entry| entry.encode(&mut bytes)).count();
+        Run { count, bytes: bytes.into() }
+    }
+}
