@@ -224,7 +224,8 @@ impl Sim {
         let id = RequestId::from_parts(self.true_time() + lead, &self.dice.bytes());
         // A guarded write needs a place in the order, which a lone trim would not give it.
         let sign = guarded || self.dice.chance(0.3);
-        self.add_write(Write { id, partition, guards, mutations }, sign)
+        // A fast clock may let a future id in once, and no retry of it ever again.
+        self.add_write(Write { id, partition, guards, mutations }, sign || !lead.is_zero())
     }
 
     fn random_guard(&mut self, partition: &Bytes) -> Guard {

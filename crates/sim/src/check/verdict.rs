@@ -49,10 +49,7 @@ impl Sim {
             let records = sim.history.writes.iter().enumerate();
             let open = records
                 .filter(|(_, record)| record.outcome.is_none() && !record.attempts.is_empty());
-            let is_unsigned = |write: &flotilla_types::Write| {
-                !order::signs_ledger(write) && write.id.time() <= sim.true_time()
-            };
-            open.filter(|(_, record)| is_unsigned(&record.write))
+            open.filter(|(_, record)| !order::signs_ledger(&record.write))
                 .map(|(no, _)| WriteNo(no))
                 .collect()
         };
