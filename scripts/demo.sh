@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
 # Starts three node processes, uses a chat room, kills the room's leader, and carries on.
+# In a terminal it leaves the cluster running at the end, to be looked at.
 # Set PORT to use other ports than 7400-7405.
 set -euo pipefail
 
@@ -66,5 +67,16 @@ run flotilla read lobby messages
 say "The follower missed nothing."
 await grep -q "enough" "$dir/follower"
 run cat "$dir/follower"
+
+survivor=$((position % 3))
+console=http://127.0.0.1:$((port + 2 * survivor + 1))/
+if [[ -t 0 && -t 1 && -z ${CI:-} ]]; then
+  flotilla bench --workload chat --rate 1000 --duration 10m >/dev/null 2>&1 &
+  say "The two survivors carry on, under a light load. Their console is at $console"
+  echo "Press Enter to stop. The demo stops by itself after ten minutes."
+  read -r -t 600 || true
+else
+  say "The survivors' console was at $console. Run the demo in a terminal to keep it up."
+fi
 
 say "Stopping. For a cluster that stays up, run: target/release/flotilla local"

@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
-# With the argument `faults`, it sees to what the fault runs need as well.
+# With the argument `faults`, it sees to what the fault runs need as well, and with `browser`
+# to what the console's tests need.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -51,6 +52,7 @@ have c++ || packages+=(g++)
 have_libclang || packages+=(libclang-dev)
 have rsync || packages+=(rsync) # Tests restore directories with it.
 have_rust || have rustup || have curl || packages+=(curl ca-certificates)
+[[ ${1:-} != browser ]] || have "${CHROMIUM:-chromium}" || packages+=(chromium fonts-inter)
 if [[ ${1:-} == faults ]]; then
   have go || packages+=(golang-go)
   if ((EUID == 0)); then # Only root can run the faults that use these.

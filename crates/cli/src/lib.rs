@@ -2,6 +2,7 @@
 
 pub mod commands;
 mod credentials;
+pub mod examples;
 pub mod exit;
 mod options;
 

@@ -1,9 +1,10 @@
 //! The `flotilla` binary: a node, and the tools that talk to one.
 
+use std::io::{self, Write};
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
-use flotilla::{block_on, commands, exit};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use flotilla::{block_on, commands, examples, exit};
 use flotilla_proto::v1::change_nodes_request::Action;
 
 #[global_allocator]
@@ -46,10 +47,17 @@ enum Command {
     Inspect(commands::inspect::Args),
     /// Put a cluster under load, check its answers and measure it
     Bench(commands::bench::Args),
+    /// Print a script that completes these commands in a shell
+    Completions { shell: clap_complete::Shell },
+}
+
+fn cli() -> clap::Command {
+    examples::add_to(Cli::command())
 }
 
 fn main() -> ExitCode {
-    exit::report(run(Cli::parse().command))
+    let parsed = Cli::from_arg_matches(&cli().get_matches());
+    exit::report(run(parsed.unwrap_or_else(|error| error.exit()).command))
 }
 
 fn run(command: Command) -> anyhow::Result<()> {
@@ -67,5 +75,29 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Inspect(args) => commands::inspect::run(args),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Node(args) => commands::node::run(args),
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut cli(), "flotilla", &mut script);
+            Ok(io::stdout().write_all(&script)?)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_command_has_an_example_and_every_example_parses() {
+        for command in cli().get_subcommands() {
+            let (name, help) = (command.get_name(), command.get_after_help());
+            let help = help.map(ToString::to_string).unwrap_or_default().replace("\\\n", " ");
+            assert!(help.contains(&format!("\n  flotilla {name} ")), "{name} has no example");
+            for example in help.lines().filter(|line| line.starts_with("  flotilla ")) {
+                let words =
+                    shlex::Shlex::new(example).take_while(|word| word != ">" && word != "|");
+                cli().try_get_matches_from(words).unwrap_or_else(|it| panic!("{example}: {it}"));
+            }
+        }
     }
 }

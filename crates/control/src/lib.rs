@@ -14,6 +14,7 @@ mod directory;
 mod init;
 mod join;
 mod local;
+mod overview;
 mod policy;
 mod recover;
 mod routes;
@@ -27,6 +28,7 @@ pub use admin::{Admin, AdminError};
 pub use control::{Control, ControlError, Settings};
 pub use init::{Founded, InitError, InitOptions, init};
 pub use local::LocalNode;
+pub use overview::{Overview, ShardSummary};
 pub use recover::{RecoverError, Recovery, Rescue, Survivor};
 pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};
 

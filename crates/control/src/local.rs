@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::{PeerReport, Report, ShardReport};
+use flotilla_proto::internal::v1::Activity;
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
 
 /// The node's own host. Nothing here is called before the node has a membership.
@@ -41,4 +42,7 @@ pub trait LocalNode: Send + Sync + 'static {
 
     /// Cheap, and at most a fraction of a second old.
     fn peers(&self) -> Vec<PeerReport>;
+
+    /// What the process has done since it started. Cheap.
+    fn activity(&self) -> Activity;
 }

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
 use crate::dial::{FAN_OUT, call};
-use crate::{LocalNode, wire};
+use crate::{LocalNode, overview, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Answers queue behind each other at the node that asks.
@@ -67,15 +67,21 @@ impl Survey {
             .collect()
     }
 
-    pub fn status(&self, map: &ClusterMap) -> v1::ClusterStatus {
-        let (leaders, lagging) = (self.leaders(), self.under_replicated());
-        let count = |test: &dyn Fn(ShardId) -> bool| {
-            (0..map.shard_count()).filter(|&s| test(ShardId(s))).count() as u32
-        };
-        let short = |shard| {
+    /// The shards that lack a leader, or have a voter missing, down or catching up.
+    pub fn at_risk(&self, map: &ClusterMap, leaders: &BTreeMap<ShardId, NodeId>) -> Vec<ShardId> {
+        let lagging = self.under_replicated();
+        let is_short = |&shard: &ShardId| {
             // A leader takes a moment to notice that a voter is down.
             let lacks_a_node = map.replicas(shard).iter().any(|&node| !self.is_up(node));
             lagging.contains(&shard) || !leaders.contains_key(&shard) || lacks_a_node
+        };
+        (0..map.shard_count()).map(ShardId).filter(is_short).collect()
+    }
+
+    pub fn status(&self, map: &ClusterMap) -> v1::ClusterStatus {
+        let leaders = self.leaders();
+        let count = |test: &dyn Fn(ShardId) -> bool| {
+            (0..map.shard_count()).filter(|&s| test(ShardId(s))).count() as u32
         };
         let mut moving_off = BTreeMap::<NodeId, u32>::new();
         for shard in map.moving() {
@@ -93,7 +99,7 @@ impl Survey {
             map_version: map.version(),
             shards: map.shard_count(),
             leaderless: count(&|shard| !leaders.contains_key(&shard)),
-            under_replicated: count(&short),
+            under_replicated: self.at_risk(map, &leaders).len() as u32,
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
             directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
             nodes: present(map).map(node_status).collect(),
@@ -134,7 +140,7 @@ fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
 pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wire::NodeReport> {
     let directory = local.shard_reports(vec![ShardId::DIRECTORY]).await?;
     let report = local.report().await?;
-    let Report { counters, peers, catch_up, .. } = &report;
+    let Report { counters, peers, condition, .. } = &report;
     Some(wire::NodeReport {
         id: me.0,
         map_version: report.map_version,
@@ -142,9 +148,11 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         led: report.led.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
         neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
-        disk_full: report.disk_full,
-        disk_stalled: report.disk_stalled,
-        catch_up: catch_up.as_ref().map(|progress| v1::CatchUp {
+        hottest: overview::hottest(&report.loads),
+        activity: Some(local.activity()),
+        disk_full: condition.disk_full,
+        disk_stalled: condition.disk_stalled,
+        catch_up: condition.catch_up.map(|progress| v1::CatchUp {
             shards_left: progress.shards_left,
             bytes_left: progress.bytes_left,
             bytes_per_s: progress.bytes_per_s,

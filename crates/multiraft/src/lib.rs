@@ -45,7 +45,7 @@ pub use format::record::describe_batch;
 pub use host::Host;
 pub use job::{Done, Job, JobError, JobKind};
 pub use recovery::{Recovery, RecoveryError};
-pub use report::{CatchUpReport, Counters, PeerReport, Pledge, Report, ShardReport};
+pub use report::{CatchUpReport, Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -79,6 +79,14 @@ pub struct Report {
     pub under_replicated: Vec<ShardId>,
     /// Of those, the ones whose members are not yet what the map asks for.
     pub moving: Vec<ShardId>,
+    /// Of those, the ones that are in use, with their requests a second.
+    pub loads: Vec<(ShardId, u64)>,
+    pub condition: Condition,
+}
+
+/// What ails the node as a whole.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Condition {
     pub disk_full: bool,
     pub disk_stalled: bool,
     pub catch_up: Option<CatchUpReport>,

@@ -198,6 +198,14 @@ mod tests {
     }
 
     #[test]
+    fn the_example_file_is_accepted_with_or_without_its_suggestions() {
+        let example = include_str!("../../../deploy/flotilla.toml");
+        assert!(!Config::parse(example).unwrap().strict_rejoin);
+        let config = Config::parse(&example.replace("\n# st", "\nst")).unwrap();
+        assert!(config.strict_rejoin && config.stamp_dir.is_some());
+    }
+
+    #[test]
     fn the_example_in_the_reference_is_the_default() {
         let reference = include_str!("../../../docs/configuration.md");
         let example = reference.split("```toml").nth(1).unwrap().split("```").next().unwrap();

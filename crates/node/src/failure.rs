@@ -4,7 +4,7 @@
 //! process ends before it can acknowledge anything more, and the next start trusts only the disk.
 //! If it is the disk that cannot be trusted, the node starts a new life instead.
 
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
@@ -79,7 +79,7 @@ impl Failure {
 /// May be called on any thread.
 pub fn stop(failure: impl Into<Failure>) -> ! {
     let failure = failure.into();
-    writeln!(io::stderr(), "error: {failure}").ok();
+    process::log_last_words(&failure);
     if failure.discredits_disk() {
         let Err(obstacle) = rebirth::begin();
         stop(obstacle);

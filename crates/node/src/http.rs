@@ -1,4 +1,4 @@
-//! The `--http` port: metrics and health checks.
+//! The `--http` port: metrics, health checks and the console.
 
 use std::sync::Arc;
 
@@ -6,18 +6,24 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use flotilla_control::Control;
 use flotilla_security::Security;
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
 use crate::front::Front;
+use crate::local::Local;
 use crate::security;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn router(registry: Registry, front: Arc<Front>) -> Router {
+pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) -> Router {
     let registry = Arc::new(registry);
-    Router::new()
+    let survey = move || {
+        let control = control.clone();
+        async move { control.overview().await }
+    };
+    flotilla_console::router(survey)
         .route("/metrics", get(move || metrics(registry)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))

@@ -12,6 +12,7 @@
 //! thread reports its sync. Start reading at `node`, and then `host`.
 
 mod admission;
+mod chronicle;
 mod clock;
 mod config;
 mod data_dir;
@@ -19,6 +20,7 @@ mod failure;
 mod front;
 mod host;
 mod http;
+mod latency;
 mod link;
 mod listener;
 mod local;

@@ -5,11 +5,12 @@ use std::time::Duration;
 
 use flotilla_control::LocalNode;
 use flotilla_multiraft::{Host, Input, Operation, PeerReport, Reply, Report, ShardReport};
+use flotilla_proto::internal::v1::Activity;
 use flotilla_shard::Command;
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
 
-use crate::clock;
 use crate::host::{Call, HostHandle, Mailbox};
+use crate::{clock, process};
 
 pub struct Local(pub Arc<HostHandle>);
 
@@ -66,5 +67,15 @@ impl LocalNode for Local {
 
     fn peers(&self) -> Vec<PeerReport> {
         self.0.status().unwrap_or_default().peers
+    }
+
+    fn activity(&self) -> Activity {
+        Activity {
+            uptime_micros: clock::moment().0,
+            cpu_micros: (process::cpu_seconds() * 1e6) as u64,
+            writes: self.0.latencies.writes.counts(),
+            reads: self.0.latencies.reads.counts(),
+            resident_bytes: process::resident_bytes().unwrap_or(0),
+        }
     }
 }

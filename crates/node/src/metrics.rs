@@ -1,16 +1,20 @@
 //! What `/metrics` exports. Nothing is labelled by shard or by peer, so the output stays small.
+//!
+//! `docs/monitoring.md` lists every metric, and a test holds it to that.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use flotilla_multiraft::Counters;
+use flotilla_multiraft::{Condition, Counters, Host};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+use tokio::runtime::Handle;
 
 use crate::admission::Admission;
 use crate::host::HostHandle;
@@ -55,16 +59,28 @@ pub struct Exporter {
 }
 
 impl Exporter {
-    /// Encoding the registry reads a directory, so it may wait for the disk.
+    /// Encoding the registry waits for the disk and for the host thread, so it needs a blocking task.
     pub fn into_registry(self) -> Registry {
         let mut registry = Registry::default();
         registry.register_collector(Box::new(self));
         registry
     }
 
+    /// Left out if the host thread does not answer promptly, since no figure would be true.
+    #[rustfmt::skip]
+    fn encode_shards(&self, out: &mut Page) -> fmt::Result {
+        let ask = async { tokio::time::timeout(Duration::from_secs(1), self.host.inspect(Host::report)).await };
+        let Ok(Some(report)) = Handle::current().block_on(ask) else { return Ok(()) };
+        let hottest = report.loads.iter().map(|&(_, load)| load).max().unwrap_or(0);
+        out.gauge("flotilla_under_replicated", "Shards led here with a voter missing, down or catching up", report.under_replicated.len() as u64)?;
+        out.gauge("flotilla_hottest_shard_requests_per_second", "The load of the busiest shard led here", hottest)
+    }
+
     #[rustfmt::skip]
     fn encode_node(&self, out: &mut Page) -> fmt::Result {
         let (own, load) = (&self.metrics, self.admission.in_flight());
+        out.add("flotilla_write_seconds", "Time that a write spent in its leader", &self.host.latencies.writes)?;
+        out.add("flotilla_read_seconds", "Time that a read spent in its leader", &self.host.latencies.reads)?;
         out.add("flotilla_turn_seconds", "Time that a turn of the host took", &own.turn_seconds)?;
         out.add("flotilla_fsync_seconds", "Time to write and sync the shared log", &own.fsync_seconds)?;
         out.add("flotilla_fsyncs", "Syncs of the shared log", &own.fsyncs)?;
@@ -110,13 +126,28 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_unflushed_bytes", "Log or state that awaits a checkpoint", host.unflushed_bytes)
 }
 
+#[rustfmt::skip]
+fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
+    let catch_up = condition.catch_up.unwrap_or_default();
+    out.gauge("flotilla_disk_full", "1 while free space is below the reserve", condition.disk_full.into())?;
+    out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
+    out.gauge("flotilla_catch_up_shards", "Replicas on this node that are catching up", catch_up.shards_left)?;
+    out.gauge("flotilla_catch_up_remaining_bytes", "What they have yet to receive, roughly", catch_up.bytes_left)
+}
+
 impl Collector for Exporter {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
         let (mut out, status) = (Page(encoder), self.host.status().unwrap_or_default());
-        let up = status.peers.iter().filter(|peer| peer.up).count();
-        out.gauge("flotilla_peers", "Nodes that this one is linked to", status.peers.len() as u64)?;
+        let up = status.neighbours_up().count();
+        out.gauge(
+            "flotilla_peers",
+            "Nodes that share a shard with this one",
+            status.neighbours.len() as u64,
+        )?;
         out.gauge("flotilla_peers_up", "Those of them that it hears from", up as u64)?;
         encode_host(&status.counters, &mut out)?;
+        encode_condition(&status.condition, &mut out)?;
+        self.encode_shards(&mut out)?;
         self.encode_node(&mut out)
     }
 }

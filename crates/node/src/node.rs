@@ -23,6 +23,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use crate::admission::Admission;
+use crate::chronicle::Chronicle;
 use crate::data_dir::DataDir;
 use crate::failure::{self, Failure};
 use crate::front::{self, Front};
@@ -148,7 +149,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
     };
     tokio::spawn(listener.run(socket));
     if let Some(socket) = http {
-        let router = http::router(node.exporter().into_registry(), front.clone());
+        let router = http::router(node.exporter().into_registry(), front.clone(), control.clone());
         tokio::spawn(http::serve(socket, router, security));
     }
     control.confirm_seat().await?;
@@ -240,6 +241,7 @@ impl Node {
             pacer: Pacer::new(self.config.batch_delay),
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
+            chronicle: Chronicle::default(),
             on_healed: self.clone().on_healed(refilled, runtime),
             host,
             poll,

@@ -1,6 +1,7 @@
 //! The node as a process: its logging, its exit, its priorities and its limits.
 
-use std::io::IsTerminal;
+use std::fmt::Display;
+use std::io::{IsTerminal, Write};
 
 use rustix::process::{Resource, Rlimit};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
@@ -15,13 +16,29 @@ pub fn log_to_stderr() -> WorkerGuard {
         .finish(std::io::stderr());
     let filter =
         EnvFilter::try_from_env("FLOTILLA_LOG").unwrap_or_else(|_| "warn,flotilla=info".into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter)
-        .with_writer(writer)
-        .with_target(false)
-        .with_ansi(std::io::stderr().is_terminal())
-        .init();
+    let logger =
+        tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).with_target(false);
+    if logs_json() {
+        logger.json().flatten_event(true).init();
+    } else {
+        logger.with_ansi(std::io::stderr().is_terminal()).init();
+    }
     guard
+}
+
+/// Writes at once, because the process is about to end and the logging thread with it.
+pub fn log_last_words(error: &dyn Display) {
+    if logs_json() {
+        let logger = tracing_subscriber::fmt().with_writer(std::io::stderr).with_target(false);
+        let logger = logger.json().flatten_event(true).finish();
+        tracing::subscriber::with_default(logger, || tracing::error!("{error}"));
+    } else {
+        writeln!(std::io::stderr(), "error: {error}").ok();
+    }
+}
+
+fn logs_json() -> bool {
+    std::env::var("FLOTILLA_LOG_FORMAT").is_ok_and(|format| format.eq_ignore_ascii_case("json"))
 }
 
 /// Ends the process without running destructors, which would race with threads still at work.

@@ -4,6 +4,7 @@
 //! published limits.
 
 mod error;
+pub mod latency;
 pub mod metadata;
 mod reply;
 mod request;

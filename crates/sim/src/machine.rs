@@ -281,7 +281,7 @@ impl Sim {
             self.coverage.hit_if(is_syncing, Rare::CrashDuringSync);
             self.coverage.hit_if(process.checkpointing, Rare::CrashDuringCheckpoint);
             self.coverage
-                .hit_if(process.host.report().catch_up.is_some(), Rare::CrashDuringCatchUp);
+                .hit_if(process.host.condition().catch_up.is_some(), Rare::CrashDuringCatchUp);
             if is_syncing {
                 self.disarm(node);
             }

@@ -11,7 +11,8 @@ Example, once for each of three nodes, and then `flotilla init --shards 64`:
   flotilla node --data-dir n1 --listen 127.0.0.1:7400 --http 127.0.0.1:7401 \\
                 --join 127.0.0.1:7400,127.0.0.1:7402,127.0.0.1:7404
 
-SIGTERM or SIGINT makes the node hand its leadership over and exit. FLOTILLA_LOG=debug logs more.";
+SIGTERM or SIGINT makes the node hand its leadership over and exit.
+FLOTILLA_LOG=debug logs more, and FLOTILLA_LOG_FORMAT=json logs JSON.";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLE)]
@@ -31,7 +32,7 @@ pub struct Args {
     /// The nodes of a rack may fail together, so a shard's replicas are put in different racks
     #[arg(long)]
     rack: Option<String>,
-    /// The address that serves /metrics, /healthz and /readyz
+    /// The address that serves the console, /metrics, /healthz and /readyz
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
     /// A TOML file, as described in docs/configuration.md

@@ -127,3 +127,14 @@ async fn bad_usage_exits_with_2_and_an_unreachable_cluster_with_1() {
         nobody.run(&format!("{command} --timeout 200ms")).await.fails(1, &nobody.addr(0));
     }
 }
+
+#[tokio::test]
+async fn bash_completes_a_commands_flags() {
+    let script = crate::harness::run("completions bash").await.text();
+    let ask = r#"COMP_WORDS=(flotilla recover --dry); COMP_CWORD=2
+        _flotilla flotilla --dry recover; echo "${COMPREPLY[@]}""#;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, script + ask).unwrap();
+    let bash = std::process::Command::new("bash").arg(file.path()).output();
+    assert_eq!(String::from_utf8(bash.unwrap().stdout).unwrap(), "--dry-run\n");
+}

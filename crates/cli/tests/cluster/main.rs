@@ -5,6 +5,7 @@
 mod bad_input;
 mod bench;
 mod commands;
+mod console;
 mod disks;
 mod failures;
 mod founding;
@@ -12,6 +13,7 @@ mod front_end;
 mod harness;
 mod local;
 mod membership;
+mod monitoring;
 mod recover;
 mod security;
 mod shared_log;

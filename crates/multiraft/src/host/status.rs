@@ -9,7 +9,7 @@ use flotilla_types::{NodeId, Query, ShardId};
 use super::{Host, env};
 use crate::format::lane_of;
 use crate::lane::Lane;
-use crate::report::{Counters, PeerReport, Pledge, Report, ShardReport};
+use crate::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 
 impl Host {
     /// The nodes to keep links to: those that share a group with this one, or are meant to.
@@ -27,6 +27,14 @@ impl Host {
         self.peers.report(self.vitals.awake.now())
     }
 
+    pub fn condition(&self) -> Condition {
+        Condition {
+            disk_full: self.vitals.health.disk_low,
+            disk_stalled: self.vitals.health.disk_stalled,
+            catch_up: self.intake.report(),
+        }
+    }
+
     /// Walks every replica, so it is for operators and not for every turn.
     pub fn report(&self) -> Report {
         let env = env!(self, None);
@@ -34,9 +42,7 @@ impl Host {
             counters: self.counters(),
             map_version: env.map.map_or(0, |map| map.version()),
             peers: self.peers(),
-            disk_full: env.health.disk_low,
-            disk_stalled: env.health.disk_stalled,
-            catch_up: self.intake.report(),
+            condition: self.condition(),
             ..Report::default()
         };
         for (_, replica) in self.lanes.iter().flat_map(Lane::replicas) {

@@ -40,6 +40,8 @@ pub struct Leadership {
     /// Since the last tick.
     pub requests: u64,
     pub proposed: bool,
+    /// Requests a second, between the last two ticks.
+    load: u64,
     ticked_at: Moment,
     tick_at: Moment,
 }
@@ -59,6 +61,7 @@ impl Leadership {
             doing_chores: false,
             requests: 0,
             proposed: false,
+            load: 0,
             ticked_at: now,
             tick_at: Moment::NEVER,
         }
@@ -66,6 +69,11 @@ impl Leadership {
 
     pub fn wake_at(&self) -> Moment {
         self.tick_at.min(self.handover.as_ref().map_or(Moment::NEVER, |it| it.abandon_at))
+    }
+
+    /// Requests a second. A group that has stopped ticking has none.
+    pub fn load(&self, now: Moment) -> u64 {
+        if now - self.ticked_at < 3 * TICK { self.load } else { 0 }
     }
 
     fn tick_by(&mut self, moment: Moment) {
@@ -147,7 +155,7 @@ impl Replica {
         let elapsed = env.now - std::mem::replace(&mut lead.ticked_at, env.now);
         let load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
         let was_busy = std::mem::take(&mut lead.proposed);
-        lead.tick_at = Moment::NEVER;
+        (lead.load, lead.tick_at) = (load, Moment::NEVER);
 
         self.ask_if_removed(env, out);
         let unfinished = [

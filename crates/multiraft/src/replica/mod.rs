@@ -288,10 +288,14 @@ impl Replica {
     }
 
     pub fn add_to_report(&self, env: &Env, report: &mut Report) {
-        if self.lead.is_none() || !self.consensus.has_committed_in_term() {
+        let Some(lead) = self.lead.as_ref().filter(|_| self.consensus.has_committed_in_term())
+        else {
             return;
-        }
+        };
         report.led.push(self.shard);
+        if let load @ 1.. = lead.load(env.now) {
+            report.loads.push((self.shard, load));
+        }
         // Until a group that is growing has left its joint configuration, it needs all its old voters.
         let seated = self.membership.voters().filter(|voter| voter.role != Role::Incoming).count();
         let all_sound = self.membership.voters().all(|voter| self.is_sound(voter, env));

@@ -4,6 +4,7 @@
 //! carries the request's cost, so that admission can be repaid without looking the request up.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_types::ShardId;
@@ -11,6 +12,7 @@ use foldhash::HashMap;
 
 use super::mailbox::{Mailbox, Submission};
 use crate::admission::Load;
+use crate::latency::Latencies;
 
 /// The low bits of `Ticket::caller` are the cost, and the rest the entry's number.
 const COST_BITS: u32 = 23;
@@ -29,6 +31,7 @@ pub struct Callers {
 
 struct Entry {
     mailbox: Arc<Mailbox>,
+    submitted: Instant,
     unanswered: usize,
     /// A watch is submitted alone.
     watch: Option<(ShardId, Ticket)>,
@@ -38,7 +41,12 @@ struct Entry {
 
 impl Callers {
     /// Gives each call a ticket, and passes it to `host`.
-    pub fn enter(&mut self, submission: Submission, mut host: impl FnMut(Input)) {
+    pub fn enter(
+        &mut self,
+        submission: Submission,
+        submitted: Instant,
+        mut host: impl FnMut(Input),
+    ) {
         let Submission { calls, deadline, reply_to: mailbox } = submission;
         let (unanswered, mut watch) = (calls.len(), None);
         self.last_number = (self.last_number + 1) % (1 << (64 - COST_BITS));
@@ -52,8 +60,10 @@ impl Callers {
             host(Input::Request(Request { ticket, shard, deadline, operation: call.operation }));
         }
         let (replies, finished) = Default::default();
-        self.entries
-            .insert(self.last_number, Entry { mailbox, unanswered, watch, replies, finished });
+        self.entries.insert(
+            self.last_number,
+            Entry { mailbox, submitted, unanswered, watch, replies, finished },
+        );
     }
 
     /// Keeps a reply for the next `deliver`.
@@ -72,13 +82,15 @@ impl Callers {
         entry.replies.push((ticket.tag, reply));
     }
 
-    pub fn deliver(&mut self) {
+    pub fn deliver(&mut self, latencies: &Latencies) {
+        let now = Instant::now();
         for number in self.touched.drain(..) {
-            let Some(Entry { mailbox, unanswered, replies, finished, .. }) =
+            let Some(Entry { mailbox, submitted, unanswered, replies, finished, .. }) =
                 self.entries.get_mut(&number)
             else {
                 continue;
             };
+            latencies.record(replies, now - *submitted);
             mailbox.deliver(std::mem::take(replies), std::mem::take(finished));
             if *unanswered == 0 {
                 self.entries.remove(&number);

@@ -6,15 +6,17 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::time::Instant;
 
-use flotilla_multiraft::{Counters, Host, Input, Operation, PeerReport, Reply, Ticket};
-use flotilla_types::{Answer, Error, Moment};
+use flotilla_multiraft::{Condition, Counters, Host, Input, Operation, PeerReport, Reply, Ticket};
+use flotilla_types::{Answer, Error, Moment, NodeId};
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use super::mailbox::{Call, Mailbox, Submission};
 use crate::clock;
+use crate::latency::Latencies;
 use crate::link::Established;
 
 /// No socket has this token, since node ids start at 1.
@@ -33,26 +35,46 @@ pub enum Message {
 pub struct Status {
     pub counters: Counters,
     pub peers: Vec<PeerReport>,
+    /// The peers that matter now. Others have left, or no longer share a shard with this node.
+    pub neighbours: Vec<NodeId>,
+    pub condition: Condition,
+}
+
+impl Status {
+    pub fn of(host: &Host) -> Status {
+        Status {
+            counters: host.counters(),
+            peers: host.peers(),
+            neighbours: host.neighbours(),
+            condition: host.condition(),
+        }
+    }
+
+    pub fn neighbours_up(&self) -> impl Iterator<Item = NodeId> {
+        let up = self.peers.iter().filter(|peer| peer.up).map(|peer| peer.node);
+        up.filter(|node| self.neighbours.contains(node))
+    }
 }
 
 pub struct HostHandle {
     inbox: Mutex<Inbox>,
     waker: Waker,
     status: Mutex<Option<Status>>,
+    pub latencies: Latencies,
 }
 
 #[derive(Default)]
 struct Inbox {
     messages: Vec<Message>,
-    submissions: VecDeque<Submission>,
+    submissions: VecDeque<(Submission, Instant)>,
     /// Only then is it worth a system call to wake the host thread.
     host_is_waiting: bool,
 }
 
 impl HostHandle {
     pub fn new(registry: &Registry) -> io::Result<HostHandle> {
-        let (inbox, status) = Default::default();
-        Ok(HostHandle { inbox, waker: Waker::new(registry, WAKE)?, status })
+        let (inbox, status, latencies) = Default::default();
+        Ok(HostHandle { inbox, waker: Waker::new(registry, WAKE)?, status, latencies })
     }
 
     pub fn send(&self, message: Message) {
@@ -65,7 +87,8 @@ impl HostHandle {
 
     pub fn submit(&self, submission: Submission) {
         if !submission.calls.is_empty() {
-            self.post(|inbox| inbox.submissions.push_back(submission));
+            let now = Instant::now();
+            self.post(|inbox| inbox.submissions.push_back((submission, now)));
         }
     }
 
@@ -121,8 +144,7 @@ impl HostHandle {
 
 /// The host thread's side.
 impl HostHandle {
-    pub(super) fn publish(&self, host: &Host) {
-        let status = Status { counters: host.counters(), peers: host.peers() };
+    pub(super) fn publish(&self, status: Status) {
         *self.status.lock() = Some(status);
     }
 
@@ -140,7 +162,8 @@ impl HostHandle {
         std::mem::swap(&mut inbox.messages, empty);
     }
 
-    pub(super) fn take_submission(&self) -> Option<Submission> {
+    /// With the time at which it was submitted.
+    pub(super) fn take_submission(&self) -> Option<(Submission, Instant)> {
         self.inbox.lock().submissions.pop_front()
     }
 }

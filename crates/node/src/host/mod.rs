@@ -19,10 +19,11 @@ use flotilla_types::Now;
 use mio::{Events, Poll};
 
 use self::callers::Callers;
-pub use self::handle::{HostHandle, Message};
+pub use self::handle::{HostHandle, Message, Status};
 pub use self::mailbox::{Call, Mailbox, OVERHEAD_BYTES, Submission};
 pub use self::pacing::Pacer;
 use crate::admission::Admission;
+use crate::chronicle::Chronicle;
 use crate::link::Links;
 use crate::metrics::Metrics;
 use crate::workers::{Crew, Workers};
@@ -43,6 +44,7 @@ pub struct HostThread {
     pub pacer: Pacer,
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
+    pub chronicle: Chronicle,
     /// Called once the node is a full member of all its groups. It must not block.
     pub on_healed: Box<dyn Fn()>,
 }
@@ -53,7 +55,7 @@ impl HostThread {
         let (mut callers, mut messages, mut out) = Default::default();
         let mut last_chores = Instant::now();
         self.follow_neighbours();
-        self.handle.publish(&self.host);
+        self.handle.publish(Status::of(&self.host));
         loop {
             self.wait(&mut events, last_chores + 2 * CHORE_INTERVAL);
             let (began, now) = (Instant::now(), clock::now());
@@ -113,17 +115,19 @@ impl HostThread {
     fn hear_clients(&mut self, now: Now, callers: &mut Callers) {
         let mut cost = 0;
         while cost < TURN_COST
-            && let Some(submission) = self.handle.take_submission()
+            && let Some((submission, submitted)) = self.handle.take_submission()
         {
             cost += submission.calls.iter().map(Call::cost).sum::<usize>();
-            callers.enter(submission, |request| self.host.handle(now, request));
+            callers.enter(submission, submitted, |request| self.host.handle(now, request));
         }
     }
 
     fn do_chores(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
         self.admission.adapt(elapsed);
-        self.handle.publish(&self.host);
+        let status = Status::of(&self.host);
+        self.chronicle.observe(began, &status, self.metrics.overloaded.get());
+        self.handle.publish(status);
         callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));
     }
 
@@ -144,7 +148,7 @@ impl HostThread {
         self.metrics.frames_dropped.inc_by(dropped);
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
-        callers.deliver();
+        callers.deliver(&self.handle.latencies);
 
         let is_scan = |(ticket, _): &mut (_, _)| callers::cost_of(*ticket) >= mailbox::SCAN_COST;
         self.workers.scan(out.lookups.extract_if(.., is_scan));

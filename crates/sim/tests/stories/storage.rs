@@ -197,7 +197,7 @@ fn a_snapshot_survives_a_crash_of_either_side_at_any_moment() {
         (0..LAP).for_each(|_| append(&mut sim, ROOM, &"x".repeat(4000)));
         sim.heal(&absence);
         let is_catching_up =
-            |sim: &mut Sim| sim.host(receiver).unwrap().report().catch_up.is_some();
+            |sim: &mut Sim| sim.host(receiver).unwrap().condition().catch_up.is_some();
         assert!(sim.run_until(ms(1), secs(5), is_catching_up));
         sim.run_for(ms(10 * moment));
 

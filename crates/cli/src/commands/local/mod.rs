@@ -128,6 +128,8 @@ async fn supervise(
     if layout.secure {
         eprintln!("To act as its admin: . {}", dir.join(certs::ENV_FILE).display());
     }
+    let scheme = if layout.secure { "https" } else { "http" };
+    eprintln!("The console is at {scheme}://{}/", layout.http(0));
     loop {
         next_exits(&mut exits, processes).await.iter().for_each(|notice| eprintln!("{notice}"));
     }

@@ -26,6 +26,7 @@ pub struct Cluster {
     /// Every node names the first so many in `--join`.
     seeds: usize,
     secured: bool,
+    env: Vec<(&'static str, &'static str)>,
 }
 
 impl Cluster {
@@ -54,6 +55,7 @@ impl Cluster {
             processes,
             seeds: 3,
             secured: false,
+            env: Vec::new(),
         };
         cluster.configure(config);
         cluster
@@ -91,6 +93,11 @@ impl Cluster {
     /// Takes effect as nodes restart.
     pub fn configure(&self, config: &str) {
         fs::write(self.dir.path().join("config.toml"), config).unwrap();
+    }
+
+    /// Takes effect as nodes restart.
+    pub fn set_env(&mut self, name: &'static str, value: &'static str) {
+        self.env.push((name, value));
     }
 
     pub fn with_one_seed(nodes: usize, config: &str) -> Cluster {
@@ -146,6 +153,7 @@ impl Cluster {
             self.nodes().take(self.seeds).map(|seed| self.addr(seed)).collect::<Vec<_>>().join(",");
         let mut command = Command::new(BINARY);
         command
+            .envs(self.env.iter().copied())
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
         command.args(["--config", "config.toml", "--data-dir"]).arg(self.data_dir(data_dir_of));

@@ -1,5 +1,6 @@
 //! What the tests share.
 
+mod browser;
 mod cluster;
 mod load;
 
@@ -9,6 +10,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 use tokio::process::Command;
 
+pub use browser::Browser;
 pub use cluster::Cluster;
 pub use load::{Load, append, read_all};
 

@@ -181,7 +181,7 @@ async fn the_http_port_shows_strangers_only_its_health() {
     };
     let (plain, tls, bearer) =
         (Dialer::default(), secured.anonymous(), format!("Bearer {}", secured.reader));
-    for line in ["GET /metrics", "GET /", "GET /api/anything", "GET /healthz/../metrics"] {
+    for line in ["GET /metrics", "GET /", "GET /console/state.json", "GET /healthz/../metrics"] {
         assert_eq!(status(&plain, Some(&bearer), line).await, "403");
         assert_eq!(status(&tls, None, line).await, "401");
         assert_eq!(status(&tls, Some("Bearer guess"), line).await, "401");

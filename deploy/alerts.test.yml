@@ -1,0 +1,30 @@
+# promtool test rules deploy/alerts.test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a failover raises no alarm, and a dead node raises one, not one for each neighbour
+    interval: 1m
+    input_series:
+      - { series: 'up{job="flotilla", instance="a"}', values: 1x30 }
+      - { series: 'up{job="flotilla", instance="b"}', values: 1x4 0x25 }
+      - { series: 'flotilla_peers{job="flotilla", instance="a"}', values: 2x30 }
+      - { series: 'flotilla_peers_up{job="flotilla", instance="a"}', values: 2x4 1x25 }
+      - { series: 'flotilla_leaderless{job="flotilla", instance="a"}', values: 0x4 130 0x24 }
+      - { series: 'flotilla_elections_total{job="flotilla", instance="a"}', values: 0x4 130x25 }
+    promql_expr_test:
+      - expr: max by (alertname) (max_over_time(ALERTS{alertstate="firing"}[30m]))
+        eval_time: 30m
+        exp_samples: [{ labels: '{alertname="FlotillaNodeDown"}', value: 1 }]
+
+  - name: a partition that leaves shards without a leader raises both alarms
+    interval: 1m
+    input_series:
+      - { series: 'up{job="flotilla", instance="a"}', values: 1x10 }
+      - { series: 'flotilla_peers{job="flotilla", instance="a"}', values: 2x10 }
+      - { series: 'flotilla_peers_up{job="flotilla", instance="a"}', values: 2x4 0x5 }
+      - { series: 'flotilla_leaderless{job="flotilla", instance="a"}', values: 0x4 64x5 }
+    promql_expr_test:
+      - expr: max by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FlotillaPeersUnreachable"}', value: 1 }
+          - { labels: '{alertname="FlotillaShardsLeaderless"}', value: 1 }
