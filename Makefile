@@ -4,16 +4,19 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: build test sim planted test-faults faults faults-tool demo tools
+.PHONY: build test sim planted test-faults faults faults-tool demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
 	cargo build $(CARGO_FLAGS) --package flotilla
 
 test: tools
+	@scripts/install-tools.sh browser
 	cargo fmt --all --check
 	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
+	@if command -v promtool >/dev/null; then promtool test rules deploy/alerts.test.yml; \
+	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
 	$(MAKE) test-faults
 
 # Runs the simulator over many seeds, on every core: see docs/simulator.md.
@@ -39,9 +42,16 @@ faults-tool:
 	@scripts/install-tools.sh faults
 	CGO_ENABLED=0 go -C faults build -o ../target/release/faults ./cmd/faults
 
-# Starts three nodes, uses a chat room, kills its leader, and cleans up.
+# Starts three nodes, uses a chat room, and kills its leader. In a terminal it then leaves the
+# cluster up, with its console, for ten minutes.
 demo: build
 	scripts/demo.sh
+
+# Checks every dependency against deny.toml. The advisories come last, as they need GitHub.
+audit: tools
+	@cargo deny --version >/dev/null 2>&1 || cargo install --locked cargo-deny
+	cargo deny --locked check licenses bans sources
+	cargo deny --locked check advisories
 
 tools:
 	@scripts/install-tools.sh
