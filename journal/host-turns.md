@@ -1,0 +1,75 @@
+# The host works in turns, and a big turn is split into lanes
+
+## The problem
+
+A shard sees a few dozen writes a second, so every write is a whole Raft round, and the only batching
+is across groups. Frames and fsyncs are what cost (design study: a small machine manages a few thousand
+frames a second). One thread cannot do a busy node's work, but more threads must not mean more frames,
+more fsyncs, or code that the simulator cannot run.
+
+## Using several cores
+
+| Option | Frames and fsyncs | Other costs |
+|---|---|---|
+| Independent hosts in one process, each with its own links | Multiply with the cores | Every node needs the same number of them |
+| Workers with their own loops, sharing links and the log | Need a merging stage and a timer | Liveness, checkpoints and the catch-up budget become protocols between threads, which a one-thread simulator does not exercise |
+| **One loop that forks and joins** | One of each per turn | The turn waits for its slowest lane; each fork wakes threads |
+
+The first two were rejected on paper and not built. In the third the lanes share nothing mutable, so
+the simulator, running them in order, runs what the server runs. The number of lanes is part of the
+wire and log formats: a frame arrives already divided by lane, and nothing is parsed serially.
+
+## Driving `Raft` without `Ready`
+
+The design study measured 30-40% less CPU this way. We took it from the first commit, and never built
+the `RawNode` version. It puts the rules about writing before speaking into our code, where they are
+one short file (`replica/durability.rs`), and two planted bugs show that the simulator guards them.
+
+It also lets a leader apply an entry that both followers have synced before its own sync ends. `Ready`
+forbids that. So a write waits for the faster two of three disks, and a leader with a slow disk does
+not slow its groups.
+
+## Where the time went
+
+**Measured** with `cargo run --release -p flotilla-multiraft --example turns -- SHARDS READS`: three
+hosts in one thread with no sockets, disk or engine, on an eight-core virtual machine. The figures
+are CPU µs for one write on all three replicas, and vary by about 20% between runs.
+
+| | 400 shards | 400, a read each | 40,000 shards | 40,000, a read each |
+|---|---|---|---|---|
+| As first written (two runs) | 6.4, 9.3 | 11.0, 7.9 | 17.7, 14.7 | 27.5, 23.2 |
+| Prefetching and fewer visits (`cf1bb05`) | 7.8 | 8.9 | 9.1 | 13.9 |
+
+The same instructions took two or three times as long at 40,000 shards. Every hot spot in the profile
+was the first touch of some part of a replica: its box, Raft's table of followers, the shard's buffer.
+A replica is visited every few tens of milliseconds, and has left the cache by then. Three changes
+halved the cost:
+
+- A lane knows all its visits before it makes any, so it prefetches 32 replicas at a time, in three
+  steps that each follow one more pointer.
+- A follower confirms a read from the lane's index, which holds its term, without touching the replica.
+  A leader drops the slower follower's confirmation the same way.
+- A leader is no longer woken by its own sync, unless a follower has already answered.
+
+Then, side by side with the commit before:
+
+| Change | 400 shards | 40,000, a read each | Kept? |
+|---|---|---|---|
+| Entries as encoded runs in one buffer; Raft sees only their terms (`4687c42`) | 8.1 → 7.5 | 13.9 → 13.0 | Yes |
+| A fast path for short varints | No change | No change | No |
+| Thin link-time optimisation, with one code unit | 8% less | Within the noise | The first half |
+| An allocator that never returns memory | 5% less | Within the noise | No: it breaks the memory bound |
+
+## Wrong guesses
+
+- We expected the allocations and reference counts of entries to be a sixth of the host's time, since
+  that was their share of the profile. Removing them gave 7%. The misses that they were blamed for
+  moved to the next instruction that touched the same memory.
+- We expected 400 shards to fit in the cache and cost the study's 1.7 µs. They do fit, but their
+  buffers do not: applying a write is a copy into fresh memory and a probe of a large index.
+
+## Left alone
+
+After these changes the profile is flat. Followers could apply in bulk just before each checkpoint,
+and a leader could put off the slower follower's acknowledgement until its next visit. We **project**
+5-8% of the host's time from each, and did not build them.
