@@ -1,13 +1,16 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
-# With the argument `faults`, it sees to what the fault runs need as well, and with `browser`
-# to what the console's tests need.
+# With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
+# the console's tests need, and with `clients` to Go and Python.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 rust_version=$(sed -n 's/^rust-version = "\(.*\)"/\1/p' Cargo.toml)
 
 have() { command -v "$1" >/dev/null; }
+
+purpose=${1:-}
+needs_go() { [[ $purpose == faults || $purpose == clients ]]; }
 
 fail() {
   printf '%s\n' "$@" >&2
@@ -53,8 +56,9 @@ have_libclang || packages+=(libclang-dev)
 have rsync || packages+=(rsync) # Tests restore directories with it.
 have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ ${1:-} != browser ]] || have "${CHROMIUM:-chromium}" || packages+=(chromium fonts-inter)
+[[ ${1:-} != clients ]] || python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
+! needs_go || have go || packages+=(golang-go)
 if [[ ${1:-} == faults ]]; then
-  have go || packages+=(golang-go)
   if ((EUID == 0)); then # Only root can run the faults that use these.
     have nft || packages+=(nftables)
     have ip || packages+=(iproute2)
@@ -74,4 +78,4 @@ if ! { cargo fmt --version && cargo clippy --version; } >/dev/null 2>&1; then
   rustup component add rustfmt clippy || fail "Install rustfmt and clippy: rustup component add rustfmt clippy"
 fi
 
-[[ ${1:-} != faults ]] || have_go || fail "Install Go 1.21 or later: see https://go.dev/dl"
+! needs_go || have_go || fail "Install Go 1.21 or later: see https://go.dev/dl"
