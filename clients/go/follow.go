@@ -1,0 +1,92 @@
+package flotilla
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math"
+	"time"
+
+	"flotilla/clients/go/internal/pb"
+)
+
+// followSilence ends a stream. A leader sends a sign of life every second.
+const followSilence = 2 * time.Second
+
+// TrimmedError tells a follower that any records between the last that it got and this position
+// were trimmed before they could be sent.
+type TrimmedError struct{ Before uint64 }
+
+func (e *TrimmedError) Error() string {
+	return fmt.Sprintf("flotilla: the records before position %d were trimmed", e.Before)
+}
+
+// Follow yields a log's records from a position on, in order, with no gap or repeat, and then
+// waits for more. It carries on by itself after a failover.
+//
+// The sequence goes on after a [TrimmedError]. Any other error ends it: the end of ctx, a refusal,
+// or a shard that has had no leader for the client's timeout. To resume, follow from one past the
+// last position received.
+func (c *Client) Follow(ctx context.Context, partition, log string, from uint64) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		f := follower{Client: c, partition: partition, log: log, from: from, yield: yield}
+		for !f.stopped {
+			sleep(ctx, backoff(f.attempts, 5*time.Millisecond, 250*time.Millisecond))
+			f.attempts++
+			// A read that succeeds has found the leader, with all the care that any call takes.
+			if _, err := c.ReadFrom(ctx, partition, log, math.MaxUint64, 1); err != nil {
+				f.fail(err)
+			} else if leader := c.linkTo(c.leaderOf(c.shardOf(partition))); leader != nil && leader.isReady() {
+				f.stream(ctx, leader)
+			}
+		}
+	}
+}
+
+type follower struct {
+	*Client
+	partition, log string
+	from           uint64 // One past everything that has been yielded.
+	attempts       int    // Since a stream last said anything.
+	yield          func(Record, error) bool
+	stopped        bool
+}
+
+func (f *follower) emit(record Record, err error) { f.stopped = f.stopped || !f.yield(record, err) }
+
+func (f *follower) fail(err error) {
+	f.emit(Record{}, err)
+	f.stopped = true
+}
+
+// stream follows one leader for as long as that works.
+func (f *follower) stream(ctx context.Context, leader *link) {
+	ctx, cancel := context.WithCancel(f.withHeaders(ctx))
+	defer cancel()
+	silence := time.AfterFunc(followSilence, cancel)
+	defer silence.Stop()
+	request := &pb.FollowRequest{Partition: []byte(f.partition), Log: []byte(f.log), From: f.from}
+	stream, err := leader.store.Follow(ctx, request)
+	for err == nil && !f.stopped {
+		var reply *pb.FollowReply
+		if reply, err = stream.Recv(); err == nil {
+			silence.Stop() // The consumer's time is not the leader's.
+			f.accept(reply)
+			silence.Reset(followSilence)
+		} else if failure := failureOf(err, stream.Trailer()); isFinal(failure) {
+			f.fail(fmt.Errorf("flotilla: follow: %w", toError(failure)))
+		}
+	}
+}
+
+func (f *follower) accept(reply *pb.FollowReply) {
+	f.attempts = 0
+	if reply.TrimmedBefore > f.from {
+		f.from = reply.TrimmedBefore
+		f.emit(Record{}, &TrimmedError{Before: f.from})
+	}
+	for _, record := range reply.Records {
+		f.from = record.Position + 1
+		f.emit(Record{record.Position, record.Value}, nil)
+	}
+}
