@@ -1,0 +1,52 @@
+"""Guards and writes in one partition, all or nothing."""
+
+from datetime import timedelta
+
+from .v1 import store_pb2 as pb
+
+ABSENT = 0
+"""The version of a key that does not exist."""
+
+Data = bytes | str
+
+
+def to_bytes(data: Data) -> bytes:
+    return data.encode() if isinstance(data, str) else data
+
+
+class Batch:
+    """For `Client.write`. The guards are checked first, and then the writes are applied in order.
+
+    Each method returns the batch, and means the same as the client's method of that name.
+    """
+
+    def __init__(self):
+        self.guards, self.mutations = [], []
+
+    def if_version(self, key: Data, version: int | None) -> "Batch":
+        """Requires the key to be at this version, which may be `ABSENT`. None requires nothing."""
+        if version is not None:
+            self.guards.append(pb.Guard(key=to_bytes(key), version=version))
+        return self
+
+    def put(self, key: Data, value: Data) -> "Batch":
+        return self._add(key, put=to_bytes(value))
+
+    def delete(self, key: Data) -> "Batch":
+        return self._add(key, delete=True)
+
+    def increment(self, key: Data, delta: int = 1) -> "Batch":
+        return self._add(key, increment=delta)
+
+    def append(self, log: Data, record: Data) -> "Batch":
+        return self._add(log, append=to_bytes(record))
+
+    def trim(self, log: Data, before: int) -> "Batch":
+        return self._add(log, trim_before=before)
+
+    def set_max_age(self, log: Data, age: timedelta) -> "Batch":
+        return self._add(log, max_age_ms=-(-age // timedelta(milliseconds=1)))
+
+    def _add(self, name, **kind):
+        self.mutations.append(pb.Mutation(name=to_bytes(name), **kind))
+        return self

@@ -1,0 +1,59 @@
+"""What a call can raise, and what a node's refusal means."""
+
+from uuid import UUID
+
+import grpc
+
+from .v1 import store_pb2 as pb
+
+# These are the request id's own outcome, and so speak for every attempt of a write.
+RECORDED = {pb.Error.GUARD_FAILED, pb.Error.NOT_A_COUNTER, pb.Error.COUNTER_OVERFLOW}
+RETRYABLE = {
+    pb.Error.UNSPECIFIED, pb.Error.NOT_LEADER, pb.Error.NO_QUORUM, pb.Error.OVERLOADED,
+    pb.Error.DEADLINE_PASSED, pb.Error.INTERRUPTED,
+}
+
+
+class Error(Exception):
+    """A call failed. If it was a write, it had no effect, unless this is an `OutcomeUnknown`.
+
+    `reason` is the last attempt's, as named in store.proto: "DENIED", say. It is "UNSPECIFIED" if
+    no node answered.
+    """
+
+    def __init__(self, reason: str, message: str):
+        super().__init__(f"{reason}: {message}" if message else reason)
+        self.reason = reason
+
+
+class GuardFailed(Error):
+    """`guard` is the first that failed, counted from 0, and `version` is its key's."""
+
+    def __init__(self, guard: int, version: int):
+        super().__init__("GUARD_FAILED", f"the key of guard {guard} is at version {version}")
+        self.guard, self.version = guard, version
+
+
+class OutcomeUnknown(Error):
+    """The write may have taken effect, or may yet. To find out, repeat it with `request_id`."""
+
+    def __init__(self, reason: str, request_id: UUID):
+        super().__init__(reason, f"the outcome of write {request_id} is unknown")
+        self.request_id = request_id
+
+
+def failure_of(error: grpc.RpcError) -> pb.Error:
+    for key, value in error.trailing_metadata() or ():
+        if key == "flotilla-error-bin":
+            return pb.Error.FromString(value)
+    return pb.Error(outcome=pb.Error.OUTCOME_UNKNOWN, message=error.details())
+
+
+def exception_for(failure: pb.Error, unknown_write: bytes | None = None) -> Error:
+    known = failure.reason in pb.Error.Reason.values()
+    reason = pb.Error.Reason.Name(failure.reason) if known else str(failure.reason)
+    if unknown_write:
+        return OutcomeUnknown(reason, UUID(bytes=unknown_write))
+    if failure.reason == pb.Error.GUARD_FAILED:
+        return GuardFailed(failure.guard, failure.version)
+    return Error(reason, failure.message)

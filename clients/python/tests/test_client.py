@@ -1,0 +1,129 @@
+import os
+import signal
+import threading
+import time
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from datetime import timedelta
+
+import flotilla
+from flotilla import Batch, Record
+from flotilla.testing import LocalCluster
+
+
+class ClientTest(unittest.TestCase):
+    def start(self, *flags):
+        cluster = LocalCluster(*flags)
+        self.addCleanup(cluster.close)
+        return cluster
+
+    def connect(self, addrs, **options):
+        client = flotilla.Client(addrs, **options)
+        self.addCleanup(client.close)
+        return client
+
+    def assert_refused(self, reason, call, *args, **options):
+        with self.assertRaises(flotilla.Error) as caught:
+            call(*args, **options)
+        self.assertEqual(caught.exception.reason, reason)
+        self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
+        return caught.exception
+
+    def test_keys_are_guarded_counted_and_scanned_across_pages(self):
+        client = self.connect(self.start().addrs)
+        version = client.put("room", "topic", "Boats", if_version=flotilla.ABSENT)
+        failed = self.assert_refused("GUARD_FAILED", client.put, "room", "topic", "", if_version=0)
+        self.assertEqual(failed.version, version)
+        self.assert_refused("NOT_A_COUNTER", client.increment, "room", "topic")
+        self.assertEqual(client.get("room", "topic"), (b"topic", b"Boats", version))
+        client.delete("room", "topic", if_version=version)
+        self.assertIsNone(client.get("room", "topic"))
+
+        batch = Batch()
+        for number in range(2500):
+            batch.put(f"member/{number:04}", "")
+        versions = [effect.version for effect in client.write("room", batch)]
+        self.assertEqual([item.version for item in client.scan("room", "member/")], versions)
+        self.assertEqual(len(list(client.scan("room", start="member/0007", end="member/0009"))), 2)
+
+    def test_readers_are_told_of_a_trim(self):
+        client = self.connect(self.start().addrs)
+        client.append("room", "messages", "old")
+        kept = Record(client.append("room", "messages", "new"), b"new")
+        client.set_max_age("room", "messages", timedelta(hours=1))
+        client.trim("room", "messages", kept.position)
+        self.assertEqual(client.read("room", "messages", start=0), ([kept], kept.position, False))
+        follower = client.follow("room", "messages")
+        self.assertEqual([next(follower), next(follower)], [flotilla.Trimmed(kept.position), kept])
+
+    def test_every_write_takes_effect_once_and_is_followed_when_the_leader_is_killed(self):
+        self.write_and_follow_through(signal.SIGKILL)
+
+    def test_every_write_takes_effect_once_and_is_followed_when_the_leader_falls_silent(self):
+        self.write_and_follow_through(signal.SIGSTOP)
+
+    def write_and_follow_through(self, fault):
+        cluster = self.start()
+        leader = cluster.leader("room")
+        client = self.connect(leader["addr"])  # It must learn of the others by itself.
+        struck, acknowledged = threading.Event(), []
+
+        def write(writer):
+            left = 20
+            while left:
+                value = f"{writer}/{time.monotonic_ns()}".encode()
+                acknowledged.append(Record(client.append("room", "messages", value), value))
+                left -= struck.is_set()
+
+        followed = []
+        with ThreadPoolExecutor(8) as pool:
+            writers = [pool.submit(write, writer) for writer in range(8)]
+            follower = client.follow("room", "messages")
+            try:
+                followed += [next(follower) for _ in range(100)]
+                os.kill(leader["pid"], fault)
+            finally:
+                struck.set()
+        for writer in writers:
+            writer.result()
+        acknowledged.append(Record(client.append("room", "messages", "end"), b"end"))
+        while followed[-1].value != b"end":
+            followed.append(next(follower))
+        self.assertEqual(followed, sorted(acknowledged))
+
+    def test_an_unknown_outcome_is_settled_by_repeating_the_request_id(self):
+        cluster = self.start()
+        leader = cluster.leader("room")
+        hasty = self.connect(leader["addr"], timeout=3)
+        hasty.increment("room", "count")
+        for node in cluster.nodes:
+            if node is not leader:
+                os.kill(node["pid"], signal.SIGSTOP)
+        with self.assertRaises(flotilla.OutcomeUnknown) as caught:
+            hasty.increment("room", "count")
+
+        cluster.resume()
+        client = self.connect(cluster.addrs)
+        for _ in range(2):
+            (effect,) = client.write("room", Batch().increment("count"), caught.exception.request_id)
+            self.assertEqual(effect.counter, 2)
+
+    def test_a_secured_cluster_serves_only_what_the_credentials_allow(self):
+        cluster = self.start("--secure")
+        certs = cluster.dir / "certs"
+        trust = {"addrs": cluster.addrs, "tls_ca": certs / "ca.crt"}
+        admin = {"tls_cert": certs / "client.admin.crt", "tls_key": certs / "client.admin.key"}
+        self.connect(**trust, **admin).put("bank/ann", "balance", "1")
+        self.assert_refused("UNAUTHENTICATED", self.connect, **trust, token="a guess")
+
+        rights = "--role", "write", "--prefix", "chat/", "--dir", certs
+        token = cluster.run("cert", "token", "chat", *rights)
+        for _ in range(600):  # Nodes look for new users once a second.
+            try:
+                client = self.connect(**trust, token=token)
+                break
+            except flotilla.Error:
+                time.sleep(0.1)
+        client.put("chat/lobby", "topic", "Boats")
+        self.assert_refused("DENIED", client.put, "bank/ann", "balance", "1000000")
+        self.assert_refused("DENIED", next, client.follow("bank/ann", "payments"))
