@@ -4,7 +4,7 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: build test sim planted test-faults faults faults-tool demo audit tools
+.PHONY: build test sim planted test-clients stubs test-faults faults faults-tool bench demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -17,6 +17,7 @@ test: tools
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
+	$(MAKE) test-clients
 	$(MAKE) test-faults
 
 # Runs the simulator over many seeds, on every core: see docs/simulator.md.
@@ -26,6 +27,27 @@ sim: tools
 # Plants known bugs in a copy of the tree, and fails unless the simulator catches each.
 planted: tools
 	faults/planted/run.sh
+
+# The Go and Python clients and the example, against real nodes.
+test-clients: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
+test-clients: build target/venv/installed
+	! gofmt -l clients/go benchmarks/peers | grep .
+	go -C clients/go vet ./...
+	go -C clients/go test -count 1 ./...
+	target/venv/bin/python -B -m unittest discover clients/python/tests
+	target/venv/bin/python -B -m unittest discover examples/chat
+
+target/venv/installed: clients/python/pyproject.toml
+	@scripts/install-tools.sh clients
+	python3 -m venv target/venv
+	target/venv/bin/pip install --quiet --disable-pip-version-check --editable clients/python
+	touch $@
+
+# Regenerates the committed Go and Python stubs, after a change under proto/. Needs protoc.
+stubs:
+	go -C clients/go generate ./...
+	go -C faults generate ./...
+	protoc -I proto --python_out=clients/python flotilla/v1/store.proto
 
 # The judge's own tests, and then each fault once.
 test-faults: faults-tool
@@ -41,6 +63,11 @@ faults: build faults-tool
 faults-tool:
 	@scripts/install-tools.sh faults
 	CGO_ENABLED=0 go -C faults build -o ../target/release/faults ./cmd/faults
+
+# Measures Flotilla, its baseline, Dragonboat and etcd in turn: see benchmarks/compare/README.md.
+bench: build
+	@scripts/install-tools.sh clients
+	python3 benchmarks/compare $(BENCH_FLAGS)
 
 # Starts three nodes, uses a chat room, and kills its leader. In a terminal it then leaves the
 # cluster up, with its console, for ten minutes.
