@@ -3,6 +3,7 @@
 //! `cargo run --release -p flotilla-shard --features rocks --example chat -- --shards 40000`
 //!
 //! As in a node, one thread applies and reads, one commits checkpoints, and others run lookups.
+//! It leads a third of the shards, and only those are read.
 //! Stamps advance as if at 300,000 writes/s, however fast the run goes.
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ROOMS: f64 = 10e6;
 const WRITES_PER_MS: u64 = 300;
+const REPLICAS: usize = 3;
 const TURN: u64 = 1000;
 
 #[derive(Parser)]
@@ -42,6 +44,12 @@ struct Args {
     cache_mib: usize,
     #[arg(long, default_value_t = 64)]
     checkpoint_mib: usize,
+    /// Every room is as busy as any other.
+    #[arg(long)]
+    flat: bool,
+    /// The median size of a record.
+    #[arg(long, default_value_t = 150.0)]
+    record_bytes: f64,
 }
 
 fn main() -> Result<()> {
@@ -49,20 +57,25 @@ fn main() -> Result<()> {
     let directory = tempfile::tempdir()?;
     let options = RocksOptions { cache_bytes: args.cache_mib << 20, ..RocksOptions::default() };
     let engine = &RocksEngine::open(&directory, options)?;
+    let named = |name: &str| thread::Builder::new().name(name.into());
     let started = Instant::now();
     let (lookups, lookup_queue) = crossbeam_channel::bounded(16);
     let (checkpoints, checkpoint_queue) = sync_channel(1);
     let (views, view_queue) = sync_channel(1);
     let (host, (commit, runs), looked_up) = thread::scope(|scope| {
-        let readers = [(); 4].map(|()| scope.spawn(|| look_up(&lookup_queue)));
-        let committer = scope.spawn(move || {
-            let mut runs = Vec::new();
-            for checkpoint in checkpoint_queue {
-                views.send(engine.commit(checkpoint).expect("commit")).expect("the host waits");
-                runs.push(engine.stats().sorted_runs);
-            }
-            (cpu(ClockId::ThreadCPUTime), runs.iter().sum::<u64>() as f64 / runs.len() as f64)
+        let readers = [(); 4].map(|()| {
+            named("read").spawn_scoped(scope, || look_up(&lookup_queue)).expect("a thread")
         });
+        let committer = named("commit")
+            .spawn_scoped(scope, move || {
+                let mut runs = Vec::new();
+                for checkpoint in checkpoint_queue {
+                    views.send(engine.commit(checkpoint).expect("commit")).expect("the host waits");
+                    runs.push(engine.stats().sorted_runs);
+                }
+                (cpu(ClockId::ThreadCPUTime), runs.iter().sum::<u64>() as f64 / runs.len() as f64)
+            })
+            .expect("a thread");
         let host = Host::new(&args, engine.view(), checkpoints, view_queue).run(&args, lookups);
         (host, committer.join().expect("commit"), readers.map(|r| r.join().expect("lookup")))
     });
@@ -73,8 +86,9 @@ fn main() -> Result<()> {
     let others = cpu(ClockId::ThreadCPUTime) + commit + gets + logs;
     let compaction = cpu(ClockId::ProcessCPUTime) - others;
     let each = |seconds: f64| seconds * 1e6 / args.writes as f64;
-    let per_read =
-        |seconds: f64, share: f64| each(seconds) / args.reads_per_write.max(1) as f64 / share;
+    let per_read = |seconds: f64, share: f64| {
+        each(seconds) * REPLICAS as f64 / args.reads_per_write.max(1) as f64 / share
+    };
     let (write, read) = (host.apply + host.freeze + commit + compaction, host.read + gets + logs);
     println!("{} shards, {} writes in {seconds:.0} s; CPU in µs", args.shards, args.writes);
     println!(
@@ -92,10 +106,12 @@ fn main() -> Result<()> {
         per_read(gets, 0.8),
         per_read(logs, 0.2)
     );
+    println!("all replicas, for a write and its reads {:.2}", each(write + read) * REPLICAS as f64);
     println!(
-        "values {} MB, written {} MB, on disk {} MB, {runs:.1} sorted runs on average",
+        "values {} MB, written {} MB, read from disk {} MB, on disk {} MB, {runs:.1} sorted runs on average",
         host.value_bytes / 1_000_000,
-        bytes_written()? / 1_000_000,
+        io_counter("wchar: ")? / 1_000_000,
+        io_counter("read_bytes: ")? / 1_000_000,
         stats.disk_bytes / 1_000_000
     );
     Ok(())
@@ -133,10 +149,11 @@ impl Host {
     }
 
     fn run(mut self, args: &Args, lookups: crossbeam_channel::Sender<[Vec<Lookup>; 2]>) -> Spent {
-        let mut chat = Chat::new(args.shards);
+        let mut chat = Chat::new(args);
         for _ in 0..args.writes / TURN {
             let commands: Vec<_> = (0..TURN).map(|_| chat.write()).collect();
-            let queries: Vec<_> = (0..TURN * args.reads_per_write).map(|_| chat.query()).collect();
+            let queries = (0..TURN * args.reads_per_write).map(|_| chat.query());
+            let queries: Vec<_> = queries.filter(|(shard, _)| shard % REPLICAS == 0).collect();
             let mut deferred = [Vec::new(), Vec::new()];
             self.spent.apply += timed(|| commands.iter().for_each(|(s, c)| self.apply(*s, c)));
             self.spent.read += timed(|| {
@@ -197,6 +214,8 @@ struct Chat {
     random: SmallRng,
     noise: Bytes,
     sizes: LogNormal<f64>,
+    /// The room of rank k has weight 1 / (k + offset).
+    offset: f64,
     writes: u64,
     value_bytes: u64,
     /// How many writes each shard has had, which is about its counter.
@@ -204,11 +223,13 @@ struct Chat {
 }
 
 impl Chat {
-    fn new(shards: u32) -> Chat {
+    fn new(args: &Args) -> Chat {
         let mut random = SmallRng::seed_from_u64(1);
         let noise = (0..1 << 20).map(|_| random.random::<u8>()).collect();
-        let sizes = LogNormal::new(150f64.ln(), 0.75).expect("a valid spread");
-        Chat { random, noise, sizes, writes: 0, value_bytes: 0, counters: vec![0; shards as usize] }
+        let sizes = LogNormal::new(args.record_bytes.ln(), 0.75).expect("a valid spread");
+        let (offset, counters) =
+            (if args.flat { 1e12 } else { 40.0 }, vec![0; args.shards as usize]);
+        Chat { random, noise, sizes, offset, writes: 0, value_bytes: 0, counters }
     }
 
     fn write(&mut self) -> (usize, Bytes) {
@@ -243,9 +264,8 @@ impl Chat {
         (shard, Query::Read { partition, log, range: LogRange::LATEST, limit: 10 })
     }
 
-    /// The room of rank k has weight 1 / (k + 40).
     fn room(&mut self) -> (usize, Bytes) {
-        let rank = 40.0 * ((ROOMS + 40.0) / 40.0).powf(self.random.random()) - 40.0;
+        let rank = self.offset * ((1.0 + ROOMS / self.offset).powf(self.random.random()) - 1.0);
         let name = Bytes::from(format!("room-{}", rank as u64));
         (ShardId::of(&name, self.counters.len() as u32).0 as usize, name)
     }
@@ -272,7 +292,7 @@ fn timed(work: impl FnOnce()) -> f64 {
     cpu(ClockId::ThreadCPUTime) - before
 }
 
-fn bytes_written() -> Result<u64> {
+fn io_counter(label: &str) -> Result<u64> {
     let counters = fs::read_to_string("/proc/self/io")?;
-    Ok(counters.lines().find_map(|line| line.strip_prefix("wchar: ")).unwrap_or("0").parse()?)
+    Ok(counters.lines().find_map(|line| line.strip_prefix(label)).unwrap_or("0").parse()?)
 }

@@ -26,6 +26,7 @@ mod read;
 mod request_ids;
 mod shard;
 mod snapshot;
+mod tail;
 mod values;
 
 pub use apply::Applied;

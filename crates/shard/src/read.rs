@@ -1,4 +1,5 @@
-//! Answers queries from the buffers where they suffice, and otherwise prepares a lookup.
+//! Answers queries from the buffers and remembered rows where they suffice, and otherwise prepares
+//! a lookup.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,11 +11,14 @@ use flotilla_types::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
 
 use crate::buffer::Entry;
 use crate::keys::{self, Key};
+use crate::tail::Tail;
 use crate::values::{self, LogState};
 use crate::{Direction, EngineError, Shard, View};
 
 /// The most buffered records that a read follows on the caller's thread.
 const LONGEST_WALK: usize = 256;
+/// A read of up to this many of a log's latest records leaves them remembered.
+const LONGEST_TAIL: u32 = 100;
 const WELL_FORMED: &str = "buffered entries are well formed";
 
 #[derive(Debug)]
@@ -35,6 +39,7 @@ enum Plan {
     Get { key: Key, name: Bytes },
     Scan { range: Box<Range<Key>>, name_at: usize, room: Room },
     Log(LogRead),
+    Latest { read: LogRead, capacity: u8 },
 }
 
 impl Shard {
@@ -43,10 +48,13 @@ impl Shard {
         match query {
             Query::Get { partition, key: name } => {
                 let key = keys::item(self.slot, &partition, &name);
-                let Some(entry) = self.buffered(&key) else {
+                let stored = if let Some(entry) = self.buffered(&key) {
+                    entry.value.map(Bytes::copy_from_slice)
+                } else if let Some(row) = view.recall(&key) {
+                    Some(row).filter(|row| !row.is_empty())
+                } else {
                     return defer(view.clone(), Plan::Get { key, name });
                 };
-                let stored = entry.value.map(Bytes::copy_from_slice);
                 Read::Ready(Answer::Item(stored.map(|s| item(name, s).expect(WELL_FORMED))))
             }
             Query::Scan { partition, start, end, limit } => {
@@ -82,7 +90,16 @@ impl Shard {
             return Read::Ready(read.finish());
         }
         read.range = LogRange::Before(wanted.end.min(first_buffered));
-        defer(view.clone(), Plan::Log(read))
+        if range != LogRange::LATEST || !(1..=LONGEST_TAIL).contains(&limit) {
+            return defer(view.clone(), Plan::Log(read));
+        }
+        let capacity = limit as u8;
+        let plan = match view.recall(&read.log) {
+            Some(row) if read.take_tail(&row) => return Read::Ready(read.finish()),
+            Some(row) if Tail::decode(&row).capacity >= capacity => Plan::Log(read),
+            _ => Plan::Latest { read, capacity },
+        };
+        defer(view.clone(), plan)
     }
 
     /// Follows the log's links from its last record. If that would take long, it leaves `read` as
@@ -131,21 +148,17 @@ impl Lookup {
         let view = &*self.view;
         match self.plan {
             Plan::Get { key, name } => {
-                Ok(Answer::Item(view.get(&key)?.map(|stored| item(name, stored)).transpose()?))
+                let stored = view.get(&key)?;
+                let found = stored.clone().map(|stored| item(name, stored)).transpose()?;
+                view.remember(&key, &stored.unwrap_or_default());
+                Ok(Answer::Item(found))
             }
             Plan::Scan { range, name_at, room } => scan(view, &range, name_at, room),
-            Plan::Log(mut read) => {
-                if read.mark.is_none() {
-                    read.mark = Some(LogState::read(view, &read.log)?.mark);
-                }
-                let direction = match read.range {
-                    LogRange::From(_) => Direction::Backward,
-                    LogRange::Before(_) => Direction::Forward,
-                };
-                // The range stops at the mark, so trimmed records are never stepped over.
-                let range = keys::records(&read.log, read.positions());
-                view.scan(&range, direction, &mut |key, stored| Ok(read.add(key, stored)?))?;
-                Ok(read.finish())
+            Plan::Log(read) => read.scan(view),
+            Plan::Latest { mut read, capacity } => {
+                let row = Bytes::from(Tail::read(view, &read.log, capacity)?);
+                view.remember(&read.log, &row);
+                if read.take_tail(&row) { Ok(read.finish()) } else { read.scan(view) }
             }
         }
     }
@@ -201,15 +214,46 @@ impl LogRead {
         }
     }
 
-    /// Returns whether there is room for another.
+    /// Takes what it wants from a tail, and returns whether that was all.
+    fn take_tail(&mut self, row: &Bytes) -> bool {
+        let tail = Tail::decode(row);
+        self.mark.get_or_insert(tail.mark);
+        let wanted = self.positions();
+        for (position, value) in tail.records().skip_while(|&(at, _)| at >= wanted.end) {
+            if position < wanted.start || !self.push(position, row.slice_ref(value)) {
+                return true;
+            }
+            self.range = LogRange::Before(position);
+        }
+        tail.whole
+    }
+
+    fn scan(mut self, view: &dyn View) -> Result<Answer, EngineError> {
+        if self.mark.is_none() {
+            self.mark = Some(LogState::read(view, &self.log)?.mark);
+        }
+        let direction = match self.range {
+            LogRange::From(_) => Direction::Backward,
+            LogRange::Before(_) => Direction::Forward,
+        };
+        // The range stops at the mark, so trimmed records are never stepped over.
+        let range = keys::records(&self.log, self.positions());
+        view.scan(&range, direction, &mut |key, stored| Ok(self.add(key, stored)?))?;
+        Ok(self.finish())
+    }
+
     fn add(&mut self, key: &[u8], stored: &[u8]) -> Result<bool, Malformed> {
-        let value = Bytes::copy_from_slice(values::split(stored)?.1);
+        Ok(self.push(keys::position_of(key)?, Bytes::copy_from_slice(values::split(stored)?.1)))
+    }
+
+    /// Returns whether there is room for another.
+    fn push(&mut self, position: u64, value: Bytes) -> bool {
         if self.records.is_empty() {
             self.records.reserve(self.room.items.min(16));
         }
         self.room.spend(value.len());
-        self.records.push(Record { position: keys::position_of(key)?, value });
-        Ok(!self.room.is_spent())
+        self.records.push(Record { position, value });
+        !self.room.is_spent()
     }
 
     fn finish(mut self) -> Answer {

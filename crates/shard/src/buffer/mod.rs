@@ -150,6 +150,6 @@ fn short_hash(group: &[u8]) -> u32 {
 
 /// The table takes its buckets from a hash's low bits and its tags from the high ones.
 #[inline]
-fn widen(hash: u32) -> u64 {
+pub(crate) fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }

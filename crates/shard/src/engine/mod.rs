@@ -38,6 +38,15 @@ pub trait View: Send + Sync + Debug {
     ) -> Result<(), EngineError>;
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
+
+    /// Offers what a read found to the engine's cache, if it has one. The `row` of an item is what
+    /// is stored, or empty if nothing is. That of a log is its tail.
+    fn remember(&self, _key: &[u8], _row: &[u8]) {}
+
+    /// A row that was remembered, as it would be in this view. Never waits.
+    fn recall(&self, _key: &[u8]) -> Option<Bytes> {
+        None
+    }
 }
 
 /// Takes a key and its value, and returns whether to go on.

@@ -208,5 +208,8 @@ impl Compactor {
 /// Elsewhere, a priority belongs to the whole process.
 pub(super) fn lower_priority() {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), 19);
+    let _ = rustix::process::setpriority_process(
+        Some(rustix::thread::gettid()),
+        super::options::trial("NICE", 19) as i32,
+    );
 }

@@ -11,6 +11,7 @@ mod compactor;
 mod janitor;
 mod manifest;
 mod options;
+mod rows;
 mod sample;
 mod seal;
 mod tiers;
@@ -27,6 +28,7 @@ use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
 use self::compactor::Compactor;
 use self::janitor::{Footprint, Janitor};
 pub use self::options::RocksOptions;
+use self::rows::Rows;
 use self::sample::Sample;
 use self::seal::Seal;
 use self::view::{LiveViews, RocksView};
@@ -40,6 +42,7 @@ const INCOMING: &str = "incoming";
 pub struct RocksEngine {
     db: Arc<DB>,
     views: Arc<LiveViews>,
+    rows: Arc<Rows>,
     current: Mutex<Arc<RocksView>>,
     compactor: Arc<Compactor>,
     janitor: Janitor,
@@ -69,7 +72,7 @@ impl RocksEngine {
             fs::remove_file(&incoming)?;
         }
         let views = Arc::new(LiveViews::default());
-        let mut options = options::database(settings.cache_bytes, views.clone())?;
+        let mut options = options::database(settings.block_cache_bytes(), views.clone())?;
         options.create_if_missing(seal.checkpoint == 0);
         let db = Arc::new(DB::open(&options, path)?);
 
@@ -81,11 +84,12 @@ impl RocksEngine {
                 seal.checkpoint
             )));
         }
-        let current = Mutex::new(views.create(db.clone(), number));
+        let rows = Arc::new(Rows::new(settings.row_cache_bytes(), number));
+        let current = Mutex::new(views.create(db.clone(), rows.clone(), number));
         let compactor = Compactor::new(db.clone(), settings.background_threads.max(1));
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
         let incoming = Mutex::new(incoming);
-        let engine = RocksEngine { db, views, current, compactor, janitor, incoming };
+        let engine = RocksEngine { db, views, rows, current, compactor, janitor, incoming };
         engine.janitor.record(number, Footprint::default())?;
         engine.compactor.start_merges()?;
         Ok(engine)
@@ -100,7 +104,7 @@ impl RocksEngine {
             files: shelves.iter().map(|shelf| shelf.files.len() as u64).sum(),
             sorted_runs: tiers::runs(&shelves) as u64,
             compaction_debt_bytes: self.compactor.merging_bytes(),
-            cache_bytes: property(properties::BLOCK_CACHE_USAGE),
+            cache_bytes: property(properties::BLOCK_CACHE_USAGE) + self.rows.bytes() as u64,
         }
     }
 }
@@ -121,7 +125,8 @@ impl Engine for RocksEngine {
 
         let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
         self.janitor.record(number, footprint)?;
-        let view = self.views.create(self.db.clone(), number);
+        self.rows.update(number, &checkpoint.shards);
+        let view = self.views.create(self.db.clone(), self.rows.clone(), number);
         *self.current.lock() = view.clone();
         self.compactor.start_merges()?;
         Ok(view)

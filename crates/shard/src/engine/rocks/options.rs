@@ -21,7 +21,7 @@ const BYTES_PER_SYNC: u64 = 512 << 10;
 
 #[derive(Clone, Debug)]
 pub struct RocksOptions {
-    /// Bounds the memory for data, index and filter blocks together. It fills only as they are read.
+    /// Bounds the memory for rows and for blocks of every kind together. It fills only as they are read.
     pub cache_bytes: usize,
     /// How many long merges may run at once, and how many threads each may split into. They exist
     /// only while merging, at the lowest CPU priority.
@@ -35,6 +35,22 @@ impl Default for RocksOptions {
         let reclaim_after = Duration::from_secs(10);
         RocksOptions { cache_bytes: 256 << 20, background_threads: 2, reclaim_after }
     }
+}
+
+impl RocksOptions {
+    /// Mostly for filters and indexes. The page cache holds data blocks nearly as well.
+    pub(super) fn block_cache_bytes(&self) -> usize {
+        self.cache_bytes - self.row_cache_bytes()
+    }
+
+    pub(super) fn row_cache_bytes(&self) -> usize {
+        self.cache_bytes / 100 * trial("ROWS", 66)
+    }
+}
+
+/// On trial: a setting that the environment may override.
+pub(super) fn trial(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |value| value.parse().expect("a number"))
 }
 
 pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Options, EngineError> {
@@ -64,6 +80,8 @@ pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Opti
     options.set_target_file_size_base(FILE_BYTES);
     options.set_max_compaction_bytes(PIECE_BYTES);
     options.set_bytes_per_sync(BYTES_PER_SYNC);
+    options.set_use_direct_io_for_flush_and_compaction(trial("DIRECT", 0) == 1);
+    options.set_use_direct_io_for_compaction_reads(trial("DIRECT_READS", 0) == 1);
     options.set_compaction_filter_factory(GarbageFilters(views));
     Ok(options)
 }
@@ -74,6 +92,7 @@ pub(super) fn checkpoint_file() -> (Options, EnvOptions) {
     let mut writing = EnvOptions::default();
     writing.set_bytes_per_sync(BYTES_PER_SYNC);
     writing.set_allow_fallocate(false);
+    writing.set_use_direct_writes(trial("DIRECT_CHECKPOINT", 0) == 1);
     (for_files(tables()), writing)
 }
 
@@ -82,7 +101,7 @@ pub(super) fn ingestion() -> IngestExternalFileOptions {
     options.set_move_files(true);
     // The writer evicts the file from the page cache, yet it holds the data most likely to be read.
     // This brings it back in one pass, and checks what reached the disk before the log lets go.
-    options.set_verify_checksums_before_ingest(true);
+    options.set_verify_checksums_before_ingest(trial("VERIFY", 1) == 1);
     options.set_verify_checksums_readahead_size(1 << 20);
     options
 }
@@ -97,9 +116,14 @@ fn for_files(tables: BlockBasedOptions) -> Options {
 
 fn tables() -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_size(4 << 10);
+    tables.set_block_size(trial("BLOCK", 4) << 10);
+    tables.set_block_align(trial("ALIGN", 0) == 1);
+    tables.set_block_restart_interval(trial("RESTART", 16) as i32);
     // Filters hold groups, not keys: one entry for an item, and one for all of a log's records.
     tables.set_bloom_filter(10.0, false);
+    if trial("HASH", 0) == 1 {
+        tables.set_data_block_index_type(rocksdb::DataBlockIndexType::BinaryAndHash);
+    }
     tables.set_whole_key_filtering(false);
     tables
 }
@@ -112,7 +136,7 @@ fn merged_tables(cache_bytes: usize) -> BlockBasedOptions {
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     tables.set_partition_filters(true);
-    tables.set_metadata_block_size(16 << 10);
+    tables.set_metadata_block_size(trial("META", 16) << 10);
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_unpartitioned_pinning_tier(BlockBasedPinningTier::All);
     tables

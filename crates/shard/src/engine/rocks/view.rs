@@ -16,6 +16,7 @@ use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{CompactionDecision, DB, ReadOptions, Snapshot};
 
+use super::rows::Rows;
 use crate::garbage::Sieve;
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
@@ -34,6 +35,7 @@ pub(super) struct RocksView {
     /// Shared by all gets. Dropped before the snapshot that they name.
     get_options: ReadOptions,
     pinned: Pinned,
+    rows: Arc<Rows>,
 }
 
 impl View for RocksView {
@@ -78,6 +80,14 @@ impl View for RocksView {
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         approximate_bytes(self.pinned.borrow_owner(), range)
     }
+
+    fn remember(&self, key: &[u8], row: &[u8]) {
+        self.rows.offer(key, row, self.number);
+    }
+
+    fn recall(&self, key: &[u8]) -> Option<Bytes> {
+        self.rows.get(key, self.number)
+    }
 }
 
 pub(super) fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
@@ -108,9 +118,9 @@ impl fmt::Debug for RocksView {
 pub(super) struct LiveViews(Mutex<VecDeque<Weak<RocksView>>>);
 
 impl LiveViews {
-    pub fn create(&self, db: Arc<DB>, number: u64) -> Arc<RocksView> {
+    pub fn create(&self, db: Arc<DB>, rows: Arc<Rows>, number: u64) -> Arc<RocksView> {
         let pinned = Pinned::new(db, |db| db.snapshot());
-        let view = Arc::new(RocksView { number, get_options: pinned.read_options(), pinned });
+        let view = Arc::new(RocksView { number, get_options: pinned.read_options(), pinned, rows });
         let mut views = self.0.lock();
         views.retain(|view| view.strong_count() > 0);
         views.push_back(Arc::downgrade(&view));

@@ -67,7 +67,7 @@ impl Tiers<'_> {
         let too_high = self.shelves.iter().any(|shelf| TOO_HIGH.contains(&shelf.level));
         let newest = 0..deep.start;
         if !too_high
-            && runs(&self.shelves[newest.clone()]) >= RUNS_PER_TIER
+            && runs(&self.shelves[newest.clone()]) >= super::options::trial("NEWEST", RUNS_PER_TIER)
             && self.may_merge(&newest)
         {
             return Some(self.merge(newest));
@@ -79,11 +79,14 @@ impl Tiers<'_> {
             Some(self.above_the_widest_gap(deep)).filter(|group| self.may_merge(group))?
         } else if bytes(newer) > MOST_GROWTH * weight(oldest) && self.may_merge(&deep) {
             deep
-        } else if deep.len() >= CROWDED && self.claims.is_empty() {
+        } else if deep.len() >= super::options::trial("CROWDED", CROWDED) && self.claims.is_empty()
+        {
             self.best_within(deep, |_| true)?
         } else {
             let best = self.best_within(deep, fits)?;
-            return (self.fan_in(&best) > RUNS_PER_TIER as f64 - 0.25).then(|| self.merge(best));
+            return (self.fan_in(&best)
+                > super::options::trial("TIER", RUNS_PER_TIER) as f64 - 0.25)
+                .then(|| self.merge(best));
         };
         if fits(&urgent) {
             Some(self.merge(urgent))
