@@ -3,11 +3,11 @@
 //! `docs/monitoring.md` lists every metric, and a test holds it to that.
 
 use std::fmt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_multiraft::{Condition, Counters, Host};
+use flotilla_shard::RocksEngine;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -55,7 +55,7 @@ pub struct Exporter {
     pub metrics: Arc<Metrics>,
     pub host: Arc<HostHandle>,
     pub admission: Arc<Admission>,
-    pub engine_path: PathBuf,
+    pub engine: Arc<OnceLock<Arc<RocksEngine>>>,
 }
 
 impl Exporter {
@@ -90,7 +90,11 @@ impl Exporter {
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
-        out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", bytes_in(&self.engine_path))?;
+        let engine = self.engine.get().map(|engine| engine.stats()).unwrap_or_default();
+        out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;
+        out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look; checkpoints wait at 24", engine.sorted_runs)?;
+        out.gauge("flotilla_engine_merging_bytes", "What the merges under way are rewriting", engine.compaction_debt_bytes)?;
+        out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's rows and blocks", engine.cache_bytes)?;
         out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
         out.gauge("flotilla_request_bytes_in_flight", "Bytes charged for those requests", load.bytes as u64)?;
         out.gauge("process_resident_memory_bytes", "Resident memory", process::resident_bytes().unwrap_or(0))?;
@@ -172,14 +176,4 @@ impl Page<'_> {
     fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         self.add(name, help, &ConstGauge::new(value as i64))
     }
-}
-
-/// Files that vanish while they are being counted are skipped.
-fn bytes_in(directory: &Path) -> u64 {
-    let entries = std::fs::read_dir(directory).into_iter().flatten().flatten();
-    let size = |entry: std::fs::DirEntry| {
-        let metadata = entry.metadata().ok()?;
-        Some(if metadata.is_dir() { bytes_in(&entry.path()) } else { metadata.len() })
-    };
-    entries.filter_map(size).sum()
 }

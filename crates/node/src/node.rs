@@ -68,6 +68,7 @@ struct Node {
     admission: Arc<Admission>,
     metrics: Arc<Metrics>,
     connector: Arc<OnceLock<Arc<Connector>>>,
+    engine: Arc<OnceLock<Arc<RocksEngine>>>,
     log: OnceLock<Log>,
 }
 
@@ -124,6 +125,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
         membership: control.membership(),
         metrics: Arc::default(),
         connector: Arc::default(),
+        engine: Arc::default(),
         log: OnceLock::new(),
         config,
         data_dir,
@@ -270,7 +272,8 @@ impl Node {
             ..RocksOptions::default()
         };
         let engine = RocksEngine::open(self.data_dir.engine_path(), options);
-        Ok(Arc::new(engine.map_err(Failure::OpenEngine)?))
+        let engine = Arc::new(engine.map_err(Failure::OpenEngine)?);
+        Ok(self.engine.get_or_init(|| engine).clone())
     }
 
     /// The last checkpoint, and then the log from where that left off.
@@ -321,7 +324,7 @@ impl Node {
             metrics: self.metrics.clone(),
             host: self.host.clone(),
             admission: self.admission.clone(),
-            engine_path: self.data_dir.engine_path(),
+            engine: self.engine.clone(),
         }
     }
 
