@@ -5,12 +5,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::codec::Decoder;
+use flotilla_types::prefetch::{Reach, prefetch};
 
 use crate::buffer::{Buffer, Entry};
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::request_ids::{AHEAD, IdSet, IdSets, RecentIds, packs};
 use crate::{Direction, EngineError, Shard, Slot, View};
+
+/// How many shards or entries ahead their memory is fetched.
+const LOOK_AHEAD: usize = 4;
 
 /// What one shard changed between two freezes.
 #[derive(Debug)]
@@ -48,7 +52,10 @@ impl Checkpoint {
         self.shards.retain(|frozen| self.dropped.binary_search(&frozen.slot).is_err());
         self.shards.sort_unstable_by_key(|frozen| frozen.slot);
 
-        for (number, record) in &self.records {
+        let fetch_record = |(_, record): &(_, Option<Vec<u8>>), _| {
+            record.iter().for_each(|r| prefetch(&r[..r.len().min(128)]))
+        };
+        for (number, record) in prefetched(&self.records, fetch_record) {
             store(&keys::host(*number), record.as_deref())?;
         }
         let mut header = Vec::new();
@@ -60,17 +67,23 @@ impl Checkpoint {
         let [logs, items, records] = self.sorted_entries();
         logs.iter().try_for_each(|entry| store(entry.key, entry.value))?;
         let mut scratch = Default::default();
-        for Frozen { slot, ids, .. } in &self.shards {
+        for Frozen { slot, ids, .. } in prefetched(&self.shards, Frozen::prefetch_ids) {
             packs::write(*slot, ids, &mut scratch, |key, pack| store(key, Some(pack)))?;
         }
-        items.iter().chain(&records).try_for_each(|entry| store(entry.key, entry.value))
+        let fetch_entry = |entry: &Entry, reach| {
+            if reach == Reach::Near {
+                entry.prefetch();
+            }
+        };
+        let mut entries = prefetched(&items, fetch_entry).chain(prefetched(&records, fetch_entry));
+        entries.try_for_each(|entry| store(entry.key, entry.value))
     }
 
     /// Those of logs, of items and of records. Sorting shard by shard keeps the work in the cache.
     fn sorted_entries(&self) -> [Vec<Entry<'_>>; 3] {
         let (mut logs, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut entries = Vec::new();
-        for frozen in &self.shards {
+        for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
             entries.extend(frozen.buffer.entries());
             // Newest first, which the stable sort preserves and `dedup` keeps.
             entries.reverse();
@@ -86,6 +99,31 @@ impl Checkpoint {
         }
         [logs, items, records]
     }
+}
+
+impl Frozen {
+    pub(crate) fn prefetch_entries(&self, reach: Reach) {
+        match reach {
+            Reach::Near => prefetch(&*self.buffer),
+            Reach::Far => self.buffer.prefetch_entries(),
+        }
+    }
+
+    fn prefetch_ids(&self, reach: Reach) {
+        self.ids.iter().for_each(|set| match reach {
+            Reach::Near => prefetch(&**set),
+            Reach::Far => set.prefetch_oldest(),
+        });
+    }
+}
+
+/// Goes through `items`, whose memory is scattered and cold, and has it fetched a little ahead.
+pub(crate) fn prefetched<T>(items: &[T], fetch: impl Fn(&T, Reach)) -> impl Iterator<Item = &T> {
+    items.iter().enumerate().map(move |(index, item)| {
+        items.get(index + 2 * LOOK_AHEAD).inspect(|later| fetch(later, Reach::Near));
+        items.get(index + LOOK_AHEAD).inspect(|sooner| fetch(sooner, Reach::Far));
+        item
+    })
 }
 
 /// The last checkpoint.

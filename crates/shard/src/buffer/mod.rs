@@ -56,6 +56,12 @@ impl Buffer {
         self.open.reserve(bytes.min(PAGE_BYTES));
     }
 
+    /// Gets ready for [`entries`](Buffer::entries). The processor sees the rest of a long page coming.
+    #[inline]
+    pub fn prefetch_entries(&self) {
+        self.open.prefetch_start(2 << 10);
+    }
+
     pub fn groups(&self) -> usize {
         self.index.len()
     }

@@ -33,6 +33,15 @@ pub(crate) struct Entry<'a> {
     pub value: Option<&'a [u8]>,
 }
 
+impl Entry<'_> {
+    #[inline]
+    pub fn prefetch(&self) {
+        let value = self.value.unwrap_or_default();
+        flotilla_types::prefetch::prefetch(self.key);
+        flotilla_types::prefetch::prefetch(&value[..value.len().min(512)]);
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Page {
     bytes: Vec<u8>,
@@ -52,6 +61,11 @@ impl Page {
 
     pub(super) fn reserve(&mut self, bytes: usize) {
         self.bytes.reserve(bytes);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_start(&self, bytes: usize) {
+        flotilla_types::prefetch::prefetch(&self.bytes[..bytes.min(self.len())]);
     }
 
     /// Adds an entry, whose value is what `write_value` appends.

@@ -33,6 +33,12 @@ impl IdSet {
         self.sorted.reserve(ids);
     }
 
+    /// Gets ready for [`iter`](IdSet::iter).
+    #[inline]
+    pub fn prefetch_oldest(&self) {
+        flotilla_types::prefetch::prefetch(&self.sorted[..self.sorted.len().min(16)]);
+    }
+
     pub fn bytes(&self) -> usize {
         let entries = self.sorted.len() + 2 * self.stragglers.len();
         entries * size_of::<(RequestId, u64)>() + self.details.len()

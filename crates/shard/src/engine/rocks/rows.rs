@@ -16,6 +16,7 @@ use hashbrown::HashTable;
 use parking_lot::Mutex;
 
 use crate::buffer::{Entry, widen};
+use crate::checkpoint::prefetched;
 use crate::keys::{self, Space};
 use crate::tail::Tail;
 use crate::values::{self, LogState};
@@ -100,6 +101,8 @@ impl Rows {
     pub fn update(&self, checkpoint: u64, shards: &[Frozen]) {
         self.checkpoint.store(checkpoint, SeqCst);
         let read = shards.iter().filter(|frozen| self.was_read(frozen.slot).load(SeqCst));
+        let read: Vec<_> = read.collect();
+        let read = prefetched(&read, |frozen, reach| frozen.prefetch_entries(reach));
         for Entry { key, value } in read.flat_map(|frozen| frozen.buffer.entries()) {
             match Space::of(key) {
                 Some(Space::Records) => self.change(&keys::log_of(key), checkpoint, |tail| {
