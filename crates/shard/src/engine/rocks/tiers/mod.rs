@@ -23,7 +23,7 @@ pub(super) const LEVELS: usize = 64;
 pub(super) const DEEPEST: usize = LEVELS - 1;
 const TOO_HIGH: Range<usize> = 1..8;
 /// Each run is one more place for a read to look. Commits wait at this many.
-pub(super) const MOST_RUNS: usize = 24;
+pub(super) const MOST_RUNS: usize = 32;
 /// With this many below level 0, the best merge is made even if it is a poor one.
 const CROWDED: usize = 10;
 const RUNS_PER_TIER: usize = 4;
