@@ -52,10 +52,7 @@ impl Checkpoint {
         self.shards.retain(|frozen| self.dropped.binary_search(&frozen.slot).is_err());
         self.shards.sort_unstable_by_key(|frozen| frozen.slot);
 
-        let fetch_record = |(_, record): &(_, Option<Vec<u8>>), _| {
-            record.iter().for_each(|r| prefetch(&r[..r.len().min(128)]))
-        };
-        for (number, record) in prefetched(&self.records, fetch_record) {
+        for (number, record) in &self.records {
             store(&keys::host(*number), record.as_deref())?;
         }
         let mut header = Vec::new();
@@ -70,13 +67,8 @@ impl Checkpoint {
         for Frozen { slot, ids, .. } in prefetched(&self.shards, Frozen::prefetch_ids) {
             packs::write(*slot, ids, &mut scratch, |key, pack| store(key, Some(pack)))?;
         }
-        let fetch_entry = |entry: &Entry, reach| {
-            if reach == Reach::Near {
-                entry.prefetch();
-            }
-        };
-        let mut entries = prefetched(&items, fetch_entry).chain(prefetched(&records, fetch_entry));
-        entries.try_for_each(|entry| store(entry.key, entry.value))
+        let entries = [&items, &records].map(|entries| prefetched(entries, Entry::prefetch));
+        entries.into_iter().flatten().try_for_each(|entry| store(entry.key, entry.value))
     }
 
     /// Those of logs, of items and of records. Sorting shard by shard keeps the work in the cache.

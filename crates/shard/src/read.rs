@@ -156,7 +156,7 @@ impl Lookup {
             Plan::Scan { range, name_at, room } => scan(view, &range, name_at, room),
             Plan::Log(read) => read.scan(view),
             Plan::Latest { mut read, capacity } => {
-                let row = Bytes::from(Tail::read(view, &read.log, capacity)?);
+                let row = Tail::read(view, &read.log, capacity)?;
                 view.remember(&read.log, &row);
                 if read.take_tail(&row) { Ok(read.finish()) } else { read.scan(view) }
             }
@@ -215,12 +215,12 @@ impl LogRead {
     }
 
     /// Takes what it wants from a tail, and returns whether that was all.
-    fn take_tail(&mut self, row: &Bytes) -> bool {
+    fn take_tail(&mut self, row: &[u8]) -> bool {
         let tail = Tail::decode(row);
         self.mark.get_or_insert(tail.mark);
         let wanted = self.positions();
         for (position, value) in tail.records().skip_while(|&(at, _)| at >= wanted.end) {
-            if position < wanted.start || !self.push(position, row.slice_ref(value)) {
+            if position < wanted.start || !self.push(position, value) {
                 return true;
             }
             self.range = LogRange::Before(position);
@@ -243,16 +243,16 @@ impl LogRead {
     }
 
     fn add(&mut self, key: &[u8], stored: &[u8]) -> Result<bool, Malformed> {
-        Ok(self.push(keys::position_of(key)?, Bytes::copy_from_slice(values::split(stored)?.1)))
+        Ok(self.push(keys::position_of(key)?, values::split(stored)?.1))
     }
 
     /// Returns whether there is room for another.
-    fn push(&mut self, position: u64, value: Bytes) -> bool {
+    fn push(&mut self, position: u64, value: &[u8]) -> bool {
         if self.records.is_empty() {
             self.records.reserve(self.room.items.min(16));
         }
         self.room.spend(value.len());
-        self.records.push(Record { position, value });
+        self.records.push(Record { position, value: Bytes::copy_from_slice(value) });
         !self.room.is_spent()
     }
 

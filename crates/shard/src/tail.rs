@@ -56,7 +56,7 @@ impl<'a> Tail<'a> {
         let bytes = self.records.len() + newer.map_or(0, |(_, value)| value.len());
         let mut row = TailRow::new(self, bytes + 32);
         let mut records = newer.into_iter().chain(self.records());
-        records.all(|(position, value)| position >= self.mark && row.push(position, value));
+        records.all(|(position, value)| row.push(position, value));
         row.bytes
     }
 }

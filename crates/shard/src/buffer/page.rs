@@ -10,6 +10,8 @@
 use std::ops::Range;
 use std::sync::OnceLock;
 
+use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
+
 use crate::keys::Key;
 
 const PREAMBLE: usize = 14;
@@ -35,10 +37,12 @@ pub(crate) struct Entry<'a> {
 
 impl Entry<'_> {
     #[inline]
-    pub fn prefetch(&self) {
-        let value = self.value.unwrap_or_default();
-        flotilla_types::prefetch::prefetch(self.key);
-        flotilla_types::prefetch::prefetch(&value[..value.len().min(512)]);
+    pub fn prefetch(&self, reach: Reach) {
+        if reach == Reach::Near {
+            let value = self.value.unwrap_or_default();
+            prefetch(self.key);
+            prefetch(&value[..value.len().min(512)]);
+        }
     }
 }
 
@@ -56,7 +60,7 @@ impl Page {
 
     #[inline]
     pub(super) fn prefetch(&self) {
-        flotilla_types::prefetch::prefetch_end(&self.bytes);
+        prefetch_end(&self.bytes);
     }
 
     pub(super) fn reserve(&mut self, bytes: usize) {
@@ -65,7 +69,7 @@ impl Page {
 
     #[inline]
     pub(super) fn prefetch_start(&self, bytes: usize) {
-        flotilla_types::prefetch::prefetch(&self.bytes[..bytes.min(self.len())]);
+        prefetch(&self.bytes[..bytes.min(self.len())]);
     }
 
     /// Adds an entry, whose value is what `write_value` appends.

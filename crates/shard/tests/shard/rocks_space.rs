@@ -68,7 +68,7 @@ fn trimmed_records_give_their_space_back_from_behind_many_newer_ones() {
     let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
     replica.checkpoint();
     (0..160).for_each(|_| _ = replica.write(append(MB as usize)));
-    (0..4).for_each(|_| replica.checkpoint());
+    (0..6).for_each(|_| replica.checkpoint());
     eventually("all is merged", || replica.engine.stats().sorted_runs == 1);
     (0..300).for_each(|_| _ = replica.write(append(MB as usize)));
     replica.write(Mutation::Trim { log: LOG, before: 151 });

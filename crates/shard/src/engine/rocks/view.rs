@@ -33,17 +33,14 @@ pub(super) struct RocksView {
     /// Of its checkpoint.
     pub number: u64,
     /// Shared by all gets. Dropped before the snapshot that they name.
-    get_options: [ReadOptions; 2],
+    get_options: ReadOptions,
     pinned: Pinned,
     rows: Arc<Rows>,
 }
 
 impl View for RocksView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
-        let value = self
-            .pinned
-            .borrow_owner()
-            .get_pinned_opt(key, &self.get_options[usize::from(fills_cache())])?;
+        let value = self.pinned.borrow_owner().get_pinned_opt(key, &self.get_options)?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
 
@@ -62,7 +59,7 @@ impl View for RocksView {
         // Within one group, the filters rule out most files.
         options.set_total_order_seek(keys::group(start) != keys::group(end));
         // A range as wide as a shard is read once, and must not push the hot blocks out.
-        options.fill_cache(end.len() > keys::HEAD && fills_cache());
+        options.fill_cache(end.len() > keys::HEAD);
         let mut iterator = self.pinned.borrow_owner().raw_iterator_opt(options);
         match direction {
             Direction::Forward => iterator.seek(start),
@@ -91,16 +88,6 @@ impl View for RocksView {
     fn recall(&self, key: &[u8]) -> Option<Bytes> {
         self.rows.get(key, self.number)
     }
-}
-
-/// On trial: only some reads leave their blocks in the cache.
-fn fills_cache() -> bool {
-    thread_local! {
-        static READS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
-        static ONE_IN: usize = super::options::trial("FILL", 1);
-    }
-    READS.set(READS.get() + 1);
-    READS.get().is_multiple_of(ONE_IN.with(|one_in| *one_in))
 }
 
 pub(super) fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
@@ -133,12 +120,7 @@ pub(super) struct LiveViews(Mutex<VecDeque<Weak<RocksView>>>);
 impl LiveViews {
     pub fn create(&self, db: Arc<DB>, rows: Arc<Rows>, number: u64) -> Arc<RocksView> {
         let pinned = Pinned::new(db, |db| db.snapshot());
-        let get_options = [false, true].map(|fill| {
-            let mut options = pinned.read_options();
-            options.fill_cache(fill);
-            options
-        });
-        let view = Arc::new(RocksView { number, get_options, pinned, rows });
+        let view = Arc::new(RocksView { number, get_options: pinned.read_options(), pinned, rows });
         let mut views = self.0.lock();
         views.retain(|view| view.strong_count() > 0);
         views.push_back(Arc::downgrade(&view));

@@ -25,8 +25,8 @@ const TOO_HIGH: Range<usize> = 1..8;
 /// Each run is one more place for a read to look. Commits wait at this many.
 pub(super) const MOST_RUNS: usize = 32;
 /// With this many below level 0, the best merge is made even if it is a poor one.
-const CROWDED: usize = 10;
-const RUNS_PER_TIER: usize = 4;
+const CROWDED: usize = 12;
+const RUNS_PER_TIER: usize = 6;
 /// Smaller runs are all of one tier.
 const SMALL_BYTES: u64 = 16 << 20;
 /// Newer runs may all be overwrites, so they may only grow to this many times the oldest.
@@ -67,7 +67,7 @@ impl Tiers<'_> {
         let too_high = self.shelves.iter().any(|shelf| TOO_HIGH.contains(&shelf.level));
         let newest = 0..deep.start;
         if !too_high
-            && runs(&self.shelves[newest.clone()]) >= super::options::trial("NEWEST", RUNS_PER_TIER)
+            && runs(&self.shelves[newest.clone()]) >= RUNS_PER_TIER
             && self.may_merge(&newest)
         {
             return Some(self.merge(newest));
@@ -79,14 +79,11 @@ impl Tiers<'_> {
             Some(self.above_the_widest_gap(deep)).filter(|group| self.may_merge(group))?
         } else if bytes(newer) > MOST_GROWTH * weight(oldest) && self.may_merge(&deep) {
             deep
-        } else if deep.len() >= super::options::trial("CROWDED", CROWDED) && self.claims.is_empty()
-        {
+        } else if deep.len() >= CROWDED && self.claims.is_empty() {
             self.best_within(deep, |_| true)?
         } else {
             let best = self.best_within(deep, fits)?;
-            return (self.fan_in(&best)
-                > super::options::trial("TIER", RUNS_PER_TIER) as f64 - 0.25)
-                .then(|| self.merge(best));
+            return (self.fan_in(&best) > RUNS_PER_TIER as f64 - 0.25).then(|| self.merge(best));
         };
         if fits(&urgent) {
             Some(self.merge(urgent))
