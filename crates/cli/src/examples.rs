@@ -23,6 +23,8 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("resume", &["7"]),
     ("decommission", &["4 5 6", "4 --no-wait"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss"]),
+    ("backup", &["/backups/monday", "/backups/monday --rate 200MiB"]),
+    ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400"]),
     ("inspect", &["/var/lib/flotilla", "/var/lib/flotilla --records --from 1200"]),
     ("bench", &["--workload chat --rate 20000 --report chat.html", "--workload puts --find-rate"]),
     ("completions", &[

@@ -43,6 +43,10 @@ enum Command {
     /// Make the certificates, users and tokens of a secured cluster
     #[command(subcommand, after_help = commands::cert::EXAMPLE)]
     Cert(commands::cert::Command),
+    /// Copy a running cluster's data into a new directory
+    Backup(commands::backup::Args),
+    /// Fill a new cluster from a backup
+    Restore(commands::backup::RestoreArgs),
     /// Verify and print a stopped node's log
     Inspect(commands::inspect::Args),
     /// Put a cluster under load, check its answers and measure it
@@ -72,6 +76,8 @@ fn run(command: Command) -> anyhow::Result<()> {
         Command::Recover(args) => block_on(commands::recover::run(args)),
         Command::Decommission(args) => block_on(commands::retire::run(Action::Decommission, args)),
         Command::Cert(command) => commands::cert::run(command),
+        Command::Backup(args) => block_on(commands::backup::backup(args)),
+        Command::Restore(args) => block_on(commands::backup::restore(args)),
         Command::Inspect(args) => commands::inspect::run(args),
         Command::Bench(args) => block_on(commands::bench::run(args)),
         Command::Node(args) => commands::node::run(args),

@@ -25,7 +25,9 @@ impl Need {
                 "flotilla.v1.Store",
                 "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch",
             ) => Role::Write,
-            ("flotilla.v1.Admin", "ChangeNodes") => Role::Admin,
+            ("flotilla.v1.Admin", "ChangeNodes") | ("flotilla.v1.Backup", "Export" | "Import") => {
+                Role::Admin
+            }
             // What `init` and `recover` call. Asking for a seat, or offering one, is for nodes.
             (
                 "flotilla.internal.v1.Control",

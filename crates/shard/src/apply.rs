@@ -39,6 +39,11 @@ impl Shard {
             Ok(decoded) => decoded,
             Err(malformed) => return Applied::Done(Err(Error::Invalid(malformed.to_string()))),
         };
+        if let Err(error) = self.check_serving()
+            && matches!(body, Body::Write(_) | Body::Sweep(_))
+        {
+            return Applied::Done(Err(error));
+        }
         let supplied = self.fetched.take().filter(|fetched| fetched.command == command);
         let id = if let Body::Write(batch) = &body { Some(batch.id) } else { None };
         // Checked first: whether an expired id is still stored differs between replicas.
@@ -60,6 +65,7 @@ impl Shard {
                 let time = if is_dated { self.header.time } else { WallTime::UNKNOWN };
                 return Applied::Done(self.write(batch, time, &mut facts, appended));
             }
+            Body::Restore(backup, step) => return Applied::Done(self.restore(*backup, *step)),
             Body::Sweep(sweep) => self.finish_sweep(sweep, &mut facts),
             Body::Jump(count) => {
                 let counter = self.header.counter;
@@ -252,7 +258,7 @@ fn for_each_dependency(slot: Slot, body: &Body, mut need: impl FnMut(Key)) {
         Body::Sweep(sweep) => {
             sweep.trims.iter().for_each(|trim| need(keys::log(slot, &trim.partition, &trim.log)));
         }
-        Body::Jump(_) => {}
+        Body::Jump(_) | Body::Restore(..) => {}
     }
 }
 

@@ -36,6 +36,7 @@ pub struct Chores {
 impl Shard {
     /// When [`chores`](Shard::chores) will next have something to do. Any command may change it.
     pub fn chores_due(&self) -> Option<WallTime> {
+        self.check_serving().ok()?;
         Some(self.header.ids_due().min(self.header.sweep_due)).filter(|&due| due != NEVER)
     }
 

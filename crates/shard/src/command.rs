@@ -9,6 +9,7 @@
 //! 2 jump    count of versions to skip
 //! 3 sweep   as of counter │ as of time │ next due │ shortest age │ count │ trims
 //!             trim       partition │ log │ before │ time of the newest record that goes
+//! 4 restore backup's id │ 0 (ask), 1 (claim), 2 │ chunk, or 3 (finish) │ count of chunks
 //! ```
 //!
 //! Numbers in a body are varints, and byte strings are blobs.
@@ -20,12 +21,14 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Condition, Mutation, RequestId, WallTime, Write, limits};
 use smallvec::SmallVec;
 
+use crate::RestoreStep;
 use crate::keys::decode_name;
 use crate::values::{age_code, decode_age};
 
 const WRITE: u8 = 1;
 const JUMP: u8 = 2;
 const SWEEP: u8 = 3;
+const RESTORE: u8 = 4;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -60,6 +63,25 @@ impl Command {
         let mut bytes = start(JUMP, BODY_AT + 1);
         bytes.varint(count);
         Command { bytes, only_frees_space: true }
+    }
+
+    /// `backup` names the backup, and is not 0. The outcome is a [`crate::RestoreProgress`].
+    pub fn restore(backup: u64, step: RestoreStep) -> Command {
+        let mut bytes = start(RESTORE, BODY_AT);
+        bytes.varint(backup);
+        match step {
+            RestoreStep::Ask => bytes.push(0),
+            RestoreStep::Claim => bytes.push(1),
+            RestoreStep::Chunk(chunk) => {
+                bytes.push(2);
+                bytes.blob(chunk);
+            }
+            RestoreStep::Finish { chunks } => {
+                bytes.push(3);
+                bytes.varint(chunks.into());
+            }
+        }
+        Command { bytes, only_frees_space: false }
     }
 
     pub(crate) fn sweep(sweep: &Sweep) -> Command {
@@ -170,6 +192,7 @@ pub(crate) enum Body<'a> {
     Write(Batch<'a>),
     Jump(u64),
     Sweep(Sweep),
+    Restore(u64, RestoreStep<'a>),
 }
 
 /// A [`Write`] that borrows from its command.
@@ -217,6 +240,7 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
         WRITE => Body::Write(decode_batch(decoder)?),
         JUMP => Body::Jump(decoder.varint()?),
         SWEEP => Body::Sweep(decode_sweep(decoder)?),
+        RESTORE => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command")),
     };
     if !decoder.is_empty() {
@@ -254,6 +278,16 @@ fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
         batch.changes.push((name, change));
     }
     Ok(batch)
+}
+
+fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malformed> {
+    Ok(match decoder.byte()? {
+        0 => RestoreStep::Ask,
+        1 => RestoreStep::Claim,
+        2 => RestoreStep::Chunk(decoder.blob()?),
+        3 => RestoreStep::Finish { chunks: decoder.varint32()? },
+        _ => return Err(Malformed("unknown step of a restore")),
+    })
 }
 
 fn decode_sweep(decoder: &mut Decoder) -> Result<Sweep, Malformed> {

@@ -1,12 +1,14 @@
 //! The few numbers of a shard's replicated state that are always in memory.
 //!
-//! Stored as seven varints, in the order of the fields (format 1).
+//! Stored as varints, in the order of the fields (format 1). The origin is a backup's id or 0, and
+//! after an id, `chunks taken << 1 | finished`.
 
 use std::time::Duration;
 
 use flotilla_types::WallTime;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
+use crate::restore::Origin;
 use crate::values::{age_code, decode_age};
 
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
@@ -31,6 +33,7 @@ pub(crate) struct Header {
     pub ages_changed_at: u64,
     /// No log has a shorter maximum age.
     pub shortest_age: Option<Duration>,
+    pub origin: Origin,
 }
 
 impl Header {
@@ -42,6 +45,7 @@ impl Header {
         sweep_due: NEVER,
         ages_changed_at: 0,
         shortest_age: None,
+        origin: Origin::NONE,
     };
 
     pub fn encode(&self, out: &mut Vec<u8>) {
@@ -52,6 +56,7 @@ impl Header {
         out.varint(self.sweep_due.0.wrapping_add(1));
         out.varint(self.ages_changed_at);
         out.varint(age_code(self.shortest_age));
+        self.origin.encode(out);
     }
 
     pub fn decode(decoder: &mut Decoder) -> Result<Header, Malformed> {
@@ -63,6 +68,7 @@ impl Header {
             sweep_due: WallTime(decoder.varint()?.wrapping_sub(1)),
             ages_changed_at: decoder.varint()?,
             shortest_age: decode_age(decoder)?,
+            origin: Origin::decode(decoder)?,
         };
         if header.counter > LARGEST_COUNTER {
             return Err(Malformed("a shard's counter is out of range"));

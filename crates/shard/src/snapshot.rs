@@ -66,26 +66,25 @@ impl Shard {
     /// Takes a snapshot's chunks, in order, into a new shard. A chunk that is refused changes
     /// nothing.
     pub fn install(&mut self, chunk: &Bytes) -> Result<(), Malformed> {
-        let (content, checksum) = chunk.split_last_chunk().ok_or(Malformed("a chunk is empty"))?;
-        if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
-            return Err(Malformed("a chunk fails its checksum"));
-        }
-        let mut decoder = Decoder(content);
-        if decoder.byte()? != FORMAT {
-            return Err(Malformed("a chunk is in an unknown format"));
-        }
-        let (number, header) = (decoder.varint32()?, Header::decode(&mut decoder)?);
+        let chunk = Chunk::open(chunk)?;
+        let Chunk { number, header, .. } = chunk;
         let header_so_far = if number == 0 { Header::EMPTY } else { header };
         if number != self.chunks_installed || self.header != header_so_far {
             return Err(Malformed("a chunk is out of order, or from another snapshot"));
         }
+        self.absorb(chunk, header)?;
+        self.chunks_installed += 1;
+        Ok(())
+    }
+
+    /// Takes all of the chunk's entries and `header`, or else changes nothing.
+    pub(crate) fn absorb(&mut self, mut chunk: Chunk, header: Header) -> Result<(), Malformed> {
         let mut entries = Vec::new();
-        while !decoder.is_empty() {
-            entries.push(decode_entry(&mut decoder, self.slot, &header)?);
+        while !chunk.entries.is_empty() {
+            entries.push(decode_entry(&mut chunk.entries, self.slot, &chunk.header)?);
         }
 
         self.header = header;
-        self.chunks_installed += 1;
         let memory = self.change();
         memory.active.installed = true;
         for entry in entries {
@@ -96,6 +95,37 @@ impl Shard {
         }
         Ok(())
     }
+}
+
+/// A chunk that has passed its checksum.
+pub(crate) struct Chunk<'a> {
+    pub number: u32,
+    pub header: Header,
+    entries: Decoder<'a>,
+}
+
+impl Chunk<'_> {
+    pub fn open(chunk: &[u8]) -> Result<Chunk<'_>, Malformed> {
+        let (content, checksum) = chunk.split_last_chunk().ok_or(Malformed("a chunk is empty"))?;
+        if crc32fast::hash(content) != u32::from_le_bytes(*checksum) {
+            return Err(Malformed("a chunk fails its checksum"));
+        }
+        let mut decoder = Decoder(content);
+        if decoder.byte()? != FORMAT {
+            return Err(Malformed("a chunk is in an unknown format"));
+        }
+        let (number, header) = (decoder.varint32()?, Header::decode(&mut decoder)?);
+        Ok(Chunk { number, header, entries: decoder })
+    }
+}
+
+/// Checks, without a shard to put it in, that `chunk` is sound and is a snapshot's `number`th.
+pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
+    let mut chunk = Chunk::open(chunk)?;
+    while !chunk.entries.is_empty() {
+        decode_entry(&mut chunk.entries, Slot(0), &chunk.header)?;
+    }
+    (chunk.number == number).then_some(()).ok_or(Malformed("a chunk is out of order"))
 }
 
 impl SnapshotReader {

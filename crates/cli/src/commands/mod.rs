@@ -1,5 +1,6 @@
 //! One module for each command, or family of commands.
 
+pub mod backup;
 pub mod bench;
 pub mod cert;
 pub mod data;

@@ -2,6 +2,7 @@
 //!
 //! Nothing here is timed. Tests wait for what should happen, with patience enough for a busy machine.
 
+mod backup;
 mod bad_input;
 mod bench;
 mod commands;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flotilla_placement::NodeState;
-use flotilla_shard::Read;
+use flotilla_shard::{Read, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
 use super::{Host, env};
@@ -57,6 +57,11 @@ impl Host {
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {
         self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.pledge())
+    }
+
+    /// This node's own copy as it is now. It is as recent as any read that was answered here.
+    pub fn snapshot(&mut self, shard: ShardId) -> Option<SnapshotReader> {
+        Some(self.lanes[lane_of(shard)].replica_mut(shard)?.state().snapshot(&self.view))
     }
 
     /// Reads this node's own copy, however stale. It is for comparing replicas, never for clients.

@@ -154,6 +154,10 @@ impl Replica {
         {
             let PendingRead { ticket, query, .. } = reads.pending.pop_front().expect("just seen");
             out.counters.reads += 1;
+            if let Err(error) = self.state.check_serving() {
+                out.fail(ticket, error);
+                continue;
+            }
             match self.state.read(query, env.view) {
                 Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
                 Read::Deferred(lookup) => out.lookups.push((ticket, lookup)),

@@ -3,6 +3,7 @@
 //! Only the host answers a request, and only as a shard's leader. Routes decide no more than who
 //! is asked, so a stale one costs a redirect and never a wrong answer.
 
+mod backup;
 mod follow;
 mod forward;
 mod service;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server::{Store, StoreServer};
 use flotilla_proto::{self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, status_from_error, v1};
 use flotilla_types::{Answer, Error, Query, Write};
@@ -14,6 +15,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use super::Front;
+use super::backup::BackupService;
 
 type Outcome<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -27,7 +29,9 @@ pub fn services(front: Arc<Front>) -> Routes {
             .register_encoded_file_descriptor_set(DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
+    let backup = BackupServer::new(BackupService::new(front.clone()));
     Routes::new(StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES))
+        .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(health)
         .add_service(reflection().build_v1().expect("the descriptors were built with us"))
         .add_service(reflection().build_v1alpha().expect("the descriptors were built with us"))

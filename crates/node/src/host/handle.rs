@@ -27,7 +27,7 @@ pub enum Message {
     Input(Input),
     Connected(Established),
     LookedUp(Ticket, Answer),
-    Inspect(Box<dyn FnOnce(&Host) + Send>),
+    Inspect(Box<dyn FnOnce(&mut Host) + Send>),
 }
 
 /// Refreshed several times a second.
@@ -116,6 +116,14 @@ impl HostHandle {
     pub async fn inspect<T: Send + 'static>(
         &self,
         question: impl FnOnce(&Host) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.visit(|host| question(host)).await
+    }
+
+    /// Like [`Self::inspect`], for a question that must borrow the host mutably.
+    pub async fn visit<T: Send + 'static>(
+        &self,
+        question: impl FnOnce(&mut Host) -> T + Send + 'static,
     ) -> Option<T> {
         self.check_running().ok()?;
         let (sender, answer) = oneshot::channel();

@@ -106,7 +106,7 @@ impl HostThread {
                 Message::Input(input) => self.host.handle(now, input),
                 Message::Connected(connection) => self.links.adopt(connection, began),
                 Message::LookedUp(ticket, answer) => callers.reply(ticket, Reply::Answer(answer)),
-                Message::Inspect(question) => question(&self.host),
+                Message::Inspect(question) => question(&mut self.host),
             }
         }
         self.links.receive(began).for_each(|input| self.host.handle(now, input));

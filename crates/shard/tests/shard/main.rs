@@ -1,5 +1,6 @@
 //! The shard's promises, tested through its public interface.
 
+mod formats;
 mod hostile;
 mod max_age;
 mod model;
@@ -7,6 +8,7 @@ mod reads;
 mod reference;
 mod replica;
 mod request_ids;
+mod restore;
 #[cfg(feature = "rocks")]
 mod rocks_damage;
 #[cfg(feature = "rocks")]

@@ -82,7 +82,7 @@ fn a_shard_that_falls_idle_lets_go_of_its_memory() {
     assert!(!replica.shard.is_idle());
     replica.checkpoint();
     assert!(replica.shard.is_idle());
-    assert!(size_of_val(&replica.shard) <= 112);
+    assert!(size_of_val(&replica.shard) <= 128);
 }
 
 #[test]

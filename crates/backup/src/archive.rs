@@ -1,0 +1,210 @@
+//! A backup's directory (format 1).
+//!
+//! ```text
+//! shard-N    (length: u32, little-endian │ a snapshot's chunk)*
+//! manifest   format u8 │ id u64 │ cluster u64 │ began │ shards │ (bytes │ chunks │ XXH3-64 u64)*
+//! ```
+//!
+//! The manifest is a checksummed small file, and is written once all else is durable. So a
+//! directory that has one is complete, and it vouches for every byte.
+
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{ClusterId, ShardId, WallTime, limits};
+use tokio::fs::File;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use xxhash_rust::xxh3::Xxh3;
+
+use crate::pace::Meter;
+use crate::{Error, Progress, for_each_shard};
+
+const FORMAT: u8 = 1;
+const MANIFEST: &str = "manifest";
+
+#[derive(Debug)]
+pub struct Manifest {
+    /// Random, and never 0.
+    pub(crate) id: u64,
+    pub cluster: ClusterId,
+    /// The backup holds every write that was acknowledged before this.
+    pub began: WallTime,
+    pub(crate) shards: Vec<Summary>,
+}
+
+/// Of one shard's file.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Summary {
+    bytes: u64,
+    pub chunks: u32,
+    hash: u64,
+}
+
+/// A backup that has been read from end to end, and found whole.
+pub struct Archive {
+    directory: PathBuf,
+    pub manifest: Manifest,
+}
+
+impl Manifest {
+    pub fn shard_count(&self) -> u32 {
+        self.shards.len() as u32
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.shards.iter().map(|shard| shard.bytes).sum()
+    }
+
+    pub(crate) fn write(&self, disk: &RealDisk) -> io::Result<()> {
+        let mut out = vec![FORMAT];
+        out.fixed(self.id);
+        out.fixed(self.cluster.0);
+        out.varint(self.began.0);
+        out.varint(self.shards.len() as u64);
+        for shard in &self.shards {
+            out.varint(shard.bytes);
+            out.varint(shard.chunks.into());
+            out.fixed(shard.hash);
+        }
+        disk.sync_dir("")?;
+        write_atomic(disk, MANIFEST, &out)
+    }
+
+    fn read(directory: &Path) -> Result<Manifest, Error> {
+        // Opening the disk would create it.
+        directory.metadata()?;
+        let damaged = || Error::Damaged("its manifest is unreadable".into());
+        match read_checked(&RealDisk::new(directory)?, MANIFEST) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => Err(damaged()),
+            found => match found?.ok_or(Error::Incomplete)?.split_first().ok_or_else(damaged)? {
+                (&FORMAT, fields) => Manifest::decode(&mut Decoder(fields)).map_err(|_| damaged()),
+                (&format, _) => Err(Error::Format(format)),
+            },
+        }
+    }
+
+    fn decode(input: &mut Decoder) -> Result<Manifest, Malformed> {
+        let (id, cluster, began) = (input.fixed()?, input.fixed()?, input.varint()?);
+        let shards = (0..input.varint32()?).map(|_| {
+            Ok(Summary { bytes: input.varint()?, chunks: input.varint32()?, hash: input.fixed()? })
+        });
+        let shards = shards.collect::<Result<_, _>>()?;
+        Ok(Manifest { id, cluster: ClusterId(cluster), began: WallTime(began), shards })
+    }
+}
+
+impl Archive {
+    pub async fn verify(directory: &Path, progress: &dyn Fn(Progress)) -> Result<Archive, Error> {
+        let archive = Archive { directory: directory.into(), manifest: Manifest::read(directory)? };
+        let shards = archive.manifest.shard_count();
+        let meter = Meter::new("verifying", shards, u64::MAX, progress);
+        for_each_shard(shards, 4, async |shard| {
+            let mut file = archive.open(shard).await?;
+            while let Some(chunk) = file.next_chunk().await? {
+                meter.pace(chunk.len()).await;
+            }
+            meter.finish_shard();
+            Ok(())
+        })
+        .await?;
+        Ok(archive)
+    }
+
+    pub(crate) async fn open(&self, shard: ShardId) -> Result<ShardReader, Error> {
+        let expected = self.manifest.shards[shard.0 as usize];
+        let file = match File::open(path_of(&self.directory, shard)).await {
+            Err(error) if error.kind() == ErrorKind::NotFound => Err(damage(shard, "is missing"))?,
+            file => file?,
+        };
+        if file.metadata().await?.len() != expected.bytes {
+            return Err(damage(shard, "has the wrong length"));
+        }
+        Ok(ShardReader { shard, file, expected, tally: Tally::default() })
+    }
+}
+
+fn path_of(directory: &Path, shard: ShardId) -> PathBuf {
+    directory.join(format!("shard-{shard}"))
+}
+
+fn damage(shard: ShardId, what: &str) -> Error {
+    Error::Damaged(format!("shard-{shard} {what}"))
+}
+
+/// Checks each chunk as it passes, and sums them up.
+#[derive(Default)]
+struct Tally {
+    summary: Summary,
+    hasher: Xxh3,
+}
+
+impl Tally {
+    fn add(&mut self, shard: ShardId, chunk: &[u8]) -> Result<(), Error> {
+        flotilla_shard::check_chunk(chunk, self.summary.chunks)
+            .map_err(|malformed| damage(shard, &format!("holds {malformed}")))?;
+        self.hasher.update(chunk);
+        self.summary.bytes += (size_of::<u32>() + chunk.len()) as u64;
+        self.summary.chunks += 1;
+        self.summary.hash = self.hasher.digest();
+        Ok(())
+    }
+}
+
+pub(crate) struct ShardWriter {
+    shard: ShardId,
+    file: File,
+    tally: Tally,
+}
+
+impl ShardWriter {
+    /// Discards what an earlier attempt wrote, since that is from another moment.
+    pub async fn create(directory: &Path, shard: ShardId) -> Result<ShardWriter, Error> {
+        let mut options = File::options();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        let file = options.open(path_of(directory, shard)).await?;
+        Ok(ShardWriter { shard, file, tally: Tally::default() })
+    }
+
+    pub async fn push(&mut self, chunk: &[u8]) -> Result<(), Error> {
+        self.tally.add(self.shard, chunk)?;
+        let length = (chunk.len() as u32).to_le_bytes();
+        Ok(self.file.write_all(&[&length, chunk].concat()).await?)
+    }
+
+    pub async fn finish(mut self) -> Result<Summary, Error> {
+        // Syncing alone would not report a write that failed in the background.
+        self.file.flush().await?;
+        self.file.sync_all().await?;
+        Ok(self.tally.summary)
+    }
+}
+
+pub(crate) struct ShardReader {
+    shard: ShardId,
+    file: File,
+    expected: Summary,
+    tally: Tally,
+}
+
+impl ShardReader {
+    /// Returns `None` only after exactly the chunks that the manifest vouches for.
+    pub async fn next_chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        if self.tally.summary == self.expected {
+            return Ok(None);
+        }
+        let left = self.expected.bytes - self.tally.summary.bytes;
+        let wrong = || damage(self.shard, "does not match the manifest");
+        let left = left.checked_sub(size_of::<u32>() as u64).ok_or_else(wrong)?;
+        let length = self.file.read_u32_le().await? as usize;
+        if length as u64 > left || length > limits::BATCH_BYTES {
+            return Err(wrong());
+        }
+        let mut chunk = vec![0; length];
+        self.file.read_exact(&mut chunk).await?;
+        self.tally.add(self.shard, &chunk)?;
+        Ok(Some(chunk.into()))
+    }
+}

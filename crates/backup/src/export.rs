@@ -1,0 +1,56 @@
+//! Takes a backup. A shard whose copy is interrupted is copied again, from a later moment.
+
+use std::path::Path;
+
+use flotilla_disk::{Disk, RealDisk};
+use flotilla_proto::v1::ExportRequest;
+use flotilla_types::{ShardId, WallTime};
+use tonic::Status;
+
+use crate::archive::{Manifest, ShardWriter, Summary};
+use crate::leaders::{Leaders, Setback, promptly};
+use crate::pace::Meter;
+use crate::{Error, Settings, for_each_shard};
+
+const SHARDS_AT_ONCE: usize = 8;
+
+/// `directory` must be empty or absent. After an error it holds nothing that can be restored.
+pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manifest, Error> {
+    let leaders = Leaders::connect(settings).await?;
+    let disk = RealDisk::new(directory)?;
+    if !disk.list("")?.is_empty() {
+        return Err(Error::NotEmpty(directory.into()));
+    }
+    let (began, count) = (WallTime::now(), leaders.shard_count());
+    let meter = Meter::new("copying", count, settings.bytes_per_s, settings.progress);
+    let copy = async |shard| copy_shard(&leaders, shard, directory, &meter).await;
+    let shards = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
+    let id = rand::random_range(1..=u64::MAX);
+    let manifest = Manifest { id, cluster: leaders.cluster(), began, shards };
+    manifest.write(&disk)?;
+    Ok(manifest)
+}
+
+async fn copy_shard(
+    leaders: &Leaders,
+    shard: ShardId,
+    directory: &Path,
+    meter: &Meter<'_>,
+) -> Result<Summary, Error> {
+    let summary = leaders.call(shard, async |mut node| {
+        let request = leaders.request(ExportRequest { shard: shard.0 });
+        let mut replies = promptly(node.export(request)).await?.into_inner();
+        let mut file = ShardWriter::create(directory, shard).await?;
+        loop {
+            let reply = promptly(replies.message()).await.map_err(Setback::Midway)?;
+            let reply = reply
+                .ok_or_else(|| Setback::Midway(Status::unavailable("its copy was cut off")))?;
+            if reply.done {
+                return Ok(file.finish().await?);
+            }
+            file.push(&reply.chunk).await?;
+            meter.pace(reply.chunk.len()).await;
+        }
+    });
+    summary.await.inspect(|_| meter.finish_shard())
+}

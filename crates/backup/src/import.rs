@@ -1,0 +1,79 @@
+//! Restores a backup, in four passes over the shards: ask, claim, load and finish.
+//!
+//! The shards keep track of how far they have come, so a restore that is run again carries on.
+
+use flotilla_proto::v1::import_request::Step;
+use flotilla_proto::v1::{ImportReply, ImportRequest};
+use flotilla_types::ShardId;
+
+use crate::leaders::{Leaders, promptly};
+use crate::pace::Meter;
+use crate::{Archive, Error, Settings, for_each_shard};
+
+/// Each has one chunk in flight.
+const LOADS_AT_ONCE: usize = 16;
+const SMALL_STEPS_AT_ONCE: usize = 128;
+
+struct Restore<'a> {
+    archive: &'a Archive,
+    settings: &'a Settings<'a>,
+    leaders: Leaders,
+}
+
+/// Changes nothing unless every shard is blank, or holds part of this very backup.
+pub async fn restore(archive: &Archive, settings: &Settings<'_>) -> Result<(), Error> {
+    let restore = Restore { archive, settings, leaders: Leaders::connect(settings).await? };
+    let (backup, cluster) = (archive.manifest.shard_count(), restore.leaders.shard_count());
+    if backup != cluster {
+        return Err(Error::ShardCount { backup, cluster });
+    }
+    if restore.pass("checking", |_| None).await?.iter().all(|shard| shard.finished) {
+        return Err(Error::AlreadyRestored);
+    }
+    let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
+    let meter = restore.meter("loading");
+    let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
+    for_each_shard(backup, LOADS_AT_ONCE, load).await?;
+    let finish = |shard: usize| Some(Step::Finish(archive.manifest.shards[shard].chunks));
+    restore.pass("opening", finish).await.map(drop)
+}
+
+impl Restore<'_> {
+    async fn pass(
+        &self,
+        stage: &'static str,
+        step: impl Fn(usize) -> Option<Step>,
+    ) -> Result<Vec<ImportReply>, Error> {
+        let meter = self.meter(stage);
+        for_each_shard(self.leaders.shard_count(), SMALL_STEPS_AT_ONCE, async |shard| {
+            self.step(shard, step(shard.0 as usize)).await.inspect(|_| meter.finish_shard())
+        })
+        .await
+    }
+
+    async fn load(&self, shard: ShardId, had: ImportReply, meter: &Meter<'_>) -> Result<(), Error> {
+        let (mut file, mut number) = (self.archive.open(shard).await?, 0);
+        while let Some(chunk) = file.next_chunk().await? {
+            if number >= had.chunks {
+                meter.pace(chunk.len()).await;
+                self.step(shard, Some(Step::Chunk(chunk))).await?;
+            }
+            number += 1;
+        }
+        meter.finish_shard();
+        Ok(())
+    }
+
+    async fn step(&self, shard: ShardId, step: Option<Step>) -> Result<ImportReply, Error> {
+        let message = ImportRequest { shard: shard.0, backup: self.archive.manifest.id, step };
+        let attempt = self.leaders.call(shard, async |mut node| {
+            Ok(promptly(node.import(self.leaders.request(message.clone()))).await?.into_inner())
+        });
+        attempt.await
+    }
+
+    fn meter(&self, stage: &'static str) -> Meter<'_> {
+        let Settings { bytes_per_s, progress, .. } = *self.settings;
+        Meter::new(stage, self.leaders.shard_count(), bytes_per_s, progress)
+    }
+}

@@ -1,0 +1,159 @@
+//! Gets a call to a shard's leader, through failovers and moves.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use flotilla_client::{Options, Routes};
+use flotilla_proto::v1::backup_client::BackupClient;
+use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
+use flotilla_security::Channel;
+use flotilla_types::{NodeId, ShardId};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use tonic::{Code, Request, Status};
+
+use crate::{Error, Settings};
+
+/// A node that says nothing for this long is taken to be paused or cut off.
+const SILENCE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct Leaders {
+    options: Options,
+    known: Mutex<Known>,
+}
+
+struct Known {
+    routes: Routes,
+    refreshed_at: Instant,
+    /// Who last answered for each shard.
+    leaders: HashMap<ShardId, NodeId>,
+    channels: HashMap<NodeId, Channel>,
+}
+
+/// Why one attempt failed.
+pub enum Setback {
+    Node(Status),
+    /// The node gave good data before it failed, so the timeout starts again.
+    Midway(Status),
+    Final(Error),
+}
+
+impl From<Status> for Setback {
+    fn from(status: Status) -> Setback {
+        Setback::Node(status)
+    }
+}
+
+impl From<Error> for Setback {
+    fn from(error: Error) -> Setback {
+        Setback::Final(error)
+    }
+}
+
+/// Gives up on a node that has fallen silent.
+pub async fn promptly<T>(reply: impl Future<Output = Result<T, Status>>) -> Result<T, Status> {
+    timeout(SILENCE, reply).await.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
+}
+
+impl Leaders {
+    pub async fn connect(settings: &Settings<'_>) -> Result<Leaders, Error> {
+        let routes = Routes::discover(settings.addrs, &settings.client).await?;
+        let options = Options { cluster: Some(routes.cluster()), ..settings.client.clone() };
+        let (leaders, channels) = Default::default();
+        let known = Known { routes, refreshed_at: Instant::now(), leaders, channels };
+        Ok(Leaders { options, known: Mutex::new(known) })
+    }
+
+    pub fn cluster(&self) -> flotilla_types::ClusterId {
+        self.known.lock().routes.cluster()
+    }
+
+    pub fn shard_count(&self) -> u32 {
+        self.known.lock().routes.shard_count()
+    }
+
+    /// Only this cluster will accept it.
+    pub fn request<T>(&self, message: T) -> Request<T> {
+        metadata::pinned(message, self.cluster())
+    }
+
+    /// Repeats `attempt` until it succeeds, is refused for good, or has got nowhere for the timeout.
+    pub async fn call<T>(
+        &self,
+        shard: ShardId,
+        attempt: impl AsyncFn(BackupClient<Channel>) -> Result<T, Setback>,
+    ) -> Result<T, Error> {
+        /// So that a shard which takes longer to copy than its leaders last is not tried for ever.
+        const MAX_RESTARTS: usize = 10;
+        let mut deadline = Instant::now() + self.options.timeout;
+        let mut hint = self.known.lock().leaders.get(&shard).copied();
+        let (mut turn, mut restarts) = (0, 0);
+        loop {
+            let (node, client) = self.choose(shard, hint.take(), &mut turn)?;
+            let status = match attempt(client).await {
+                Ok(result) => {
+                    self.known.lock().leaders.insert(shard, node);
+                    return Ok(result);
+                }
+                Err(Setback::Final(error)) => return Err(error),
+                Err(Setback::Node(status)) => status,
+                Err(Setback::Midway(status)) => {
+                    (deadline, restarts) = (Instant::now() + self.options.timeout, restarts + 1);
+                    status
+                }
+            };
+            if !is_retryable(&status) || Instant::now() >= deadline || restarts > MAX_RESTARTS {
+                return Err(Error::Shard(shard, status.message().into()));
+            }
+            if let Some(flotilla_types::Error::NotLeader { leader }) = error_from_status(&status) {
+                hint = leader;
+            }
+            sleep(if hint.is_some() { RETRY_PAUSE / 20 } else { RETRY_PAUSE }).await;
+            self.refresh_routes().await;
+        }
+    }
+
+    /// The hinted node, or else the shard's replicas in turn.
+    fn choose(
+        &self,
+        shard: ShardId,
+        hint: Option<NodeId>,
+        turn: &mut usize,
+    ) -> Result<(NodeId, BackupClient<Channel>), Error> {
+        let Known { routes, channels, .. } = &mut *self.known.lock();
+        let node = hint.filter(|&node| routes.addr(node).is_some()).unwrap_or_else(|| {
+            let replicas = routes.replicas(shard);
+            replicas[std::mem::replace(turn, *turn + 1) % replicas.len()]
+        });
+        let endpoint = routes.addr(node).and_then(|addr| self.options.endpoint(addr).ok());
+        let endpoint = endpoint.ok_or(Error::Shard(shard, "its route is malformed".into()))?;
+        let channel =
+            channels.entry(node).or_insert_with(|| self.options.dialer.connect_lazy(endpoint));
+        Ok((node, BackupClient::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES)))
+    }
+
+    async fn refresh_routes(&self) {
+        let addrs: Vec<String> = {
+            let known = &mut *self.known.lock();
+            if known.refreshed_at.elapsed() < REFRESH_INTERVAL {
+                return;
+            }
+            known.refreshed_at = Instant::now();
+            known.routes.nodes().map(|(_, addr)| addr.into()).collect()
+        };
+        let options = Options { timeout: REFRESH_INTERVAL, ..self.options.clone() };
+        if let Ok(routes) = Routes::discover(&addrs, &options).await {
+            self.known.lock().routes = routes;
+        }
+    }
+}
+
+fn is_retryable(status: &Status) -> bool {
+    use Code::{PermissionDenied, Unauthenticated, Unimplemented};
+    match error_from_status(status) {
+        Some(error) => error.is_retryable(),
+        None => !matches!(status.code(), PermissionDenied | Unauthenticated | Unimplemented),
+    }
+}

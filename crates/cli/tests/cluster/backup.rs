@@ -1,0 +1,173 @@
+//! Backups of running clusters, and restores into new ones.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+
+use flotilla_client::Client;
+use flotilla_proto::v1::ImportRequest;
+use flotilla_proto::v1::backup_client::BackupClient;
+use flotilla_types::ShardId;
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, Load, PATIENCE, eventually, flotilla, read_all, run};
+
+const SHARDS: u32 = 8;
+
+fn new_directory() -> (TempDir, PathBuf) {
+    let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let directory = parent.path().join("backup");
+    (parent, directory)
+}
+
+async fn new_cluster(nodes: usize, shards: u32) -> Cluster {
+    let mut cluster = Cluster::stopped(nodes, "");
+    cluster.found(nodes, shards).await;
+    cluster
+}
+
+/// Several chunks, all in one shard.
+async fn add_large_room(client: &Client) {
+    for byte in 0..12 {
+        client.append("large", "messages", vec![byte; 200 << 10]).await.unwrap();
+    }
+}
+
+fn begin(cluster: &Cluster, line: &str) -> tokio::process::Child {
+    let line = format!("{line} --addr {} --timeout {PATIENCE:?}", cluster.addrs().join(","));
+    flotilla(&line).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+}
+
+fn bytes_in(directory: &Path) -> u64 {
+    let files = fs::read_dir(directory).into_iter().flatten();
+    files.map(|file| file.unwrap().metadata().map_or(0, |it| it.len())).sum()
+}
+
+#[tokio::test]
+async fn a_backup_under_load_outlives_a_leader_and_is_restored_onto_more_nodes() {
+    let (mut old, (_parent, directory)) = (Cluster::start().await, new_directory());
+    let client = old.client().await;
+    // More than the connection buffers, so that the leader dies partway through this shard.
+    for _ in 0..5 {
+        add_large_room(&client).await;
+    }
+    let version = client.put("room", "key", "value").await.unwrap();
+    let load = Load::start(&old, 100).await;
+    load.progress(20).await;
+
+    let leader = old.leader_of("large").await;
+    let mut backup = begin(&old, &format!("backup {} --rate 4MiB", directory.display()));
+    eventually("the backup is under way", async || bytes_in(&directory) > 1 << 20).await;
+    old.kill([leader]);
+    assert!(backup.wait().await.unwrap().success());
+    load.progress(5).await;
+    let acknowledged = load.stop().await;
+
+    let mut new = new_cluster(5, SHARDS).await;
+    new.run(&format!("restore {}", directory.display())).await.text();
+    new.kill(new.nodes());
+    (1..5).for_each(|node| new.restart(node));
+
+    let restored = new.client().await;
+    assert!(read_all(&restored, "large").await == read_all(&client, "large").await);
+    assert_eq!(restored.get("room", "key").await.unwrap().unwrap().version, version);
+    for (room, records) in acknowledged.0.iter().enumerate() {
+        let room = format!("room-{room}");
+        let found = read_all(&restored, &room).await;
+        assert!(found.len() >= 20 && records.starts_with(&found), "{room}");
+        let next = restored.append(room, "messages", "new").await.unwrap();
+        assert!(next > records.last().unwrap().position, "a position is used twice");
+    }
+}
+
+#[tokio::test]
+async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
+    let (old, (_parent, directory)) = (new_cluster(1, SHARDS).await, new_directory());
+    let client = old.client().await;
+    add_large_room(&client).await;
+    old.run(&format!("backup {}", directory.display())).await.text();
+
+    let (mut new, restore) = (Cluster::start().await, format!("restore {}", directory.display()));
+    let mut first = begin(&new, &format!("{restore} --rate 300KiB"));
+    let backup = u64::from_le_bytes(
+        *fs::read(directory.join("manifest")).unwrap()[9..].first_chunk().unwrap(),
+    );
+    let ask = ImportRequest { shard: ShardId::of(b"large", SHARDS).0, backup, step: None };
+    eventually("part of the room is in", async || {
+        let mut chunks = 0;
+        for addr in new.addrs() {
+            let mut node = BackupClient::connect(format!("http://{addr}")).await.unwrap();
+            chunks += node.import(ask.clone()).await.map_or(0, |reply| reply.get_ref().chunks);
+        }
+        chunks > 0
+    })
+    .await;
+    first.kill().await.unwrap();
+    new.run("get large key").await.fails(1, "being restored");
+    new.run("put large key value").await.fails(1, "being restored");
+
+    let mut second = begin(&new, &format!("{restore} --rate 1MiB"));
+    new.kill([0]);
+    assert!(second.wait().await.unwrap().success());
+    assert!(read_all(&new.client().await, "large").await == read_all(&client, "large").await);
+    new.run(&restore).await.fails(1, "already been restored");
+}
+
+#[tokio::test]
+async fn a_restore_that_is_refused_writes_nothing() {
+    let (old, (_parent, directory)) = (new_cluster(1, SHARDS).await, new_directory());
+    old.run("put room key old").await.text();
+    old.run(&format!("backup {}", directory.display())).await.text();
+    old.run(&format!("backup {}", directory.display())).await.fails(1, "is not empty");
+    let (new, restore) = (new_cluster(1, SHARDS).await, format!("restore {}", directory.display()));
+
+    for (name, if_missing) in [("manifest", "incomplete"), ("shard-7", "shard-7 is missing")] {
+        let path = directory.join(name);
+        let whole = fs::read(&path).unwrap();
+        let flipped = (0..whole.len()).step_by(5).map(|at| {
+            let mut bytes = whole.clone();
+            bytes[at] ^= 1;
+            bytes
+        });
+        for damaged in flipped.chain([whole[..whole.len() - 1].into(), whole.repeat(2), vec![]]) {
+            fs::write(&path, damaged).unwrap();
+            new.run(&restore).await.fails(1, "the backup is damaged");
+        }
+        fs::remove_file(&path).unwrap();
+        new.run(&restore).await.fails(1, if_missing);
+        fs::write(&path, whole).unwrap();
+    }
+    run(&format!("{restore} --verify-only")).await.text();
+    new_cluster(1, SHARDS + 1).await.run(&restore).await.fails(1, "Found one with 8");
+
+    new.run("put elsewhere key new").await.text();
+    new.run(&restore).await.fails(1, "already holds data");
+    let client = new.client().await;
+    assert_eq!(client.get("room", "key").await, Ok(None));
+    for room in 0..64 {
+        client.put(format!("room-{room}"), "key", "no shard was claimed").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn only_an_admin_may_back_up_or_restore() {
+    let (mut cluster, (_parent, directory)) = (Cluster::stopped(1, ""), new_directory());
+    cluster.secure().await;
+    cluster.cert("client writer --role write").await;
+    cluster.restart_all();
+    cluster.run(&format!("init --shards {SHARDS}")).await.text();
+    let as_writer = async |command: &str| {
+        let (certs, addr) = (cluster.certs().display().to_string(), cluster.addr(0));
+        let files =
+            format!("--tls-cert {certs}/client.writer.crt --tls-key {certs}/client.writer.key");
+        run(&format!(
+            "{command} {} --addr {addr} --tls-ca {certs}/ca.crt {files}",
+            directory.display()
+        ))
+        .await
+    };
+    as_writer("backup").await.fails(1, "permission denied");
+    cluster.run(&format!("backup {}", directory.display())).await.text();
+    as_writer("restore").await.fails(1, "permission denied");
+    cluster.run(&format!("restore {}", directory.display())).await.text();
+}

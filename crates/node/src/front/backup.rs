@@ -1,0 +1,119 @@
+//! The `Backup` service: copies of shards on their way out, and the steps of a restore on their way in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_multiraft::Operation;
+use flotilla_proto::v1::backup_server::Backup;
+use flotilla_proto::v1::import_request::Step;
+use flotilla_proto::v1::{ExportReply, ExportRequest, ImportReply, ImportRequest};
+use flotilla_proto::{self as proto, status_from_error};
+use flotilla_shard::{Command, RestoreProgress, RestoreStep, SnapshotReader};
+use flotilla_types::{Error, Query, ShardId, limits};
+use futures::stream::{self, BoxStream, StreamExt};
+use tokio::sync::{Semaphore, mpsc};
+use tonic::{Request, Response, Status};
+
+use super::{Context, Front};
+use crate::failure::{self, Failure};
+use crate::host::Call;
+
+const CHUNK_BYTES: usize = 256 << 10;
+/// Beyond this many at once, exports are refused as overloaded.
+const MAX_EXPORTS: usize = 8;
+/// An export keeps the engine from reclaiming space, so one that nobody reads is given up.
+const PATIENCE: Duration = Duration::from_secs(600);
+
+pub(super) struct BackupService {
+    front: Arc<Front>,
+    exports: Arc<Semaphore>,
+}
+
+impl BackupService {
+    pub fn new(front: Arc<Front>) -> BackupService {
+        BackupService { front, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) }
+    }
+
+    fn context<T>(&self, request: &Request<T>, shard: ShardId) -> Result<Context, Error> {
+        let (context, membership) = self.front.context(request)?;
+        if shard.0 >= membership.map.shard_count() {
+            return Err(Error::Invalid(format!("there is no shard {shard}")));
+        }
+        Ok(context)
+    }
+
+    /// Once a linearizable read has been answered here, this replica has applied every write that
+    /// was acknowledged before it. That stays true even if it no longer leads.
+    async fn snapshot(&self, request: &Request<ExportRequest>) -> Result<SnapshotReader, Error> {
+        let shard = ShardId(request.get_ref().shard);
+        let operation = Operation::Read(Query::Get { partition: Bytes::new(), key: Bytes::new() });
+        let context = self.context(request, shard)?;
+        self.front.call_host(&context, Call { tag: 0, shard, operation }).await?;
+        let snapshot = self.front.host.visit(move |host| host.snapshot(shard)).await;
+        snapshot.flatten().ok_or(Error::NotLeader { leader: None })
+    }
+
+    async fn take_step(&self, request: &Request<ImportRequest>) -> Result<RestoreProgress, Error> {
+        let ImportRequest { shard, backup, step } = request.get_ref();
+        let step = match step {
+            None | Some(Step::Claim(false)) => RestoreStep::Ask,
+            Some(Step::Claim(true)) => RestoreStep::Claim,
+            Some(Step::Chunk(chunk)) if chunk.len() > limits::BATCH_BYTES => {
+                return Err(Error::Invalid("the chunk is too large".into()));
+            }
+            Some(Step::Chunk(chunk)) => RestoreStep::Chunk(chunk),
+            &Some(Step::Finish(chunks)) => RestoreStep::Finish { chunks },
+        };
+        let (shard, operation) =
+            (ShardId(*shard), Operation::Write(Command::restore(*backup, step)));
+        let context = self.context(request, shard)?;
+        match self.front.call_host(&context, Call { tag: 0, shard, operation }).await? {
+            proto::Response::Written(written) => Ok(RestoreProgress::of(&written.effects)),
+            proto::Response::Answer(_) => unreachable!("a write got a read's answer"),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Backup for BackupService {
+    type ExportStream = BoxStream<'static, Result<ExportReply, Status>>;
+
+    async fn export(
+        &self,
+        request: Request<ExportRequest>,
+    ) -> Result<Response<Self::ExportStream>, Status> {
+        let permit = self.exports.clone().try_acquire_owned();
+        let permit = permit.map_err(|_| status_from_error(Error::Overloaded))?;
+        let reader = self.snapshot(&request).await.map_err(status_from_error)?;
+        let (sender, mut replies) = mpsc::channel(1);
+        tokio::spawn(async move {
+            send_chunks(reader, sender).await;
+            drop(permit);
+        });
+        let replies = stream::poll_fn(move |task| replies.poll_recv(task)).map(Ok);
+        Ok(Response::new(replies.take_until(self.front.closing.clone().cancelled_owned()).boxed()))
+    }
+
+    async fn import(
+        &self,
+        request: Request<ImportRequest>,
+    ) -> Result<Response<ImportReply>, Status> {
+        let RestoreProgress { chunks, finished } =
+            self.take_step(&request).await.map_err(status_from_error)?;
+        Ok(Response::new(ImportReply { chunks, finished }))
+    }
+}
+
+/// Reads only as fast as the client takes, which is how a backup is paced.
+async fn send_chunks(mut reader: SnapshotReader, replies: mpsc::Sender<ExportReply>) -> Option<()> {
+    loop {
+        let chunk;
+        let read = move || (reader.next_chunk(CHUNK_BYTES), reader);
+        (chunk, reader) = tokio::task::spawn_blocking(read).await.ok()?;
+        let chunk = chunk.unwrap_or_else(|error| failure::stop(Failure::Lookup(error)));
+        let done = chunk.is_none();
+        let reply = ExportReply { chunk: chunk.unwrap_or_default(), done };
+        replies.send_timeout(reply, PATIENCE).await.ok().filter(|()| !done)?;
+    }
+}

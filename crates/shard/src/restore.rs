@@ -1,0 +1,136 @@
+//! Fills a shard from a backup, by commands, so that a restore is as durable as any write.
+//!
+//! Only a shard that has never been written to can be claimed. From then until the finish it
+//! serves nobody, and takes each chunk once and in order. Any step may therefore be repeated, or
+//! arrive late, and the outcome of each says how far the restore has come.
+
+use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{Effect, Effects, Error, WallTime};
+
+use crate::Shard;
+use crate::header::{Header, LONGEST_JUMP};
+use crate::snapshot::Chunk;
+
+/// The cluster that was backed up carried on, so this many versions and positions are skipped.
+const LEAP: u64 = 1 << 40;
+
+#[derive(Clone, Copy, Debug)]
+pub enum RestoreStep<'a> {
+    /// Changes nothing, but fails if a claim would.
+    Ask,
+    Claim,
+    /// Of a [snapshot](Shard::snapshot).
+    Chunk(&'a [u8]),
+    Finish {
+        chunks: u32,
+    },
+}
+
+/// How far a shard has been restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RestoreProgress {
+    pub chunks: u32,
+    pub finished: bool,
+}
+
+/// The backup that a shard comes from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Origin {
+    /// 0 for none.
+    backup: u64,
+    progress: RestoreProgress,
+}
+
+impl RestoreProgress {
+    const NONE: RestoreProgress = RestoreProgress { chunks: 0, finished: false };
+
+    /// Reads the outcome of a step.
+    pub fn of(effects: &Effects) -> RestoreProgress {
+        RestoreProgress::unpack(effects[0].version)
+    }
+
+    fn pack(self) -> u64 {
+        u64::from(self.chunks) << 1 | u64::from(self.finished)
+    }
+
+    fn unpack(bits: u64) -> RestoreProgress {
+        RestoreProgress { chunks: (bits >> 1) as u32, finished: bits & 1 == 1 }
+    }
+}
+
+impl Origin {
+    pub const NONE: Origin = Origin { backup: 0, progress: RestoreProgress::NONE };
+
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.backup);
+        if self.backup != 0 {
+            out.varint(self.progress.pack());
+        }
+    }
+
+    pub fn decode(decoder: &mut Decoder) -> Result<Origin, Malformed> {
+        Ok(match decoder.varint()? {
+            0 => Origin::NONE,
+            backup => Origin { backup, progress: RestoreProgress::unpack(decoder.varint()?) },
+        })
+    }
+}
+
+impl Shard {
+    /// A shard that holds only part of a backup must answer no read and take no write.
+    #[inline]
+    pub fn check_serving(&self) -> Result<(), Error> {
+        let Origin { backup, progress } = self.header.origin;
+        if backup != 0 && !progress.finished {
+            return Err(invalid("the shard is being restored; let `flotilla restore` finish"));
+        }
+        Ok(())
+    }
+
+    pub(crate) fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Effects, Error> {
+        let Header { origin, counter, id_ceiling, .. } = self.header;
+        let is_ours = backup != 0 && origin.backup == backup;
+        let is_blank = origin == Origin::NONE && counter == 0 && id_ceiling == WallTime(0);
+        match step {
+            _ if !is_ours && !is_blank => {
+                return Err(invalid("the shard already holds data; restore into a new cluster"));
+            }
+            _ if origin.progress.finished => {}
+            RestoreStep::Ask => {}
+            RestoreStep::Claim => self.header.origin.backup = backup,
+            RestoreStep::Chunk(chunk) if is_ours => {
+                self.take_chunk(chunk).map_err(|malformed| invalid(&malformed.to_string()))?;
+            }
+            RestoreStep::Finish { chunks } if is_ours && chunks == origin.progress.chunks => {
+                self.header.origin.progress.finished = true;
+            }
+            _ => return Err(invalid("a step of the restore is out of order")),
+        }
+        Ok([Effect { version: self.header.origin.progress.pack(), counter: None }].into())
+    }
+
+    fn take_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
+        let (chunk, ours) = (Chunk::open(chunk)?, self.header);
+        let (theirs, mut origin) = (chunk.header, ours.origin);
+        if chunk.number < origin.progress.chunks {
+            return Ok(());
+        }
+        if chunk.number > origin.progress.chunks || theirs.counter > LONGEST_JUMP {
+            return Err(Malformed("a chunk is out of order, or leaves no versions to use"));
+        }
+        origin.progress.chunks = chunk.number.saturating_add(1);
+        let header = Header {
+            counter: ours.counter.max(theirs.counter + LEAP),
+            time: ours.time.max(theirs.time),
+            id_floor: ours.id_floor.max(theirs.id_floor),
+            id_ceiling: ours.id_ceiling.max(theirs.id_ceiling),
+            origin,
+            ..theirs
+        };
+        self.absorb(chunk, header)
+    }
+}
+
+fn invalid(why: &str) -> Error {
+    Error::Invalid(why.into())
+}

@@ -1,0 +1,44 @@
+//! Commands and chunks keep their bytes. See `docs/formats.md` before changing a fixture.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use expect_test::expect_file;
+use flotilla_shard::{Command, RestoreStep};
+use flotilla_types::{Condition, Guard, Mutation};
+
+use crate::replica::*;
+
+fn hex(all: &[Bytes]) -> String {
+    all.iter().map(|bytes| format!("{bytes:x}\n")).collect()
+}
+
+#[test]
+fn commands_and_chunks_of_format_1_are_stable() {
+    let mut replica = Replica::in_memory();
+    let mut write = replica.new_write(START, append(2));
+    write.guards.push(Guard { key: "absent".into(), condition: Condition::Absent });
+    write.mutations.extend([
+        put("key", 2),
+        Mutation::Delete { key: "gone".into() },
+        Mutation::Increment { key: "count".into(), delta: -3 },
+        Mutation::Trim { log: LOG, before: 1 },
+        Mutation::SetMaxAge { log: LOG, max_age: Some(Duration::from_secs(1)) },
+    ]);
+    let mut refused = replica.new_write(START, put("key", 1));
+    refused.guards.push(Guard { key: "key".into(), condition: Condition::Version(9) });
+    let plain = replica.new_write(START, append(1));
+    let mut commands = Vec::from([&write, &refused, &plain].map(Command::write));
+    commands.iter().for_each(|command| _ = replica.propose(command.clone()));
+    let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
+    expect_file!["../fixtures/v1/chunks.hex"].assert_eq(&hex(&chunks));
+
+    replica.now = START + Duration::from_secs(5);
+    commands.extend(replica.find_chores());
+    commands.push(Command::jump_counter(300));
+    let finish = RestoreStep::Finish { chunks: 1 };
+    let steps = [RestoreStep::Ask, RestoreStep::Claim, RestoreStep::Chunk(b"chunk"), finish];
+    commands.extend(steps.map(|step| Command::restore(7, step)));
+    let stamped: Vec<_> = commands.into_iter().map(|it| it.stamp(START, START - WINDOW)).collect();
+    expect_file!["../fixtures/v1/commands.hex"].assert_eq(&hex(&stamped));
+}

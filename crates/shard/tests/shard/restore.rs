@@ -1,0 +1,69 @@
+//! A restore by commands: exact, repeatable, and never over anything else.
+
+use bytes::Bytes;
+use flotilla_shard::{Command, MemEngine, RestoreProgress, RestoreStep};
+use flotilla_types::{Error, LogRange, Mutation, Query, Write};
+
+use crate::replica::*;
+
+const BACKUP: u64 = 7;
+
+fn step(replica: &mut Replica<MemEngine>, step: RestoreStep) -> Result<u32, Error> {
+    Ok(RestoreProgress::of(&replica.propose(Command::restore(BACKUP, step))?).chunks)
+}
+
+/// With its last write, and its chunks.
+fn original() -> (Replica<MemEngine>, Write, Vec<Bytes>) {
+    let mut replica = Replica::in_memory();
+    (0..9).for_each(|key| _ = (replica.write(put(key, 20)), replica.write(append(20))));
+    replica.write(Mutation::Trim { log: LOG, before: 5 });
+    replica.write(Mutation::SetMaxAge { log: LOG, max_age: Some(WINDOW * 9) });
+    let write = replica.new_write(replica.now, append(1));
+    replica.send(&write).unwrap();
+    let chunks = chunks(replica.shard.snapshot(&replica.view), 100);
+    (replica, write, chunks)
+}
+
+#[test]
+fn a_restore_keeps_everything_through_repeats_and_restarts() {
+    let (mut original, last_write, chunks) = original();
+    let mut copy = Replica::in_memory();
+    for (number, chunk) in (0..).zip(&chunks) {
+        assert_eq!(step(&mut copy, RestoreStep::Claim), Ok(number));
+        assert!(copy.send(&last_write).is_err() && copy.shard.check_serving().is_err());
+        assert!(step(&mut copy, RestoreStep::Finish { chunks: chunks.len() as u32 }).is_err());
+        assert_eq!(step(&mut copy, RestoreStep::Chunk(chunk)), Ok(number + 1));
+        assert_eq!(step(&mut copy, RestoreStep::Chunk(chunk)), Ok(number + 1));
+        if number % 2 == 0 {
+            copy.reload();
+        }
+    }
+    step(&mut copy, RestoreStep::Finish { chunks: chunks.len() as u32 }).unwrap();
+
+    assert_eq!(copy.send(&last_write), original.send(&last_write), "a retry");
+    let scan = Query::Scan { partition: ROOM, start: Bytes::new(), end: None, limit: 0 };
+    for query in [scan, read_log(LogRange::From(0), 0), read_log(LogRange::LATEST, 3)] {
+        assert_eq!(copy.read(query.clone()), original.read(query));
+    }
+    copy.now = original.now;
+    assert!(copy.write(append(1)) > original.write(append(1)) + 1_000_000_000);
+    copy.wait(WINDOW * 11);
+    assert_eq!(copy.positions(), [], "the maximum age still holds");
+
+    step(&mut copy, RestoreStep::Claim).unwrap();
+    chunks.iter().for_each(|chunk| _ = step(&mut copy, RestoreStep::Chunk(chunk)).unwrap());
+    assert_eq!((copy.positions(), copy.shard.check_serving()), (vec![], Ok(())), "late steps");
+}
+
+#[test]
+fn a_restore_needs_a_blank_shard_and_its_chunks_in_order() {
+    let (mut original, _, chunks) = original();
+    assert!(step(&mut original, RestoreStep::Ask).is_err());
+    assert!(step(&mut original, RestoreStep::Claim).is_err());
+
+    let mut copy = Replica::in_memory();
+    assert!(step(&mut copy, RestoreStep::Chunk(&chunks[0])).is_err(), "not claimed");
+    step(&mut copy, RestoreStep::Claim).unwrap();
+    assert!(step(&mut copy, RestoreStep::Chunk(&chunks[1])).is_err());
+    assert!(copy.propose(Command::restore(BACKUP + 1, RestoreStep::Claim)).is_err());
+}

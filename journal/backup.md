@@ -1,0 +1,33 @@
+# Backup and restore
+
+The need: copy a running cluster, and fill a new one of another size. Only the chosen design was built, so the comparisons below are
+reasoning and not measurements.
+
+## Taking a copy
+
+| Option | Why not |
+|---|---|
+| Copy each node's files | Three times the data, tied to the old nodes' ids and placement, and a node rightly distrusts a copied disk |
+| Scan through the public API | It cannot list partitions or logs, and pages come from different moments |
+| **Stream each shard's snapshot** | Chosen. It is logical, checksummed, from one moment, and already what catch-up relies on |
+
+The node first answers an ordinary linearizable read, and then snapshots its own replica. What a replica has applied only grows, so
+the snapshot is at least as recent as the read, even if leadership has moved in between. Raft needed nothing new.
+
+The client sets the pace by reading slowly. After a failover the shard's copy starts again, because the new leader cannot offer the
+old moment. One moment for *all* shards would need a barrier across groups, and no operation spans two shards, so there is none.
+
+## Putting it back
+
+| Option | Why not |
+|---|---|
+| Write data directories offline | The tool would need every node's disk, and a second implementation of founding |
+| Replay as puts and appends | Versions and positions would change, and clients hold them as cursors and guards |
+| **Propose the chunks as Raft commands** | Chosen. Replication, durability, admission and failover come with it. The price is that every byte passes through the log |
+
+The first idea was to make chunks blind writes, which could be repeated freely. But a late repeat would then undo a client's write,
+and a half-filled shard would answer reads. So a shard's header records the backup's id, the chunks taken and whether it has finished:
+one byte on disk for a shard that was never restored. That gives exactly-once chunks, resuming, and the refusal to serve, all decided
+by the state machine and so alike on every replica.
+
+The old cluster went on handing out versions after the backup. The counter therefore leaps by 2^40, as it does in `recover`.
