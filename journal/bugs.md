@@ -31,3 +31,5 @@
 | A small log overran its cap when a leader's backlog arrived in one turn | Simulator | `regressions::a_backlog_that_arrives_all_at_once_fits_in_a_small_log` |
 | A small log overran its cap with the votes of a node that was waiting for a checkpoint | Simulator | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |
 | A receiver dropped half a snapshot while its sender was paused. The sender finished it for nothing, and the shard stalled for 10 s | Simulator | `regressions::a_snapshot_that_a_shard_depends_on_outlasts_a_long_pause_of_its_sender` |
+| A logged change of membership that could not be decoded, under a good checksum, passed recovery and then panicked at every start, instead of counting as damage | The `recovery` fuzzer | `a_logged_change_of_membership_that_cannot_be_read_is_damage` |
+| Likewise a logged replica whose commit index lay outside its log, which panicked during recovery | The `recovery` fuzzer | `a_replica_that_starts_with_an_impossible_commit_index_is_damage` |

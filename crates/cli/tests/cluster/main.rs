@@ -18,3 +18,4 @@ mod monitoring;
 mod recover;
 mod security;
 mod shared_log;
+mod upgrades;

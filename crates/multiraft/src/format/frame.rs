@@ -181,3 +181,48 @@ pub fn pack<const N: usize>(flags: [bool; N]) -> u64 {
 pub fn unpack<const N: usize>(bits: u64) -> [bool; N] {
     std::array::from_fn(|bit| bits >> bit & 1 == 1)
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use flotilla_types::{Life, NodeId};
+
+    use super::*;
+    use crate::format::{lane_of, put_section};
+
+    #[test]
+    fn headers_sections_and_lanes_keep_their_bytes() {
+        let health = Health { retiring: true, congested: true, ..Health::default() };
+        let urgency = Urgency::AtRisk;
+        let header = LiveHeader {
+            number: 300,
+            hears_you: true,
+            resync: false,
+            beat: Beat { health, wall: WallTime(1 << 40), load: 5, map_version: 6 },
+            want: Some(Want {
+                shards: 7,
+                bytes: 8,
+                urgency,
+                growth_bytes_per_s: 9,
+                strained: true,
+            }),
+            grant: Some(Grant { stream: 10, received_frames: 11, limit_bytes: 12 }),
+        };
+        let mut live = Vec::new();
+        header.encode(&mut live);
+        assert_eq!(LiveHeader::decode(&mut Decoder(&live)), Ok(header));
+
+        let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(9))).into_iter());
+        let [from, to] = [0, 1].map(|member| membership.members[member].id);
+        let applied = EntryId { term: 3, index: 400 };
+        let snapshot = SnapshotHeader { shard: ShardId(7), from, to, term: 4, applied, membership };
+        let mut bulk = Vec::new();
+        put_section(&mut bulk, SNAPSHOT_BEGIN, &snapshot.encode());
+        put_section(&mut bulk, SNAPSHOT_CHUNK, b"chunk");
+        put_section(&mut bulk, SNAPSHOT_END, &[]);
+
+        let lanes = (0..20).map(|shard| lane_of(ShardId(shard)) as u8).collect();
+        let hex = [live, bulk, lanes].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();
+        expect_test::expect_file!["../../tests/fixtures/v1/frames.hex"].assert_eq(&hex);
+    }
+}

@@ -12,7 +12,7 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
 use super::counter;
-use super::run::{EntryKind, Run};
+use super::run::Run;
 use crate::entries::EntryId;
 use crate::membership::{Membership, ReplicaId};
 
@@ -228,9 +228,6 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body
     if ![1, previous.term].into_iter().chain(terms).chain([term]).is_sorted() {
         return Err(Malformed("an append's terms are out of order"));
     }
-    for entry in entries.iter().filter(|entry| entry.kind == EntryKind::Membership) {
-        Membership::decode(&mut Decoder(entry.data))?;
-    }
     Ok(Body::Append { previous, commit, replicated, entries: entries.share(section) })
 }
 
@@ -244,10 +241,10 @@ impl Ballot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::run::Entry;
+    use crate::format::run::{Entry, EntryKind};
 
     #[test]
-    fn every_message_round_trips() {
+    fn every_message_round_trips_and_keeps_its_bytes() {
         let id = EntryId { term: 2, index: 300 };
         let entry = Entry { term: 3, kind: EntryKind::Command, data: b"hi" };
         let membership = Membership::founding([(NodeId(1), Default::default())].into_iter());
@@ -277,6 +274,7 @@ mod tests {
             Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
         ];
         let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
+        let mut hex = String::new();
         for body in bodies {
             let message = Message { from, to, term: 3, body };
             let mut bytes = Vec::new();
@@ -284,6 +282,8 @@ mod tests {
             let bytes = Bytes::from(bytes);
             let decoded = Message::decode(&mut Decoder(&bytes), &bytes, from.node, to.node);
             assert_eq!(decoded, Ok((ShardId(7), message)));
+            hex += &format!("{bytes:x}\n");
         }
+        expect_test::expect_file!["../../tests/fixtures/v1/messages.hex"].assert_eq(&hex);
     }
 }

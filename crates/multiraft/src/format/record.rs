@@ -171,6 +171,9 @@ impl Image {
         let mut entries = Entries::new(EntryId::decode(input)?);
         let membership = Membership::decode(input)?;
         Run::decode(input)?.iter().for_each(|entry| entries.push(entry));
+        if !(entries.applied()..=entries.last()).contains(&commit) {
+            return Err(Malformed("a replica's commit index lies outside its log"));
+        }
         Ok(Image { slot, vote, commit, membership, entries })
     }
 }
@@ -249,4 +252,30 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
         lines.push(format!("shard {shard} replica {serial}: {what}"));
     })?;
     Ok(lines)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::run::{Entry, EntryKind};
+
+    #[test]
+    fn a_replica_that_starts_with_an_impossible_commit_index_is_damage() {
+        let membership = &Membership::founding([(NodeId(1), Default::default())].into_iter());
+        let entries = &Entries::new(EntryId { term: 1, index: 5 });
+        for commit in 4..=6 {
+            let (slot, vote, mut out) = (Slot(0), Vote { term: 1, candidate: None }, Vec::new());
+            let image = ImageRef { slot, vote, commit, membership, entries };
+            RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
+            assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == 5);
+        }
+    }
+
+    #[test]
+    fn a_logged_change_of_membership_that_cannot_be_read_is_damage() {
+        let entry = Entry { term: 1, kind: EntryKind::Membership, data: &[] };
+        let (run, mut out) = (Run::from_iter([entry]), Vec::new());
+        RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.entries(2, 2, run.as_slice());
+        assert!(Record::decode(&mut Decoder(&out)).is_err());
+    }
 }

@@ -8,6 +8,8 @@
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
+use crate::membership::Membership;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
     pub term: u64,
@@ -60,7 +62,11 @@ impl<'a> Run<&'a [u8]> {
     pub fn decode(input: &mut Decoder<'a>) -> Result<Self, Malformed> {
         let count = input.varint32()? as usize;
         let start = input.0;
-        (0..count).try_for_each(|_| Entry::decode(input).map(drop))?;
+        for _ in 0..count {
+            if let Entry { kind: EntryKind::Membership, data, .. } = Entry::decode(input)? {
+                Membership::decode(&mut Decoder(data))?;
+            }
+        }
         Ok(Run { count, bytes: &start[..start.len() - input.0.len()] })
     }
 

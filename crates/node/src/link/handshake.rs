@@ -213,6 +213,14 @@ mod tests {
         assert!(matches!(listener, Err(HandshakeError::WrongNode { .. })));
     }
 
+    #[test]
+    fn a_greeting_and_a_frames_header_keep_their_bytes() {
+        let (greeting, frame) =
+            (bytes::Bytes::from(HELLO.encode()), crate::link::frame::header(&[]));
+        let hex = format!("{greeting:x}\n{frame:x}\n");
+        expect_test::expect_file!["../../tests/fixtures/v1/link.hex"].assert_eq(&hex);
+    }
+
     #[tokio::test]
     async fn another_version_is_named() {
         assert!(matches!(two_hears(b"FLOTILLA\x09\0").await, Err(HandshakeError::Version(9))));

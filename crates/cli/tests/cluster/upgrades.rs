@@ -1,0 +1,146 @@
+//! What an upgrade relies on: old files stay readable, newer ones are left alone, and nodes can be
+//! restarted one by one unnoticed. See `docs/formats.md` before changing a fixture.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::SystemTime;
+
+use flotilla_client::{Client, Followed, LogRange, Options};
+use flotilla_disk::{RealDisk, read_checked, write_atomic};
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::{Request, v1};
+use flotilla_types::{Item, LogPage, Query, Record};
+
+use crate::harness::{Cluster, eventually, flotilla};
+
+/// Made by `make.sh`, which is there too.
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+const FIXTURE_ADDR: &str = "127.70.76.1:13000";
+
+/// Reads at `addr` itself, whatever its routes say.
+async fn holds_the_fixtures_data(addr: &str) {
+    let mut store = StoreClient::connect(format!("http://{addr}")).await.unwrap();
+    let (partition, log, range) = ("room".into(), "messages".into(), LogRange::From(0));
+    let v1::call::Request::Read(read) =
+        Request::Read(Query::Read { partition, log, range, limit: 0 }).into()
+    else {
+        unreachable!()
+    };
+    let records = [(2, "second"), (3, "third"), (7, "logged")];
+    let records = records.map(|(position, value)| Record { position, value: value.into() }).into();
+    assert_eq!(
+        LogPage::from(store.read(read).await.unwrap().into_inner()),
+        LogPage { records, trimmed_before: Some(2), more: false }
+    );
+    for (key, expected) in
+        [("topic", Some((4, "boats"))), ("count", Some((8, "7"))), ("gone", None)]
+    {
+        let get = v1::GetRequest { partition: "room".into(), key: key.into() };
+        let item = |(version, value): (_, &'static str)| (version, value.into());
+        let found = Option::<Item>::from(store.get(get).await.unwrap().into_inner());
+        assert_eq!(found.map(|it| (it.version, it.value)), expected.map(item), "{key}");
+    }
+}
+
+#[tokio::test]
+async fn a_data_directory_of_format_1_is_opened_and_read() {
+    let cluster = Cluster::stopped(1, "");
+    let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.arg("-r").arg(format!("{FIXTURES}/node")).arg(&directory).status().unwrap().success()
+    );
+    let line = format!("node --listen {addr} --advertise {FIXTURE_ADDR} --join {FIXTURE_ADDR}");
+    let mut node = flotilla(&line);
+    node.arg("--data-dir").arg(&directory).stderr(Stdio::null()).kill_on_drop(true);
+    let _node = node.spawn().unwrap();
+    eventually("the node serves", async || {
+        let Ok(mut store) = StoreClient::connect(format!("http://{addr}")).await else {
+            return false;
+        };
+        store.get(v1::GetRequest { partition: "room".into(), key: "key".into() }).await.is_ok()
+    })
+    .await;
+    holds_the_fixtures_data(&addr).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_1_is_restored() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 2).await;
+    cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
+    holds_the_fixtures_data(&cluster.addr(0)).await;
+}
+
+/// Every file and directory, with when it last changed and what it holds.
+fn survey(path: &Path, found: &mut BTreeMap<PathBuf, (SystemTime, Vec<u8>)>) {
+    let modified = path.metadata().unwrap().modified().unwrap();
+    found.insert(path.into(), (modified, fs::read(path).unwrap_or_default()));
+    fs::read_dir(path)
+        .into_iter()
+        .flatten()
+        .for_each(|entry| survey(&entry.unwrap().path(), found));
+}
+
+#[tokio::test]
+async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
+    let mut cluster = Cluster::start().await;
+    let load = crate::harness::Load::start(&cluster, 10).await;
+    load.progress(5).await;
+    cluster.stop(0).await;
+    let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
+    let identity = read_checked(&disk, "identity").unwrap().unwrap();
+    // All that a later version has to keep is the number at the front.
+    write_atomic(&disk, "identity", b"\x02\0\0\0anything").unwrap();
+
+    let (mut before, mut after) = Default::default();
+    survey(disk.root(), &mut before);
+    cluster.try_node(0, 0).await.fails(1, "it has format 2, and this version reads only format 1");
+    survey(disk.root(), &mut after);
+    assert!(before == after, "the directory was touched");
+
+    write_atomic(&disk, "identity", &identity).unwrap();
+    cluster.restart(0);
+    cluster.await_whole().await;
+    assert!(!cluster.log_text(0).contains("cannot be trusted"));
+    load.stop().await.verify(&cluster).await;
+}
+
+/// The client has its default settings, and nothing is tried again on its behalf.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rolling_restart_under_load_fails_no_request() {
+    const ROOMS: usize = 32;
+    let mut cluster = Cluster::start().await;
+    let client = Client::connect(&cluster.addrs(), Options::default()).await.unwrap();
+    let (stopping, writes) = (AtomicBool::new(false), AtomicUsize::new(0));
+    let chat = async |room: usize| {
+        let room = format!("room-{room}");
+        let mut follower = client.follow(room.clone(), "log", 0);
+        while !stopping.load(Relaxed) {
+            let value = writes.fetch_add(1, Relaxed).to_string();
+            let position = client.append(room.clone(), "log", value.clone()).await.unwrap();
+            let record = Record { position, value: value.into() };
+            let latest = client.read(room.clone(), "log", LogRange::LATEST, 1).await.unwrap();
+            assert_eq!(latest.records, std::slice::from_ref(&record));
+            assert_eq!(follower.next().await.unwrap(), Followed::Record(record));
+        }
+    };
+    let roll = async {
+        let progress = async || {
+            let goal = writes.load(Relaxed) + 20 * ROOMS;
+            eventually("writes go on", async || writes.load(Relaxed) >= goal).await;
+        };
+        for node in cluster.nodes().chain(cluster.nodes()) {
+            progress().await;
+            cluster.stop(node).await;
+            progress().await;
+            cluster.restart(node);
+            cluster.await_whole().await;
+        }
+        stopping.store(true, Relaxed);
+    };
+    tokio::join!(futures::future::join_all((0..ROOMS).map(chat)), roll);
+}
