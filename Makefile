@@ -4,7 +4,7 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: build test sim planted test-clients stubs test-faults faults faults-tool bench demo audit tools
+.PHONY: build test sim planted test-clients stubs test-faults faults faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -68,6 +68,10 @@ faults-tool:
 bench: build
 	@scripts/install-tools.sh clients
 	python3 benchmarks/compare $(BENCH_FLAGS)
+# Runs the five fuzzers side by side, for DURATION each: see fuzz/README.md.
+fuzz: DURATION := 10m
+fuzz: tools
+	fuzz/run.sh $(DURATION)
 
 # Starts three nodes, uses a chat room, and kills its leader. In a terminal it then leaves the
 # cluster up, with its console, for ten minutes.
