@@ -7,7 +7,8 @@ the logs all had to fit inside that. None of the alternatives below was built; t
 history. Both cost something for ever, for a page that is rarely open. The browser could ask every node, but would need to reach and
 trust 300 ports. So the node that serves the page runs the survey that `flotilla status` already uses, when a viewer asks and the last
 one is stale. The price is that charts start empty, and that a survey opens a connection to each node, which is why they are spaced
-to a hundred nodes a second.
+to a hundred nodes a second. Measured once on a busy machine, three idle nodes with 390 shards took 9 ms of CPU a second between them
+with no viewer, 14 ms with one and 15 ms with twenty.
 
 **Latency.** The host only summed commit times, which gives a mean. A histogram observation for each request would be on the hottest
 path. Requests arrive and leave in batches, so a batch is timed once and counted by its size. Nodes send bucket counts, so the
