@@ -33,7 +33,8 @@ async fn a_failover_can_be_watched_on_the_console() {
     page.await_text("#verdict.warn", "All shards serving · 1 node down · 8 shards under").await;
     page.await_text("#events", "Node 3 stopped answering").await;
     page.await_text("#events", "changed leader").await;
-    assert_eq!(page.texts("#at-risk .chips .bad").await, ["3"; 8]);
+    let blames_it = async || page.texts("#at-risk .chips .bad").await == ["3"; 8];
+    eventually("each shard shows the replica that it lacks", blames_it).await;
     page.screenshot("console-failover").await;
 
     cluster.restart(2);
