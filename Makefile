@@ -68,6 +68,7 @@ faults-tool:
 bench: build
 	@scripts/install-tools.sh clients
 	python3 benchmarks/compare $(BENCH_FLAGS)
+
 # Runs the five fuzzers side by side, for DURATION each: see fuzz/README.md.
 fuzz: DURATION := 10m
 fuzz: tools

@@ -31,3 +31,9 @@ one byte on disk for a shard that was never restored. That gives exactly-once ch
 by the state machine and so alike on every replica.
 
 The old cluster went on handing out versions after the backup. The counter therefore leaps by 2^40, as it does in `recover`.
+
+## Measured
+
+Once, on one heavily loaded 32-core machine, after 20 s of `flotilla bench --workload chat --rate 30000 --save-sample` on three local
+nodes with 4,000 shards, at the default `--rate`: the backup was 90.8 MiB and took 1.8 s, verifying it 0.4 s, and restoring it onto
+five nodes 2.6 s. None of the 5,000 sampled writes was lost. Nothing larger has been tried, nor the cost to live requests measured.

@@ -33,3 +33,4 @@
 | A receiver dropped half a snapshot while its sender was paused. The sender finished it for nothing, and the shard stalled for 10 s | Simulator | `regressions::a_snapshot_that_a_shard_depends_on_outlasts_a_long_pause_of_its_sender` |
 | A logged change of membership that could not be decoded, under a good checksum, passed recovery and then panicked at every start, instead of counting as damage | The `recovery` fuzzer | `a_logged_change_of_membership_that_cannot_be_read_is_damage` |
 | Likewise a logged replica whose commit index lay outside its log, which panicked during recovery | The `recovery` fuzzer | `a_replica_that_starts_with_an_impossible_commit_index_is_damage` |
+| `backup` waited for a paused node again for each shard that it had led, and gave up when it met the node twice for one | By hand, with 4,000 shards | `backup::a_backup_learns_to_avoid_a_paused_node` |

@@ -15,7 +15,9 @@ use tonic::{Code, Request, Status};
 use crate::{Error, Settings};
 
 /// A node that says nothing for this long is taken to be paused or cut off.
-const SILENCE: Duration = Duration::from_secs(5);
+const SILENCE: Duration = Duration::from_secs(3);
+/// A node that could not be reached is not tried for this long, unless another says that it leads.
+const SHUN_FOR: Duration = Duration::from_secs(60);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -30,6 +32,7 @@ struct Known {
     /// Who last answered for each shard.
     leaders: HashMap<ShardId, NodeId>,
     channels: HashMap<NodeId, Channel>,
+    failed_at: HashMap<NodeId, Instant>,
 }
 
 /// Why one attempt failed.
@@ -61,8 +64,8 @@ impl Leaders {
     pub async fn connect(settings: &Settings<'_>) -> Result<Leaders, Error> {
         let routes = Routes::discover(settings.addrs, &settings.client).await?;
         let options = Options { cluster: Some(routes.cluster()), ..settings.client.clone() };
-        let (leaders, channels) = Default::default();
-        let known = Known { routes, refreshed_at: Instant::now(), leaders, channels };
+        let (leaders, channels, failed_at) = Default::default();
+        let known = Known { routes, refreshed_at: Instant::now(), leaders, channels, failed_at };
         Ok(Leaders { options, known: Mutex::new(known) })
     }
 
@@ -88,13 +91,15 @@ impl Leaders {
         /// So that a shard which takes longer to copy than its leaders last is not tried for ever.
         const MAX_RESTARTS: usize = 10;
         let mut deadline = Instant::now() + self.options.timeout;
-        let mut hint = self.known.lock().leaders.get(&shard).copied();
+        let mut hint = self.known.lock().last_leader(shard);
         let (mut turn, mut restarts) = (0, 0);
         loop {
             let (node, client) = self.choose(shard, hint.take(), &mut turn)?;
             let status = match attempt(client).await {
                 Ok(result) => {
-                    self.known.lock().leaders.insert(shard, node);
+                    let mut known = self.known.lock();
+                    known.leaders.insert(shard, node);
+                    known.failed_at.remove(&node);
                     return Ok(result);
                 }
                 Err(Setback::Final(error)) => return Err(error),
@@ -107,8 +112,10 @@ impl Leaders {
             if !is_retryable(&status) || Instant::now() >= deadline || restarts > MAX_RESTARTS {
                 return Err(Error::Shard(shard, status.message().into()));
             }
-            if let Some(flotilla_types::Error::NotLeader { leader }) = error_from_status(&status) {
-                hint = leader;
+            match error_from_status(&status) {
+                Some(flotilla_types::Error::NotLeader { leader }) => hint = leader,
+                Some(_) => {}
+                None => _ = self.known.lock().failed_at.insert(node, Instant::now()),
             }
             sleep(if hint.is_some() { RETRY_PAUSE / 20 } else { RETRY_PAUSE }).await;
             self.refresh_routes().await;
@@ -122,11 +129,12 @@ impl Leaders {
         hint: Option<NodeId>,
         turn: &mut usize,
     ) -> Result<(NodeId, BackupClient<Channel>), Error> {
-        let Known { routes, channels, .. } = &mut *self.known.lock();
-        let node = hint.filter(|&node| routes.addr(node).is_some()).unwrap_or_else(|| {
-            let replicas = routes.replicas(shard);
+        let known = &mut *self.known.lock();
+        let node = hint.filter(|&node| known.routes.addr(node).is_some()).unwrap_or_else(|| {
+            let replicas = known.promising_replicas(shard);
             replicas[std::mem::replace(turn, *turn + 1) % replicas.len()]
         });
+        let Known { routes, channels, .. } = known;
         let endpoint = routes.addr(node).and_then(|addr| self.options.endpoint(addr).ok());
         let endpoint = endpoint.ok_or(Error::Shard(shard, "its route is malformed".into()))?;
         let channel =
@@ -147,6 +155,23 @@ impl Leaders {
         if let Ok(routes) = Routes::discover(&addrs, &options).await {
             self.known.lock().routes = routes;
         }
+    }
+}
+
+impl Known {
+    fn is_shunned(&self, node: NodeId) -> bool {
+        self.failed_at.get(&node).is_some_and(|at| at.elapsed() < SHUN_FOR)
+    }
+
+    fn last_leader(&self, shard: ShardId) -> Option<NodeId> {
+        self.leaders.get(&shard).copied().filter(|&node| !self.is_shunned(node))
+    }
+
+    /// Never empty.
+    fn promising_replicas(&self, shard: ShardId) -> Vec<NodeId> {
+        let all = self.routes.replicas(shard);
+        let some: Vec<_> = all.iter().copied().filter(|&node| !self.is_shunned(node)).collect();
+        if some.is_empty() { all.into() } else { some }
     }
 }
 

@@ -8,6 +8,7 @@ use flotilla_client::Client;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_types::ShardId;
+use rustix::process::Signal;
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, Load, PATIENCE, eventually, flotilla, read_all, run};
@@ -170,4 +171,12 @@ async fn only_an_admin_may_back_up_or_restore() {
     cluster.run(&format!("backup {}", directory.display())).await.text();
     as_writer("restore").await.fails(1, "permission denied");
     cluster.run(&format!("restore {}", directory.display())).await.text();
+}
+
+/// Waiting for the node once for each of its shards would outlast anyone's patience.
+#[tokio::test]
+async fn a_backup_learns_to_avoid_a_paused_node() {
+    let (mut cluster, (_parent, directory)) = (new_cluster(3, 2400).await, new_directory());
+    cluster.signal(0, Signal::STOP);
+    cluster.run(&format!("backup {}", directory.display())).await.text();
 }
