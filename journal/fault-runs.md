@@ -26,6 +26,8 @@ inside one.
 
 The first version hung for good when it was killed during a hung-disk fault: a child had inherited the FUSE descriptor,
 and kept open the connection that it was waiting on. `disk/fuse.go` now opens that descriptor itself.
+It hung once more, when another program called `sync()` during `power-loss-all`. That held a lock while it waited for
+one stopped drive, and remounting another drive waited for the lock. All drives now run again before any is remounted.
 
 ## Can it fail?
 

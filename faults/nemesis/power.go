@@ -60,11 +60,16 @@ func (t *turn) powerCycle(nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		node.Signal(syscall.SIGKILL)
 	}
-	for _, node := range nodes {
-		image := node.Disk.AfterPowerCut()
-		node.Disk.SetHealth(disk.Health{}) // A process cannot die while it waits for its disk.
+	// Every drive must run again before anything is waited for. A process cannot die while it waits
+	// for its own, and if anyone on the machine calls sync(), no mount ends while any drive hangs.
+	images := make([]disk.Image, len(nodes))
+	for i, node := range nodes {
+		images[i] = node.Disk.AfterPowerCut()
+		node.Disk.SetHealth(disk.Health{})
+	}
+	for i, node := range nodes {
 		node.Kill()
-		t.must(node.Disk.Boot(image))
+		t.must(node.Disk.Boot(images[i]))
 	}
 	t.note(down(nodes...), "%v lost power", nodes)
 }
