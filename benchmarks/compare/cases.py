@@ -37,9 +37,11 @@ def search_peer(system, shards, start, options):
 
 def search(workload, shards, start, options, flags=(), **setup):
     workload = ROOT / f"workloads/{workload}.toml" if workload not in USER_BYTES else workload
+    # By default every shard is probed within each run. In a short step that is a load of its own.
+    flags = "--find-rate", "--probe-interval", f"{max(250, shards // 2)}ms", *flags
     with Cluster(options, shards, **setup) as cluster:
         rate = first_rate(options, start)
-        found = cluster.bench(workload, rate, STEP_WARMUP_S, options.step, "--find-rate", *flags)
+        found = cluster.bench(workload, rate, STEP_WARMUP_S, options.step, *flags)
         figures = {
             "step_s": options.step,
             "holds": found["holding_rate"],
