@@ -34,3 +34,4 @@
 | A logged change of membership that could not be decoded, under a good checksum, passed recovery and then panicked at every start, instead of counting as damage | The `recovery` fuzzer | `a_logged_change_of_membership_that_cannot_be_read_is_damage` |
 | Likewise a logged replica whose commit index lay outside its log, which panicked during recovery | The `recovery` fuzzer | `a_replica_that_starts_with_an_impossible_commit_index_is_damage` |
 | `backup` waited for a paused node again for each shard that it had led, and gave up when it met the node twice for one | By hand, with 4,000 shards | `backup::a_backup_learns_to_avoid_a_paused_node` |
+| A forged chunk with a good checksum could give a shard whose counter was 0 a trim mark of 2. Reads then differed before and after a checkpoint | The `snapshot` fuzzer, after a million runs | `hostile::a_chunk_with_a_trim_mark_beyond_the_next_position_is_refused` |

@@ -259,23 +259,23 @@ fn decode_entry<'a>(
     let (rest_of_key, value) = (decoder.blob()?, decoder.blob()?);
     let mut names = Decoder(rest_of_key);
     let partition = keys::decode_name(&mut names)?;
-    let (key, number) = match space {
+    let is_issued = |number| (1..=header.counter).contains(&number);
+    let (key, is_in_range) = match space {
         Space::Items if names.0.len() <= limits::NAME_BYTES => {
-            (keys::item(slot, partition, names.0), values::split(value)?.0)
+            (keys::item(slot, partition, names.0), is_issued(values::split(value)?.0))
         }
         Space::Logs => {
             let log = keys::log(slot, partition, keys::decode_name(&mut names)?);
-            (log, LogState::decode(value)?.mark.saturating_sub(1).max(1))
+            (log, LogState::decode(value)?.mark <= header.counter + 1)
         }
         Space::Records => {
             values::split(value)?;
             let log = keys::log(slot, partition, keys::decode_name(&mut names)?);
             let position = keys::position_of(names.0)?;
-            (keys::record(&log, position), position)
+            (keys::record(&log, position), is_issued(position))
         }
         _ => return Err(IMPOSSIBLE),
     };
-    let possible =
-        key[keys::HEAD..] == *rest_of_key && (1..=header.counter.max(1)).contains(&number);
+    let possible = key[keys::HEAD..] == *rest_of_key && is_in_range;
     possible.then_some(Entry::Stored(key, value)).ok_or(IMPOSSIBLE)
 }

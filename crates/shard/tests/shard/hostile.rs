@@ -108,3 +108,15 @@ fn chunks_that_are_damaged_missing_or_repeated_are_refused() {
         assert!(shard.install(chunk).is_err());
     }
 }
+
+/// Its first record, at position 1, would be born trimmed.
+#[test]
+fn a_chunk_with_a_trim_mark_beyond_the_next_position_is_refused() {
+    let mut empty = Replica::in_memory();
+    let chunk = chunks(empty.shard.snapshot(&empty.view), 1).remove(0);
+    for mark in [1, 2] {
+        let mut chunk = [&chunk[..chunk.len() - 4], b"\x03\x04\x01p\x01l\x02", &[mark, 0]].concat();
+        chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
+        assert_eq!(Shard::new(Slot(2)).install(&chunk.into()).is_ok(), mark == 1);
+    }
+}
