@@ -48,6 +48,7 @@ pub struct RocksEngine {
     janitor: Janitor,
     /// Where the next checkpoint is written. Locked for a whole commit.
     incoming: Mutex<PathBuf>,
+    direct_io: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -89,7 +90,9 @@ impl RocksEngine {
         let compactor = Compactor::new(db.clone(), settings.background_threads.max(1));
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
         let incoming = Mutex::new(incoming);
-        let engine = RocksEngine { db, views, rows, current, compactor, janitor, incoming };
+        let direct_io = options::allows_direct_io(&path.join("CURRENT"));
+        let engine =
+            RocksEngine { db, views, rows, current, compactor, janitor, incoming, direct_io };
         engine.janitor.record(number, Footprint::default())?;
         engine.compactor.start_merges()?;
         Ok(engine)
@@ -119,9 +122,10 @@ impl Engine for RocksEngine {
         let before = self.current.lock().clone();
         let number = before.number + 1;
         let mut sample = Sample::default();
-        let bytes = write_file(&incoming, number, &mut checkpoint, &mut sample)?;
+        let bytes = write_file(&incoming, self.direct_io, number, &mut checkpoint, &mut sample)?;
         self.compactor.wait_for_room()?;
-        self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
+        let ingestion = options::ingestion(bytes, before.reads());
+        self.db.ingest_external_file_opts(&ingestion, vec![&*incoming])?;
 
         let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
         self.janitor.record(number, footprint)?;
@@ -151,11 +155,12 @@ impl fmt::Debug for RocksEngine {
 /// Returns the file's size, once it is synced.
 fn write_file(
     path: &Path,
+    direct: bool,
     number: u64,
     checkpoint: &mut Checkpoint,
     sample: &mut Sample,
 ) -> Result<u64, EngineError> {
-    let (format, writing) = options::checkpoint_file();
+    let (format, writing) = options::checkpoint_file(direct);
     let mut file = SstFileWriter::create_with_env_options(&format, &writing);
     file.open(path)?;
     let mut stamp = Vec::new();

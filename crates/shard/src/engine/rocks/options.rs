@@ -1,5 +1,6 @@
 //! How RocksDB is tuned. `journal/state-engine.md` has the measurements.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -18,10 +19,12 @@ pub(super) const PIECE_BYTES: u64 = 256 << 20;
 /// Files are written back in steps this small, so that the shared log's syncs do not queue behind
 /// a whole file.
 const BYTES_PER_SYNC: u64 = 512 << 10;
+/// One read from the disk costs about as much CPU as loading this much of a file in bulk.
+const COLD_READ_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct RocksOptions {
-    /// Bounds the memory for rows and for blocks of every kind together. It fills only as they are read.
+    /// Bounds the memory for rows and blocks together. It fills only as they are read.
     pub cache_bytes: usize,
     /// How many long merges may run at once, and how many threads each may split into. They exist
     /// only while merging, at the lowest CPU priority.
@@ -44,7 +47,7 @@ impl RocksOptions {
     }
 
     pub(super) fn row_cache_bytes(&self) -> usize {
-        self.cache_bytes / 100 * trial("ROWS", 66)
+        self.cache_bytes / 3 * 2
     }
 }
 
@@ -80,28 +83,35 @@ pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Opti
     options.set_target_file_size_base(FILE_BYTES);
     options.set_max_compaction_bytes(PIECE_BYTES);
     options.set_bytes_per_sync(BYTES_PER_SYNC);
-    options.set_use_direct_io_for_flush_and_compaction(trial("DIRECT", 0) == 1);
-    options.set_use_direct_io_for_compaction_reads(trial("DIRECT_READS", 0) == 1);
     options.set_compaction_filter_factory(GarbageFilters(views));
     Ok(options)
 }
 
 /// A checkpoint's filter and index are each one block, which is quicker to probe. Every read probes
 /// these files, and they are small and few enough for the blocks to stay pinned.
-pub(super) fn checkpoint_file() -> (Options, EnvOptions) {
+pub(super) fn checkpoint_file(direct: bool) -> (Options, EnvOptions) {
     let mut writing = EnvOptions::default();
     writing.set_bytes_per_sync(BYTES_PER_SYNC);
     writing.set_allow_fallocate(false);
-    writing.set_use_direct_writes(trial("DIRECT_CHECKPOINT", 0) == 1);
+    // The writer would only evict its pages again.
+    writing.set_use_direct_writes(direct);
     (for_files(tables()), writing)
 }
 
-pub(super) fn ingestion() -> IngestExternalFileOptions {
+/// Whether the file system that holds `file` lets writes go around the page cache.
+pub(super) fn allows_direct_io(file: &Path) -> bool {
+    #[cfg(target_os = "linux")]
+    return rustix::fs::open(file, rustix::fs::OFlags::DIRECT, rustix::fs::Mode::empty()).is_ok();
+    #[cfg(not(target_os = "linux"))]
+    return false;
+}
+
+/// `reads` reached the engine since the last checkpoint.
+pub(super) fn ingestion(file_bytes: u64, reads: u64) -> IngestExternalFileOptions {
     let mut options = IngestExternalFileOptions::default();
     options.set_move_files(true);
-    // The writer evicts the file from the page cache, yet it holds the data most likely to be read.
-    // This brings it back in one pass, and checks what reached the disk before the log lets go.
-    options.set_verify_checksums_before_ingest(trial("VERIFY", 1) == 1);
+    // The file holds the data most likely to be read. Verifying it brings it into the page cache.
+    options.set_verify_checksums_before_ingest(file_bytes <= reads * COLD_READ_BYTES);
     options.set_verify_checksums_readahead_size(1 << 20);
     options
 }
@@ -117,13 +127,8 @@ fn for_files(tables: BlockBasedOptions) -> Options {
 fn tables() -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     tables.set_block_size(trial("BLOCK", 4) << 10);
-    tables.set_block_align(trial("ALIGN", 0) == 1);
-    tables.set_block_restart_interval(trial("RESTART", 16) as i32);
     // Filters hold groups, not keys: one entry for an item, and one for all of a log's records.
     tables.set_bloom_filter(10.0, false);
-    if trial("HASH", 0) == 1 {
-        tables.set_data_block_index_type(rocksdb::DataBlockIndexType::BinaryAndHash);
-    }
     tables.set_whole_key_filtering(false);
     tables
 }

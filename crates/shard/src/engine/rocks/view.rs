@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use std::ffi::CStr;
 use std::fmt;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -36,10 +37,19 @@ pub(super) struct RocksView {
     get_options: ReadOptions,
     pinned: Pinned,
     rows: Arc<Rows>,
+    reads: AtomicU64,
+}
+
+impl RocksView {
+    /// How many gets and scans it has served.
+    pub fn reads(&self) -> u64 {
+        self.reads.load(Ordering::Relaxed)
+    }
 }
 
 impl View for RocksView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        self.reads.fetch_add(1, Ordering::Relaxed);
         let value = self.pinned.borrow_owner().get_pinned_opt(key, &self.get_options)?;
         Ok(value.map(|value| Bytes::copy_from_slice(&value)))
     }
@@ -54,6 +64,7 @@ impl View for RocksView {
         if start >= end {
             return Ok(());
         }
+        self.reads.fetch_add(1, Ordering::Relaxed);
         let mut options = self.pinned.read_options();
         options.set_iterate_range(start..end);
         // Within one group, the filters rule out most files.
@@ -120,7 +131,13 @@ pub(super) struct LiveViews(Mutex<VecDeque<Weak<RocksView>>>);
 impl LiveViews {
     pub fn create(&self, db: Arc<DB>, rows: Arc<Rows>, number: u64) -> Arc<RocksView> {
         let pinned = Pinned::new(db, |db| db.snapshot());
-        let view = Arc::new(RocksView { number, get_options: pinned.read_options(), pinned, rows });
+        let view = Arc::new(RocksView {
+            number,
+            get_options: pinned.read_options(),
+            pinned,
+            rows,
+            reads: 0.into(),
+        });
         let mut views = self.0.lock();
         views.retain(|view| view.strong_count() > 0);
         views.push_back(Arc::downgrade(&view));
