@@ -14,6 +14,9 @@ use crate::request_ids::{Outcome, Remembered};
 use crate::values::{LogState, parse_counter};
 use crate::{Fetch, Fetched, Shard, Slot, View};
 
+/// The commands, and the keys, that one fetch reads ahead for. It must not look like a stalled disk.
+const READ_AHEAD: usize = 64;
+
 /// Told of each new record: its partition, log, position and value.
 type Appended<'a> = dyn FnMut(&[u8], &[u8], u64, &[u8]) + 'a;
 
@@ -75,7 +78,30 @@ impl Shard {
         Applied::Done(Ok(Effects::new()))
     }
 
-    pub fn supply(&mut self, fetched: Fetched) {
+    /// Adds to `fetch` what the `later` commands will probably need. Otherwise each of them would
+    /// wait for a fetch of its own, and a burst would stall the shard for as many round trips.
+    pub fn read_ahead<'a>(&self, fetch: &mut Fetch, later: impl Iterator<Item = &'a [u8]>) {
+        let Missing { later_ids, later_keys, .. } = &mut *fetch.0;
+        for (_, body) in later.take(READ_AHEAD).flat_map(command::decode) {
+            if let Body::Write(Batch { id, .. }) = body
+                && id.time() < self.stored_ids_before
+                && self.recent_outcome(id).is_none()
+            {
+                later_ids.push(id);
+            }
+            for_each_dependency(self.slot, &body, |key| {
+                let is_wanted = later_keys.len() < READ_AHEAD && !later_keys.contains(&key);
+                if is_wanted && self.buffered(&key).is_none() {
+                    later_keys.push(key);
+                }
+            });
+        }
+    }
+
+    pub fn supply(&mut self, mut fetched: Fetched) {
+        if let Some(foreseen) = fetched.foreseen.take() {
+            self.memory.get_or_insert_default().foreseen = Some(foreseen);
+        }
         self.fetched = Some(Box::new(fetched));
     }
 
@@ -87,6 +113,11 @@ impl Shard {
     }
 
     #[inline]
+    fn recent_outcome(&self, id: RequestId) -> Option<Outcome> {
+        self.memory.as_ref()?.ids.get(id)
+    }
+
+    #[inline]
     fn gather(
         &self,
         id: Option<RequestId>,
@@ -94,22 +125,28 @@ impl Shard {
         command: &[u8],
         view: &Arc<dyn View>,
     ) -> Result<Facts, Fetch> {
-        let first_outcome = id.and_then(|id| self.memory.as_ref()?.ids.get(id));
+        let first_outcome = id.and_then(|id| self.recent_outcome(id));
         let mut facts = Facts { first_outcome, ..Facts::default() };
         if facts.first_outcome.is_some() {
             return Ok(facts);
         }
-        let id = id.filter(|id| id.time() < self.stored_ids_before);
+        let foreseen = || self.memory.as_ref()?.foreseen.as_deref();
+        let mut id = id.filter(|id| id.time() < self.stored_ids_before);
+        if let Some(outcome) = id.and_then(|id| foreseen()?.ids.get(&id)) {
+            (id, facts.first_outcome) = (None, outcome.clone());
+        }
         let mut keys = Vec::new();
         for_each_dependency(self.slot, body, |key| match self.buffered(&key) {
             Some(entry) => facts.learn(&key, entry.value).expect("buffered values are well formed"),
+            None if foreseen().is_some_and(|it| facts.learn_from(&it.facts, &key)) => {}
             None => keys.push(key),
         });
         if id.is_none() && keys.is_empty() {
             return Ok(facts);
         }
-        let known = Fetched { command: Bytes::copy_from_slice(command), facts };
-        Err(Fetch(Box::new(Missing { view: view.clone(), slot: self.slot, id, keys, known })))
+        let known = Fetched { command: Bytes::copy_from_slice(command), facts, foreseen: None };
+        let (view, slot, later_ids, later_keys) = (view.clone(), self.slot, Vec::new(), Vec::new());
+        Err(Fetch(Box::new(Missing { view, slot, id, keys, later_ids, later_keys, known })))
     }
 
     #[inline]

@@ -30,6 +30,13 @@ pub(crate) struct ItemState {
 }
 
 impl Facts {
+    /// Returns false if `other` does not know `key`.
+    pub fn learn_from(&mut self, other: &Facts, key: &Key) -> bool {
+        let item = other.items.get(key).map(|&item| self.items.insert(key.clone(), item));
+        item.is_some()
+            || other.logs.get(key).map(|&log| self.logs.insert(key.clone(), log)).is_some()
+    }
+
     pub fn learn(&mut self, key: &Key, stored: Option<&[u8]>) -> Result<(), Malformed> {
         if Space::of(key) == Some(Space::Logs) {
             self.logs
@@ -44,6 +51,16 @@ impl Facts {
     }
 }
 
+/// What the engine held for later commands, of keys and ids that were not in memory.
+///
+/// Invariant: it is dropped whenever the shard lets go of a buffer. Until then any change to these
+/// is in memory, which is looked at first.
+#[derive(Debug, Default)]
+pub(crate) struct Foreseen {
+    pub facts: Facts,
+    pub ids: HashMap<RequestId, Option<Outcome>, FixedState>,
+}
+
 /// Reads that a command is waiting for.
 #[derive(Debug)]
 pub struct Fetch(pub(crate) Box<Missing>);
@@ -54,6 +71,8 @@ pub(crate) struct Missing {
     pub slot: Slot,
     pub id: Option<RequestId>,
     pub keys: Vec<Key>,
+    pub later_ids: Vec<RequestId>,
+    pub later_keys: Vec<Key>,
     /// What the buffers knew. It travels along, since a checkpoint may empty them meanwhile.
     pub known: Fetched,
 }
@@ -63,18 +82,25 @@ pub(crate) struct Missing {
 pub struct Fetched {
     pub(crate) command: Bytes,
     pub(crate) facts: Facts,
+    pub(crate) foreseen: Option<Box<Foreseen>>,
 }
 
 impl Fetch {
     /// May wait for the disk.
     pub fn run(self) -> Result<Fetched, EngineError> {
-        let Missing { view, slot, id, keys, mut known } = *self.0;
+        let Missing { view, slot, id, keys, later_ids, later_keys, mut known } = *self.0;
         if let Some(id) = id {
             known.facts.first_outcome = packs::find(&*view, slot, id)?;
         }
         for key in keys {
             let stored = view.get(&key)?;
             known.facts.learn(&key, stored.as_deref())?;
+        }
+        for id in later_ids {
+            known.foreseen.get_or_insert_default().ids.insert(id, packs::find(&*view, slot, id)?);
+        }
+        for key in later_keys {
+            known.foreseen.get_or_insert_default().facts.learn(&key, view.get(&key)?.as_deref())?;
         }
         Ok(known)
     }

@@ -8,6 +8,7 @@ use flotilla_types::WallTime;
 use flotilla_types::prefetch::{Reach, prefetch};
 
 use crate::buffer::{Buffer, Entry, Overlay};
+use crate::fetch::Foreseen;
 use crate::header::Header;
 use crate::keys::Key;
 use crate::request_ids::RecentIds;
@@ -38,6 +39,7 @@ pub(crate) struct Memory {
     pub ids: RecentIds,
     /// What the checkpoint under way is writing, and the counter when it was frozen.
     frozen: Option<(Arc<Buffer>, u64)>,
+    pub foreseen: Option<Box<Foreseen>>,
 }
 
 /// How much the last buffer took. The next starts that large, since with many shards it would
@@ -110,6 +112,7 @@ impl Shard {
         let Some(memory) = &mut self.memory else { return };
         let Some((_, counter)) = memory.frozen.take() else { return };
         self.stored_counter = counter;
+        memory.foreseen = None;
         let dropped_before = memory.ids.checkpointed(self.header.time, memory.changed);
         self.stored_ids_before = self.stored_ids_before.max(dropped_before);
         if !memory.changed && memory.ids.is_empty() {

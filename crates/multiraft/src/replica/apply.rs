@@ -41,7 +41,10 @@ impl Replica {
                 };
                 match self.state.apply(entry.data, env.view, &mut appended) {
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),
-                    Applied::Needs(fetch) => {
+                    Applied::Needs(mut fetch) => {
+                        let later = self.consensus.entries().from(index + 1).iter();
+                        let later = later.filter(|entry| entry.kind == EntryKind::Command);
+                        self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
                         self.fetching = true;
                         return out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
                     }

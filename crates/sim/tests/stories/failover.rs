@@ -232,9 +232,10 @@ fn dropped_frames_are_repaired() {
 
 #[test]
 fn overload_is_refused_and_causes_no_election() {
-    // Checkpoints cannot keep up.
+    // Checkpoints cannot keep up, and reads of the engine are as slow.
+    let (checkpoint_time, job_time) = (ms(400), ms(400));
     let shape =
-        Shape { largest_value_bytes: 8 << 10, checkpoint_time: ms(400), ..Shape::plain(3, 2) };
+        Shape { largest_value_bytes: 8 << 10, checkpoint_time, job_time, ..Shape::plain(3, 2) };
     tell(shape, |sim| {
         sim.expect_no_election(|sim| {
             sim.burst(5000, secs(5));

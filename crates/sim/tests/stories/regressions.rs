@@ -273,3 +273,15 @@ fn a_snapshot_that_a_shard_depends_on_outlasts_a_long_pause_of_its_sender() {
         assert!(sim.expect_progress());
     });
 }
+
+#[test]
+fn a_burst_of_writes_that_each_need_the_disk_does_not_stall_their_shard() {
+    tell(Shape { job_time: ms(40), ..Shape::plain(3, 1) }, |sim| {
+        for key in 0..1000 {
+            let increment = Mutation::Increment { key: format!("{key}").into(), delta: 1 };
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+            sim.send_to(sim.leader(ROOM).unwrap(), write);
+        }
+        assert!(sim.expect_progress());
+    });
+}

@@ -93,10 +93,12 @@ impl<'a> Subject<'a> {
             let mut note = |partition: &[u8], log: &[u8], position, record: &[u8]| {
                 appends.push((copy(partition), copy(log), position, copy(record)));
             };
-            let fetch = match self.shard.apply(command, &self.view, &mut note) {
+            let mut fetch = match self.shard.apply(command, &self.view, &mut note) {
                 Applied::Done(outcome) => return (outcome, appends),
                 Applied::Needs(fetch) => fetch,
             };
+            // Later commands are not known yet, but they use the same keys and ids as these.
+            self.shard.read_ahead(&mut fetch, self.log.iter().rev().map(|(past, _)| &past[..]));
             if mem::take(&mut self.checkpoint_during_fetch) {
                 (0..5).for_each(|_| self.advance_checkpoint());
             }
