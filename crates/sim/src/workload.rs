@@ -18,7 +18,7 @@ use crate::sim::{Event, Sim};
 const KEYS: [&str; 5] = ["a", "b", "c", "count", "tally"];
 const COUNTERS: [&str; 5] = ["count", "count", "tally", "tally", "c"];
 pub(crate) const LOGS: [&str; 3] = ["chat", "chat", "aged"];
-pub(crate) const MAX_AGE: Duration = secs(5);
+pub(crate) const MAX_AGE: Duration = secs(3);
 /// Clients wait rather than have more calls than this open.
 const MOST_OPEN_CALLS: usize = 48;
 

@@ -26,6 +26,9 @@ const LONGEST_CHORE_WAIT: Duration = Duration::from_secs(60);
 
 /// When the only two clocks in reach differ by more than this, records are left undated.
 const CLOCK_AGREEMENT: Duration = Duration::from_secs(1);
+/// A record's date may be early by that, and by the age of the beats that told the time. Chores wait
+/// this much longer, so that no record goes before its maximum age.
+const DATING_ERROR: Duration = Duration::from_secs(2);
 
 /// A write in the leader's log whose client awaits the outcome.
 pub struct Proposal {
@@ -221,7 +224,7 @@ impl Replica {
 
     /// Has aged records and expired request ids looked for. Returns how soon to ask again.
     pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
-        let (due, time) = (self.state.chores_due()?, self.group_time(env).passed);
+        let (due, time) = (self.state.chores_due()?, self.group_time(env).passed - DATING_ERROR);
         if due <= time && !std::mem::replace(&mut self.leading().doing_chores, true) {
             out.jobs.push(Job::chores(self.shard, self.state.chores(time, env.view)));
         }

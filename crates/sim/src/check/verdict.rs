@@ -36,9 +36,7 @@ impl Sim {
             assert!(owed.is_none(), "node {} never replied to {owed:?}", machine.id);
         }
         self.read_every_replica();
-        // A record is dated by clocks that may differ by a second, as told in beats that take a while.
-        let dating_error = 2 * self.shape.clock_skew + secs(2);
-        order::check(&self.history, MAX_AGE.saturating_sub(dating_error));
+        order::check(&self.history, MAX_AGE.saturating_sub(2 * self.shape.clock_skew));
     }
 
     /// Retries each write that may have run and would have left no signature.
