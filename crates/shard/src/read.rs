@@ -138,6 +138,24 @@ impl Shard {
     }
 }
 
+impl Read {
+    /// The stored data that it has copied so far.
+    pub fn copied_bytes(&self) -> usize {
+        let of_records = |records: &[Record]| records.iter().map(|it| it.value.len()).sum();
+        match self {
+            Read::Ready(Answer::Item(item)) => item.as_ref().map_or(0, |item| item.value.len()),
+            Read::Ready(Answer::Scan(page)) => page.items.iter().map(|it| it.value.len()).sum(),
+            Read::Ready(Answer::Log(page)) => of_records(&page.records),
+            Read::Deferred(Lookup { view, plan }) => match plan {
+                Plan::Get { .. } | Plan::Scan { .. } => view.copied_bytes(),
+                Plan::Log(read) | Plan::Latest { read, .. } => {
+                    view.copied_bytes() + of_records(&read.records)
+                }
+            },
+        }
+    }
+}
+
 fn defer(view: Arc<dyn View>, plan: Plan) -> Read {
     Read::Deferred(Lookup { view, plan })
 }

@@ -185,7 +185,7 @@ impl Replica {
 
     /// When to visit next, if nothing happens before.
     pub fn wake_at(&self, now: Moment) -> Moment {
-        if self.can_apply() {
+        if self.can_apply() || self.lead.as_ref().is_some_and(|lead| lead.reads.cut_short) {
             return now;
         }
         let wake_at = match &self.lead {

@@ -22,6 +22,8 @@ use crate::{Operation, Reply, Request, Ticket};
 
 /// Beyond this, one shard's further reads are refused as overloaded.
 const MAX_PENDING: usize = 8192;
+/// One visit copies no more. A read is asked for in a few bytes, and may be answered in a megabyte.
+const BYTES_PER_VISIT: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Reads {
@@ -30,6 +32,8 @@ pub struct Reads {
     round: u64,
     /// The latest round that each voter has confirmed.
     confirmed: SmallVec<[(ReplicaId, u64); 2]>,
+    /// The last visit may have left some that are ready.
+    pub cut_short: bool,
 }
 
 /// As much of a replica as it takes to deal with most messages about reads. Its lane keeps this at
@@ -141,12 +145,15 @@ impl Replica {
 
     pub(super) fn serve_reads(&mut self, env: &Env, out: &mut Outbox) {
         let reads = &mut self.lead.as_mut().expect("called only on a leader").reads;
+        reads.cut_short = false;
         let Some(newest) = reads.pending.back() else { return };
         let begins = newest.round > reads.round && self.consensus.has_committed_in_term();
         let begun = begins.then(|| reads.begin_round(self.consensus.commit()));
 
         let applied = self.consensus.entries().applied();
-        while let Some(read) = reads.pending.front()
+        let mut bytes = 0;
+        while !reads.cut_short
+            && let Some(read) = reads.pending.front()
             && read.index <= applied
             && self.membership.has_quorum(|voter| {
                 voter.id == self.id || reads.has_confirmed(voter.id, read.round)
@@ -158,7 +165,10 @@ impl Replica {
                 out.fail(ticket, error);
                 continue;
             }
-            match self.state.read(query, env.view) {
+            let read = self.state.read(query, env.view);
+            bytes += read.copied_bytes();
+            reads.cut_short = bytes >= BYTES_PER_VISIT;
+            match read {
                 Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
                 Read::Deferred(lookup) => out.lookups.push((ticket, lookup)),
             }

@@ -121,6 +121,7 @@ impl Buffer {
         overlay.pages.extend(self.full.iter().cloned());
         let extract = self.open.extract(range);
         if extract.len() > 0 {
+            overlay.copied_bytes += extract.len();
             overlay.pages.push(Arc::new(extract));
         }
     }

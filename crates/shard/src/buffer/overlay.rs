@@ -15,12 +15,13 @@ use crate::{Direction, EngineError, View, Visitor};
 pub(crate) struct Overlay {
     /// Oldest first. The base may hold some of the oldest already.
     pub(super) pages: Vec<Arc<Page>>,
+    pub(super) copied_bytes: usize,
     base: Arc<dyn View>,
 }
 
 impl Overlay {
     pub fn new(base: Arc<dyn View>) -> Overlay {
-        Overlay { pages: Vec::new(), base }
+        Overlay { pages: Vec::new(), copied_bytes: 0, base }
     }
 
     pub fn into_view(self) -> Arc<dyn View> {
@@ -63,6 +64,10 @@ impl View for Overlay {
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.base.approximate_bytes(range)
+    }
+
+    fn copied_bytes(&self) -> usize {
+        self.copied_bytes
     }
 }
 

@@ -39,6 +39,11 @@ pub trait View: Send + Sync + Debug {
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
 
+    /// The memory that it shares with no other view.
+    fn copied_bytes(&self) -> usize {
+        0
+    }
+
     /// Offers what a read found to the engine's cache, if it has one. The `row` of an item is what
     /// is stored, or empty if nothing is. That of a log is its tail.
     fn remember(&self, _key: &[u8], _row: &[u8]) {}
