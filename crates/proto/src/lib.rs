@@ -3,6 +3,7 @@
 //! Converting a request into one of our own types validates it: what comes out is within the
 //! published limits.
 
+mod codec;
 mod error;
 pub mod latency;
 pub mod metadata;
