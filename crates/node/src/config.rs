@@ -161,6 +161,11 @@ impl Config {
         self.memory_share(4)
     }
 
+    /// Of messages on their way from or to clients. The largest always fits.
+    pub(crate) fn transit_bytes(&self) -> usize {
+        self.memory_share(8).max(32 << 20)
+    }
+
     /// Of the clients' requests in flight. The largest batch always fits.
     pub(crate) fn request_bytes(&self) -> usize {
         self.memory_share(32).max(8 << 20)

@@ -29,6 +29,7 @@ mod node;
 mod process;
 mod rebirth;
 mod security;
+mod transit;
 mod workers;
 
 pub use config::{Config, ConfigError};

@@ -6,7 +6,10 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
+use futures::TryFutureExt;
 use futures::future::Either;
+use hyper::Request;
+use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -20,6 +23,7 @@ use tonic::transport::server::{Connected, TcpConnectInfo};
 use crate::admission::{Admission, Share};
 use crate::link::{self, Connector, HandshakeError};
 use crate::security::Caller;
+use crate::transit::{self, Allowance, Transit};
 
 /// How long a new connection may take to show what it is.
 pub const OPENING: Duration = Duration::from_secs(10);
@@ -36,6 +40,7 @@ pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
 pub struct Listener {
     pub routes: Routes,
     pub admission: Arc<Admission>,
+    pub transit: Arc<Transit>,
     /// Empty until the host runs. Other nodes are hung up on meanwhile, and dial again.
     pub connector: Arc<OnceLock<Arc<Connector>>>,
     /// Asks clients to finish their calls and go.
@@ -113,13 +118,20 @@ impl Listener {
     ) -> hyper::Result<()> {
         let share = Arc::new(Share::new(self.admission.clone()));
         let routes = TowerToHyperService::new(self.routes.clone());
-        let service = service_fn(move |mut request| {
+        let allowance = Allowance::new(self.transit.clone());
+        let service = service_fn(move |request: Request<Incoming>| {
+            let mut request = request.map(|body| allowance.receive(body));
+            let allowance = transit::is_read(request.uri().path()).then(|| allowance.clone());
             request.extensions_mut().insert(share.clone());
             request.extensions_mut().insert(addresses.clone());
-            match &caller {
+            let response = match &caller {
                 None => Either::Left(routes.call(request)),
                 Some(caller) => Either::Right(caller.grpc(request, &routes)),
-            }
+            };
+            response.map_ok(|response| match allowance {
+                Some(allowance) => allowance.send(response),
+                None => response,
+            })
         });
         let connection = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())

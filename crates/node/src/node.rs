@@ -32,6 +32,7 @@ use crate::link::{Connector, Links, Member};
 use crate::listener::{self, Listener};
 use crate::local::Local;
 use crate::metrics::{Exporter, Metrics};
+use crate::transit::Transit;
 use crate::workers::{Crew, Log, Workers};
 use crate::{Config, clock, http, process, rebirth, security};
 
@@ -144,6 +145,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
     let listener = Listener {
         routes: control.add_services(front::services(front.clone())).prepare(),
         admission: node.admission.clone(),
+        transit: Arc::new(Transit::new(node.config.transit_bytes())),
         connector: node.connector.clone(),
         closing: front.closing.clone(),
         clients: clients.clone(),

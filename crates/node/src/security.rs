@@ -30,6 +30,7 @@ use tonic::service::Routes;
 
 use crate::failure::Failure;
 use crate::listener::OPENING;
+use crate::transit::Arriving;
 
 /// Polling works wherever the files come from, even when a whole directory is swapped.
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
@@ -75,7 +76,7 @@ impl Caller {
     /// Gives the request its pass, or refuses it before its body is read.
     pub fn grpc(
         &self,
-        mut request: Request<Incoming>,
+        mut request: Request<Arriving>,
         routes: &TowerToHyperService<Routes>,
     ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
         let call = self.admit(Need::of_grpc(request.uri().path()), &mut request);

@@ -11,6 +11,7 @@ mod disks;
 mod failures;
 mod founding;
 mod front_end;
+mod greedy;
 mod harness;
 mod local;
 mod membership;

@@ -61,7 +61,7 @@ impl Front {
 
         let here = || self.follow_here(context, shard, wanted.clone());
         let there = |hop| follow_there(hop, wanted.clone());
-        let replies = self.at_leader(context, membership, shard, here, there).await?;
+        let replies = self.at_leader(&self.relay, context, membership, shard, here, there).await?;
         let farewell = futures::stream::iter([Err(status_from_error(GO_ELSEWHERE))]);
         Ok(replies.take_until(self.closing.clone().cancelled_owned()).chain(farewell).boxed())
     }

@@ -53,6 +53,7 @@ impl Front {
     /// Runs `here` or `there`, as the leader turns out to be this node or another.
     pub(super) async fn at_leader<T, Here, There>(
         &self,
+        via: &Forwarder,
         context: &Context,
         Membership { node: us, map, .. }: &Membership,
         shard: ShardId,
@@ -71,7 +72,7 @@ impl Front {
         loop {
             let attempt = match search.node {
                 node if node == *us => here().await,
-                node => self.forward(node, map, context.deadline, &there).await,
+                node => self.forward(via, node, map, context.deadline, &there).await,
             };
             let error = match attempt {
                 Ok(reply) => return Ok(reply),
@@ -90,13 +91,13 @@ impl Front {
 
     async fn forward<T, There: Future<Output = Result<T, Status>>>(
         &self,
+        via: &Forwarder,
         node: NodeId,
         map: &ClusterMap,
         deadline: Moment,
         there: &impl Fn(Hop) -> There,
     ) -> Result<T, Error> {
-        let connecting =
-            timeout(clock::until(deadline).min(PATIENCE), self.forwarder.connect(node, map));
+        let connecting = timeout(clock::until(deadline).min(PATIENCE), via.connect(node, map));
         // Without a connection nothing was sent, so nothing was applied.
         let client = connecting.await.ok().flatten().ok_or(Error::NoQuorum)?;
         self.metrics.forwarded.inc();
@@ -105,7 +106,7 @@ impl Front {
             timeout(clock::until(deadline), there(hop)).await.or(Err(Error::Interrupted))?;
         reply.map_err(|status| {
             error_from_status(&status).unwrap_or_else(|| {
-                self.forwarder.channels.lock().remove(&node);
+                via.channels.lock().remove(&node);
                 Error::Interrupted
             })
         })
@@ -188,6 +189,9 @@ impl Forwarder {
         let dial = || async {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?
                 .connect_timeout(PATIENCE)
+                // Room for every stream's window, so that a follower that stops reading holds up no other.
+                .initial_stream_window_size(256 << 10)
+                .initial_connection_window_size(i32::MAX as u32)
                 .http2_keep_alive_interval(PATIENCE / 4)
                 .keep_alive_timeout(PATIENCE);
             self.dialer.connect(endpoint).await

@@ -41,6 +41,8 @@ pub struct Front {
     membership: watch::Receiver<Option<Membership>>,
     metrics: Arc<Metrics>,
     forwarder: Forwarder,
+    /// For followers, which would otherwise use up the streams of the other connection.
+    relay: Forwarder,
     tails: Arc<Tails>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
@@ -70,7 +72,8 @@ impl Front {
             membership: control.membership(),
             control,
             metrics,
-            forwarder: Forwarder::new(dialer),
+            forwarder: Forwarder::new(dialer.clone()),
+            relay: Forwarder::new(dialer),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
         }

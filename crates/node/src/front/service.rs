@@ -32,7 +32,8 @@ pub fn services(front: Arc<Front>) -> Routes {
     let backup = BackupServer::new(BackupService::new(front.clone()));
     Routes::new(StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES))
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        .add_service(health)
+        // Anyone at all may call it.
+        .add_service(health.max_decoding_message_size(1 << 10))
         .add_service(reflection().build_v1().expect("the descriptors were built with us"))
         .add_service(reflection().build_v1alpha().expect("the descriptors were built with us"))
 }
@@ -47,6 +48,7 @@ async fn tend(front: Arc<Front>, health: HealthReporter) {
             health.set_service_status(StoreServer::<StoreService>::NAME, status).await;
         }
         front.forwarder.close_idle();
+        front.relay.close_idle();
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
 }

@@ -25,7 +25,7 @@ impl Front {
         let here = || self.call_host(context, call_for(0, request.clone(), shard_count));
         let there = |hop| self.call_peer(hop, &context.share, request.clone());
         let shard = ShardId::of(request.partition(), shard_count);
-        match self.at_leader(context, membership, shard, here, there).await {
+        match self.at_leader(&self.forwarder, context, membership, shard, here, there).await {
             Err(Error::Interrupted) if matches!(request, Request::Read(_)) => {
                 Err(Error::DeadlinePassed)
             }

@@ -288,6 +288,13 @@ impl Cluster {
         response
     }
 
+    pub fn peak_memory_bytes(&self, node: usize) -> u64 {
+        let pid = self.processes[node].as_ref().expect("the node was started").id();
+        let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
+    }
+
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
         let page = self.http_get(node, "/metrics").await;
         let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));

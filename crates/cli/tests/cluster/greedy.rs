@@ -1,0 +1,177 @@
+//! A client that asks for much with little, or never finishes, cannot take a node's memory.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::{self, call};
+use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
+use flotilla_types::Error;
+use flotilla_types::limits::VALUE_BYTES;
+use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tonic::transport::{Channel, Endpoint};
+
+use crate::harness::Cluster;
+
+const MEMORY: &str = "memory = '512 MiB'";
+/// Each attack here once took far more.
+const MEMORY_BYTES: u64 = 512 << 20;
+const GREED: usize = 2000;
+
+/// A cluster with one large value, and the node that serves it.
+async fn victim() -> (Cluster, usize) {
+    let cluster = Cluster::with_config(MEMORY).await;
+    cluster.client().await.put("lobby", "large", vec![7; VALUE_BYTES]).await.unwrap();
+    let leader = cluster.leader_of("lobby").await;
+    (cluster, leader)
+}
+
+async fn assert_unharmed(cluster: &Cluster, node: usize) {
+    let peak = cluster.peak_memory_bytes(node);
+    assert!(peak < MEMORY_BYTES, "the node took {} MiB", peak >> 20);
+    cluster.client().await.put("lobby", "topic", "boats").await.unwrap();
+}
+
+fn endpoint(cluster: &Cluster, node: usize) -> Endpoint {
+    Endpoint::from_shared(format!("http://{}", cluster.addr(node))).unwrap()
+}
+
+async fn stub(endpoint: Endpoint) -> StoreClient<Channel> {
+    StoreClient::new(endpoint.connect().await.unwrap())
+}
+
+fn get() -> v1::GetRequest {
+    v1::GetRequest { partition: "lobby".into(), key: "large".into() }
+}
+
+/// The lists of a `StreamRequest` and a `BatchRequest`, whose members take two bytes each.
+#[derive(Clone, prost::Message)]
+struct Hollow {
+    #[prost(message, repeated, tag = 2)]
+    calls: Vec<()>,
+    #[prost(message, repeated, tag = 4)]
+    mutations: Vec<()>,
+}
+
+#[tokio::test]
+async fn millions_of_empty_calls_are_refused_before_they_are_decoded() {
+    let (cluster, node) = victim().await;
+    let most = vec![(); MAX_MESSAGE_BYTES / 2];
+    for (path, hollow) in [
+        ("/flotilla.v1.Store/Stream", Hollow { calls: most.clone(), mutations: Vec::new() }),
+        ("/flotilla.v1.Store/Batch", Hollow { calls: Vec::new(), mutations: most.clone() }),
+    ] {
+        let mut grpc = tonic::client::Grpc::new(endpoint(&cluster, node).connect().await.unwrap());
+        grpc.ready().await.unwrap();
+        let codec = tonic_prost::ProstCodec::<Hollow, ()>::default();
+        let refusal = grpc.unary(tonic::Request::new(hollow), path.parse().unwrap(), codec).await;
+        assert_eq!(refusal.unwrap_err().code(), tonic::Code::InvalidArgument);
+    }
+    assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test]
+async fn one_small_message_cannot_ask_for_gigabytes_at_once() {
+    let (cluster, node) = victim().await;
+    let scan = v1::ScanRequest { partition: "lobby".into(), limit: 1, ..Default::default() };
+    for request in [call::Request::Get(get()), call::Request::Scan(scan)] {
+        let calls = vec![v1::Call { tag: 0, request: Some(request) }; GREED];
+        let message = futures::stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
+        let mut stub = stub(endpoint(&cluster, node)).await;
+        let mut messages = stub.stream(message).await.unwrap().into_inner();
+        let mut replies = 0;
+        while let Some(message) = messages.message().await.unwrap() {
+            replies += message.replies.len();
+        }
+        assert_eq!(replies, GREED);
+    }
+    assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test]
+async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
+    let (cluster, node) = victim().await;
+    cluster.client().await.append("lobby", "messages", vec![7; VALUE_BYTES]).await.unwrap();
+    let deaf = endpoint(&cluster, node).initial_stream_window_size(1024);
+    let deaf = stub(deaf.initial_connection_window_size(1 << 30)).await;
+    let follow = v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from: 0 };
+    let followers = (0..GREED).map(|_| async { deaf.clone().follow(follow.clone()).await });
+    let mut followers = join_all(followers).await;
+
+    // Each has been sent the first bytes of its record, or turned away.
+    let last = followers.last_mut().unwrap().as_mut().unwrap().get_mut();
+    if let Err(status) = last.message().await {
+        assert_eq!(error_from_status(&status), Some(Error::Overloaded));
+    }
+    assert_unharmed(&cluster, node).await;
+    let value = cluster.client().await.get("lobby", "large").await.unwrap().unwrap().value;
+    assert_eq!(value.len(), VALUE_BYTES);
+}
+
+/// An HTTP/2 frame.
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+/// Returns once the node has read the `frames`.
+async fn deliver(socket: &mut TcpStream, frames: &[u8]) {
+    const PING: u8 = 6;
+    socket.write_all(&[frames, &frame(PING, 0, 0, b"the end.")].concat()).await.unwrap();
+    let mut heard = Vec::new();
+    while !heard.windows(8).any(|window| window == b"the end.") {
+        assert!(socket.read_buf(&mut heard).await.unwrap() > 0, "the node hung up");
+    }
+}
+
+#[tokio::test]
+async fn messages_that_a_client_never_finishes_do_not_pile_up() {
+    const DATA: u8 = 0;
+    const HEADERS: u8 = 1;
+    const SETTINGS: u8 = 4;
+    const PIECE: usize = 16 << 10;
+    let (cluster, node) = victim().await;
+    let path = b"/flotilla.v1.Store/Put";
+    let headers = [&[0x83, 0x86, 0x04, path.len() as u8][..], path].concat();
+    let prefix = [&[0][..], &(VALUE_BYTES as u32).to_be_bytes()].concat();
+
+    // Just under a megabyte, which fits the window of a new connection, on each of many.
+    let opening = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])].concat();
+    let mut call = [frame(SETTINGS, 1, 0, &[]), frame(HEADERS, 4, 1, &headers)].concat();
+    call.extend(frame(DATA, 0, 1, &prefix));
+    call.extend(frame(DATA, 0, 1, &[0; PIECE]).repeat(VALUE_BYTES / PIECE - 1));
+    let mut sockets = Vec::new();
+    for _ in 0..800 {
+        let mut socket = TcpStream::connect(cluster.addr(node)).await.unwrap();
+        socket.set_nodelay(true).unwrap();
+        deliver(&mut socket, &opening).await;
+        deliver(&mut socket, &call).await;
+        sockets.push(socket);
+    }
+    assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test]
+async fn relayed_followers_that_stop_reading_hold_up_no_other_call() {
+    let (cluster, leader) = victim().await;
+    let relay = endpoint(&cluster, (leader + 1) % 3);
+    let follow = v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from: 0 };
+    let mut asleep = Vec::new();
+    for _ in 0..6 {
+        let mut stub = stub(relay.clone().initial_stream_window_size(16)).await;
+        asleep.push(stub.follow(follow.clone()).await.unwrap());
+    }
+
+    let mut stub = stub(relay).await;
+    let mut awake = stub.follow(follow).await.unwrap().into_inner();
+    let (partition, log) = (Bytes::from("lobby"), Bytes::from("messages"));
+    let record = vec![7; 200_000].into();
+    let append = v1::AppendRequest { partition, log, record, ..Default::default() };
+    for _ in 0..40 {
+        stub.append(append.clone()).await.unwrap();
+        let arrival = async { while awake.message().await.unwrap().unwrap().records.is_empty() {} };
+        tokio::time::timeout(Duration::from_secs(30), arrival).await.unwrap();
+    }
+}
