@@ -35,3 +35,9 @@
 | Likewise a logged replica whose commit index lay outside its log, which panicked during recovery | The `recovery` fuzzer | `a_replica_that_starts_with_an_impossible_commit_index_is_damage` |
 | `backup` waited for a paused node again for each shard that it had led, and gave up when it met the node twice for one | By hand, with 4,000 shards | `backup::a_backup_learns_to_avoid_a_paused_node` |
 | A forged chunk with a good checksum could give a shard whose counter was 0 a trim mark of 2. Reads then differed before and after a checkpoint | The `snapshot` fuzzer, after a million runs | `hostile::a_chunk_with_a_trim_mark_beyond_the_next_position_is_refused` |
+| Each write that needed a cold read waited for a fetch of its own, so a burst of increments or guarded puts stalled its shard far beyond 5 s. A story had shown it, and had been given quicker reads. A fetch now reads ahead for 64 writes | Review of a changed test | `regressions::a_burst_of_writes_that_each_need_the_disk_does_not_stall_their_shard`, and `failover::overload_is_refused_and_causes_no_election` with its slow reads back |
+| A record could be trimmed up to 2 s before its maximum age, and the simulator's check had been widened to allow it. Chores now wait out the error in a record's date | Review of a changed test | The simulator's check, without that allowance |
+| A few relayed followers that stopped reading filled the window of the connection between two nodes, and every call forwarded on it hung | Review | `greedy::relayed_followers_that_stop_reading_hold_up_no_other_call` |
+| One 16 MiB message of empty calls took 1.3 GiB to decode | Review | `greedy::millions_of_empty_calls_are_refused_before_they_are_decoded` |
+| 2,000 reads of one large value, in one small message, were all copied in one turn: 2.1 GiB | Review | `greedy::one_small_message_cannot_ask_for_gigabytes_at_once` |
+| Answers that a client did not read, and requests that it did not finish, were outside the memory bound: 2.4 GiB from one connection | Review | `greedy::answers_that_a_client_leaves_unread_do_not_pile_up`, `greedy::messages_that_a_client_never_finishes_do_not_pile_up` |
