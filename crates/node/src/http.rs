@@ -9,9 +9,9 @@ use axum::routing::get;
 use flotilla_control::Control;
 use flotilla_security::Security;
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
 
 use crate::front::Front;
+use crate::listener::Door;
 use crate::local::Local;
 use crate::security;
 
@@ -29,7 +29,7 @@ pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) ->
         .route("/readyz", get(move || readiness(front)))
 }
 
-pub async fn serve(socket: TcpListener, router: Router, security: Option<Arc<Security>>) {
+pub async fn serve(socket: Door, router: Router, security: Option<Arc<Security>>) {
     match security {
         Some(security) => security::serve_http(socket, router, security).await,
         None => _ = axum::serve(socket, router).await,

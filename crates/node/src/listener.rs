@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use axum::serve::Listener as _;
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
 use futures::TryFutureExt;
 use futures::future::Either;
@@ -22,6 +23,7 @@ use tonic::transport::server::{Connected, TcpConnectInfo};
 
 use crate::admission::{Admission, Share};
 use crate::link::{self, Connector, HandshakeError};
+use crate::process;
 use crate::security::Caller;
 use crate::transit::{self, Allowance, Transit};
 
@@ -30,11 +32,39 @@ pub const OPENING: Duration = Duration::from_secs(10);
 /// Room for all of a large cluster's nodes or clients to connect at once.
 const BACKLOG: u32 = 4096;
 
-pub fn bind(address: SocketAddr) -> io::Result<TcpListener> {
+/// A listening socket that never takes the last of the process's files. Without one for its next
+/// checkpoint the node would stop, and connecting needs no credentials.
+pub struct Door(TcpListener);
+
+impl axum::serve::Listener for Door {
+    type Io = TcpStream;
+    type Addr = SocketAddr;
+
+    async fn accept(&mut self) -> (TcpStream, SocketAddr) {
+        loop {
+            match self.0.accept().await {
+                Ok((stream, from)) if process::can_spare(&stream) => return (stream, from),
+                Ok((_, from)) => {
+                    tracing::warn!(%from, "hanging up: too near the limit on open files")
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(Duration::from_millis(200)).await;
+                }
+            }
+        }
+    }
+
+    fn local_addr(&self) -> io::Result<SocketAddr> {
+        self.0.local_addr()
+    }
+}
+
+pub fn bind(address: SocketAddr) -> io::Result<Door> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    socket.listen(BACKLOG).map(Door)
 }
 
 pub struct Listener {
@@ -56,23 +86,15 @@ enum Arrival {
 }
 
 impl Listener {
-    pub async fn run(self, socket: TcpListener) {
+    pub async fn run(self, mut door: Door) {
         let listener = Arc::new(self);
-        while let Some(accepted) = listener.closing.run_until_cancelled(socket.accept()).await {
-            match accepted {
-                Ok((stream, from)) => {
-                    let listener = listener.clone();
-                    tokio::spawn(async move {
-                        if let Err(error) = listener.serve(stream).await {
-                            tracing::debug!(%from, %error, "connection ended");
-                        }
-                    });
+        while let Some((stream, from)) = listener.closing.run_until_cancelled(door.accept()).await {
+            let listener = listener.clone();
+            tokio::spawn(async move {
+                if let Err(error) = listener.serve(stream).await {
+                    tracing::debug!(%from, %error, "connection ended");
                 }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept a connection");
-                    tokio::time::sleep(Duration::from_millis(200)).await;
-                }
-            }
+            });
         }
     }
 

@@ -15,7 +15,6 @@ use flotilla_shard::{Engine, RocksEngine, RocksOptions};
 use flotilla_wal::Wal;
 use flotilla_witness::StampFiles;
 use mio::Poll;
-use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
@@ -180,7 +179,7 @@ fn resolve(text: &str, exposed: bool) -> Result<SocketAddr, Failure> {
     if exposed || address.ip().is_loopback() { Ok(address) } else { Err(Failure::Exposed(address)) }
 }
 
-fn bind(address: SocketAddr) -> Result<TcpListener, Failure> {
+fn bind(address: SocketAddr) -> Result<listener::Door, Failure> {
     listener::bind(address).map_err(|error| Failure::Listen(address.to_string(), error))
 }
 

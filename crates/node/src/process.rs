@@ -69,6 +69,12 @@ pub fn raise_file_limit() {
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 }
 
+/// Whether keeping `file` open leaves a quarter of the limit. Each new file gets the lowest free number.
+pub fn can_spare(file: &impl std::os::fd::AsRawFd) -> bool {
+    let limit = rustix::process::getrlimit(Resource::Nofile).current;
+    limit.is_none_or(|limit| (file.as_raw_fd() as u64) < limit / 4 * 3)
+}
+
 /// The allocator asks for huge pages, which quadruple the memory of a small node. This turns them
 /// off, and returns a task that turns them back on once the node is large enough to gain by them.
 #[cfg(target_os = "linux")]

@@ -12,6 +12,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{Request, Response, StatusCode, header};
 use axum::response::IntoResponse;
+use axum::serve::Listener;
 use bytes::Bytes;
 use flotilla_proto::status_from_error;
 use flotilla_security::{Need, Pass, Peer, Port, Security, SetupError};
@@ -21,15 +22,15 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tonic::Status;
 use tonic::body::Body;
 use tonic::service::Routes;
 
 use crate::failure::Failure;
-use crate::listener::OPENING;
+use crate::listener::{Door, OPENING};
 use crate::transit::Arriving;
 
 /// Polling works wherever the files come from, even when a whole directory is swapped.
@@ -127,14 +128,10 @@ impl hyper::body::Body for Revocable {
 }
 
 /// Serves HTTPS, and on the same port the health checks in plain HTTP.
-pub async fn serve_http(socket: TcpListener, router: Router, security: Arc<Security>) {
+pub async fn serve_http(mut door: Door, router: Router, security: Arc<Security>) {
     loop {
-        match socket.accept().await {
-            Ok((stream, _)) => {
-                tokio::spawn(serve_http_connection(stream, router.clone(), security.clone()));
-            }
-            Err(_) => sleep(Duration::from_millis(200)).await,
-        }
+        let (stream, _) = door.accept().await;
+        tokio::spawn(serve_http_connection(stream, router.clone(), security.clone()));
     }
 }
 

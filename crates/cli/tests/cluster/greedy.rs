@@ -1,4 +1,4 @@
-//! A client that asks for much with little, or never finishes, cannot take a node's memory.
+//! A client that asks for much with little, or never finishes, cannot take a node's memory or files.
 
 use std::time::Duration;
 
@@ -9,11 +9,12 @@ use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::Error;
 use flotilla_types::limits::VALUE_BYTES;
 use futures::future::join_all;
+use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually};
 
 const MEMORY: &str = "memory = '512 MiB'";
 /// Each attack here once took far more.
@@ -173,5 +174,27 @@ async fn relayed_followers_that_stop_reading_hold_up_no_other_call() {
         stub.append(append.clone()).await.unwrap();
         let arrival = async { while awake.message().await.unwrap().unwrap().records.is_empty() {} };
         tokio::time::timeout(Duration::from_secs(30), arrival).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn strangers_connections_leave_a_node_the_files_that_it_needs() {
+    let mut cluster = Cluster::stopped(1, "checkpoint_bytes = '256 KiB'");
+    cluster.secure().await;
+    cluster.restart(0);
+    cluster.run("init --shards 1").await.text();
+    let client = cluster.client().await;
+    client.put("lobby", "topic", "boats").await.unwrap();
+
+    let files = Rlimit { current: Some(400), maximum: Some(400) };
+    prlimit(Some(cluster.pid(0)), Resource::Nofile, files).unwrap();
+    let mut sockets = Vec::new();
+    for addr in [cluster.addr(0), cluster.http(0)].iter().cycle().take(800) {
+        sockets.push(TcpStream::connect(addr).await.unwrap());
+    }
+    // Each of these needs a checkpoint, and so a new file, before long.
+    for _ in 0..30 {
+        let put = async || client.put("lobby", "large", vec![7; 200_000]).await.is_ok();
+        eventually("a write is acknowledged", put).await;
     }
 }

@@ -288,8 +288,12 @@ impl Cluster {
         response
     }
 
+    pub fn pid(&self, node: usize) -> Pid {
+        Pid::from_child(self.processes[node].as_ref().expect("the node was started"))
+    }
+
     pub fn peak_memory_bytes(&self, node: usize) -> u64 {
-        let pid = self.processes[node].as_ref().expect("the node was started").id();
+        let pid = self.pid(node).as_raw_pid();
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
         let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
         line.trim_end_matches("kB").trim().parse::<u64>().unwrap() << 10
