@@ -249,7 +249,9 @@ fn bytes_slipped_into_an_encrypted_link_end_it() {
     pair.expect([&[Heard::Down], &[]]);
     pair.sides[1].dial();
     let mut vandal = pair.sides[1].established.recv().unwrap();
+    // Any sooner, the bytes could arrive with the handshake's last, and end that instead.
+    pair.expect([&[Heard::Up(Life(2))], &[]]);
     let forged = [Bytes::from(vec![7; 1000])];
     vandal.socket.write_all(&[&frame::header(&forged)[..], &forged[0]].concat()).unwrap();
-    pair.expect([&[Heard::Up(Life(2)), Heard::Down], &[]]);
+    pair.expect([&[Heard::Down], &[]]);
 }
