@@ -82,8 +82,9 @@ type StoreClient interface {
 	Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	SetMaxAge(ctx context.Context, in *SetMaxAgeRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteReply, error)
-	// Streams a log's committed records in order, with no gap or repeat, until it fails (as it does
-	// when leadership moves). To resume, call again with `from` one past the last position received.
+	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
+	// node stops, when it finds no leader for 10 s, or, if forwarding is off, when leadership moves.
+	// To resume, call again with `from` one past the last position received.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowReply], error)
 	// The fast path: many calls in each message. Calls in flight together are concurrent, even within
 	// one message, and are answered in any order and grouping. Each gets one reply, unless the stream
@@ -260,8 +261,9 @@ type StoreServer interface {
 	Trim(context.Context, *TrimRequest) (*WriteReply, error)
 	SetMaxAge(context.Context, *SetMaxAgeRequest) (*WriteReply, error)
 	Batch(context.Context, *BatchRequest) (*WriteReply, error)
-	// Streams a log's committed records in order, with no gap or repeat, until it fails (as it does
-	// when leadership moves). To resume, call again with `from` one past the last position received.
+	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
+	// node stops, when it finds no leader for 10 s, or, if forwarding is off, when leadership moves.
+	// To resume, call again with `from` one past the last position received.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[FollowReply]) error
 	// The fast path: many calls in each message. Calls in flight together are concurrent, even within
 	// one message, and are answered in any order and grouping. Each gets one reply, unless the stream

@@ -84,6 +84,29 @@ async fn a_plain_stub_sees_no_failure_when_the_leader_retires_or_dies() {
 }
 
 #[tokio::test]
+async fn a_plain_stub_follows_on_when_the_leader_hands_over_or_dies() {
+    let mut cluster = Cluster::start().await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let mut stub = StoreClient::new(connect(&cluster, leader).await);
+    let mut followers = [follow(&cluster, leader).await, follow(&cluster, other).await];
+    let mut all_hear_a_record = async |followers: &mut [_]| {
+        let position = append(&mut stub, 10).await;
+        for follower in followers {
+            assert_eq!(next_positions(follower, 1).await, [position]);
+        }
+    };
+    all_hear_a_record(&mut followers).await;
+
+    cluster.drain(leader).await;
+    eventually("it has handed over", async || cluster.leader_of("lobby").await != leader).await;
+    all_hear_a_record(&mut followers).await;
+
+    let successor = cluster.leader_of("lobby").await;
+    cluster.kill([successor]);
+    all_hear_a_record(&mut followers[..1]).await;
+}
+
+#[tokio::test]
 async fn a_follower_that_stops_reading_delays_nobody_and_misses_nothing() {
     let cluster = Cluster::start().await;
     let (leader, other) = leader_and_other(&cluster).await;

@@ -2,8 +2,6 @@
 
 use std::os::unix::fs::FileExt;
 
-use flotilla_proto::v1::change_nodes_request::Action;
-
 use crate::harness::{Cluster, Load, append, eventually, read_all, run};
 
 const CAP_BYTES: u64 = 4 << 20;
@@ -22,12 +20,7 @@ async fn churn(cluster: &Cluster, load: &Load, node: usize, bytes: u64) {
 
 /// Makes node 2 lead every shard, so that all answers come from its own replicas.
 async fn leave_node_2_in_charge(cluster: &mut Cluster) {
-    let (admin, drained) = (cluster.admin(), [cluster.id(0).await]);
-    // It is refused until the directory, which `status` does not count as a shard, has caught up too.
-    eventually("node 0 is drained", async || {
-        admin.change_nodes(Action::Drain, &drained).await.is_ok()
-    })
-    .await;
+    cluster.drain(0).await;
     cluster.kill([1]);
     eventually("node 2 leads every replica that it has", async || {
         cluster.metric(2, "flotilla_leaders").await == cluster.metric(2, "flotilla_replicas").await

@@ -3,6 +3,7 @@
 //! The follower first joins the log's tail, and then reads the shard up to the present. A record
 //! was applied either before the last of those reads, which then returned it, or after the watch
 //! began, and so reached the tail. A follower is only advanced when its client has room for more.
+//! Unless the client finds leaders for itself, a stream moves with its shard's leadership.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +26,8 @@ use crate::host::Call;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
-const OVERLOAD_PAUSE: Duration = Duration::from_millis(50);
+/// Before asking again, after overload or the loss of a leader.
+const PAUSE: Duration = Duration::from_millis(50);
 /// Small enough to count as a short read, and to keep little for a client that stops reading.
 const PAGE_RECORDS: u32 = 100;
 /// Ends a stream, and has the client look for the leader.
@@ -44,6 +46,14 @@ struct Follower {
     behind: bool,
 }
 
+/// Passes on what one leader sends, and then takes up with the next where that one left off.
+struct Resuming {
+    front: Arc<Front>,
+    context: Context,
+    wanted: v1::FollowRequest,
+    replies: Replies,
+}
+
 impl Front {
     pub(super) async fn follow(
         self: &Arc<Self>,
@@ -56,14 +66,30 @@ impl Front {
         // The names are kept for long, and would otherwise pin the buffer that they arrived in.
         let [partition, log] =
             [&request.partition, &request.log].map(|name| Bytes::copy_from_slice(name));
-        let shard = ShardId::of(&partition, membership.map.shard_count());
         let wanted = v1::FollowRequest { partition, log, ..request };
 
-        let here = || self.follow_here(context, shard, wanted.clone());
-        let there = |hop| follow_there(hop, wanted.clone());
-        let replies = self.at_leader(&self.relay, context, membership, shard, here, there).await?;
+        let mut replies = self.follow_leader(context, membership, &wanted).await?;
+        if context.may_forward {
+            let state = Resuming { front: self.clone(), context: context.clone(), wanted, replies };
+            replies = futures::stream::try_unfold(state, |mut state| async {
+                Ok(Some((state.next_reply().await?, state)))
+            })
+            .boxed();
+        }
         let farewell = futures::stream::iter([Err(status_from_error(GO_ELSEWHERE))]);
         Ok(replies.take_until(self.closing.clone().cancelled_owned()).chain(farewell).boxed())
+    }
+
+    async fn follow_leader(
+        self: &Arc<Self>,
+        context: &Context,
+        membership: &Membership,
+        wanted: &v1::FollowRequest,
+    ) -> Result<Replies, Error> {
+        let shard = ShardId::of(&wanted.partition, membership.map.shard_count());
+        let here = || self.follow_here(context, shard, wanted.clone());
+        let there = |hop| follow_there(hop, wanted.clone());
+        self.at_leader(&self.relay, context, membership, shard, here, there).await
     }
 
     async fn follow_here(
@@ -101,6 +127,39 @@ fn next_page(wanted: &v1::FollowRequest) -> Query {
     Query::Read { partition, log, range: LogRange::From(from), limit: PAGE_RECORDS }
 }
 
+fn advance(wanted: &mut v1::FollowRequest, sent: &v1::FollowReply) {
+    let past_last = sent.records.last().map_or(0, |record| record.position + 1);
+    wanted.from = wanted.from.max(sent.trimmed_before).max(past_last);
+}
+
+impl Resuming {
+    async fn next_reply(&mut self) -> Result<v1::FollowReply, Status> {
+        use Error::{Interrupted, NoQuorum, NotLeader};
+        loop {
+            match self.replies.try_next().await {
+                Ok(Some(reply)) => {
+                    advance(&mut self.wanted, &reply);
+                    return Ok(reply);
+                }
+                Ok(None) => {}
+                Err(status) => match error_from_status(&status) {
+                    Some(NotLeader { .. } | NoQuorum | Interrupted) => {}
+                    _ => return Err(status),
+                },
+            }
+            self.resume().await.map_err(status_from_error)?;
+        }
+    }
+
+    async fn resume(&mut self) -> Result<(), Error> {
+        sleep(PAUSE).await;
+        self.context.deadline = clock::moment() + DEFAULT_TIMEOUT;
+        let membership = self.front.membership()?;
+        self.replies = self.front.follow_leader(&self.context, &membership, &self.wanted).await?;
+        Ok(())
+    }
+}
+
 impl Follower {
     async fn next_reply(&mut self) -> Result<v1::FollowReply, Error> {
         if !self.behind {
@@ -111,7 +170,7 @@ impl Follower {
         }
         let page = match self.read_page().await {
             Err(Error::Overloaded) => {
-                sleep(OVERLOAD_PAUSE).await;
+                sleep(PAUSE).await;
                 return Ok(v1::FollowReply::default());
             }
             page => page?,
@@ -150,9 +209,9 @@ impl Follower {
     }
 
     fn send(&mut self, records: Vec<Record>, trimmed_before: Option<u64>) -> v1::FollowReply {
-        let trimmed_before = trimmed_before.unwrap_or(0);
-        let past_last = records.last().map_or(0, |record| record.position + 1);
-        self.wanted.from = self.wanted.from.max(trimmed_before).max(past_last);
-        v1::FollowReply { records: records.into_iter().map(Into::into).collect(), trimmed_before }
+        let records = records.into_iter().map(Into::into).collect();
+        let reply = v1::FollowReply { records, trimmed_before: trimmed_before.unwrap_or(0) };
+        advance(&mut self.wanted, &reply);
+        reply
     }
 }

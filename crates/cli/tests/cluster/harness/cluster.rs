@@ -9,6 +9,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use flotilla_client::{Client, Dialer, Options};
 use flotilla_control::Admin;
 use flotilla_proto::v1::ClusterStatus;
+use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::NodeId;
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
@@ -263,6 +264,13 @@ impl Cluster {
                 && status.under_replicated == 0
         })
         .await;
+    }
+
+    /// It is refused until the directory, which `status` does not count as a shard, has caught up too.
+    pub async fn drain(&self, node: usize) {
+        let (admin, drained) = (self.admin(), [self.id(node).await]);
+        let accepted = async || admin.change_nodes(Action::Drain, &drained).await.is_ok();
+        eventually("the node is drained", accepted).await;
     }
 
     pub async fn id(&self, node: usize) -> NodeId {
