@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use flotilla_client::{Options, Routes};
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call, reply};
 use flotilla_proto::{error_from_status, metadata};
@@ -23,9 +24,14 @@ async fn connect(cluster: &Cluster, node: usize) -> Channel {
     endpoint.connect().await.unwrap()
 }
 
-/// The leader of the room `lobby`, and a node that does not lead it.
+/// The leader of the room `lobby`, and a node that does not lead it. Any leader but the preferred
+/// one is about to hand over, so this waits for that one.
 async fn leader_and_other(cluster: &Cluster) -> (usize, usize) {
-    let leader = cluster.leader_of("lobby").await;
+    let routes = Routes::discover(&cluster.addrs(), &Options::default()).await.unwrap();
+    let home = routes.addr(routes.replicas(routes.shard_of(b"lobby"))[0]).unwrap();
+    let leader = cluster.nodes().find(|&node| cluster.addr(node) == home).unwrap();
+    eventually("the room's leader is home", async || cluster.leader_of("lobby").await == leader)
+        .await;
     (leader, (leader + 1) % 3)
 }
 
