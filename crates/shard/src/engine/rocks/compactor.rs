@@ -1,6 +1,6 @@
 //! Carries out the merges that [`tiers`](super::tiers) plans, in place of RocksDB's own compaction.
 //!
-//! Each merge has a thread of its own at the lowest CPU priority, so an idle engine has none.
+//! Each merge has a thread of its own at a low CPU priority, so an idle engine has none.
 //! RocksDB checks and completes every request, so a stale plan costs a retry and never data.
 
 use std::collections::BTreeMap;
@@ -22,6 +22,9 @@ use crate::EngineError;
 use crate::keys::Key;
 
 const FREE_DISK_SHARE: u64 = 3;
+/// Leaves a merge a tenth of a contested core, so that it gets on, and lets go of RocksDB's locks.
+#[cfg(target_os = "linux")]
+const NICENESS: i32 = 10;
 
 pub(super) struct Compactor {
     db: Arc<DB>,
@@ -208,8 +211,5 @@ impl Compactor {
 /// Elsewhere, a priority belongs to the whole process.
 pub(super) fn lower_priority() {
     #[cfg(target_os = "linux")]
-    let _ = rustix::process::setpriority_process(
-        Some(rustix::thread::gettid()),
-        super::options::trial("NICE", 19) as i32,
-    );
+    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
 }

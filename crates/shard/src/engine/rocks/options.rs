@@ -27,7 +27,7 @@ pub struct RocksOptions {
     /// Bounds the memory for rows and blocks together. It fills only as they are read.
     pub cache_bytes: usize,
     /// How many long merges may run at once, and how many threads each may split into. They exist
-    /// only while merging, at the lowest CPU priority.
+    /// only while merging, at a low CPU priority.
     pub background_threads: usize,
     /// How long writes must have been few before garbage is compacted away for its own sake.
     pub reclaim_after: Duration,
@@ -49,11 +49,6 @@ impl RocksOptions {
     pub(super) fn row_cache_bytes(&self) -> usize {
         self.cache_bytes / 3 * 2
     }
-}
-
-/// On trial: a setting that the environment may override.
-pub(super) fn trial(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(usual, |value| value.parse().expect("a number"))
 }
 
 pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Options, EngineError> {
@@ -126,7 +121,7 @@ fn for_files(tables: BlockBasedOptions) -> Options {
 
 fn tables() -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_size(trial("BLOCK", 4) << 10);
+    tables.set_block_size(8 << 10);
     // Filters hold groups, not keys: one entry for an item, and one for all of a log's records.
     tables.set_bloom_filter(10.0, false);
     tables.set_whole_key_filtering(false);
@@ -141,7 +136,7 @@ fn merged_tables(cache_bytes: usize) -> BlockBasedOptions {
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     tables.set_partition_filters(true);
-    tables.set_metadata_block_size(trial("META", 16) << 10);
+    tables.set_metadata_block_size(16 << 10);
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_unpartitioned_pinning_tier(BlockBasedPinningTier::All);
     tables
