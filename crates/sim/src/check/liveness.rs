@@ -8,6 +8,7 @@ use flotilla_types::{NodeId, ShardId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
+use crate::network::Quality;
 use crate::sim::Sim;
 use crate::trace::trace;
 
@@ -32,12 +33,17 @@ impl Sim {
                 self.map.shards().filter(|shard| self.has_majority(*shard)).collect();
             let mut waiting: BTreeMap<_, _> =
                 promised.iter().map(|shard| (*shard, self.new_append(*shard, "probe"))).collect();
-            // The probe itself takes a few round trips, which on a bad network is seconds.
-            let delay = self.network.degraded.values().map(|quality| quality.live_delay).max();
-            let limit = (since + PROMISE - self.now()).max(PROMISE - FIRST_PROBE);
-            let limit = limit.max(8 * delay.unwrap_or_default());
-            self.run_until(ms(100), limit, |sim| {
-                waiting.retain(|_, probe| !sim.is_acknowledged(*probe));
+            let began = self.now();
+            let limit = (since + PROMISE - began).max(PROMISE - FIRST_PROBE);
+            // A probe takes a few round trips, which through a distant leader is seconds.
+            let delays = promised.iter().map(|&shard| {
+                (shard, self.leader_links(shard).map(|it| it.live_delay).max().unwrap_or_default())
+            });
+            let limits: BTreeMap<_, _> =
+                delays.map(|(shard, delay)| (shard, limit.max(8 * delay))).collect();
+            self.run_until(ms(100), limits.values().copied().fold(limit, Duration::max), |sim| {
+                let is_late = |shard: &ShardId| sim.now() - began >= limits[shard] + ms(100);
+                waiting.retain(|shard, probe| is_late(shard) || !sim.is_acknowledged(*probe));
                 for (&shard, &probe) in &waiting {
                     if let Some(leader) = sim.leader(shard) {
                         sim.send_to(leader, probe);
@@ -122,8 +128,13 @@ impl Sim {
     /// A node that loses frames at random has neither failed nor is it connected. While it leads, or
     /// is about to again, how long a write takes is a matter of luck.
     fn has_lossy_leader(&self, shard: ShardId) -> bool {
-        let mut leaders = self.leader(shard).into_iter().chain([self.map.replicas(shard)[0]]);
-        leaders.any(|node| self.network.degraded.get(&node).is_some_and(|it| it.loss > SLIGHT_LOSS))
+        self.leader_links(shard).any(|quality| quality.loss > SLIGHT_LOSS)
+    }
+
+    /// The bad networks of the node that leads `shard`, and of the one that is preferred to.
+    fn leader_links(&self, shard: ShardId) -> impl Iterator<Item = &Quality> {
+        let leaders = self.leader(shard).into_iter().chain([self.map.replicas(shard)[0]]);
+        leaders.filter_map(|node| self.network.degraded.get(&node))
     }
 
     /// Runs until every shard is on the nodes that the map names, caught up, and led by the first of them.
