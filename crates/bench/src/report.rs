@@ -75,6 +75,9 @@ pub struct Figures {
     pub longest_stall_ms: f64,
     /// Unless that write failed.
     pub longest_stall_shard: Option<u32>,
+    /// Unlike percentiles, these can be added to another generator's.
+    pub writes_by_ms: BTreeMap<u64, u64>,
+    pub reads_by_ms: BTreeMap<u64, u64>,
 }
 
 impl Figures {
@@ -92,6 +95,8 @@ impl Figures {
             errors,
             longest_stall_ms: stall.0.as_micros() as f64 / 1e3,
             longest_stall_shard: stall.1,
+            writes_by_ms: writes.latencies.by_ms(),
+            reads_by_ms: reads.latencies.by_ms(),
         }
     }
 
@@ -275,6 +280,7 @@ mod tests {
             report(|planned| Some(if slow.contains(&planned) { SECOND } else { SECOND / 1000 }));
         assert!(report.total.write_p99_ms < TARGET_P99_MS && !report.holds);
         assert_eq!(report.total.longest_stall_ms, 1000.0);
+        assert_eq!(report.total.writes_by_ms.into_values().collect::<Vec<_>>(), [2980, 20]);
     }
 
     #[test]

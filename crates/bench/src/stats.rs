@@ -28,6 +28,17 @@ impl Latencies {
         self.0.value_at_quantile(quantile) as f64 / 1e3
     }
 
+    /// How many fall in each millisecond, by its end. From 100 ms on, in each hundred.
+    pub fn by_ms(&self) -> BTreeMap<u64, u64> {
+        let mut counts = BTreeMap::new();
+        for step in self.0.iter_recorded() {
+            let ms = step.value_iterated_to().div_ceil(1000);
+            let end = if ms > 100 { ms.next_multiple_of(100) } else { ms };
+            *counts.entry(end).or_default() += u64::from(step.count_at_value());
+        }
+        counts
+    }
+
     fn record(&mut self, latency: Duration) {
         self.0.record(latency.as_micros() as u64).expect("the histogram grows");
     }
