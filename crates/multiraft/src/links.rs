@@ -18,6 +18,8 @@ use crate::health::Health;
 const RESYNC_GAP: Duration = Duration::from_millis(250);
 /// Of messages that wait for a hung disk. More are dropped, and repaired by a resync.
 const MAX_HELD_BYTES: usize = 16 << 20;
+/// A frame this large gains nothing by waiting for more.
+const FULL_FRAME_BYTES: usize = 48 << 10;
 
 #[derive(Default)]
 pub struct Link {
@@ -30,6 +32,8 @@ pub struct Link {
     held_bytes: usize,
     sent: u64,
     sent_at: Moment,
+    /// News waits until then, so that more can share its frame.
+    rests_until: Moment,
     /// What the last frame said. A change is news, and goes at once.
     told: Option<(bool, Health)>,
     received: u64,
@@ -99,6 +103,15 @@ impl Link {
             || self.told != Some((hears_you, health))
     }
 
+    /// When the sections that wait for the link to end its rest may go.
+    pub fn frame_due(&self) -> Moment {
+        if self.outgoing.is_empty() { Moment::NEVER } else { self.rests_until }
+    }
+
+    pub fn rest_until(&mut self, moment: Moment) {
+        self.rests_until = moment;
+    }
+
     /// Makes a frame if there is anything to say, or nothing was said since `quiet_since`.
     pub fn take_frame(
         &mut self,
@@ -110,6 +123,9 @@ impl Link {
         let telling = Some((hears_you, beat.health));
         let has_news = self.has_news(hears_you, beat.health);
         if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
+            return None;
+        }
+        if now < self.rests_until && (1..FULL_FRAME_BYTES).contains(&self.outgoing.len()) {
             return None;
         }
         let mut sections = std::mem::take(&mut self.outgoing);

@@ -241,7 +241,7 @@ impl Node {
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),
-            pacer: Pacer::new(self.config.batch_delay),
+            pacer: Pacer::new(self.config.batch_delay, process::cores()),
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
             chronicle: Chronicle::default(),

@@ -58,6 +58,7 @@ pub struct Host {
     shed_permit: AtomicBool,
     next_shed_at: Moment,
     scrubbed_until: WallTime,
+    frame_gap: Duration,
     next_beat_at: Moment,
     next_suspicion_at: Moment,
     /// The node's own share. Lanes count the rest.
@@ -152,6 +153,7 @@ impl Host {
             shed_permit: AtomicBool::new(false),
             next_shed_at: now.moment,
             scrubbed_until: now.wall,
+            frame_gap: Duration::ZERO,
             next_beat_at: now.moment,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),
@@ -192,10 +194,18 @@ impl Host {
         }
     }
 
+    /// Sets the least time between two small frames to one peer.
+    pub fn space_frames(&mut self, gap: Duration) {
+        self.frame_gap = gap;
+    }
+
     /// When to take a turn even if no input has come. In the past if work is left over.
     pub fn next_turn(&self) -> Moment {
         let lanes = self.lanes.iter().map(Lane::wake_at);
-        let sessions = self.sessions.values().map(|it| it.link.resync_due().min(it.feed.wake_at()));
+        let sessions = self
+            .sessions
+            .values()
+            .map(|it| it.link.resync_due().min(it.link.frame_due()).min(it.feed.wake_at()));
         let own = [
             self.next_beat_at,
             self.next_suspicion_at,

@@ -133,6 +133,7 @@ impl Host {
                 parts.insert(0, stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone());
                 out.frames.push(Frame { peer, channel: Channel::Live, parts, can_wait });
                 self.counters.frames_sent += 1;
+                session.link.rest_until(now.moment + self.frame_gap);
             }
         }
     }

@@ -82,6 +82,11 @@ impl Callers {
         entry.replies.push((ticket.tag, reply));
     }
 
+    /// Whether `deliver` has anything to do.
+    pub fn are_owed(&self) -> bool {
+        !self.touched.is_empty()
+    }
+
     pub fn deliver(&mut self, latencies: &Latencies) {
         let now = Instant::now();
         for number in self.touched.drain(..) {

@@ -52,12 +52,13 @@ pub struct HostThread {
 impl HostThread {
     pub fn run(mut self) -> ! {
         let mut events = Events::with_capacity(256);
-        let (mut callers, mut messages, mut out) = Default::default();
-        let mut last_chores = Instant::now();
+        let (mut callers, mut messages, mut out): (Callers, _, _) = Default::default();
+        let (mut last_chores, mut next_replies) = (Instant::now(), Instant::now());
         self.follow_neighbours();
         self.handle.publish(Status::of(&self.host));
         loop {
-            self.wait(&mut events, last_chores + 2 * CHORE_INTERVAL);
+            let chores_due = last_chores + 2 * CHORE_INTERVAL;
+            self.wait(&mut events, if callers.are_owed() { next_replies } else { chores_due });
             let (began, now) = (Instant::now(), clock::now());
 
             self.hear_node_and_peers(began, now, &mut messages, &mut callers);
@@ -66,15 +67,20 @@ impl HostThread {
                 last_chores = began;
             }
             self.hear_clients(now, &mut callers);
-            let gap = self.pacer.gap(self.admission.in_flight().requests);
+            let gaps = self.pacer.gaps(self.admission.in_flight().requests);
 
+            self.host.space_frames(gaps.frame);
             self.host.turn(now, &self.crew, &mut out);
             self.carry_out(began, &mut out, &mut callers);
+            if callers.are_owed() && began >= next_replies {
+                callers.deliver(&self.handle.latencies);
+                next_replies = began + gaps.replies;
+            }
 
             let took = began.elapsed();
             self.metrics.turn_seconds.observe(took.as_secs_f64());
             // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
-            std::thread::sleep(gap.saturating_sub(took));
+            std::thread::sleep(gaps.turn.saturating_sub(took));
         }
     }
 
@@ -148,7 +154,6 @@ impl HostThread {
         self.metrics.frames_dropped.inc_by(dropped);
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
-        callers.deliver(&self.handle.latencies);
 
         let is_scan = |(ticket, _): &mut (_, _)| callers::cost_of(*ticket) >= mailbox::SCAN_COST;
         self.workers.scan(out.lookups.extract_if(.., is_scan));
