@@ -42,3 +42,4 @@
 | 2,000 reads of one large value, in one small message, were all copied in one turn: 2.1 GiB | Review | `greedy::one_small_message_cannot_ask_for_gigabytes_at_once` |
 | Answers that a client did not read, and requests that it did not finish, were outside the memory bound: 2.4 GiB from one connection | Review | `greedy::answers_that_a_client_leaves_unread_do_not_pile_up`, `greedy::messages_that_a_client_never_finishes_do_not_pile_up` |
 | Idle connections, which need no credentials, could use up a node's open files, and its next checkpoint then stopped it | Review | `greedy::strangers_connections_leave_a_node_the_files_that_it_needs` |
+| A replica in strict rejoin, whose old voters had all left and whose new ones it knew only as learners, asked nobody who could answer and waited for ever | The simulator, while trying frames spaced 4 ms apart | `disks::a_moved_node_rejoins_peers_that_it_last_knew_as_learners` |

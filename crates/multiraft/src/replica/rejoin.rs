@@ -102,8 +102,8 @@ impl Replica {
         match (self.rejoin.as_deref(), &message.body) {
             (None, _) | (_, Body::Enquire { .. } | Body::Attest { .. }) => true,
             (Some(Rejoin::Asking(enquiry)), _) => {
-                // The group has moved on, perhaps from every peer that we know.
-                if enquiry.membership.get(message.from).is_none() {
+                // The group has moved on, perhaps from every voter that we know.
+                if !enquiry.membership.get(message.from).is_some_and(Member::votes) {
                     self.tell(message.from, Body::Enquire { round: 0 }, out);
                 }
                 false

@@ -188,6 +188,28 @@ fn a_moved_node_rejoins_groups_whose_other_members_have_all_changed() {
 }
 
 #[test]
+fn a_moved_node_rejoins_peers_that_it_last_knew_as_learners() {
+    tell(Shape::plain(3, 1), |sim| {
+        // Each newcomer is paused before it can be promoted.
+        let pauses = [(2, 4), (3, 5)].map(|(leaver, newcomer)| {
+            assert!(sim.change(Change::Join) && sim.change(Change::Leave(NodeId(leaver))));
+            let is_learner = |sim: &mut Sim| {
+                sim.replicas(ROOM).any(|(_, it)| it.learners.contains(&NodeId(newcomer)))
+            };
+            assert!(sim.run_until(ms(1) / 10, secs(60), is_learner));
+            sim.inject(Fault::Pause(NodeId(newcomer)))
+        });
+        append(sim, ROOM, "with two learners");
+        sim.run_for(secs(2));
+        let moved = sim.inject(Fault::Move(NodeId(1)));
+        pauses.iter().for_each(|pause| sim.heal(pause));
+        assert!(sim.run_until(ms(100), secs(60), |sim| sim.nodes().len() == 3));
+        sim.heal(&moved);
+        sim.wait_until_settled();
+    });
+}
+
+#[test]
 fn after_all_lose_power_any_two_resume_without_the_third() {
     for absent in (1..=3).map(NodeId) {
         tell(Shape { stamp_file: true, ..Shape::plain(3, 6) }, |sim| {
