@@ -1,7 +1,8 @@
 # The state engine: buffers, sorted files and tiers
 
 Every write is applied on three replicas and read on one, so a design costs 3 × write + 1 × read. That sum chose
-between the options below.
+between the options below. There were two rounds. The [second](#the-second-round-reads-from-a-cold-disk) capped the
+memory, and overturned the first one's verdict on caching.
 
 ## How it was measured
 
@@ -19,7 +20,7 @@ The 16-64 KiB records are left out of the mix, and no run was long enough for a 
 The losers are in commit `2b215ad`, chosen by the environment variables shown. These comparisons ran compaction at normal
 priority (`NICE=0`), since on so busy a machine it otherwise starves.
 
-## Where it stands
+## Where the first round ended
 
 20 million writes, each with its read; 2.3 GB of values.
 
@@ -80,7 +81,7 @@ Pushing down is slow, because RocksDB rewrites what it pushes at each level on t
 | Cache (`TAILS=32768`) | 4.38 | 7.54 | 15.7 | 20.7 |
 
 The cache won by 4%, for a projected 80 MB and a second copy of the data that every view must agree with. We left it
-out, and it is the first thing to bring back if reads limit a cluster. The busiest rooms never reach it, because the
+out, wrongly, as the second round showed. The busiest rooms never reach it, because the
 buffers answer them. Packing records into chunks was not built: a scan pays for a seek in each run that holds the log,
 and chunks would not make those fewer.
 
@@ -110,3 +111,80 @@ none. Ids from the future stay in memory until their time comes; otherwise one w
   newest makes `compaction_leaves_what_an_older_snapshot_or_lookup_still_needs` fail, as it should.
 - RocksDB opens a truncated manifest as if nothing were wrong. A small `SEAL` file, synced after each commit, says which
   checkpoint the manifest must reach.
+
+## The second round: reads from a cold disk
+
+In a real run the data is several times the memory. On our virtual machines a read from the disk costs 33 µs of CPU
+(`dd iflag=direct`), and each merge makes all that it rewrites cold again.
+
+These figures are measured CPU µs from single runs, on an otherwise idle 8-core virtual machine. Up to four ran side by
+side, each in a cgroup of 1,500 MB that included the page cache, with `--shards 40000 --writes 15000000 --cache-mib 384`
+(2.3 GB on disk). The example now reads only a third of the shards, as a node does. "All" is 3 × write + reads. A run
+ends with merges unfinished, so their cost is understated, and two runs of one build can differ by 2 µs in "All".
+Compare rows within a group.
+
+Commits `4f487c4` and `341d498` hold the losers, chosen by the environment variables shown.
+
+| | Commit | Merges | Read | All |
+|---|---|---|---|---|
+| *Four at once, which starved the merges* | | | | |
+| The first round's engine (`ROWS=0`) | 1.30 | 2.03 | 24.4 | 39.7 |
+| **Rows** | 1.58 | 1.65 | 10.4 | 25.4 |
+| **and mimalloc under RocksDB** | 1.54 | 1.67 | 9.3 | 24.3 |
+| with blocks aligned to pages (`ALIGN=1`) | 1.51 | 1.73 | 9.4 | 24.4 |
+| with direct I/O for all but lookups | 1.25 | 1.54 | 11.3 | 24.9 |
+| with checkpoints of 128 MiB | 1.37 | 1.41 | 8.1 | 21.5 |
+| *Three at once, with checkpoints of 128 MiB* | | | | |
+| As above | 1.35 | 1.62 | 8.2 | 22.2 |
+| **A commit that prefetches** | 1.07 | 1.65 | 8.1 | 21.2 |
+| *The same, again* | | | | |
+| Merging four runs at once | 0.95 | 1.46 | 7.7 | 19.7 |
+| One read in seven fills the block cache (`FILL=7`) | 0.98 | 1.46 | 7.6 | 19.6 |
+| **Merging six at once** | 1.00 | 1.06 | 7.1 | 17.9 |
+| *Four at once, with a block cache of 17 MiB, as if the data were ten times larger* | | | | |
+| Blocks of 4 KiB | 1.09 | 1.74 | 9.2 | 22.7 |
+| and index partitions of 4 KiB (`META=4`) | 1.11 | 1.47 | 9.7 | 22.3 |
+| **Blocks of 8 KiB** (a tie when the index fits: 20.9 against 20.6) | 1.06 | 1.32 | 8.9 | 21.0 |
+
+### Rows
+
+`engine/rocks/rows.rs` remembers what reads found: an item, its absence, or a log's trim mark with its latest records.
+A hit is answered on the host's thread, with no lookup. Each commit updates the rows that exist, and skips shards that
+were never read, so followers and write-only loads pay nothing. Rows take two thirds of the cache.
+
+| Read, and all | Blocks only | Rows |
+|---|---|---|
+| Chat | 16.0, 28.5 | 8.2, 20.6 |
+| 7 reads for each write (6 million writes) | 7.0, 59.9 | 3.8, 38.2 |
+| Flat popularity (6 million writes) | 7.3, 19.0 | 7.7, 19.1 |
+| 4 KiB records (1.2 million writes) | 22.7, 67.2 | 11.6, 60.1 |
+| Three real nodes of two cores, 75,000 writes/s, `batch_delay = "4ms"`: all their CPU for a write | 53.6 | 48.2 |
+| The same at 65,000 writes/s, with adaptive batching | 60.8 | 60.9 |
+
+In that last pair the read threads fell from 28% of a node's CPU to 17%, and the total did not move. We suppose that
+adaptive batching spent what was saved on more and smaller turns.
+
+The real nodes' resident memory under chat at 40,000 shards peaked at 1.1 GB after 200 s at 65,000 writes/s with
+`memory` at 2 GiB, and at 750 MB after 80 s at 70,000 with 1 GiB.
+
+### Direct I/O
+
+With room for all the data in the page cache, direct merges and unread checkpoints made a write 0.6 µs cheaper and a read
+3.8 µs dearer (22.5 in all, against 20.5). So merges stay buffered, though under `puts` the kernel's share of them would
+fall from about 40% to 13%.
+
+Checkpoints are written directly, since RocksDB's writer evicts them anyway. They are read back, which also verifies
+them, only while the engine is being read. Without reads that took a commit from 1.27 µs to 0.75, and on real nodes under
+`puts` the checkpoint thread fell from 15% of the CPU to 9%. A bad write is then found by the next merge's checksums.
+
+### Left as it was
+
+- **Checkpoints of 128 MiB** are the largest saving that remains, since 40,000 shards add three keys each to every
+  checkpoint. They double what a restart replays, so `checkpoint_bytes` leaves that choice to the operator.
+- **Request ids in a column family of their own** would spare merges about a quarter of their keys (projected). The
+  Rust binding cannot ingest into two families atomically, and a snapshot would have to seek in hundreds of files.
+- **Packing a room's cursors or records, and batching gets,** were not built. What remains of a read is a flat profile of
+  cache misses in filters and indexes, and the disk.
+- **The background threads' scheduling.** On two cores a node, the p99 of a second rises from about 13 ms to 40 at each
+  checkpoint. We blamed the checkpoint's thread, but `SCHED_IDLE` and long time slices changed nothing. Merges went from
+  nice 19 to 10, so that a busy node cannot starve them; one pair of runs gave a p99 of 50 ms before and 41 after.
