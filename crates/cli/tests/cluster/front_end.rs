@@ -26,7 +26,7 @@ async fn connect(cluster: &Cluster, node: usize) -> Channel {
 
 /// The leader of the room `lobby`, and a node that does not lead it. Any leader but the preferred
 /// one is about to hand over, so this waits for that one.
-async fn leader_and_other(cluster: &Cluster) -> (usize, usize) {
+pub async fn leader_and_other(cluster: &Cluster) -> (usize, usize) {
     let routes = Routes::discover(&cluster.addrs(), &Options::default()).await.unwrap();
     let home = routes.addr(routes.replicas(routes.shard_of(b"lobby"))[0]).unwrap();
     let leader = cluster.nodes().find(|&node| cluster.addr(node) == home).unwrap();

@@ -14,6 +14,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 
+use crate::front_end::leader_and_other;
 use crate::harness::{Cluster, eventually};
 
 const MEMORY: &str = "memory = '512 MiB'";
@@ -25,7 +26,7 @@ const GREED: usize = 2000;
 async fn victim() -> (Cluster, usize) {
     let cluster = Cluster::with_config(MEMORY).await;
     cluster.client().await.put("lobby", "large", vec![7; VALUE_BYTES]).await.unwrap();
-    let leader = cluster.leader_of("lobby").await;
+    let (leader, _) = leader_and_other(&cluster).await;
     (cluster, leader)
 }
 
