@@ -172,7 +172,8 @@ impl Entries {
         }
         self.marks.retain(|mark| mark.batch >= log.oldest);
         if self.marks.len() == MAX_MARKS {
-            self.marks.remove(0);
+            // The first stays: it is where an absent follower stopped, and the log is kept for it.
+            self.marks.remove(1);
         }
         self.marks.push(Mark { index: first, batch: log.current });
         self.last_marked = log.current;
@@ -238,6 +239,15 @@ mod tests {
         assert_eq!(terms, [Some(1), Some(2), Some(4), None]);
         let batches = [1, 2, 3].map(|index| entries.locate(index));
         assert_eq!(batches, [None, Some(BatchNo(10)), Some(BatchNo(30))]);
+    }
+
+    #[test]
+    fn entries_can_be_found_for_as_long_as_the_log_keeps_them() {
+        let mut entries = Entries::new(EntryId { term: 1, index: 1 });
+        (2..=1000).for_each(|index| write(&mut entries, index, &[1], index));
+        let batches = [2, 500, 1000].map(|index| entries.locate(index));
+        assert_eq!(batches, [2, 2, 1000].map(|batch| Some(BatchNo(batch))));
+        assert_eq!(entries.marks.len(), MAX_MARKS);
     }
 
     #[test]

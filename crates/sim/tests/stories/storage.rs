@@ -94,6 +94,25 @@ fn a_quiet_room_outlasts_many_laps_of_the_log() {
 }
 
 #[test]
+fn a_node_catches_up_from_the_log_however_many_checkpoints_it_has_missed() {
+    let mut shape = Shape::plain(3, 2);
+    (shape.config.checkpoint_interval, shape.log.cap_bytes) = (ms(100), 16 << 20);
+    shape.config.entry_cache_bytes = 1 << 10;
+    tell(shape, |sim| {
+        let [leader, _, absent] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(absent));
+        while sim.checkpoints(leader) < 100 {
+            append_many(sim, ROOM, 2);
+            sim.run_for(ms(100));
+        }
+        sim.heal(&absence);
+        sim.wait_until_settled();
+        let counters = sim.host(absent).unwrap().counters();
+        assert_eq!(counters.snapshots_installed, 0);
+    });
+}
+
+#[test]
 fn an_overwritten_suffix_stays_overwritten_in_replay() {
     tell(Shape::plain(3, 2), |sim| {
         let [old_leader, ..] = cast(sim, ROOM);
