@@ -145,6 +145,9 @@ Commits `4f487c4` and `341d498` hold the losers, chosen by the environment varia
 | Blocks of 4 KiB | 1.09 | 1.74 | 9.2 | 22.7 |
 | and index partitions of 4 KiB (`META=4`) | 1.11 | 1.47 | 9.7 | 22.3 |
 | **Blocks of 8 KiB** (a tie when the index fits: 20.9 against 20.6) | 1.06 | 1.32 | 8.9 | 21.0 |
+| *Two at once: where it stands* | | | | |
+| **The defaults** | 0.87 | 1.25 | 6.6 | 17.1 |
+| Checkpoints of 128 MiB | 0.85 | 0.88 | 6.4 | 15.6 |
 
 ### Rows
 
