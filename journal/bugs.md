@@ -43,3 +43,5 @@
 | Answers that a client did not read, and requests that it did not finish, were outside the memory bound: 2.4 GiB from one connection | Review | `greedy::answers_that_a_client_leaves_unread_do_not_pile_up`, `greedy::messages_that_a_client_never_finishes_do_not_pile_up` |
 | Idle connections, which need no credentials, could use up a node's open files, and its next checkpoint then stopped it | Review | `greedy::strangers_connections_leave_a_node_the_files_that_it_needs` |
 | A replica in strict rejoin, whose old voters had all left and whose new ones it knew only as learners, asked nobody who could answer and waited for ever | The simulator, while trying frames spaced 4 ms apart | `disks::a_moved_node_rejoins_peers_that_it_last_knew_as_learners` |
+| When every voter rejoined strictly at once and a learner held one more entry, all waited for ever to match a log that no voter had | Simulator, three seeds in 100,000 | `rejoin::tests::a_voter_that_has_become_a_learner_does_not_set_the_floor` |
+| Raft counted a late pre-vote for one term toward the next, so a returning node deposed a healthy leader | Simulator, one seed in 100,000 | `consensus::tests::a_pre_vote_for_an_earlier_term_starts_no_election` |

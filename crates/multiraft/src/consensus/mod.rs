@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 use self::storage::{Storage, stand_in};
 use self::translate::{raft_id, replica_id};
 use crate::entries::{Entries, EntryId, LogSpan};
-use crate::format::message::{Body, Message};
+use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::Vote;
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::membership::{Membership, ReplicaId};
@@ -149,9 +149,13 @@ impl Consensus {
 
     pub fn step(&mut self, message: Message) {
         let last = self.raft.raft_log.last_index();
-        let impossible = match message.body {
+        let is_unsound = match message.body {
             Body::Ping { commit, .. } => commit > last && message.term >= self.term(),
             Body::Appended { index, .. } => index > last && message.term == self.term(),
+            // Raft would count a pre-vote for the term that we are in toward the next one.
+            Body::Voted { ballot: Ballot::Trial, granted: true, .. } => {
+                message.term != self.term() + 1
+            }
             _ => false,
         };
         let (from, rejected) = (message.from, matches!(message.body, Body::Rejected { .. }));
@@ -161,7 +165,7 @@ impl Consensus {
             _ => None,
         };
         let agrees_through = agrees_through.filter(|_| message.term == self.term());
-        if let Some(inbound) = translate::inbound(&message, self.commit()).filter(|_| !impossible) {
+        if let Some(inbound) = translate::inbound(&message, self.commit()).filter(|_| !is_unsound) {
             self.raft.step(inbound).expect("only proposals can be refused");
             match &message.body {
                 Body::Append { previous, entries, .. } => {
@@ -395,5 +399,19 @@ mod tests {
             follower.step(Message { from, to, term: 2, body });
         }
         assert_eq!(follower.last().index, 6);
+    }
+
+    #[test]
+    fn a_pre_vote_for_an_earlier_term_starts_no_election() {
+        let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let [from, to] = [0, 1].map(|member| membership.members[member].id);
+        let (vote, start) = (Vote { term: 3, candidate: Some(to) }, EntryId { term: 1, index: 1 });
+        let mut replica = Consensus::new(to, vote, 1, &membership, Entries::new(start));
+        replica.campaign();
+        for (term, standing) in [(3, Standing::Sounding), (4, Standing::Candidate)] {
+            let body = Body::Voted { ballot: Ballot::Trial, granted: true, commit: start };
+            replica.step(Message { from, to, term, body });
+            assert_eq!(replica.standing(), standing);
+        }
     }
 }

@@ -36,12 +36,12 @@ pub struct Enquiry {
     /// The newest that anyone knows to be committed, and how far that one had committed.
     membership: Membership,
     commit: u64,
-    /// The voters that were in reach when this round began, and whether each has answered it.
-    panel: Vec<(ReplicaId, bool)>,
+    /// The voters that were in reach when this round began, and the last entry of each that
+    /// has answered it.
+    panel: Vec<(ReplicaId, Option<EntryId>)>,
     round: u64,
     ask_at: Moment,
     term: u64,
-    floor: EntryId,
 }
 
 impl Rejoin {
@@ -54,11 +54,21 @@ impl Rejoin {
 }
 
 impl Enquiry {
+    fn answer_of(&self, member: &Member) -> Option<EntryId> {
+        self.panel.iter().find(|(id, _)| *id == member.id)?.1
+    }
+
+    /// The best log among the voters. A learner's may be better, but nothing that only a learner
+    /// holds was committed, and no voter could ever match it.
+    fn floor(&self) -> EntryId {
+        self.membership.voters().filter_map(|voter| self.answer_of(voter)).max().unwrap_or_default()
+    }
+
     fn has_heard_enough(&self, me: ReplicaId, env: &Env) -> bool {
         // A peer whose disk is gone will never answer. Without any sign that ours is the second
         // bad disk of the group, that must not stop the shard for ever.
         let is_excused = |member| env.suspicion == Some(Suspicion::Policy) && env.has_lost(member);
-        let answered = |member: &Member| self.panel.contains(&(member.id, true));
+        let answered = |member: &Member| self.answer_of(member).is_some();
         // A group of one or two has no majority without us.
         self.membership.has_quorum(answered)
             || self
@@ -78,7 +88,6 @@ impl Replica {
             round: 0,
             ask_at: Moment(0),
             term: 0,
-            floor: EntryId::default(),
         })));
     }
 
@@ -118,7 +127,7 @@ impl Replica {
         if let Rejoin::Asking(enquiry) = &mut *rejoin {
             if enquiry.has_heard_enough(self.id, env) {
                 self.consensus.enter_term_without_vote(enquiry.term);
-                *rejoin = Rejoin::CatchingUp { floor: enquiry.floor };
+                *rejoin = Rejoin::CatchingUp { floor: enquiry.floor() };
                 out.dropped_messages = true;
             } else if env.review.is_some() || enquiry.ask_at <= env.now {
                 self.ask(enquiry, env, out);
@@ -133,11 +142,11 @@ impl Replica {
         let in_reach = enquiry.membership.voters().filter(|it| it.id != self.id && env.is_up(it));
         let in_reach: Vec<_> = in_reach.map(|voter| voter.id).collect();
         if !enquiry.panel.iter().map(|(id, _)| id).eq(&in_reach) {
-            enquiry.panel = in_reach.into_iter().map(|id| (id, false)).collect();
+            enquiry.panel = in_reach.into_iter().map(|id| (id, None)).collect();
             enquiry.round += 1;
         }
         enquiry.ask_at = Moment::NEVER;
-        for &(peer, _) in enquiry.panel.iter().filter(|(_, answered)| !answered) {
+        for &(peer, _) in enquiry.panel.iter().filter(|(_, answer)| answer.is_none()) {
             self.tell(peer, Body::Enquire { round: enquiry.round }, out);
             enquiry.ask_at = env.now + ASK_AGAIN_AFTER;
         }
@@ -157,15 +166,17 @@ impl Replica {
         let Some(Rejoin::Asking(enquiry)) = self.rejoin.as_deref_mut() else { return };
         let Body::Attest { round, last, commit, membership } = message.body else { return };
         enquiry.term = enquiry.term.max(message.term);
-        enquiry.floor = enquiry.floor.max(last);
+
         if commit > enquiry.commit {
             if *membership != enquiry.membership {
                 (enquiry.membership, enquiry.ask_at) = (*membership, env.now);
             }
             enquiry.commit = commit;
         }
-        for (peer, answered) in &mut enquiry.panel {
-            *answered |= *peer == message.from && round == enquiry.round;
+        for (peer, answer) in &mut enquiry.panel {
+            if *peer == message.from && round == enquiry.round {
+                *answer = Some(last);
+            }
         }
     }
 
@@ -178,5 +189,24 @@ impl Replica {
             }
             None => self.membership.clone(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{Life, NodeId};
+
+    use super::*;
+
+    #[test]
+    fn a_voter_that_has_become_a_learner_does_not_set_the_floor() {
+        let founded = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let [_, stays, demoted] = [0, 1, 2].map(|member| founded.members[member].id);
+        let membership = founded.entering_joint(None, Some(demoted)).leaving_joint();
+        let at = |index| EntryId { term: 2, index };
+        let panel = vec![(stays, Some(at(67))), (demoted, Some(at(68)))];
+        let enquiry =
+            Enquiry { membership, commit: 67, panel, round: 1, ask_at: Moment(0), term: 2 };
+        assert_eq!(enquiry.floor(), at(67));
     }
 }
