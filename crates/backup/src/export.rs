@@ -52,5 +52,7 @@ async fn copy_shard(
             meter.pace(reply.chunk.len()).await;
         }
     });
-    summary.await.inspect(|_| meter.finish_shard())
+    let summary = summary.await?;
+    meter.finish_shard();
+    Ok(summary)
 }

@@ -46,7 +46,9 @@ impl Restore<'_> {
     ) -> Result<Vec<ImportReply>, Error> {
         let meter = self.meter(stage);
         for_each_shard(self.leaders.shard_count(), SMALL_STEPS_AT_ONCE, async |shard| {
-            self.step(shard, step(shard.0 as usize)).await.inspect(|_| meter.finish_shard())
+            let progress = self.step(shard, step(shard.0 as usize)).await?;
+            meter.finish_shard();
+            Ok(progress)
         })
         .await
     }

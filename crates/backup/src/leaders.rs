@@ -105,7 +105,8 @@ impl Leaders {
                 Err(Setback::Final(error)) => return Err(error),
                 Err(Setback::Node(status)) => status,
                 Err(Setback::Midway(status)) => {
-                    (deadline, restarts) = (Instant::now() + self.options.timeout, restarts + 1);
+                    deadline = Instant::now() + self.options.timeout;
+                    restarts = restarts + 1;
                     status
                 }
             };

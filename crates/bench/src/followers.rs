@@ -158,7 +158,8 @@ impl Audit {
 
     fn on_trimmed(&mut self, before: u64) {
         self.pass(before);
-        (self.next, self.trimmed_before) = (before, before);
+        self.next = before;
+        self.trimmed_before = before;
     }
 
     /// Stops waiting for records below `position`. True if there were any.

@@ -42,7 +42,9 @@ impl<'a> Probes<'a> {
     }
 
     pub fn on_acknowledged(&mut self, shard: ShardId) {
-        self.active.get_mut(shard.0 as usize).into_iter().for_each(|active| *active = true);
+        if let Some(active) = self.active.get_mut(shard.0 as usize) {
+            *active = true;
+        }
     }
 
     pub fn next_visit(&self) -> Option<Duration> {

@@ -79,7 +79,9 @@ impl Rooms {
     pub fn divide(spec: &RoomSpec, owners: &[Option<usize>], threads: usize) -> Vec<Rooms> {
         let mut all: Vec<Rooms> = (0..threads).map(|_| Rooms::default()).collect();
         for (shard, owner) in (0..).map(ShardId).zip(owners) {
-            owner.inspect(|&owner| all[owner].shards.push(shard));
+            if let Some(owner) = *owner {
+                all[owner].shards.push(shard);
+            }
         }
         let (mut name, mut start) = (Vec::new(), 0);
         while start < spec.count {
@@ -89,7 +91,9 @@ impl Rooms {
                 name.clear();
                 write_room_name(room, &mut name);
                 let shard = ShardId::of(&name, owners.len() as u32);
-                owners[shard.0 as usize].inspect(|&owner| all[owner].rooms.push(room));
+                if let Some(owner) = owners[shard.0 as usize] {
+                    all[owner].rooms.push(room);
+                }
             }
             let weight = spec.weight(f64::from(start + end - 1) / 2.0);
             all.iter_mut().for_each(|rooms| rooms.end_band(weight));

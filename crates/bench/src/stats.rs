@@ -185,7 +185,9 @@ impl Stats {
         if matches!(kind, Kind::Write | Kind::Probe) {
             second.stall = second.stall.max(stall);
         }
-        second.flow(kind).into_iter().for_each(|flow| flow.latencies.record(latency));
+        if let Some(flow) = second.flow(kind) {
+            flow.latencies.record(latency);
+        }
     }
 
     fn count_errors(

@@ -41,7 +41,8 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
             }
         } else if last_poll.elapsed() >= POLL_EVERY {
             if checked_version != map.version() {
-                (checked_version, linked) = (map.version(), is_linked_to_directory(&map, me));
+                checked_version = map.version();
+                linked = is_linked_to_directory(&map, me);
             }
             if !linked || !peers.iter().any(|peer| peer.up) {
                 poll(node, &map, me).await;

@@ -208,9 +208,10 @@ pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) ->
     };
     while let Some((node, report)) = asks.next().await {
         if report.leader == node && report.term >= location.term {
-            (location.leader, location.term) = (Some(node), report.term);
-            (location.replicas, location.learners) =
-                (report.voters.clone(), report.learners.clone());
+            location.leader = Some(node);
+            location.term = report.term;
+            location.replicas = report.voters.clone();
+            location.learners = report.learners.clone();
         }
         reports.push(report);
         if reports

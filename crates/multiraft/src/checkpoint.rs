@@ -42,7 +42,9 @@ pub struct LaneChanges {
 
 impl LaneChanges {
     pub fn note(&mut self, shard: ShardId, unsaved: bool) {
-        self.unsaved.extend(unsaved.then_some(shard));
+        if unsaved {
+            self.unsaved.push(shard);
+        }
     }
 
     pub fn drop_slot(&mut self, slot: Slot) {
@@ -63,8 +65,10 @@ impl LaneChanges {
 
     pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {
         self.records.push((shard.0.into(), Some(record)));
-        self.in_flight.extend(frozen.is_some().then_some(shard));
-        self.frozen.extend(frozen);
+        if let Some(frozen) = frozen {
+            self.in_flight.push(shard);
+            self.frozen.push(frozen);
+        }
     }
 }
 
@@ -164,7 +168,8 @@ impl Checkpointer {
             to_save.sort_unstable();
             to_save.dedup();
         }
-        (self.began, self.changed_at) = (syncs.issued.next(), None);
+        self.began = syncs.issued.next();
+        self.changed_at = None;
         self.old_log_bytes = std::mem::take(&mut self.new_log_bytes);
         self.stage = Stage::Saving { dropped };
     }
@@ -215,7 +220,9 @@ impl Checkpointer {
         for lane in lanes {
             lane.changes.to_release = std::mem::take(&mut lane.changes.in_flight);
         }
-        (self.stage, self.old_log_bytes, self.finished_at) = (Stage::Idle, 0, now);
+        self.stage = Stage::Idle;
+        self.old_log_bytes = 0;
+        self.finished_at = now;
         // One more checkpoint's worth always stays, for a follower whose absence is not yet known.
         let wanted = if keep_for_followers { self.retained.wanted } else { self.retained.needed };
         self.retained = Release { needed: self.began, wanted };

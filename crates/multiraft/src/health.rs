@@ -129,7 +129,8 @@ impl Fetches {
     }
 
     pub fn end(&mut self, awake: Moment) {
-        (self.open, self.progress_at) = (self.open - 1, awake);
+        self.open = self.open - 1;
+        self.progress_at = awake;
     }
 
     /// Since any last ended, so that a long queue which moves is not taken for a stall.

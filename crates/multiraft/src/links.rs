@@ -57,7 +57,8 @@ impl Link {
     }
 
     pub fn resync(&mut self) {
-        (self.ask_resync, self.owe_resync) = (true, true);
+        self.ask_resync = true;
+        self.owe_resync = true;
     }
 
     pub fn resync_due(&self) -> Moment {
@@ -68,12 +69,13 @@ impl Link {
     pub fn take_resync(&mut self, now: Moment) -> bool {
         let due = self.resync_due() <= now;
         if due {
-            (self.owe_resync, self.next_resync_at) = (false, now + RESYNC_GAP);
+            self.owe_resync = false;
+            self.next_resync_at = now + RESYNC_GAP;
         }
         due
     }
 
-    /// Where to put `bytes` of sections that must not leave before `batch` is durable.
+    /// Lets `write` add sections that must not leave before `batch` is durable.
     pub fn hold(&mut self, batch: BatchNo, write: impl FnOnce(&mut Vec<u8>)) {
         if self.held_bytes > MAX_HELD_BYTES {
             return self.resync();
@@ -133,7 +135,9 @@ impl Link {
             sections.clear();
             self.resync();
         }
-        (self.sent, self.sent_at, self.told) = (self.sent + 1, now, telling);
+        self.sent = self.sent + 1;
+        self.sent_at = now;
+        self.told = telling;
         let (want, grant) = (self.want.take(), self.grant.take());
         let resync = std::mem::take(&mut self.ask_resync);
         let mut header = Vec::with_capacity(32);

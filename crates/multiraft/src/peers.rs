@@ -102,8 +102,10 @@ impl Peers {
         }
         let was_up = peer.up_since.is_some();
         self.changed |= was_up != header.hears_you || peer.beat.health != header.beat.health;
-        (peer.beat, peer.heard_at) = (header.beat, awake);
-        (peer.heard, peer.hears_us) = (true, header.hears_you);
+        peer.beat = header.beat;
+        peer.heard_at = awake;
+        peer.heard = true;
+        peer.hears_us = header.hears_you;
         peer.up_since = peer.hears_us.then(|| peer.up_since.unwrap_or(now));
         !was_up && peer.hears_us
     }

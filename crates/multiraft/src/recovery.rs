@@ -199,7 +199,8 @@ impl LaneReplay {
         let (saved, changed) =
             self.shards.get_mut(&shard).filter(|it| it.0.serial == serial).ok_or(stray)?;
         let image = saved.image.as_mut().ok_or(stray)?;
-        (saved.as_of, *changed) = (as_of, true);
+        saved.as_of = as_of;
+        *changed = true;
         match record {
             Record::Start(_) => unreachable!("handled above"),
             Record::Vote(vote) => image.vote = vote,

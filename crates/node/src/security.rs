@@ -97,7 +97,10 @@ impl Caller {
     fn admit<B>(&self, need: Need, request: &mut Request<B>) -> Result<Option<Arc<Pass>>, Error> {
         let pass = self.security.admit(&self.peer, request.headers(), need)?;
         request.headers_mut().remove(header::AUTHORIZATION);
-        Ok(pass.inspect(|pass| _ = request.extensions_mut().insert(pass.clone())))
+        if let Some(pass) = &pass {
+            request.extensions_mut().insert(pass.clone());
+        }
+        Ok(pass)
     }
 }
 

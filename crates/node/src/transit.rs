@@ -45,8 +45,14 @@ impl Allowance {
     }
 
     pub fn receive(self: &Arc<Self>, body: Incoming) -> Arriving {
-        let (prefix, prefix_filled, missing, claim) = Default::default();
-        Arriving { body, allowance: self.clone(), prefix, prefix_filled, missing, claim }
+        Arriving {
+            body,
+            allowance: self.clone(),
+            prefix: [0; PREFIX_BYTES],
+            prefix_filled: 0,
+            missing: 0,
+            claim: None,
+        }
     }
 
     /// Only for a call that changes nothing, since its answer may be replaced by a refusal.
@@ -98,12 +104,16 @@ impl Arriving {
         while !bytes.is_empty() {
             if self.missing > 0 {
                 let taken = self.missing.min(bytes.len());
-                (self.missing, bytes) = (self.missing - taken, &bytes[taken..]);
-                self.claim.take_if(|_| self.missing == 0);
+                self.missing = self.missing - taken;
+                bytes = &bytes[taken..];
+                if self.missing == 0 {
+                    self.claim = None;
+                }
                 continue;
             }
             self.prefix[self.prefix_filled] = bytes[0];
-            (self.prefix_filled, bytes) = ((self.prefix_filled + 1) % PREFIX_BYTES, &bytes[1..]);
+            self.prefix_filled = (self.prefix_filled + 1) % PREFIX_BYTES;
+            bytes = &bytes[1..];
             if self.prefix_filled == 0 {
                 let [_, length @ ..] = self.prefix;
                 self.missing = u32::from_be_bytes(length) as usize;

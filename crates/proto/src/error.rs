@@ -20,7 +20,8 @@ impl From<Error> for v1::Error {
                 Reason::NotLeader
             }
             Error::GuardFailed { guard, version } => {
-                (wire.guard, wire.version) = (guard, version.unwrap_or(0));
+                wire.guard = guard;
+                wire.version = version.unwrap_or(0);
                 Reason::GuardFailed
             }
             Error::Invalid(message) => {

@@ -133,20 +133,32 @@ impl Shard {
         let foreseen = || self.memory.as_ref()?.foreseen.as_deref();
         let mut id = id.filter(|id| id.time() < self.stored_ids_before);
         if let Some(outcome) = id.and_then(|id| foreseen()?.ids.get(&id)) {
-            (id, facts.first_outcome) = (None, outcome.clone());
+            id = None;
+            facts.first_outcome = outcome.clone();
         }
         let mut keys = Vec::new();
         for_each_dependency(self.slot, body, |key| match self.buffered(&key) {
             Some(entry) => facts.learn(&key, entry.value).expect("buffered values are well formed"),
-            None if foreseen().is_some_and(|it| facts.learn_from(&it.facts, &key)) => {}
-            None => keys.push(key),
+            None => {
+                let was_foreseen = foreseen().is_some_and(|it| facts.learn_from(&it.facts, &key));
+                if !was_foreseen {
+                    keys.push(key);
+                }
+            }
         });
         if id.is_none() && keys.is_empty() {
             return Ok(facts);
         }
         let known = Fetched { command: Bytes::copy_from_slice(command), facts, foreseen: None };
-        let (view, slot, later_ids, later_keys) = (view.clone(), self.slot, Vec::new(), Vec::new());
-        Err(Fetch(Box::new(Missing { view, slot, id, keys, later_ids, later_keys, known })))
+        Err(Fetch(Box::new(Missing {
+            view: view.clone(),
+            slot: self.slot,
+            id,
+            keys,
+            later_ids: Vec::new(),
+            later_keys: Vec::new(),
+            known,
+        })))
     }
 
     #[inline]

@@ -112,8 +112,12 @@ impl Frozen {
 /// Goes through `items`, whose memory is scattered and cold, and has it fetched a little ahead.
 pub(crate) fn prefetched<T>(items: &[T], fetch: impl Fn(&T, Reach)) -> impl Iterator<Item = &T> {
     items.iter().enumerate().map(move |(index, item)| {
-        items.get(index + 2 * LOOK_AHEAD).inspect(|later| fetch(later, Reach::Near));
-        items.get(index + LOOK_AHEAD).inspect(|sooner| fetch(sooner, Reach::Far));
+        if let Some(later) = items.get(index + 2 * LOOK_AHEAD) {
+            fetch(later, Reach::Near);
+        }
+        if let Some(sooner) = items.get(index + LOOK_AHEAD) {
+            fetch(sooner, Reach::Far);
+        }
         item
     })
 }

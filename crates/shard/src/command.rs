@@ -159,8 +159,12 @@ fn encode_batch(write: &Write, out: &mut impl Encode) {
         };
         out.varint(kind.into());
         out.blob(name);
-        value.inspect(|value| out.blob(value));
-        number.inspect(|&number| out.varint(number));
+        if let Some(value) = value {
+            out.blob(value);
+        }
+        if let Some(number) = number {
+            out.varint(number);
+        }
     }
 }
 

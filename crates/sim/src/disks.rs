@@ -50,7 +50,8 @@ impl Sim {
     pub(crate) fn restore(&mut self, node: NodeId, how: Restore) {
         let machine = &mut self.machines[node];
         machine.data = machine.backup.take().expect("the node was backed up");
-        (machine.data.tainted, machine.rebuilding) = (true, true);
+        machine.data.tainted = true;
+        machine.rebuilding = true;
         self.disarm(node);
         if how == Restore::Files {
             self.fire_tripwire(node);

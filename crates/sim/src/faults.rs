@@ -215,7 +215,8 @@ impl Sim {
     pub(crate) fn disarm(&mut self, node: NodeId) {
         const NEVER: u64 = 1 << 60;
         let machine = &mut self.machines[node];
-        (machine.trap, machine.trap_at) = (None, None);
+        machine.trap = None;
+        machine.trap_at = None;
         machine.data.disk.cut_power_after(NEVER);
         machine.data.disk.fail_after(NEVER);
     }

@@ -215,7 +215,8 @@ impl Sim {
         data.pledges.check(node, &recovered);
         self.coverage.hit_if(wal.last() > data.pledges.batch, Rare::UnsyncedBatchSurvived);
         self.coverage.hit_if(wal.last() < data.last_handed_out, Rare::UnsyncedBatchLost);
-        (data.last_handed_out, data.pledges) = (wal.last(), recovered);
+        data.last_handed_out = wal.last();
+        data.pledges = recovered;
         self.machines[node].process = Some(Process {
             host,
             log: LogWriter::new(wal, stamps),

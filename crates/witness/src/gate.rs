@@ -141,7 +141,9 @@ impl Gate {
         match payload {
             None if self.testimony.boots.honours(stamp, self.synced) => {
                 session.honoured = true;
-                self.awaited.iter_mut().for_each(|awaited| _ = awaited.remove(&peer));
+                if let Some(awaited) = &mut self.awaited {
+                    awaited.remove(&peer);
+                }
             }
             None => self.conviction = Some(Conviction { witness: peer, promised: stamp }),
             Some(_) => {
@@ -190,7 +192,9 @@ impl Gate {
         if first.is_none() && self.unsaved.is_empty() {
             return None;
         }
-        first.into_iter().for_each(|first| self.testimony.boots.begin(first));
+        if let Some(first) = first {
+            self.testimony.boots.begin(first);
+        }
         self.save_by = Moment::NEVER;
         let stamps = std::mem::take(&mut self.unsaved).into_iter();
         let stamps = stamps.map(|(node, life)| (node, life, self.testimony.stamp_of(node, life)));

@@ -95,7 +95,8 @@ async fn wait(
                 return Ok(());
             }
             if left < least {
-                (least, progressed) = (left, Instant::now());
+                least = left;
+                progressed = Instant::now();
                 if bar.is_hidden() {
                     eprintln!("{left} {unit} left to move");
                 }

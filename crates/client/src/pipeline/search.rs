@@ -37,7 +37,8 @@ impl<T> Pipeline<T> {
         match self.searches.get_mut(&shard) {
             Some(search) if search.scout != Some(tag) => return search.held.push_back(tag),
             Some(search) => {
-                (search.scout, search.last_tried) = (None, node);
+                search.scout = None;
+                search.last_tried = node;
                 search.held.push_front(tag);
             }
             None => {

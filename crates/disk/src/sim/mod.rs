@@ -67,7 +67,9 @@ impl SimDisk {
             file.contents.power_loss(&mut state.rng);
             file.handles = 0;
         }
-        (state.cut_power_at, state.fail_at, state.powered) = (None, None, true);
+        state.cut_power_at = None;
+        state.fail_at = None;
+        state.powered = true;
         state.boot += 1;
         state.collect_garbage();
     }

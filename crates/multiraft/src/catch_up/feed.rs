@@ -126,7 +126,10 @@ impl Feed {
         self.tasks.retain(|&shard, task| {
             let is_lost =
                 matches!(task.stage, Stage::Installing { since } if since + INSTALL_TIME <= now);
-            is_lost.then(|| task.fail(shard, false, lanes)).is_none()
+            if is_lost {
+                task.fail(shard, false, lanes);
+            }
+            !is_lost
         });
         self.has_news = false;
         self.announced = self.tasks.values().map(|task| task.need.urgency).max();
@@ -170,7 +173,8 @@ impl Feed {
                 return None;
             }
         };
-        (self.on_errand, self.scanned_last) = (true, matches!(errand, Errand::Scan { .. }));
+        self.on_errand = true;
+        self.scanned_last = matches!(errand, Errand::Scan { .. });
         Some(errand)
     }
 
@@ -193,7 +197,8 @@ impl Feed {
         for (&shard, task) in tasks {
             if let Source::Log { index, batch } = task.need.source {
                 wanted.insert(shard, index);
-                (next, task.stage) = (next.min(batch), Stage::Sending);
+                next = next.min(batch);
+                task.stage = Stage::Sending;
             }
         }
         Some(Pass { wanted: Arc::new(wanted), next, urgency, preempted: false })
@@ -204,7 +209,8 @@ impl Feed {
         let Some(pass) = self.pass.take() else { return };
         for task in self.tasks.values_mut().filter(|task| task.stage == Stage::Sending) {
             if let Source::Log { batch, .. } = &mut task.need.source {
-                (*batch, task.stage) = (pass.next.max(*batch), Stage::Queued);
+                *batch = pass.next.max(*batch);
+                task.stage = Stage::Queued;
             }
         }
     }
@@ -216,7 +222,8 @@ impl Feed {
         for (&shard, task) in tasks.take(SNAPSHOTS_PER_ERRAND) {
             let replica = lanes[lane_of(shard)].replica_mut(shard);
             if let Some((header, reader)) = replica.and_then(|it| it.take_snapshot(task.to, view)) {
-                (task.stage, bytes) = (Stage::Sending, bytes + task.need.bytes);
+                task.stage = Stage::Sending;
+                bytes = bytes + task.need.bytes;
                 taken.push_back(Outgoing {
                     header,
                     reader,
@@ -228,7 +235,8 @@ impl Feed {
                 break;
             }
         }
-        (self.snapshots, self.snapshots_urgency) = (taken, urgency);
+        self.snapshots = taken;
+        self.snapshots_urgency = urgency;
     }
 
     /// Returns how many snapshots this finished sending.
@@ -243,7 +251,9 @@ impl Feed {
                         lanes[lane_of(shard)].push(shard, Event::Scanned { to: task.to, entries });
                     }
                 }
-                self.pass.iter_mut().for_each(|pass| pass.next = next);
+                if let Some(pass) = &mut self.pass {
+                    pass.next = next;
+                }
                 if at_head {
                     self.end_pass();
                     self.rest_until = now + REST;
@@ -255,7 +265,10 @@ impl Feed {
                 self.tasks.retain(|&shard, task| {
                     let is_gone =
                         matches!(task.need.source, Source::Log { batch, .. } if batch < oldest);
-                    is_gone.then(|| task.fail(shard, true, lanes)).is_none()
+                    if is_gone {
+                        task.fail(shard, true, lanes);
+                    }
+                    !is_gone
                 });
                 0
             }
@@ -269,7 +282,8 @@ impl Feed {
                     if let Some(task) =
                         self.tasks.get_mut(&shard).filter(|it| is_sending_snapshot(Some(it)))
                     {
-                        (task.stage, task.need.bytes) = (stage, bytes);
+                        task.stage = stage;
+                        task.need.bytes = bytes;
                     }
                 }
                 self.snapshots = rest;

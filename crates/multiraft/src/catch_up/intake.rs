@@ -96,7 +96,9 @@ impl Intake {
 
     pub fn on_want(&mut self, peer: NodeId, want: Want, now: Moment, awake: Moment) {
         if let Some(sender) = self.senders.get_mut(&peer) {
-            (sender.want, sender.wanted_at, sender.grant_is_news) = (Some(want), awake, true);
+            sender.want = Some(want);
+            sender.wanted_at = awake;
+            sender.grant_is_news = true;
             self.next_grant_at = self.next_grant_at.min(now);
         }
     }

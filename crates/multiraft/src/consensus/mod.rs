@@ -174,7 +174,9 @@ impl Consensus {
                 _ => self.absorb_opening_entry(),
             }
         }
-        agrees_through.inspect(|&index| self.end_probe(from, index));
+        if let Some(index) = agrees_through {
+            self.end_probe(from, index);
+        }
         // A stale rejection can leave `next_idx` at or below what is known to match.
         if rejected && let Some(progress) = self.raft.mut_prs().get_mut(raft_id(from)) {
             progress.next_idx = progress.next_idx.max(progress.matched + 1);
@@ -257,7 +259,8 @@ impl Consensus {
             let entry = offered.next().filter(|entry| entry.term == appended.term);
             store.entries.push(entry.expect("Raft appends only what it is offered"));
         }
-        (unstable.offset, unstable.entries_size) = (store.entries.last() + 1, 0);
+        unstable.offset = store.entries.last() + 1;
+        unstable.entries_size = 0;
         self.first_new = Some(self.first_new.map_or(first, |earlier| earlier.min(first)));
     }
 
@@ -278,7 +281,9 @@ impl Consensus {
 
     /// The first index that has changed since the last call. The caller must log from there on.
     pub fn take_new_entries(&mut self, log: LogSpan) -> Option<u64> {
-        self.first_new.take().inspect(|&first| self.raft.mut_store().entries.mark(first, log))
+        let first = self.first_new.take()?;
+        self.raft.mut_store().entries.mark(first, log);
+        Some(first)
     }
 
     pub fn on_durable(&mut self, through: EntryId) {

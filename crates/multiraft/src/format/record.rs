@@ -183,7 +183,9 @@ impl Saved {
         let mut out = Vec::with_capacity(96);
         out.varint(serial.into());
         out.varint(as_of.0);
-        image.inspect(|image| image.encode(&mut out));
+        if let Some(image) = image {
+            image.encode(&mut out);
+        }
         out
     }
 

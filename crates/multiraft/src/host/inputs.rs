@@ -86,8 +86,12 @@ impl Host {
         if self.peers.on_beat(peer, &header, now, awake) {
             link.resync();
         }
-        header.want.inspect(|&want| self.intake.on_want(peer, want, now, awake));
-        header.grant.inspect(|&grant| feed.stream.on_grant(grant, now));
+        if let Some(want) = header.want {
+            self.intake.on_want(peer, want, now, awake);
+        }
+        if let Some(grant) = header.grant {
+            feed.stream.on_grant(grant, now);
+        }
         for (tag, section) in sections {
             let lane =
                 self.lanes.get_mut(usize::from(tag)).ok_or(Malformed("unknown kind of section"))?;
@@ -171,6 +175,8 @@ impl Host {
                 }
             }
         }
-        (self.map, self.needs_review, self.neighbours_are_stale) = (Some(map), true, true);
+        self.map = Some(map);
+        self.needs_review = true;
+        self.neighbours_are_stale = true;
     }
 }

@@ -62,7 +62,9 @@ impl Host {
         }
         let testimony_bytes = testimony.as_ref().map_or(0, Vec::len);
         let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (self.lanes.len() + 1));
-        testimony.inspect(|testimony| put_section(&mut batch, TESTIMONY, testimony));
+        if let Some(testimony) = &testimony {
+            put_section(&mut batch, TESTIMONY, testimony);
+        }
         for (records, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out.records).zip(0..) {
             if !records.is_empty() {
                 put_section(&mut batch, tag, records);

@@ -5,7 +5,6 @@ use flotilla_types::codec::Decoder;
 use flotilla_types::{Effects, Error, Written};
 
 use super::Replica;
-
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
@@ -37,7 +36,9 @@ impl Replica {
             } else if !entry.data.is_empty() {
                 let watches = self.lead.as_ref().map(|lead| &lead.watches);
                 let mut appended = |partition: &[u8], log: &[u8], position, value: &[u8]| {
-                    watches.inspect(|watches| watches.notify(partition, log, position, value, out));
+                    if let Some(watches) = watches {
+                        watches.notify(partition, log, position, value, out);
+                    }
                 };
                 match self.state.apply(entry.data, env.view, &mut appended) {
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),

@@ -165,7 +165,9 @@ impl Replica {
         let vote = self.consensus.vote();
         if vote != self.disk.vote {
             self.records(out).vote(vote);
-            (self.disk.vote, self.disk.vote_batch, self.disk.last_batch) = (vote, batch, batch);
+            self.disk.vote = vote;
+            self.disk.vote_batch = batch;
+            self.disk.last_batch = batch;
         }
         if let Some(first) = self.consensus.take_new_entries(env.log) {
             // The commit index goes with the entries. So a replica that holds one change of

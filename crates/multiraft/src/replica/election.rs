@@ -82,7 +82,8 @@ impl Replica {
         // A congested node could not serve, and each campaign would add to a log that is full.
         let is_able = !env.health.disk_stalled && !env.health.congested;
         if !self.may_lead() || !is_able || !self.reaches_quorum(env) {
-            (self.election.campaign_at, self.election.tries) = (None, 0);
+            self.election.campaign_at = None;
+            self.election.tries = 0;
             return;
         }
         let due = self.election.campaign_at.unwrap_or_else(|| env.now + STAGGER * self.rank(env));

@@ -95,9 +95,11 @@ impl Replica {
             self.wind_up(*ended, env, out);
         }
         if leads && self.lead.is_none() {
-            let counters = &mut out.counters;
-            let handed = self.election.was_handed(term);
-            *(if handed { &mut counters.transfers } else { &mut counters.elections }) += 1;
+            if self.election.was_handed(term) {
+                out.counters.transfers += 1;
+            } else {
+                out.counters.elections += 1;
+            }
             self.election = Election::default();
             self.lead = Some(Box::new(Leadership::new(term, env.now)));
             for request in self.waiting.take_all() {
@@ -155,7 +157,8 @@ impl Replica {
         let elapsed = env.now - std::mem::replace(&mut lead.ticked_at, env.now);
         let load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
         let was_busy = std::mem::take(&mut lead.proposed);
-        (lead.load, lead.tick_at) = (load, Moment::NEVER);
+        lead.load = load;
+        lead.tick_at = Moment::NEVER;
 
         self.ask_if_removed(env, out);
         let unfinished = [

@@ -151,7 +151,11 @@ impl Replica {
         match event {
             Event::Message(message, channel) => self.on_message(message, channel, env, out),
             Event::Request(request) => self.on_request(request, env, out),
-            Event::Unwatch(ticket) => self.lead.iter_mut().for_each(|l| l.watches.remove(ticket)),
+            Event::Unwatch(ticket) => {
+                if let Some(lead) = &mut self.lead {
+                    lead.watches.remove(ticket);
+                }
+            }
             Event::Rescue => self.rescue(env, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),

@@ -77,7 +77,7 @@ struct PendingRead {
     deadline: Moment,
     /// The first round to begin after it arrived.
     round: u64,
-    /// The commit index when that round began.
+    /// The commit index when that round began, and out of reach until it has.
     index: u64,
 }
 
@@ -86,19 +86,26 @@ impl Reads {
         if self.pending.len() >= MAX_PENDING {
             return out.fail(ticket, Error::Overloaded);
         }
-        let (round, index) = (self.round + 1, u64::MAX);
-        self.pending.push_back(PendingRead { ticket, query, deadline, round, index });
+        let round = self.round + 1;
+        self.pending.push_back(PendingRead { ticket, query, deadline, round, index: u64::MAX });
     }
 
     #[inline]
     pub fn prefetch(&self) {
-        self.pending.front().map_or_else(|| prefetch_end(self.pending.as_slices().0), prefetch);
+        match self.pending.front() {
+            Some(oldest) => prefetch(oldest),
+            None => prefetch_end(self.pending.as_slices().0),
+        }
     }
 
     /// Returns whether any reads remain.
     pub fn expire(&mut self, now: Moment, out: &mut Outbox) -> bool {
         self.pending.retain(|read| {
-            (read.deadline <= now).then(|| out.fail(read.ticket, Error::DeadlinePassed)).is_none()
+            let is_late = read.deadline <= now;
+            if is_late {
+                out.fail(read.ticket, Error::DeadlinePassed);
+            }
+            !is_late
         });
         self.pending.shrink_to(4);
         !self.pending.is_empty()

@@ -169,7 +169,8 @@ impl Replica {
 
         if commit > enquiry.commit {
             if *membership != enquiry.membership {
-                (enquiry.membership, enquiry.ask_at) = (*membership, env.now);
+                enquiry.membership = *membership;
+                enquiry.ask_at = env.now;
             }
             enquiry.commit = commit;
         }

@@ -45,7 +45,7 @@ pub struct Waiting {
     bytes: usize,
 }
 
-fn size_of(request: &Request) -> usize {
+fn command_bytes(request: &Request) -> usize {
     if let Operation::Write(command) = &request.operation { command.len() } else { 0 }
 }
 
@@ -54,13 +54,13 @@ impl Waiting {
         if self.queue.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {
             return out.fail(request.ticket, Error::Overloaded);
         }
-        self.bytes += size_of(&request);
+        self.bytes += command_bytes(&request);
         self.queue.push_back((request, now));
     }
 
     fn pop_if(&mut self, take: impl FnOnce(&Request, Moment) -> bool) -> Option<Request> {
         let (request, _) = self.queue.pop_front_if(|(request, since)| take(request, *since))?;
-        self.bytes -= size_of(&request);
+        self.bytes -= command_bytes(&request);
         Some(request)
     }
 
@@ -152,7 +152,8 @@ impl Replica {
             {
                 out.fail(ticket, Error::FutureRequestId);
             } else {
-                (index, backlog) = (index + 1, backlog + command.len());
+                index = index + 1;
+                backlog = backlog + command.len();
                 out.counters.proposed_bytes += command.len() as u64;
                 let proposal = Proposal { index, ticket, proposed_at: env.now, deadline };
                 self.leading().proposals.push_back(proposal);
@@ -207,25 +208,31 @@ impl Replica {
     /// Answers requests whose deadline has passed. Returns whether any others remain.
     pub(super) fn expire_requests(&mut self, env: &Env, out: &mut Outbox) -> bool {
         for request in self.waiting.take_all() {
-            match request.deadline <= env.now {
-                true => out.fail(request.ticket, Error::DeadlinePassed),
-                false => self.waiting.push(request, env.now, out),
+            if request.deadline <= env.now {
+                out.fail(request.ticket, Error::DeadlinePassed);
+            } else {
+                self.waiting.push(request, env.now, out);
             }
         }
         let has_waiting = !self.waiting.queue.is_empty();
         let lead = self.leading();
         lead.proposals.retain(|proposal| {
             let is_late = proposal.deadline <= env.now;
-            is_late.then(|| out.fail(proposal.ticket, Error::Interrupted)).is_none()
+            if is_late {
+                out.fail(proposal.ticket, Error::Interrupted);
+            }
+            !is_late
         });
         lead.proposals.shrink_to(16);
-        lead.reads.expire(env.now, out) | has_waiting | !lead.proposals.is_empty()
+        let has_reads = lead.reads.expire(env.now, out);
+        has_reads || has_waiting || !lead.proposals.is_empty()
     }
 
     /// Has aged records and expired request ids looked for. Returns how soon to ask again.
     pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
         let (due, time) = (self.state.chores_due()?, self.group_time(env).passed - DATING_ERROR);
-        if due <= time && !std::mem::replace(&mut self.leading().doing_chores, true) {
+        if due <= time && !self.leading().doing_chores {
+            self.leading().doing_chores = true;
             out.jobs.push(Job::chores(self.shard, self.state.chores(time, env.view)));
         }
         Some((due - time).min(LONGEST_CHORE_WAIT))

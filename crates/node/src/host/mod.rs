@@ -52,7 +52,9 @@ pub struct HostThread {
 impl HostThread {
     pub fn run(mut self) -> ! {
         let mut events = Events::with_capacity(256);
-        let (mut callers, mut messages, mut out): (Callers, _, _) = Default::default();
+        let mut callers = Callers::default();
+        let mut messages = Vec::new();
+        let mut out = Output::default();
         let (mut last_chores, mut next_replies) = (Instant::now(), Instant::now());
         self.follow_neighbours();
         self.handle.publish(Status::of(&self.host));

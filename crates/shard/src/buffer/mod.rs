@@ -74,7 +74,9 @@ impl Buffer {
     pub fn prefetch(&self) {
         self.open.prefetch();
         // A small index fits in a line or two. In a large one this is the wrong line, but cheap.
-        self.index.get_bucket(self.index.num_buckets() - 1).inspect(|&it| prefetch(it));
+        if let Some(last) = self.index.get_bucket(self.index.num_buckets() - 1) {
+            prefetch(last);
+        }
     }
 
     /// Stores an item with its version, or a record with its time.

@@ -32,7 +32,9 @@ impl<'a> Remembered<'a> {
                 for effect in effects {
                     scratch.varint(effect.version);
                     scratch.push(effect.counter.is_some().into());
-                    effect.counter.inspect(|&counter| scratch.varint(counter as u64));
+                    if let Some(counter) = effect.counter {
+                        scratch.varint(counter as u64);
+                    }
                 }
             }
             Err(&Error::GuardFailed { guard, version }) => {

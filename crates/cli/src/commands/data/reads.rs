@@ -118,7 +118,9 @@ impl Scan {
 
         if self.options.json {
             let mut object = json!({ "items": Value::from_iter(items.iter().map(item_json)) });
-            next.inspect(|next| set_bytes(&mut object, "next", next));
+            if let Some(next) = &next {
+                set_bytes(&mut object, "next", next);
+            }
             return self.options.print(&object, "");
         }
         items.iter().try_for_each(|item| print_line(&[&item.key, &item.value]))
@@ -143,7 +145,9 @@ impl Read {
                 json!({ "records": records, "trimmed_before": trimmed_before, "more": more });
             return self.options.print(&object, "");
         }
-        trimmed_before.inspect(|&mark| note_trim(mark));
+        if let Some(mark) = trimmed_before {
+            note_trim(mark);
+        }
         records.iter().try_for_each(print_record)
     }
 }

@@ -54,7 +54,9 @@ impl Sample {
         let (mut garbage, mut dropped_bytes) = ([0; SPACES.len()], 0);
         let mut add = |key: &[u8], bytes: u64| {
             let index = SPACES.iter().position(|&space| Some(space) == Space::of(key));
-            index.inspect(|&index| garbage[index] += bytes);
+            if let Some(index) = index {
+                garbage[index] += bytes;
+            }
         };
         for range in dropped {
             let bytes = before.approximate_bytes(&range);
