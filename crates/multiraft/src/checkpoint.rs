@@ -19,8 +19,8 @@ use flotilla_witness::Testimony;
 use crate::catch_up::Intake;
 use crate::entries::LogSpan;
 use crate::format::record::{SavedNode, TESTIMONY_KEY};
-use crate::health::Syncs;
 use crate::lane::Lane;
+use crate::syncs::Syncs;
 use crate::{Config, Job, Output, Release};
 
 /// The least time between checkpoints that snapshots or a full disk ask for.

@@ -10,9 +10,10 @@
 //!
 //! Groups are never ticked and send no heartbeats, so an idle one costs only memory.
 //!
-//! From the top down: `host` runs turns and owns what is per node (`peers`, `links`, `health`,
+//! From the top down: `host` runs turns and owns what is per node (`peers`, `links`, `syncs`,
 //! `checkpoint`, `catch_up`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
-//! of one group; `consensus` is the only module that knows the `raft` crate.
+//! of one group, which reads an `env` and writes to an `outbox`; `consensus` is the only module
+//! that knows the `raft` crate. `format` draws every byte that is logged or sent.
 
 mod api;
 mod catch_up;
@@ -33,6 +34,7 @@ mod peers;
 mod recovery;
 mod replica;
 mod report;
+mod syncs;
 
 pub use api::{
     Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, OneCore, Operation, Output, Release,

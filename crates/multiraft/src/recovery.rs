@@ -15,10 +15,11 @@ use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
 use crate::format::record::{Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
 use crate::format::{LANES, lane_of, sections};
-use crate::health::Syncs;
+use crate::host::Recovered;
 use crate::lane::{Grave, Lane};
 use crate::membership::ReplicaId;
 use crate::replica::Replica;
+use crate::syncs::Syncs;
 use crate::{Config, Cores, Host, Identity, Map};
 
 #[derive(Debug, thiserror::Error)]
@@ -159,10 +160,15 @@ impl Recovery {
         self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes);
         let gate = Gate::new(self.testimony, BootId(self.seed), last, now.moment);
-        let disk = (checkpointer, Syncs::new(last), self.view, gate);
-        let mut host = Host::new(self.config, self.me, self.seed, now, lanes, disk);
-        host.suspicion = self.suspicion;
-        Ok(host)
+        let recovered = Recovered {
+            lanes,
+            checkpointer,
+            syncs: Syncs::new(last),
+            view: self.view,
+            gate,
+            suspicion: self.suspicion,
+        };
+        Ok(Host::new(self.config, self.me, self.seed, now, recovered))
     }
 }
 

@@ -1,35 +1,41 @@
 //! The host: one node's replicas, and everything that they share.
+//!
+//! [`Host::turn`] is the outline. `inputs` come in through the `gate`, `vitals` weigh up the node,
+//! the lanes run, and `outputs` merges what they made. `beat` is the slow housekeeping, and `status`
+//! answers questions between turns.
 
+mod beat;
 mod gate;
 mod inputs;
 mod outputs;
 mod status;
+mod traffic;
+mod vitals;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::View;
-use flotilla_types::{Moment, NodeId, Now, ShardId, WallTime};
+use flotilla_types::{Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
+use self::beat::{EntryWindow, ShedPermit};
 use self::gate::Healing;
+use self::vitals::Vitals;
 use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::{Checkpointer, Pressure};
 use crate::env::{Env, Review};
-use crate::health::{AwakeClock, Fetches, Health, Syncs, Traffic};
+use crate::health::Health;
 use crate::lane::Lane;
 use crate::links::Link;
 use crate::peers::Peers;
-use crate::replica::Event;
 use crate::report::Counters;
-use crate::{Config, Cores, Identity, Map, OneCore, Output, Release};
+use crate::syncs::Syncs;
+use crate::{Config, Cores, Identity, Map, OneCore, Output, Release, Suspicion};
 
 /// A turn with fewer visits than this is over sooner than other cores could be woken for it.
 const PARALLEL_VISITS: usize = 256;
-/// Between moves of leadership for load, so that each shows in the loads before the next.
-const SHED_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct Host {
     config: Config,
@@ -41,7 +47,7 @@ pub struct Host {
     neighbours_are_stale: bool,
     gate: Gate,
     /// Why the disk may have been restored from a copy, until the node has healed.
-    pub(crate) suspicion: Option<crate::Suspicion>,
+    suspicion: Option<Suspicion>,
     healing: Healing,
     peers: Peers,
     sessions: Map<NodeId, Session>,
@@ -54,9 +60,8 @@ pub struct Host {
     vitals: Vitals,
     /// Every replica must look at its surroundings again.
     needs_review: bool,
-    entry_window_bytes: usize,
-    shed_permit: AtomicBool,
-    next_shed_at: Moment,
+    entry_window: EntryWindow,
+    shed_permit: ShedPermit,
     scrubbed_until: WallTime,
     frame_gap: Duration,
     next_beat_at: Moment,
@@ -73,42 +78,15 @@ struct Session {
     feed: Feed,
 }
 
-/// What the node knows of its own condition.
-struct Vitals {
-    now: Now,
-    awake: AwakeClock,
-    health: Health,
-    traffic: Traffic,
-    fetches: Fetches,
-    free_bytes: u64,
-    told_to_retire: bool,
+/// What a host starts from, as read back from the disk.
+pub(crate) struct Recovered {
+    pub lanes: Vec<Lane>,
+    pub checkpointer: Checkpointer,
+    pub syncs: Syncs,
+    pub view: Arc<dyn View>,
+    pub gate: Gate,
+    pub suspicion: Option<Suspicion>,
 }
-
-/// An [`Env`] that borrows only what lanes do not, so that both can be held at once.
-macro_rules! env {
-    ($host:expr, $review:expr) => {
-        $crate::env::Env {
-            config: &$host.config,
-            me: $host.me,
-            seed: $host.seed,
-            now: $host.vitals.now.moment,
-            wall: $host.vitals.now.wall,
-            peers: &$host.peers,
-            map: $host.map.as_deref(),
-            view: &$host.view,
-            log: $host.checkpointer.log_span($host.syncs.issued.next()),
-            synced: $host.syncs.synced,
-            suspicion: $host.suspicion,
-            health: $host.vitals.health,
-            backlogged: $host.is_backlogged(),
-            entry_window_bytes: $host.entry_window_bytes,
-            load: $host.vitals.traffic.requests_per_s,
-            shed_permit: &$host.shed_permit,
-            review: $review,
-        }
-    };
-}
-use env;
 
 impl Host {
     pub(crate) fn new(
@@ -116,21 +94,13 @@ impl Host {
         me: Identity,
         seed: u64,
         now: Now,
-        lanes: Vec<Lane>,
-        (checkpointer, syncs, view, gate): (Checkpointer, Syncs, Arc<dyn View>, Gate),
+        recovered: Recovered,
     ) -> Host {
-        let vitals = Vitals {
-            now,
-            awake: AwakeClock::new(now.moment, config.beat_interval),
-            health: Health::default(),
-            traffic: Traffic::default(),
-            fetches: Fetches::default(),
-            free_bytes: u64::MAX,
-            told_to_retire: false,
-        };
+        let Recovered { lanes, checkpointer, syncs, view, gate, suspicion } = recovered;
         Host {
             intake: Intake::new(me, &config),
-            entry_window_bytes: config.entry_cache_bytes,
+            vitals: Vitals::new(now, config.beat_interval),
+            entry_window: EntryWindow::new(config.entry_cache_bytes),
             config,
             me,
             seed,
@@ -139,7 +109,7 @@ impl Host {
             neighbours: Vec::new(),
             neighbours_are_stale: true,
             gate,
-            suspicion: None,
+            suspicion,
             healing: Healing::Underway { check_at: now.moment },
             peers: Peers::default(),
             sessions: Map::default(),
@@ -148,10 +118,8 @@ impl Host {
             syncs,
             view,
             release: None,
-            vitals,
             needs_review: false,
-            shed_permit: AtomicBool::new(false),
-            next_shed_at: now.moment,
+            shed_permit: ShedPermit::new(now.moment),
             scrubbed_until: now.wall,
             frame_gap: Duration::ZERO,
             next_beat_at: now.moment,
@@ -175,13 +143,7 @@ impl Host {
         self.take_stock(awake);
 
         let review = self.take_review();
-        let env = env!(self, review.as_ref());
-        let workload: usize = self.lanes.iter().map(|lane| lane.workload(review.is_some())).sum();
-        if workload >= PARALLEL_VISITS {
-            run_lanes(&mut self.lanes, &env, cores);
-        } else {
-            run_lanes(&mut self.lanes, &env, &OneCore);
-        }
+        self.run_lanes(review.as_ref(), cores);
 
         self.collect(awake, out);
         let testimony = self.gate.testimony();
@@ -222,45 +184,6 @@ impl Host {
         }
     }
 
-    /// The node's slow housekeeping shares the beat's wake-up.
-    fn beat(&mut self, awake: Moment) {
-        let now = self.vitals.now.moment;
-        self.next_beat_at = now + self.config.beat_interval;
-        let counters = self.counters();
-        let is_catching_up = self.intake.is_active() || self.is_feeding();
-        self.vitals.traffic.sample(now, counters, is_catching_up);
-        let strained = self.vitals.traffic.strained;
-        self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
-        if (counters.cached_bytes as usize) < self.config.entry_cache_bytes * 3 / 4 {
-            let wider = self.entry_window_bytes * 5 / 4 + 1;
-            self.entry_window_bytes = wider.min(self.config.entry_cache_bytes);
-        }
-        if !self.shed_permit.load(Ordering::Relaxed) && self.next_shed_at <= now {
-            self.shed_permit.store(true, Ordering::Relaxed);
-        }
-        if self.shed_permit.load(Ordering::Relaxed) {
-            self.next_shed_at = now + SHED_INTERVAL;
-        }
-        self.begin_scrubs();
-    }
-
-    /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no
-    /// restart or change of leader sends it back to the beginning.
-    fn begin_scrubs(&mut self) {
-        let since = std::mem::replace(&mut self.scrubbed_until, self.vitals.now.wall);
-        let (Some(interval), Some(map)) = (self.config.scrub_interval, &self.map) else { return };
-        let count = u64::from(map.shard_count());
-        let turn_millis = (interval.as_millis() as u64 / (count + 1)).max(1);
-        // If the clock has leapt, most are skipped.
-        for turn in (since.0 / turn_millis..self.scrubbed_until.0 / turn_millis).take(4) {
-            let shard = Some(turn % (count + 1)).filter(|&shard| shard < count);
-            self.push(
-                shard.map_or(ShardId::DIRECTORY, |shard| ShardId(shard as u32)),
-                Event::Scrub,
-            );
-        }
-    }
-
     /// Weighs up memory and the disk, and starts a checkpoint if they call for one.
     fn take_stock(&mut self, awake: Moment) {
         let total = |gauge: fn(&Counters) -> u64| {
@@ -268,10 +191,7 @@ impl Host {
         };
         let (buffered_bytes, cached_bytes) =
             (total(|it| it.buffered_bytes), total(|it| it.cached_bytes));
-        if cached_bytes > self.config.entry_cache_bytes {
-            let fair_share = self.config.entry_cache_bytes / total(|it| it.replicas).max(1);
-            self.entry_window_bytes = (self.entry_window_bytes * 15 / 16).max(fair_share);
-        }
+        self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
 
@@ -309,6 +229,46 @@ impl Host {
         }
     }
 
+    fn run_lanes(&mut self, review: Option<&Review>, cores: &impl Cores) {
+        // Taken out for the while, since `env` borrows the rest of the host.
+        let mut lanes = std::mem::take(&mut self.lanes);
+        let env = self.env(review);
+        let run = |lane: &mut Lane| {
+            if review.is_some() || lane.wake_at() <= env.now {
+                lane.run(&env);
+            }
+        };
+        let workload: usize = lanes.iter().map(|lane| lane.workload(review.is_some())).sum();
+        if workload >= PARALLEL_VISITS {
+            cores.for_each(&mut lanes, run);
+        } else {
+            OneCore.for_each(&mut lanes, run);
+        }
+        self.lanes = lanes;
+    }
+
+    fn env<'a>(&'a self, review: Option<&'a Review>) -> Env<'a> {
+        Env {
+            config: &self.config,
+            me: self.me,
+            seed: self.seed,
+            now: self.vitals.now.moment,
+            wall: self.vitals.now.wall,
+            peers: &self.peers,
+            map: self.map.as_deref(),
+            view: &self.view,
+            log: self.checkpointer.log_span(self.syncs.issued.next()),
+            synced: self.syncs.synced,
+            suspicion: self.suspicion,
+            health: self.vitals.health,
+            backlogged: self.is_backlogged(),
+            entry_window_bytes: self.entry_window.bytes,
+            load: self.vitals.traffic.requests_per_s,
+            shed_permit: &self.shed_permit.available,
+            review,
+        }
+    }
+
     fn take_review(&mut self) -> Option<Review> {
         let now = self.vitals.now.moment;
         let sessions = self.sessions.iter_mut();
@@ -325,12 +285,4 @@ impl Host {
     fn is_feeding(&self) -> bool {
         self.sessions.values().any(|session| session.feed.is_active())
     }
-}
-
-fn run_lanes(lanes: &mut [Lane], env: &Env, cores: &impl Cores) {
-    cores.for_each(lanes, |lane| {
-        if env.review.is_some() || lane.wake_at() <= env.now {
-            lane.run(env);
-        }
-    });
 }

@@ -6,7 +6,7 @@ use flotilla_placement::NodeState;
 use flotilla_shard::{Read, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
-use super::{Host, env};
+use super::Host;
 use crate::format::lane_of;
 use crate::lane::Lane;
 use crate::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
@@ -37,7 +37,7 @@ impl Host {
 
     /// Walks every replica, so it is for operators and not for every turn.
     pub fn report(&self) -> Report {
-        let env = env!(self, None);
+        let env = self.env(None);
         let mut report = Report {
             counters: self.counters(),
             map_version: env.map.map_or(0, |map| map.version()),
@@ -72,7 +72,7 @@ impl Host {
     /// Returns whether they have changed.
     pub(super) fn find_neighbours(&mut self) -> bool {
         let Some(map) = self.map.as_deref() else { return false };
-        let env = env!(self, None);
+        let env = self.env(None);
         let mut nodes = BTreeSet::new();
         for (shard, replica) in self.lanes.iter().flat_map(Lane::replicas) {
             nodes.extend(replica.membership().members.iter().map(|member| member.id.node));
@@ -84,6 +84,8 @@ impl Host {
             nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
         self.neighbours_are_stale = false;
         self.gate.await_neighbours(found.iter().copied());
-        std::mem::replace(&mut self.neighbours, found) != self.neighbours
+        let has_changed = found != self.neighbours;
+        self.neighbours = found;
+        has_changed
     }
 }

@@ -1,0 +1,91 @@
+//! The node's slow housekeeping, which shares the beat's wake-up.
+
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
+
+use flotilla_types::{Moment, ShardId};
+
+use super::Host;
+use crate::replica::Event;
+
+/// Between moves of leadership for load, so that each shows in the loads before the next.
+const SHED_INTERVAL: Duration = Duration::from_secs(3);
+/// If the wall clock has leapt, any further scrubs that fell due are skipped.
+const MAX_SCRUBS_PER_BEAT: usize = 4;
+
+impl Host {
+    pub(super) fn beat(&mut self, awake: Moment) {
+        let now = self.vitals.now.moment;
+        self.next_beat_at = now + self.config.beat_interval;
+        let counters = self.counters();
+        let is_catching_up = self.intake.is_active() || self.is_feeding();
+        self.vitals.traffic.sample(now, counters, is_catching_up);
+        let strained = self.vitals.traffic.strained;
+        self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
+        self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
+        self.shed_permit.renew(now);
+        self.begin_scrubs();
+    }
+
+    /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no
+    /// restart or change of leader sends it back to the beginning.
+    fn begin_scrubs(&mut self) {
+        let since = std::mem::replace(&mut self.scrubbed_until, self.vitals.now.wall);
+        let (Some(interval), Some(map)) = (self.config.scrub_interval, &self.map) else { return };
+        // The directory's turn is the last.
+        let count = u64::from(map.shard_count());
+        let turn_millis = (interval.as_millis() as u64 / (count + 1)).max(1);
+        let turns = since.0 / turn_millis..self.scrubbed_until.0 / turn_millis;
+        for place in turns.take(MAX_SCRUBS_PER_BEAT).map(|turn| turn % (count + 1)) {
+            let shard = if place < count { ShardId(place as u32) } else { ShardId::DIRECTORY };
+            self.push(shard, Event::Scrub);
+        }
+    }
+}
+
+/// How many bytes of applied entries each replica may cache, so that together they fit the budget.
+pub struct EntryWindow {
+    pub bytes: usize,
+    budget_bytes: usize,
+}
+
+impl EntryWindow {
+    pub fn new(budget_bytes: usize) -> EntryWindow {
+        EntryWindow { bytes: budget_bytes, budget_bytes }
+    }
+
+    /// Call in every turn.
+    pub fn narrow_if_full(&mut self, cached_bytes: usize, replicas: impl FnOnce() -> usize) {
+        if cached_bytes > self.budget_bytes {
+            let fair_share = self.budget_bytes / replicas().max(1);
+            self.bytes = (self.bytes * 15 / 16).max(fair_share);
+        }
+    }
+
+    fn widen_if_roomy(&mut self, cached_bytes: usize) {
+        if cached_bytes < self.budget_bytes * 3 / 4 {
+            self.bytes = (self.bytes * 5 / 4 + 1).min(self.budget_bytes);
+        }
+    }
+}
+
+/// Lets one replica at a time move its leadership to even out load.
+pub struct ShedPermit {
+    pub available: AtomicBool,
+    renew_at: Moment,
+}
+
+impl ShedPermit {
+    pub fn new(now: Moment) -> ShedPermit {
+        ShedPermit { available: AtomicBool::new(false), renew_at: now }
+    }
+
+    /// The interval runs from the last beat at which the permit was still there.
+    fn renew(&mut self, now: Moment) {
+        let available = self.available.get_mut();
+        if *available || self.renew_at <= now {
+            *available = true;
+            self.renew_at = now + SHED_INTERVAL;
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! How far the shared log has been written, and how far it is durable.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use flotilla_types::{BatchNo, Moment};
+
+/// The batches issued to the shared log and not yet durable.
+pub struct Syncs {
+    pub issued: BatchNo,
+    pub synced: BatchNo,
+    issued_at: VecDeque<Moment>,
+    /// Since when the node has relied on its disk without syncing anything.
+    untested_since: Option<Moment>,
+}
+
+impl Syncs {
+    pub fn new(last: BatchNo) -> Syncs {
+        Syncs { issued: last, synced: last, issued_at: VecDeque::new(), untested_since: None }
+    }
+
+    pub fn issue(&mut self, awake: Moment) -> BatchNo {
+        self.issued = self.issued.next();
+        self.issued_at.push_back(awake);
+        self.untested_since = None;
+        self.issued
+    }
+
+    pub fn is_test_due(&mut self, relied_on: bool, awake: Moment, patience: Duration) -> bool {
+        if relied_on && self.issued_at.is_empty() {
+            self.untested_since.get_or_insert(awake);
+        }
+        self.untested_since.is_some_and(|since| awake - since >= patience)
+    }
+
+    pub fn on_synced(&mut self, through: BatchNo) {
+        assert!(through <= self.issued, "batch {through} was synced before it was issued");
+        self.issued_at.drain(..through.0.saturating_sub(self.synced.0) as usize);
+        self.synced = self.synced.max(through);
+    }
+
+    pub fn longest_wait(&self, awake: Moment) -> Duration {
+        self.issued_at.front().map_or(Duration::ZERO, |&since| awake - since)
+    }
+}
