@@ -2,6 +2,14 @@
 //!
 //! A replica is visited only when something has happened to it. A visit hands it each [`Event`]
 //! and then calls [`Replica::advance`], which does whatever has become possible.
+//!
+//! | To follow | Read |
+//! |---|---|
+//! | A write | `requests`, `durability`, `replication`, `apply` |
+//! | A read | `reads`, or `watches` for a follow |
+//! | A change of leader | `election`, `leadership`, `handover` |
+//! | A replica that is behind, or must move | `lagging`, `reconfigure` |
+//! | A disk that cannot be trusted, or is gone | `rejoin`, `scrub`, `rescue` |
 
 mod apply;
 mod durability;
@@ -16,15 +24,15 @@ mod replication;
 mod requests;
 mod rescue;
 mod scrub;
+mod status;
 mod watches;
 
 use std::hash::BuildHasher;
-use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_shard::{Command, Fetched, Read, Shard, Slot, View};
+use flotilla_shard::{Command, Fetched, Shard, Slot};
 use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
-use flotilla_types::{Moment, Query, ShardId};
+use flotilla_types::{Moment, ShardId};
 
 use self::durability::Durability;
 use self::election::Election;
@@ -34,15 +42,14 @@ use self::rejoin::Rejoin;
 use self::requests::Waiting;
 pub use self::scrub::Digested;
 use self::scrub::Scrub;
+pub use self::status::Footprint;
 use crate::consensus::{Consensus, Scratch};
-
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
 use crate::format::run::Run;
-use crate::membership::{Member, Membership, ReplicaId, Role};
+use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
-use crate::report::{Pledge, Report, ShardReport};
 use crate::{Channel, Request, Ticket};
 
 pub struct Replica {
@@ -88,16 +95,6 @@ pub enum Event {
         to: ReplicaId,
         log_gone: bool,
     },
-}
-
-/// What a replica adds to its node's gauges.
-#[derive(Clone, Copy, Default)]
-pub struct Footprint {
-    pub leads: bool,
-    pub leaderless: bool,
-    pub rejoining: bool,
-    pub buffered_bytes: usize,
-    pub cached_bytes: usize,
 }
 
 impl Replica {
@@ -279,65 +276,6 @@ impl Replica {
 
     pub fn state(&mut self) -> &mut Shard {
         &mut self.state
-    }
-
-    pub fn footprint(&self) -> Footprint {
-        Footprint {
-            leads: self.lead.is_some(),
-            leaderless: self.consensus.leader().is_none(),
-            rejoining: self.rejoin.is_some(),
-            buffered_bytes: self.state.buffered_bytes(),
-            cached_bytes: self.consensus.entries().applied_bytes(),
-        }
-    }
-
-    pub fn add_to_report(&self, env: &Env, report: &mut Report) {
-        let Some(lead) = self.lead.as_ref().filter(|_| self.consensus.has_committed_in_term())
-        else {
-            return;
-        };
-        report.led.push(self.shard);
-        if let load @ 1.. = lead.load(env.now) {
-            report.loads.push((self.shard, load));
-        }
-        // Until a group that is growing has left its joint configuration, it needs all its old voters.
-        let seated = self.membership.voters().filter(|voter| voter.role != Role::Incoming).count();
-        let all_sound = self.membership.voters().all(|voter| self.is_sound(voter, env));
-        if !all_sound || seated < env.target(self.shard).len() {
-            report.under_replicated.push(self.shard);
-        }
-        if !self.is_placed(env) {
-            report.moving.push(self.shard);
-        }
-    }
-
-    pub fn peek(&self, query: Query, view: &Arc<dyn View>) -> Read {
-        self.state.read(query, view)
-    }
-
-    pub fn pledge(&self) -> Pledge {
-        let (vote, last) = (self.consensus.vote(), self.consensus.last());
-        Pledge {
-            serial: self.id.serial,
-            term: vote.term,
-            voted_for: vote.candidate.map(|candidate| candidate.node),
-            last_term: last.term,
-            last_index: last.index,
-        }
-    }
-
-    pub fn report(&self) -> ShardReport {
-        ShardReport {
-            leader: self.consensus.leader().map(|leader| leader.node),
-            term: self.consensus.term(),
-            voters: self.membership.voters().map(|member| member.id.node).collect(),
-            learners: self.membership.learners().map(|member| member.id.node).collect(),
-            rejoining: self.rejoin.is_some(),
-            last_term: self.consensus.last().term,
-            last_index: self.consensus.last().index,
-            committed: self.consensus.commit(),
-            applied: self.consensus.entries().applied(),
-        }
     }
 }
 

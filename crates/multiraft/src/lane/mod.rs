@@ -3,27 +3,28 @@
 //! A lane's work is proportional to the replicas that something has happened to. It gathers their
 //! events, sorts them by shard, and visits each of those replicas once.
 
+mod births;
+mod seat;
+
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use bytes::Bytes;
-use flotilla_shard::{Shard, Slot};
+use flotilla_shard::Slot;
 use flotilla_types::codec::Decoder;
 use flotilla_types::prefetch::{Reach, prefetch};
 use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 use smallvec::SmallVec;
 
+pub use self::births::{Birth, Grave};
+use self::seat::Seat;
 use crate::checkpoint::LaneChanges;
 use crate::consensus::Scratch;
 use crate::env::Env;
-use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
 use crate::format::record::Saved;
-use crate::format::run::Run;
-use crate::membership::Membership;
 use crate::outbox::Outbox;
-use crate::replica::{Event, Footprint, ReadDesk, Replica, answer_absent};
-use crate::report::Counters;
+use crate::replica::{Event, ReadDesk, Replica, answer_absent};
 use crate::{Channel, Map};
 
 /// Timers fall on this grid, so that many groups share a turn.
@@ -38,6 +39,7 @@ const NO_EVENT: u32 = u32::MAX;
 #[derive(Default)]
 #[repr(align(128))] // Keeps lanes off each other's cache lines.
 pub struct Lane {
+    /// The desk lies in the table itself, so that using it touches none of the replica's memory.
     seats: Map<ShardId, (Box<Seat>, ReadDesk)>,
     graves: Map<ShardId, Grave>,
     births: Vec<Birth>,
@@ -53,30 +55,6 @@ pub struct Lane {
     pub out: Outbox,
 }
 
-struct Seat {
-    replica: Replica,
-    wake_at: Moment,
-    awaited_sync: Option<BatchNo>,
-    footprint: Footprint,
-    /// It has changed since it was last saved, and `changes` knows.
-    unsaved: bool,
-}
-
-/// No replica up to `serial` may return here.
-#[derive(Clone, Copy)]
-pub struct Grave {
-    pub serial: u32,
-    pub as_of: BatchNo,
-}
-
-pub enum Birth {
-    Founding(ShardId, Membership, Shard),
-    /// An operator has given up on every earlier replica.
-    Afresh(ShardId, Shard),
-    /// The state is durable already.
-    Snapshot(SnapshotHeader, Shard),
-}
-
 impl Lane {
     pub fn push(&mut self, shard: ShardId, event: Event) {
         self.visits.push((shard, self.events.len() as u32));
@@ -85,29 +63,6 @@ impl Lane {
 
     pub fn push_section(&mut self, peer: NodeId, channel: Channel, section: Bytes) {
         self.sections.push((peer, channel, section));
-    }
-
-    pub fn push_birth(&mut self, birth: Birth) {
-        self.births.push(birth);
-    }
-
-    pub fn seat(&mut self, shard: ShardId, replica: Replica, unsaved: bool) {
-        let footprint = replica.footprint();
-        account(&mut self.out.counters, Footprint::default(), footprint);
-        self.out.counters.replicas += 1;
-        let seat = Seat { replica, wake_at: Moment::NEVER, awaited_sync: None, footprint, unsaved };
-        self.seats.insert(shard, (Box::new(seat), ReadDesk::Closed));
-        self.visits.push((shard, NO_EVENT));
-        self.changes.note(shard, unsaved);
-    }
-
-    pub fn mark_grave(&mut self, shard: ShardId, grave: Grave, unsaved: bool) {
-        self.graves.insert(shard, grave);
-        self.changes.note(shard, unsaved);
-    }
-
-    pub fn has_ever_held(&self, shard: ShardId) -> bool {
-        self.seats.contains_key(&shard) || self.graves.contains_key(&shard)
     }
 
     pub fn replica(&self, shard: ShardId) -> Option<&Replica> {
@@ -201,10 +156,13 @@ impl Lane {
                 };
                 let is_about_reads =
                     matches!(message.body, Body::Confirm { .. } | Body::Confirmed { .. });
-                let seat = is_about_reads.then(|| self.seats.get(&shard)).flatten();
-                if !seat.is_some_and(|(_, desk)| desk.deal_with(shard, &message, &mut self.out)) {
-                    self.push(shard, Event::Message(message, channel));
+                if is_about_reads
+                    && let Some((_, desk)) = self.seats.get(&shard)
+                    && desk.deal_with(shard, &message, &mut self.out)
+                {
+                    continue;
                 }
+                self.push(shard, Event::Message(message, channel));
             }
         }
         self.sections = sections;
@@ -233,8 +191,8 @@ impl Lane {
         events.for_each(|event| replica.handle(event, env, out));
         replica.advance(&mut self.scratch, env, out);
 
-        let footprint = replica.footprint();
-        account(&mut out.counters, std::mem::replace(&mut seat.footprint, footprint), footprint);
+        seat.recount(&mut out.counters);
+        let replica = &seat.replica;
         if !seat.unsaved && replica.progress() != progress {
             seat.unsaved = true;
             self.changes.note(shard, true);
@@ -244,71 +202,14 @@ impl Lane {
             self.awaiting_sync.push(Reverse((batch, shard)));
         }
         *desk = replica.read_desk();
-        let wake_at = match replica.wake_at(env.now) {
-            soon if soon <= env.now => env.now,
-            later => {
-                Moment(later.0.checked_next_multiple_of(TIMER_GRID_MICROS).unwrap_or(u64::MAX))
-            }
-        };
+        let wake_at = on_timer_grid(replica.wake_at(env.now), env.now);
         if wake_at < seat.wake_at {
             seat.wake_at = wake_at;
             self.timers.push(Reverse((wake_at, shard)));
         }
         if replica.is_removed() {
-            let removed = self.unseat(shard, env).expect("just visited");
-            removed.records(&mut self.out).removed();
-            let grave = Grave { serial: removed.id().serial, as_of: env.log.current };
-            self.mark_grave(shard, grave, true);
+            self.bury(shard, env);
         }
-    }
-
-    fn deliver(&mut self, birth: Birth, env: &Env) {
-        self.out.membership_changed = true;
-        match birth {
-            Birth::Founding(shard, _, _) if self.has_ever_held(shard) => {}
-            Birth::Founding(shard, membership, state) => {
-                let mut replica = Replica::found(shard, membership, state, env, &mut self.out);
-                replica.inherit_suspicion(None, env);
-                self.seat(shard, replica, true);
-            }
-            Birth::Afresh(shard, _) if self.seats.contains_key(&shard) => {}
-            Birth::Afresh(shard, state) => {
-                let last_serial = self.graves.remove(&shard).map_or(0, |grave| grave.serial);
-                let replica = Replica::afresh(shard, last_serial, state, env, &mut self.out);
-                self.seat(shard, replica, true);
-            }
-            Birth::Snapshot(header, state) => self.install(header, state, env),
-        }
-    }
-
-    fn install(&mut self, header: SnapshotHeader, state: Shard, env: &Env) {
-        let SnapshotHeader { shard, from, to, term, applied, .. } = header;
-        let is_buried = self.graves.get(&shard).is_some_and(|grave| grave.serial >= to.serial);
-        if is_buried || self.replica(shard).is_some_and(|it| !it.is_superseded_by(&header)) {
-            self.changes.drop_slot(state.slot());
-        } else {
-            let earlier = self.unseat(shard, env);
-            let mut replica =
-                Replica::from_snapshot(&header, state, earlier.as_ref(), env, &mut self.out);
-            replica.inherit_suspicion(earlier, env);
-            self.graves.remove(&shard);
-            self.seat(shard, replica, true);
-            self.out.counters.snapshots_installed += 1;
-        }
-        // The sender is answered as if it had asked whether we hold the snapshot's last entry.
-        let (commit, entries) = (applied.index, Run::default());
-        let body = Body::Append { previous: applied, commit, replicated: 0, entries };
-        self.push(shard, Event::Message(Message { from, to, term, body }, Channel::Bulk));
-    }
-
-    fn unseat(&mut self, shard: ShardId, env: &Env) -> Option<Replica> {
-        let Seat { mut replica, footprint, .. } = *self.seats.remove(&shard)?.0;
-        replica.close(env, &mut self.out);
-        account(&mut self.out.counters, footprint, Footprint::default());
-        self.out.counters.replicas -= 1;
-        self.out.membership_changed = true;
-        self.drop_slot(replica.state().slot());
-        Some(replica)
     }
 
     pub fn drop_slot(&mut self, slot: Slot) {
@@ -333,17 +234,19 @@ impl Lane {
         if let Some((seat, _)) = self.seats.get_mut(&shard) {
             let frozen = seat.replica.state().freeze();
             self.changes.saved(shard, seat.replica.save(), frozen);
-            let footprint = seat.replica.footprint();
-            account(
-                &mut self.out.counters,
-                std::mem::replace(&mut seat.footprint, footprint),
-                footprint,
-            );
+            seat.recount(&mut self.out.counters);
             seat.unsaved = false;
         } else if let Some(grave) = self.graves.get(&shard) {
             self.changes.saved(shard, Saved::encode(grave.serial, grave.as_of, None), None);
         }
     }
+}
+
+fn on_timer_grid(moment: Moment, now: Moment) -> Moment {
+    if moment <= now {
+        return now;
+    }
+    moment.0.checked_next_multiple_of(TIMER_GRID_MICROS).map_or(Moment::NEVER, Moment)
 }
 
 /// For a shard with no replica here.
@@ -356,14 +259,4 @@ fn turn_away(shard: ShardId, event: Event, env: &Env, out: &mut Outbox) {
         }
         _ => {}
     }
-}
-
-fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
-    let change =
-        |gauge: &mut u64, old: usize, new: usize| *gauge = *gauge + new as u64 - old as u64;
-    change(&mut gauges.leaders, old.leads.into(), new.leads.into());
-    change(&mut gauges.leaderless, old.leaderless.into(), new.leaderless.into());
-    change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
-    change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
-    change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
 }

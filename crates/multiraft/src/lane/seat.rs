@@ -1,0 +1,51 @@
+//! A replica, with what its lane has noted about it.
+//!
+//! Each seat remembers what it has added to the lane's gauges, so they stay exact without a walk.
+
+use flotilla_types::{BatchNo, Moment};
+
+use crate::replica::{Footprint, Replica};
+use crate::report::Counters;
+
+pub struct Seat {
+    pub replica: Replica,
+    pub wake_at: Moment,
+    pub awaited_sync: Option<BatchNo>,
+    footprint: Footprint,
+    /// It has changed since it was last saved, and the lane's `changes` knows.
+    pub unsaved: bool,
+}
+
+impl Seat {
+    pub fn new(replica: Replica, unsaved: bool, gauges: &mut Counters) -> Seat {
+        let footprint = replica.footprint();
+        account(gauges, Footprint::default(), footprint);
+        gauges.replicas += 1;
+        Seat { replica, wake_at: Moment::NEVER, awaited_sync: None, footprint, unsaved }
+    }
+
+    /// Call whenever the replica may have changed.
+    #[inline]
+    pub fn recount(&mut self, gauges: &mut Counters) {
+        let footprint = self.replica.footprint();
+        account(gauges, self.footprint, footprint);
+        self.footprint = footprint;
+    }
+
+    pub fn vacate(self, gauges: &mut Counters) -> Replica {
+        account(gauges, self.footprint, Footprint::default());
+        gauges.replicas -= 1;
+        self.replica
+    }
+}
+
+#[inline]
+fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
+    let change =
+        |gauge: &mut u64, old: usize, new: usize| *gauge = *gauge + new as u64 - old as u64;
+    change(&mut gauges.leaders, old.leads.into(), new.leads.into());
+    change(&mut gauges.leaderless, old.leaderless.into(), new.leaderless.into());
+    change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
+    change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
+    change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
+}
