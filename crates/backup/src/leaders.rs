@@ -106,7 +106,7 @@ impl Leaders {
                 Err(Setback::Node(status)) => status,
                 Err(Setback::Midway(status)) => {
                     deadline = Instant::now() + self.options.timeout;
-                    restarts = restarts + 1;
+                    restarts += 1;
                     status
                 }
             };

@@ -61,7 +61,7 @@ impl Iterator for Schedule {
                 return Some(Duration::from_nanos((self.now_s * 1e9) as u64));
             }
             self.now_s = end_s;
-            self.gap = self.gap - room;
+            self.gap -= room;
             self.stretches.pop();
         }
     }

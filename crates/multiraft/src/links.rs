@@ -135,7 +135,7 @@ impl Link {
             sections.clear();
             self.resync();
         }
-        self.sent = self.sent + 1;
+        self.sent += 1;
         self.sent_at = now;
         self.told = telling;
         let (want, grant) = (self.want.take(), self.grant.take());

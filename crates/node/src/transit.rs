@@ -104,7 +104,7 @@ impl Arriving {
         while !bytes.is_empty() {
             if self.missing > 0 {
                 let taken = self.missing.min(bytes.len());
-                self.missing = self.missing - taken;
+                self.missing -= taken;
                 bytes = &bytes[taken..];
                 if self.missing == 0 {
                     self.claim = None;

@@ -79,7 +79,7 @@ fn scan(
         at_head = batches.is_empty();
         for (number, batch) in batches {
             next = number.next();
-            scanned_bytes = scanned_bytes + batch.len();
+            scanned_bytes += batch.len();
             for_each_record(&batch, |shard, _, record| {
                 if let Record::Entries { first, entries, .. } = record
                     && wanted

@@ -223,7 +223,7 @@ impl Feed {
             let replica = lanes[lane_of(shard)].replica_mut(shard);
             if let Some((header, reader)) = replica.and_then(|it| it.take_snapshot(task.to, view)) {
                 task.stage = Stage::Sending;
-                bytes = bytes + task.need.bytes;
+                bytes += task.need.bytes;
                 taken.push_back(Outgoing {
                     header,
                     reader,

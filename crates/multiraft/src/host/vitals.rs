@@ -74,7 +74,7 @@ impl Fetches {
     }
 
     pub fn end(&mut self, awake: Moment) {
-        self.open = self.open - 1;
+        self.open -= 1;
         self.progress_at = awake;
     }
 

@@ -152,8 +152,8 @@ impl Replica {
             {
                 out.fail(ticket, Error::FutureRequestId);
             } else {
-                index = index + 1;
-                backlog = backlog + command.len();
+                index += 1;
+                backlog += command.len();
                 out.counters.proposed_bytes += command.len() as u64;
                 let proposal = Proposal { index, ticket, proposed_at: env.now, deadline };
                 self.leading().proposals.push_back(proposal);
