@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -28,10 +29,15 @@ type cluster struct {
 	}
 }
 
+var firstPort, portsUsed = 20000 + 6*rand.IntN(1900), atomic.Int32{}
+
+// nextPort gives each cluster six ports of its own: two that start at once would both find them free.
+func nextPort() int { return firstPort + int(portsUsed.Add(6)) }
+
 func startCluster(t *testing.T, flags ...string) *cluster {
 	t.Parallel()
 	for range 5 { // The ports may be taken.
-		if c := (&cluster{T: t, dir: t.TempDir()}); c.start(20000+6*rand.IntN(2000), flags) {
+		if c := (&cluster{T: t, dir: t.TempDir()}); c.start(nextPort(), flags) {
 			return c
 		}
 	}
