@@ -14,7 +14,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
 use tokio::time::{sleep, timeout};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::control::Shared;
 use crate::dial::{call, is_refusal};
@@ -78,7 +78,9 @@ pub(crate) async fn submit_to(
     while let Some((answer, seat)) = answers.next().await {
         match answer {
             Ok(wire::MapVersion { version }) => return Ok((version, seat.addr.clone())),
-            Err(status) if is_refusal(&status) => return Err(status),
+            Err(status) if is_refusal(&status) || status.code() == Code::Aborted => {
+                return Err(status);
+            }
             Err(_) => {}
         }
     }
@@ -158,11 +160,7 @@ async fn decide<L: LocalNode>(
         }
         node.change_seat(move |seat| seat.advance(None, vec![delta])).await?;
     }
-    Ok(decision
-        .verdicts
-        .into_iter()
-        .map(|verdict| verdict.map_err(Status::failed_precondition))
-        .collect())
+    Ok(decision.verdicts)
 }
 
 fn unavailable(error: Error) -> Status {

@@ -6,6 +6,7 @@ use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, plan};
 use flotilla_proto::v1::ChangeNodesRequest;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::{Life, NodeId, ShardId};
+use tonic::Status;
 
 use crate::survey::Survey;
 use crate::wire::{self, change::Kind};
@@ -13,8 +14,12 @@ use crate::wire::{self, change::Kind};
 /// When more than one node in this many is down, it is an outage to wait out, not a death to mend.
 const OUTAGE_ONE_IN: usize = 4;
 
-/// A refusal carries its reason.
-type Verdict = Result<(), String>;
+/// A refusal carries its reason. It is `Aborted` if time will cure it, so that callers ask again.
+type Verdict = Result<(), Status>;
+
+fn refusal(reason: impl Into<String>) -> Status {
+    Status::failed_precondition(reason)
+}
 
 pub(crate) struct Decision {
     /// One for each change.
@@ -73,8 +78,9 @@ impl Draft<'_> {
         Ok(())
     }
 
-    fn node(&mut self, id: NodeId) -> Result<&mut NodeInfo, String> {
-        self.nodes.iter_mut().find(|node| node.id == id).ok_or(format!("there is no node {id}"))
+    fn node(&mut self, id: NodeId) -> Result<&mut NodeInfo, Status> {
+        let found = self.nodes.iter_mut().find(|node| node.id == id);
+        found.ok_or_else(|| refusal(format!("there is no node {id}")))
     }
 
     fn seat(&mut self, wire::Newcomer { addr, rack, life }: wire::Newcomer) {
@@ -95,12 +101,12 @@ impl Draft<'_> {
             return Ok(());
         }
         if self.survey.is_up(id) || self.survey.is_heard_by_a_neighbour(id) {
-            return Err(format!("node {id} is alive"));
+            return Err(refusal(format!("node {id} is alive")));
         }
         let holders = || self.map.nodes().iter().filter(|node| node.state.holds_replicas());
         let down = holders().filter(|node| !self.survey.is_up(node.id)).count();
         if down > (holders().count() / OUTAGE_ONE_IN).max(1) {
-            return Err(format!("{down} nodes are down, which looks like an outage"));
+            return Err(refusal(format!("{down} nodes are down, which looks like an outage")));
         }
         self.node(id)?.state = NodeState::Dead;
         Ok(())
@@ -110,7 +116,7 @@ impl Draft<'_> {
         for id in lost.iter().copied().map(NodeId) {
             self.node(id)?;
             if self.survey.is_up(id) {
-                return Err(format!("node {id} is alive"));
+                return Err(refusal(format!("node {id} is alive")));
             }
         }
         let lost = self.nodes.iter_mut().filter(|node| lost.contains(&node.id.0));
@@ -124,12 +130,12 @@ impl Draft<'_> {
         for &id in &request.nodes {
             let node = self.node(NodeId(id))?;
             let state = match (request.action(), node.state) {
-                (Action::Unspecified, _) => return Err("no action was given".into()),
+                (Action::Unspecified, _) => return Err(refusal("no action was given")),
                 (Action::Drain, Active | Drained) => Drained,
                 (Action::Resume, Active | Drained | Leaving) => Active,
                 (Action::Decommission, Removed) => Removed,
                 (Action::Decommission, _) => Leaving,
-                (_, state) => return Err(format!("node {id} is {}", state.name())),
+                (_, state) => return Err(refusal(format!("node {id} is {}", state.name()))),
             };
             if std::mem::replace(&mut node.state, state) != state {
                 changed.insert(node.id);
@@ -154,9 +160,7 @@ impl Draft<'_> {
             if (all_up && lagging.contains(&shard)) || !self.map.previous_replicas(shard).is_empty()
             {
                 let shard = describe(shard);
-                return Err(format!(
-                    "{shard} is moving or catching up, and could lose its majority; wait for it"
-                ));
+                return Err(Status::aborted(format!("{shard} is still moving or catching up")));
             }
         }
         Ok(())
@@ -170,9 +174,9 @@ impl Draft<'_> {
             self.nodes.iter().filter(|n| n.state.holds_replicas() && self.survey.is_up(n.id));
         let remaining = remaining.count();
         if !leaving.is_empty() && remaining < needed {
-            return Err(format!(
+            return Err(refusal(format!(
                 "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
-            ));
+            )));
         }
         self.shards_touching(leaving)
             .try_for_each(|shard| self.check_majority(shard, |id| self.survey.is_up(id)))
@@ -196,7 +200,7 @@ impl Draft<'_> {
             return Ok(());
         }
         let (shard, absent) = (describe(shard), absent.join(" and "));
-        Err(format!("{shard} would have no majority, with node {absent} down or drained"))
+        Err(refusal(format!("{shard} would have no majority, with node {absent} down or drained")))
     }
 
     fn finish(self) -> Option<(Delta, ClusterMap)> {
@@ -267,7 +271,10 @@ mod tests {
     fn a_drain_that_could_cost_a_majority_is_refused_whole() {
         let mut map = map(1, 3);
         assert!(
-            change(&mut map, &[2], operator(Action::Drain, &[1])).unwrap_err().contains("majority")
+            change(&mut map, &[2], operator(Action::Drain, &[1]))
+                .unwrap_err()
+                .message()
+                .contains("majority")
         );
         assert!(change(&mut map, &[], operator(Action::Drain, &[1, 2])).is_err());
         assert_eq!(map.version(), 1);
@@ -278,6 +285,14 @@ mod tests {
     }
 
     #[test]
+    fn a_drain_waits_for_shards_that_are_moving() {
+        let mut map = map(1, 4);
+        change(&mut map, &[], operator(Action::Decommission, &[1])).unwrap();
+        let not_yet = change(&mut map, &[], operator(Action::Drain, &[2])).unwrap_err();
+        assert!(!crate::dial::is_refusal(&not_yet), "{not_yet}");
+    }
+
+    #[test]
     fn a_node_is_removed_only_once_its_present_moves_are_confirmed() {
         let mut map = map(1, 4);
         assert!(change(&mut map, &[2], operator(Action::Decommission, &[1])).is_err());
@@ -285,6 +300,7 @@ mod tests {
         assert!(
             change(&mut map, &[], operator(Action::Decommission, &[2]))
                 .unwrap_err()
+                .message()
                 .contains("add a node")
         );
 
@@ -302,8 +318,10 @@ mod tests {
     #[test]
     fn a_death_is_mended_but_an_outage_is_waited_out() {
         let mut map = map(1, 9);
-        assert!(change(&mut map, &[], Kind::Silent(1)).unwrap_err().contains("alive"));
-        assert!(change(&mut map, &[1, 2, 3], Kind::Silent(1)).unwrap_err().contains("outage"));
+        assert!(change(&mut map, &[], Kind::Silent(1)).unwrap_err().message().contains("alive"));
+        assert!(
+            change(&mut map, &[1, 2, 3], Kind::Silent(1)).unwrap_err().message().contains("outage")
+        );
         change(&mut map, &[1, 2], Kind::Silent(1)).unwrap();
         assert_eq!(map.shards_on(NodeId(1)).count(), 0);
         change(&mut map, &[2], Kind::Returned(1)).unwrap();

@@ -266,11 +266,8 @@ impl Cluster {
         .await;
     }
 
-    /// It is refused until the directory, which `status` does not count as a shard, has caught up too.
     pub async fn drain(&self, node: usize) {
-        let (admin, drained) = (self.admin(), [self.id(node).await]);
-        let accepted = async || admin.change_nodes(Action::Drain, &drained).await.is_ok();
-        eventually("the node is drained", accepted).await;
+        self.admin().change_nodes(Action::Drain, &[self.id(node).await]).await.unwrap();
     }
 
     pub async fn id(&self, node: usize) -> NodeId {
