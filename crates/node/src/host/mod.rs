@@ -31,8 +31,8 @@ use crate::{clock, failure};
 
 /// A turn takes no further submission once the requests that it has cost this much.
 const TURN_COST: usize = 2 << 20;
-/// Chores ride on any turn this long after the last, and get one of their own after twice as long.
-const CHORE_INTERVAL: Duration = Duration::from_millis(100);
+/// Upkeep rides on any turn this long after the last, and gets one of its own after twice as long.
+const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 
 pub struct HostThread {
     pub host: Host,
@@ -55,18 +55,18 @@ impl HostThread {
         let mut callers = Callers::default();
         let mut messages = Vec::new();
         let mut out = Output::default();
-        let (mut last_chores, mut next_replies) = (Instant::now(), Instant::now());
+        let (mut last_upkeep, mut next_replies) = (Instant::now(), Instant::now());
         self.follow_neighbours();
         self.handle.publish(Status::of(&self.host));
         loop {
-            let chores_due = last_chores + 2 * CHORE_INTERVAL;
-            self.wait(&mut events, if callers.are_owed() { next_replies } else { chores_due });
+            let upkeep_due = last_upkeep + 2 * UPKEEP_INTERVAL;
+            self.wait(&mut events, if callers.are_owed() { next_replies } else { upkeep_due });
             let (began, now) = (Instant::now(), clock::now());
 
             self.hear_node_and_peers(began, now, &mut messages, &mut callers);
-            if began - last_chores >= CHORE_INTERVAL {
-                self.do_chores(began, began - last_chores, now, &mut callers);
-                last_chores = began;
+            if began - last_upkeep >= UPKEEP_INTERVAL {
+                self.do_upkeep(began, began - last_upkeep, now, &mut callers);
+                last_upkeep = began;
             }
             self.hear_clients(now, &mut callers);
             let gaps = self.pacer.gaps(self.admission.in_flight().requests);
@@ -130,7 +130,7 @@ impl HostThread {
         }
     }
 
-    fn do_chores(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
+    fn do_upkeep(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
         self.admission.adapt(elapsed);
         let status = Status::of(&self.host);

@@ -3,7 +3,7 @@
 //! Each kind of work has its own threads, so a slow kind cannot hold up a quick one. Results go
 //! back through the host's inbox, and any error stops the node.
 
-mod cores;
+mod crew;
 mod log;
 mod pool;
 
@@ -12,7 +12,7 @@ use std::sync::Arc;
 use flotilla_multiraft::{Input, Job, JobKind, Ticket};
 use flotilla_shard::{Engine, Lookup};
 
-pub use self::cores::Crew;
+pub use self::crew::Crew;
 pub use self::log::Log;
 use self::pool::{Pool, Settings};
 use crate::failure::{self, Failure};

@@ -1,0 +1,161 @@
+//! A restart: the last checkpoint and the log become a host, and the host gets its thread.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use flotilla_control::Membership;
+use flotilla_multiraft::{Host, Identity, Input, Recovery};
+use flotilla_shard::{Engine, RocksEngine, RocksOptions};
+use flotilla_wal::Wal;
+use flotilla_witness::StampFiles;
+use mio::Poll;
+use tokio::runtime::Handle;
+
+use super::Node;
+use crate::chronicle::Chronicle;
+use crate::failure::{self, Failure};
+use crate::host::{HostThread, Message, Pacer};
+use crate::link::{Connector, Links, Member};
+use crate::workers::{Crew, Log, Workers};
+use crate::{clock, process};
+
+impl Node {
+    /// Starts the host thread with the first map, and passes each later one on to it.
+    pub(super) async fn host_when_member(
+        self: Arc<Self>,
+        poll: Poll,
+        stamps: StampFiles,
+    ) -> Option<()> {
+        let mut membership = self.membership.clone();
+        let first = membership.wait_for(Option::is_some).await.ok()?.clone()?;
+        let (node, runtime) = (self.clone(), Handle::current());
+        failure::spawn("host", move || match node.start_host(first, poll, stamps, runtime) {
+            Ok(thread) => thread.run(),
+            Err(error) => failure::stop(error),
+        });
+        loop {
+            membership.changed().await.ok()?;
+            self.host.input(Input::Map(membership.borrow_and_update().clone()?.map));
+        }
+    }
+
+    /// No other node hears from this one until recovery is complete.
+    fn start_host(
+        self: &Arc<Self>,
+        Membership { node, map, .. }: Membership,
+        poll: Poll,
+        mut stamps: StampFiles,
+        runtime: Handle,
+    ) -> Result<HostThread, Failure> {
+        let (began, life) = (Instant::now(), self.data_dir.life);
+        let crew = Crew::new(process::cores().min(8))?;
+        let engine = self.open_engine()?;
+        let (mut host, wal) = self.recover(Identity { node, life }, &*engine, &crew)?;
+        stamps.record(wal.last()).map_err(Failure::Stamp)?;
+        let refilled = map.node(node).is_some_and(|seat| seat.life != life);
+
+        let us = Member { cluster: map.cluster(), node, life, process: rand::random() };
+        let connector = self.connector(us, runtime.clone());
+        let links = Links::new(connector, poll.registry().try_clone()?, self.config.links());
+        let founding = flotilla_control::founding_map(&*self.data_dir.disk)?.map(Arc::new);
+        for map in founding.into_iter().chain([map]) {
+            host.handle(clock::now(), Input::Map(map));
+        }
+
+        let reader = wal.reader();
+        let start_log = || {
+            Log::start(
+                wal,
+                stamps,
+                self.data_dir.disk.clone(),
+                self.host.clone(),
+                self.metrics.clone(),
+            )
+        };
+        let workers = Workers::new(
+            self.log.get_or_init(start_log).clone(),
+            reader,
+            engine,
+            self.host.clone(),
+        );
+        tracing::info!(%node, took = ?began.elapsed(), "recovered");
+        Ok(HostThread {
+            handle: self.host.clone(),
+            pacer: Pacer::new(self.config.batch_delay, process::cores()),
+            admission: self.admission.clone(),
+            metrics: self.metrics.clone(),
+            chronicle: Chronicle::default(),
+            on_healed: self.clone().on_healed(refilled, runtime),
+            host,
+            poll,
+            links,
+            workers,
+            crew,
+        })
+    }
+
+    fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {
+        Box::new(move || {
+            let node = self.clone();
+            runtime.spawn_blocking(move || {
+                if let Err(error) = node.data_dir.on_healed(refilled) {
+                    tracing::warn!(%error, "cannot tidy the data directory");
+                }
+            });
+        })
+    }
+
+    fn open_engine(&self) -> Result<Arc<dyn Engine>, Failure> {
+        let options = RocksOptions {
+            cache_bytes: self.config.engine_cache_bytes(),
+            background_threads: (process::cores() / 2).clamp(1, 2),
+            ..RocksOptions::default()
+        };
+        let engine = RocksEngine::open(self.data_dir.engine_path(), options);
+        let engine = Arc::new(engine.map_err(Failure::OpenEngine)?);
+        Ok(self.engine.get_or_init(|| engine).clone())
+    }
+
+    /// The last checkpoint, and then the log from where that left off.
+    fn recover(
+        &self,
+        identity: Identity,
+        engine: &dyn Engine,
+        crew: &Crew,
+    ) -> Result<(Host, Wal), Failure> {
+        let mut recovery =
+            Recovery::begin(self.config.host(), identity, rand::random(), engine.view())?;
+        if let Some(suspicion) = self.data_dir.suspicion {
+            tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
+            recovery.rejoin_strictly(suspicion);
+        }
+        let from = recovery.replay_from();
+        let must_reach = recovery.must_reach().max(self.data_dir.must_reach);
+        let replay = |number, payload| recovery.replay(number, payload);
+        let mut wal =
+            Wal::open(self.data_dir.disk.clone(), self.config.log(), from, must_reach, replay)?;
+        wal.keep_house_in_background()?;
+        Ok((recovery.finish(wal.last(), clock::now(), crew)?, wal))
+    }
+
+    /// From this call on, the listener accepts links.
+    fn connector(&self, us: Member, runtime: Handle) -> Arc<Connector> {
+        let (membership, host) = (self.membership.clone(), self.host.clone());
+        let connector = Connector {
+            us,
+            source: self.source,
+            dialer: self.dialer.clone(),
+            runtime,
+            seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),
+            deliver: Box::new(move |connection| host.send(Message::Connected(connection))),
+        };
+        let connector = self.connector.get_or_init(|| Arc::new(connector)).clone();
+        let searcher = connector.clone();
+        connector.runtime.spawn(async move {
+            if searcher.finds_a_double().await {
+                failure::stop(Failure::Duplicate);
+            }
+        });
+        connector
+    }
+}

@@ -1,0 +1,212 @@
+//! A node's life, from start-up to a graceful exit.
+//!
+//! It listens at once, so that `init` and health checks can reach it. It recovers its host as
+//! soon as it knows which cluster it belongs to, which after a restart is from its own disk.
+
+mod addresses;
+mod hosting;
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use flotilla_control::{Control, Membership, Settings};
+use flotilla_multiraft::{Host, Input};
+use flotilla_security::{Dialer, Security};
+use flotilla_shard::RocksEngine;
+use mio::Poll;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::task::TaskTracker;
+
+use self::addresses::{Addresses, Doors};
+use crate::admission::Admission;
+use crate::data_dir::DataDir;
+use crate::failure::{self, Failure};
+use crate::front::{self, Front};
+use crate::host::HostHandle;
+use crate::link::Connector;
+use crate::listener::Listener;
+use crate::local::Local;
+use crate::metrics::{Exporter, Metrics};
+use crate::transit::Transit;
+use crate::workers::Log;
+use crate::{Config, http, process, rebirth, security};
+
+/// The longest that a retiring node waits for others to take over its shards.
+const HAND_OVER: Duration = Duration::from_secs(5);
+/// How long it then keeps redirecting clients that have not heard.
+const REDIRECT: Duration = Duration::from_millis(250);
+/// The longest that it then waits for calls in flight, and again for its log.
+const DRAIN: Duration = Duration::from_secs(1);
+
+pub struct Options {
+    pub data_dir: PathBuf,
+    pub listen: String,
+    /// The same as `listen`, unless given.
+    pub advertise: Option<String>,
+    pub join: Vec<String>,
+    pub rack: String,
+    pub http: Option<String>,
+    /// The directory of certificates and users. Without it, anyone who can connect is trusted.
+    pub certs: Option<PathBuf>,
+    pub insecure: bool,
+    pub config: Config,
+}
+
+/// What exists both before and after the host has recovered.
+struct Node {
+    config: Config,
+    data_dir: DataDir,
+    /// The address that outgoing connections come from.
+    source: Option<IpAddr>,
+    dialer: Dialer,
+    membership: watch::Receiver<Option<Membership>>,
+    host: Arc<HostHandle>,
+    admission: Arc<Admission>,
+    metrics: Arc<Metrics>,
+    connector: Arc<OnceLock<Arc<Connector>>>,
+    engine: Arc<OnceLock<Arc<RocksEngine>>>,
+    log: OnceLock<Log>,
+}
+
+/// Runs a node in this process, and ends the process when the node stops.
+pub fn run(options: Options) -> ! {
+    process::stop_on_panic();
+    process::raise_file_limit();
+    let huge_pages = process::postpone_huge_pages();
+    let logging = process::log_to_stderr();
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads((process::cores() / 2).clamp(1, 4))
+        .max_blocking_threads(4)
+        .thread_name("front")
+        .enable_all()
+        .build()
+        .unwrap_or_else(|error| failure::stop(error));
+    runtime.spawn(huge_pages);
+    runtime.block_on(serve(options)).unwrap_or_else(|error| failure::stop(error));
+    drop(logging);
+    process::exit(0)
+}
+
+/// Returns once the node has been asked to stop, and has retired.
+async fn serve(options: Options) -> Result<(), Failure> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+
+    let security = options.certs.as_deref().map(security::start).transpose()?;
+    let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
+    let addresses = Addresses::resolve(&options)?;
+    let Options { data_dir: path, join, rack, config, .. } = options;
+    let safeguards = config.safeguards(&addresses.advertise).map_err(Failure::Stamp)?;
+    let (data_dir, stamps) =
+        DataDir::open(&path, &safeguards).map_err(|error| Failure::DataDir(path, error))?;
+    rebirth::prepare(data_dir.disk.clone());
+    let doors = addresses.bind()?;
+
+    let poll = Poll::new()?;
+    let host = Arc::new(HostHandle::new(poll.registry())?);
+    let advertise = addresses.advertise.clone();
+    let settings =
+        Settings { advertise, join, rack, dead_after: config.dead_after, dialer: dialer.clone() };
+    let control =
+        Control::open(settings, data_dir.life, data_dir.disk.clone(), Local(host.clone()))?;
+    let node = Arc::new(Node {
+        admission: Arc::new(Admission::new(config.request_bytes())),
+        membership: control.membership(),
+        metrics: Arc::default(),
+        connector: Arc::default(),
+        engine: Arc::default(),
+        log: OnceLock::new(),
+        config,
+        data_dir,
+        source: addresses.source(),
+        dialer,
+        host,
+    });
+
+    let (front, clients) = node.open(doors, &control, security);
+    control.confirm_seat().await?;
+    tokio::spawn(async move { failure::stop(control.run().await) });
+    tokio::spawn(node.clone().host_when_member(poll, stamps));
+    tracing::info!(address = %addresses.listen, life = %node.data_dir.life, "listening");
+
+    tokio::select! {
+        _ = terminate.recv() => {}
+        _ = interrupt.recv() => {}
+        () = rebirth::when_condemned() => {}
+    }
+    node.retire(&front, clients).await;
+    Ok(())
+}
+
+impl Node {
+    /// Begins to take calls. Returns the front end, and the connections that it is serving.
+    fn open(
+        &self,
+        doors: Doors,
+        control: &Control<Local>,
+        security: Option<Arc<Security>>,
+    ) -> (Arc<Front>, TaskTracker) {
+        let front = Arc::new(Front::new(
+            self.host.clone(),
+            control.clone(),
+            self.metrics.clone(),
+            self.dialer.clone().bound_to(self.source),
+        ));
+        let clients = TaskTracker::new();
+        let listener = Listener {
+            routes: control.add_services(front::services(front.clone())).prepare(),
+            admission: self.admission.clone(),
+            transit: Arc::new(Transit::new(self.config.transit_bytes())),
+            connector: self.connector.clone(),
+            closing: front.closing.clone(),
+            clients: clients.clone(),
+            security: security.clone(),
+        };
+        tokio::spawn(listener.run(doors.main));
+        if let Some(door) = doors.http {
+            let router =
+                http::router(self.exporter().into_registry(), front.clone(), control.clone());
+            tokio::spawn(http::serve(door, router, security));
+        }
+        (front, clients)
+    }
+
+    fn exporter(&self) -> Exporter {
+        Exporter {
+            metrics: self.metrics.clone(),
+            host: self.host.clone(),
+            admission: self.admission.clone(),
+            engine: self.engine.clone(),
+        }
+    }
+
+    /// Only spares clients a stall: it is safe to stop at any point.
+    async fn retire(&self, front: &Front, clients: TaskTracker) {
+        tracing::info!("handing leadership over");
+        front.retire();
+        self.host.input(Input::Retire);
+        // When a whole cluster stops at once, there is nobody to wait for.
+        let can_hand_over = |host: &Host| {
+            host.counters().leaders > 0 && host.peers().iter().any(|peer| peer.up && !peer.retiring)
+        };
+        let hand_over = async {
+            while self.host.inspect(can_hand_over).await == Some(true) {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        timeout(HAND_OVER, hand_over).await.ok();
+        sleep(REDIRECT).await;
+
+        front.closing.cancel();
+        clients.close();
+        timeout(DRAIN, clients.wait()).await.ok();
+        if let Some(log) = self.log.get() {
+            timeout(DRAIN, log.seal()).await.ok();
+        }
+        tracing::info!("stopped");
+    }
+}
