@@ -154,6 +154,18 @@ impl Membership {
     }
 
     /// `next_serial, map_version, count, (node, serial, life, role) * count`
+    /// The data of the log entry that proposes it.
+    pub fn to_entry(&self) -> Vec<u8> {
+        let mut data = Vec::new();
+        self.encode(&mut data);
+        data
+    }
+
+    /// For an entry of a replica's log, all of which were checked when they arrived.
+    pub fn from_entry(data: &[u8]) -> Membership {
+        Membership::decode(&mut Decoder(data)).expect("checked on arrival")
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.varint(self.next_serial.into());
         out.varint(self.map_version);

@@ -166,10 +166,6 @@ impl Sim {
         }
     }
 
-    pub fn disk_operations(&self, node: NodeId) -> u64 {
-        self.machines[node].data.disk.operations()
-    }
-
     pub fn checkpoints(&self, node: NodeId) -> u64 {
         self.machines[node].data.checkpoints
     }

@@ -1,7 +1,6 @@
 //! Committed entries take effect, in order, and their clients are answered.
 
 use flotilla_shard::{Applied, Fetched, Slot};
-use flotilla_types::codec::Decoder;
 use flotilla_types::{Effects, Error, Written};
 
 use super::Replica;
@@ -30,8 +29,7 @@ impl Replica {
                 self.consensus.entries().from(index).iter().next().expect("it is committed");
             bytes += entry.data.len() + 64;
             if entry.kind == EntryKind::Membership {
-                let next =
-                    Membership::decode(&mut Decoder(entry.data)).expect("checked on arrival");
+                let next = Membership::from_entry(entry.data);
                 self.adopt(next, env, out);
             } else if !entry.data.is_empty() {
                 let watches = self.lead.as_ref().map(|lead| &lead.watches);

@@ -17,9 +17,7 @@ impl Replica {
         self.leading().misplaced = !self.is_placed(env);
         if let Some(mut next) = self.next_membership(env) {
             next.map_version = next.map_version.max(env.map.map_or(0, |map| map.version()));
-            let mut data = Vec::new();
-            next.encode(&mut data);
-            self.consensus.propose(EntryKind::Membership, &[data]);
+            self.consensus.propose(EntryKind::Membership, &[next.to_entry()]);
         }
     }
 

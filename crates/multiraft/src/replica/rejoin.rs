@@ -13,7 +13,6 @@
 use std::time::Duration;
 
 use flotilla_types::Moment;
-use flotilla_types::codec::Decoder;
 
 use super::Replica;
 use crate::Suspicion;
@@ -185,9 +184,7 @@ impl Replica {
         let entries = self.consensus.entries();
         let committed = entries.range(entries.applied() + 1..self.consensus.commit() + 1).iter();
         match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {
-            Some(change) => {
-                Membership::decode(&mut Decoder(change.data)).expect("checked on arrival")
-            }
+            Some(change) => Membership::from_entry(change.data),
             None => self.membership.clone(),
         }
     }

@@ -9,7 +9,6 @@
 //! again is told that it has been removed.
 
 use flotilla_shard::{Command, Shard};
-use flotilla_types::codec::Decoder;
 use flotilla_types::{ShardId, WallTime};
 
 use super::Replica;
@@ -61,8 +60,7 @@ impl Replica {
         let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
         for entry in self.consensus.entries().from(kept + 1).iter() {
             if entry.kind == EntryKind::Membership {
-                let next =
-                    Membership::decode(&mut Decoder(entry.data)).expect("checked on arrival");
+                let next = Membership::from_entry(entry.data);
                 if next.has_removed(self.id) {
                     break;
                 }
@@ -73,11 +71,8 @@ impl Replica {
         if kept < self.consensus.commit() {
             return;
         }
-        let steps = latest.steps_to_only(self.id, leap.serials).into_iter().map(|step| {
-            let mut data = Vec::new();
-            step.encode(&mut data);
-            (EntryKind::Membership, data)
-        });
+        let steps = latest.steps_to_only(self.id, leap.serials);
+        let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
         let jump = Command::jump_counter(leap.positions).stamp(WallTime(0), WallTime(0));
         let entries: Vec<_> =
             [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();

@@ -22,6 +22,16 @@ pub struct Target {
 }
 
 #[derive(clap::Args)]
+struct OnlyIf {
+    /// Only if the key does not exist
+    #[arg(long, conflicts_with = "if_version")]
+    if_absent: bool,
+    /// Only if the key is at this version
+    #[arg(long, value_name = "V")]
+    if_version: Option<u64>,
+}
+
+#[derive(clap::Args)]
 pub struct Put {
     #[command(flatten)]
     target: Target,
@@ -30,12 +40,8 @@ pub struct Put {
     /// `-` reads it from stdin
     #[arg(value_parser = raw(), allow_negative_numbers = true)]
     value: Bytes,
-    /// Only if the key does not exist
-    #[arg(long, conflicts_with = "if_version")]
-    if_absent: bool,
-    /// Only if the key is at this version
-    #[arg(long, value_name = "V")]
-    if_version: Option<u64>,
+    #[command(flatten)]
+    only_if: OnlyIf,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -46,12 +52,8 @@ pub struct Delete {
     target: Target,
     #[arg(value_parser = raw())]
     key: Bytes,
-    /// Only if the key does not exist
-    #[arg(long, conflicts_with = "if_version")]
-    if_absent: bool,
-    /// Only if the key is at this version
-    #[arg(long, value_name = "V")]
-    if_version: Option<u64>,
+    #[command(flatten)]
+    only_if: OnlyIf,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -131,9 +133,20 @@ impl Target {
     }
 }
 
+impl OnlyIf {
+    fn guards(&self, key: &Bytes) -> Vec<Guard> {
+        let condition = match self.if_version {
+            Some(version) => Condition::Version(version),
+            None if self.if_absent => Condition::Absent,
+            None => return Vec::new(),
+        };
+        vec![Guard { key: key.clone(), condition }]
+    }
+}
+
 impl Put {
     pub async fn run(self) -> anyhow::Result<()> {
-        let guards = guard(&self.key, self.if_absent, self.if_version);
+        let guards = self.only_if.guards(&self.key);
         let put = Mutation::Put { key: self.key, value: or_stdin(self.value)? };
         let written = self.target.write(&self.options, guards, [put]).await?;
         let version = written.effects[0].version;
@@ -143,7 +156,7 @@ impl Put {
 
 impl Delete {
     pub async fn run(self) -> anyhow::Result<()> {
-        let guards = guard(&self.key, self.if_absent, self.if_version);
+        let guards = self.only_if.guards(&self.key);
         let delete = Mutation::Delete { key: self.key };
         let written = self.target.write(&self.options, guards, [delete]).await?;
         print(&self.options, &written, json!({}), "deleted".into())
@@ -205,11 +218,6 @@ pub fn print(
     fields["term"] = written.term.into();
     fields["leader"] = written.leader.0.into();
     options.print(&fields, text)
-}
-
-fn guard(key: &Bytes, if_absent: bool, if_version: Option<u64>) -> Vec<Guard> {
-    let condition = if_version.map(Condition::Version).or(if_absent.then_some(Condition::Absent));
-    Vec::from_iter(condition.map(|condition| Guard { key: key.clone(), condition }))
 }
 
 fn or_stdin(argument: Bytes) -> io::Result<Bytes> {
