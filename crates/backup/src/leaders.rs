@@ -64,8 +64,13 @@ impl Leaders {
     pub async fn connect(settings: &Settings<'_>) -> Result<Leaders, Error> {
         let routes = Routes::discover(settings.addrs, &settings.client).await?;
         let options = Options { cluster: Some(routes.cluster()), ..settings.client.clone() };
-        let (leaders, channels, failed_at) = Default::default();
-        let known = Known { routes, refreshed_at: Instant::now(), leaders, channels, failed_at };
+        let known = Known {
+            routes,
+            refreshed_at: Instant::now(),
+            leaders: Default::default(),
+            channels: Default::default(),
+            failed_at: Default::default(),
+        };
         Ok(Leaders { options, known: Mutex::new(known) })
     }
 

@@ -112,7 +112,9 @@ impl Rooms {
         let band = self.bands.last().map_or(0, |(band, _)| band.end)..self.rooms.len();
         let weight = weight_of_each * band.len() as f64;
         self.weight += weight;
-        self.bands.extend((!band.is_empty()).then_some((band, weight)));
+        if !band.is_empty() {
+            self.bands.push((band, weight));
+        }
     }
 }
 

@@ -248,8 +248,8 @@ mod tests {
 
     #[test]
     fn a_log_normal_size_has_its_median_and_mean() {
-        let (size, mut rng) =
-            (Size::LogNormal { median: 150.0, mean: 196.0 }, SmallRng::seed_from_u64(1));
+        let size = Size::LogNormal { median: 150.0, mean: 196.0 };
+        let mut rng = SmallRng::seed_from_u64(1);
         let mut sizes: Vec<usize> = (0..100_000).map(|_| size.draw(&mut rng)).collect();
         sizes.sort_unstable();
         assert!(sizes[50_000].abs_diff(150) <= 2);

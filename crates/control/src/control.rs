@@ -88,8 +88,15 @@ impl<L: LocalNode> Control<L> {
         if let Some(membership) = seat.membership().filter(is_removed) {
             return Err(ControlError::Removed(membership.node));
         }
-        let (inbox, waiting, invited_by) = Default::default();
-        Ok(Control(Arc::new(Shared { settings, life, local, seat, inbox, waiting, invited_by })))
+        Ok(Control(Arc::new(Shared {
+            settings,
+            life,
+            local,
+            seat,
+            inbox: Default::default(),
+            waiting: Default::default(),
+            invited_by: Default::default(),
+        })))
     }
 
     /// `None` until the node is founded or has joined. Each map is durable before it appears here.

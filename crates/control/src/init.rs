@@ -180,8 +180,9 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
             state: NodeState::Active,
         });
     }
-    let (cluster, shards, neighbours) =
-        (ClusterId(rand::random()), options.shards, options.max_neighbours);
+    let cluster = ClusterId(rand::random());
+    let shards = options.shards;
+    let neighbours = options.max_neighbours;
     Ok(blocking(move || flotilla_placement::found(cluster, seats, shards, neighbours)).await?)
 }
 

@@ -80,8 +80,8 @@ impl Chronicle {
         if let Some(Turn::Lasting(from) | Turn::Ended(from, _)) =
             self.elections.step(now, is_moving, &self.before)
         {
-            let (elected, handed) =
-                (elections - from.host.elections, transfers - from.host.transfers);
+            let elected = elections - from.host.elections;
+            let handed = transfers - from.host.transfers;
             let gave_up = (from.host.leaders + elected + handed).saturating_sub(leaders);
             info!(elected, handed, gave_up, leaders, "leadership changed");
         }

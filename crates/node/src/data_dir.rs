@@ -70,8 +70,9 @@ impl DataDir {
             }
             opened => opened?,
         };
-        let (life, suspicion, must_reach) =
-            (custody.life(), custody.suspicion(), custody.must_reach());
+        let life = custody.life();
+        let suspicion = custody.suspicion();
+        let must_reach = custody.must_reach();
         let custody = Mutex::new(custody);
         Ok((DataDir { disk, life, suspicion, must_reach, custody, _lock: lock }, stamps))
     }

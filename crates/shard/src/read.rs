@@ -121,7 +121,9 @@ impl Shard {
             if step == LONGEST_WALK {
                 return false;
             }
-            found.extend(Some(entry).filter(|entry| position(entry) < wanted.end));
+            if position(&entry) < wanted.end {
+                found.push(entry);
+            }
             if found.len() == enough {
                 break;
             }

@@ -124,7 +124,8 @@ impl Shard {
     #[inline]
     pub(crate) fn change(&mut self) -> &mut Memory {
         let memory = self.memory.get_or_insert_default();
-        if !mem::replace(&mut memory.changed, true) {
+        if !memory.changed {
+            memory.changed = true;
             let Appetite { entries, bytes_in_64s } = self.appetite;
             let roomy = |count: u16| usize::from(count) * 3 / 2;
             memory.active.reserve(roomy(entries), roomy(bytes_in_64s) * 64);

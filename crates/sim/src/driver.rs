@@ -199,8 +199,9 @@ impl Sim {
             let report = self.machines[node].running().host.shard_report(shard);
             let view = report.as_ref().map(|report| {
                 let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect::<Vec<_>>();
-                let (leader, voters, learners) =
-                    (report.leader.map(|node| node.0), ids(&report.voters), ids(&report.learners));
+                let leader = report.leader.map(|node| node.0);
+                let voters = ids(&report.voters);
+                let learners = ids(&report.learners);
                 format!(
                     "term {} leader {leader:?} voters {voters:?} learners {learners:?}",
                     report.term

@@ -253,8 +253,8 @@ impl Sim {
         if let Some(suspicion) = custody.suspicion() {
             recovery.rejoin_strictly(suspicion);
         }
-        let (from, must_reach) =
-            (recovery.replay_from(), recovery.must_reach().max(custody.must_reach()));
+        let from = recovery.replay_from();
+        let must_reach = recovery.must_reach().max(custody.must_reach());
         let replay = |no, payload| recovery.replay(no, payload);
         let wal = match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),

@@ -81,8 +81,9 @@ impl Totals {
 }
 
 fn run(first: u64, seeds: u64, threads: usize, max_failures: usize) -> ExitCode {
-    let (started, next, totals) =
-        (Instant::now(), AtomicU64::new(first), Mutex::new(Totals::default()));
+    let started = Instant::now();
+    let next = AtomicU64::new(first);
+    let totals = Mutex::new(Totals::default());
     let totals_now = || totals.lock().expect("no seed runs under the lock");
     let work = || {
         while totals_now().failed.len() < max_failures {

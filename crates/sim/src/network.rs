@@ -77,8 +77,14 @@ pub(crate) struct Network {
 
 impl Network {
     pub fn new(usual: Quality, pipe_frames: usize) -> Network {
-        let (pipes, cuts, degraded) = Default::default();
-        Network { usual, pipe_frames, pipes, sessions: 0, cuts, degraded }
+        Network {
+            usual,
+            pipe_frames,
+            pipes: Default::default(),
+            sessions: 0,
+            cuts: Default::default(),
+            degraded: Default::default(),
+        }
     }
 
     pub fn new_session(&mut self) -> Session {

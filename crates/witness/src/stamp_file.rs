@@ -95,7 +95,7 @@ fn read_page(file: &dyn File, page: usize) -> io::Result<Option<(Life, BatchNo)>
         Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
         read => read?,
     }
-    let (life, batch) =
-        (Life(u64::from_le_bytes(fields[0])), BatchNo(u64::from_le_bytes(fields[1])));
+    let life = Life(u64::from_le_bytes(fields[0]));
+    let batch = BatchNo(u64::from_le_bytes(fields[1]));
     Ok((fields == encode(life, batch)).then_some((life, batch)))
 }

@@ -62,8 +62,9 @@ impl Args {
     }
 
     fn print(&self, done: &str, manifest: &Manifest) -> anyhow::Result<()> {
-        let (cluster, shards, bytes) =
-            (manifest.cluster.to_string(), manifest.shard_count(), manifest.bytes());
+        let cluster = manifest.cluster.to_string();
+        let shards = manifest.shard_count();
+        let bytes = manifest.bytes();
         let began = SystemTime::UNIX_EPOCH + Duration::from_millis(manifest.began.0);
         let began = humantime::format_rfc3339_seconds(began).to_string();
         let size = ByteSize(bytes);

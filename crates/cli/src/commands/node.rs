@@ -52,8 +52,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let load = |path: PathBuf| {
         Config::load(&path).map_err(|error| Failure::Usage(format!("{}: {error}", path.display())))
     };
-    let (config, rack) =
-        (config.map(load).transpose()?.unwrap_or_default(), rack.unwrap_or_default());
+    let config = config.map(load).transpose()?.unwrap_or_default();
+    let rack = rack.unwrap_or_default();
     flotilla_node::run(Options {
         data_dir,
         listen,

@@ -101,7 +101,8 @@ fn read_snapshots(
 ) -> Result<ErrandDone, JobError> {
     let (mut sections, mut finished) = (Vec::new(), Vec::new());
     while let Some(outgoing) = queue.front_mut().filter(|_| sections.len() < chunk_bytes) {
-        if !std::mem::replace(&mut outgoing.begun, true) {
+        if !outgoing.begun {
+            outgoing.begun = true;
             outgoing.bytes_left = outgoing.reader.estimated_bytes();
             put_section(&mut sections, SNAPSHOT_BEGIN, &outgoing.header.encode());
         }

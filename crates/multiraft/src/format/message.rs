@@ -221,8 +221,9 @@ impl Message {
 }
 
 fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body, Malformed> {
-    let (previous, commit, replicated) =
-        (EntryId::decode(input)?, counter(input)?, counter(input)?);
+    let previous = EntryId::decode(input)?;
+    let commit = counter(input)?;
+    let replicated = counter(input)?;
     let entries = Run::decode(input)?;
     let terms = entries.iter().map(|entry| entry.term);
     if ![1, previous.term].into_iter().chain(terms).chain([term]).is_sorted() {

@@ -189,8 +189,8 @@ impl Host {
         let total = |gauge: fn(&Counters) -> u64| {
             self.lanes.iter().map(|lane| gauge(&lane.out.counters)).sum::<u64>() as usize
         };
-        let (buffered_bytes, cached_bytes) =
-            (total(|it| it.buffered_bytes), total(|it| it.cached_bytes));
+        let buffered_bytes = total(|it| it.buffered_bytes);
+        let cached_bytes = total(|it| it.cached_bytes);
         self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;

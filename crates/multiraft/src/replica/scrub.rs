@@ -114,7 +114,7 @@ impl Replica {
             return self.on_digest(leader, index, digest, env, out);
         }
         self.tell(leader, Body::Digest { index, digest }, out);
-        self.scrub.take_if(|scrub| scrub.diverged.is_none());
+        self.end_scrub();
     }
 
     pub(super) fn on_digest(
@@ -132,7 +132,7 @@ impl Replica {
             return;
         }
         let digests = std::mem::take(&mut scrub.digests);
-        self.scrub.take_if(|scrub| scrub.diverged.is_none());
+        self.end_scrub();
         out.counters.scrubs += 1;
         let is_alone = |digest| digests.iter().filter(|it| it.1 == digest).count() == 1;
         let odd: Vec<_> = digests.iter().filter(|it| is_alone(it.1)).map(|it| it.0).collect();
@@ -144,6 +144,11 @@ impl Replica {
             self.others().for_each(|member| self.tell(member.id, Body::Diverged { replica }, out));
             self.on_diverged(replica, env, out);
         }
+    }
+
+    /// One that has found a replica to differ stays, as the only record of that.
+    fn end_scrub(&mut self) {
+        self.scrub.take_if(|scrub| scrub.diverged.is_none());
     }
 
     pub(super) fn on_diverged(&mut self, replica: ReplicaId, env: &Env, out: &mut Outbox) {

@@ -65,8 +65,8 @@ impl BackupService {
             Some(Step::Chunk(chunk)) => RestoreStep::Chunk(chunk),
             &Some(Step::Finish(chunks)) => RestoreStep::Finish { chunks },
         };
-        let (shard, operation) =
-            (ShardId(*shard), Operation::Write(Command::restore(*backup, step)));
+        let shard = ShardId(*shard);
+        let operation = Operation::Write(Command::restore(*backup, step));
         let context = self.context(request, shard)?;
         match self.front.call_host(&context, Call { tag: 0, shard, operation }).await? {
             proto::Response::Written(written) => Ok(RestoreProgress::of(&written.effects)),

@@ -20,7 +20,7 @@ use super::backup::BackupService;
 type Outcome<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
-/// Also starts the task that keeps the health service up to date.
+/// Also starts the task that keeps the health service up to date, and closes idle forwarding.
 pub fn services(front: Arc<Front>) -> Routes {
     let (reporter, health) = tonic_health::server::health_reporter();
     tokio::spawn(tend(front.clone(), reporter));
@@ -43,7 +43,8 @@ async fn tend(front: Arc<Front>, health: HealthReporter) {
     loop {
         let status =
             front.readiness().map_or(ServingStatus::NotServing, |()| ServingStatus::Serving);
-        if reported.replace(status) != Some(status) {
+        if reported != Some(status) {
+            reported = Some(status);
             health.set_service_status("", status).await;
             health.set_service_status(StoreServer::<StoreService>::NAME, status).await;
         }

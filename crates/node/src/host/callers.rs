@@ -59,10 +59,16 @@ impl Callers {
             }
             host(Input::Request(Request { ticket, shard, deadline, operation: call.operation }));
         }
-        let (replies, finished) = Default::default();
         self.entries.insert(
             self.last_number,
-            Entry { mailbox, submitted, unanswered, watch, replies, finished },
+            Entry {
+                mailbox,
+                submitted,
+                unanswered,
+                watch,
+                replies: Vec::new(),
+                finished: Load::default(),
+            },
         );
     }
 

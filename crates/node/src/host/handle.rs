@@ -73,8 +73,12 @@ struct Inbox {
 
 impl HostHandle {
     pub fn new(registry: &Registry) -> io::Result<HostHandle> {
-        let (inbox, status, latencies) = Default::default();
-        Ok(HostHandle { inbox, waker: Waker::new(registry, WAKE)?, status, latencies })
+        Ok(HostHandle {
+            inbox: Mutex::default(),
+            waker: Waker::new(registry, WAKE)?,
+            status: Mutex::default(),
+            latencies: Latencies::default(),
+        })
     }
 
     pub fn send(&self, message: Message) {
@@ -133,7 +137,7 @@ impl HostHandle {
 
     /// Until the node has joined a cluster and recovered, it leads nothing.
     pub fn check_running(&self) -> Result<(), Error> {
-        self.status.lock().as_ref().map(drop).ok_or(Error::NotLeader { leader: None })
+        if self.status.lock().is_some() { Ok(()) } else { Err(Error::NotLeader { leader: None }) }
     }
 
     pub fn status(&self) -> Option<Status> {

@@ -41,8 +41,13 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(batch_delay: Option<Duration>, cores: usize) -> Pacer {
-        let (longest_turn_gap, longest_frame_gap) = Default::default();
-        Pacer { batch_delay, cores, longest_turn_gap, longest_frame_gap, in_flight: 0.0 }
+        Pacer {
+            batch_delay,
+            cores,
+            longest_turn_gap: Duration::ZERO,
+            longest_frame_gap: Duration::ZERO,
+            in_flight: 0.0,
+        }
     }
 
     pub fn set_neighbours(&mut self, neighbours: usize) {

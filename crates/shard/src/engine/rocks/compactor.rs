@@ -47,8 +47,13 @@ struct State {
 impl Compactor {
     pub fn new(db: Arc<DB>, most_threads: usize) -> Arc<Compactor> {
         let cancel = Arc::new(CompactionCancellationToken::new());
-        let (state, merge_ended) = Default::default();
-        Arc::new(Compactor { db, most_threads, cancel, state, merge_ended })
+        Arc::new(Compactor {
+            db,
+            most_threads,
+            cancel,
+            state: Mutex::default(),
+            merge_ended: Condvar::new(),
+        })
     }
 
     pub fn merging_bytes(&self) -> u64 {
