@@ -11,8 +11,9 @@ pub struct Config {
     /// How long a sync may take before this node gives its leadership away.
     pub disk_stall_after: Duration,
     pub request_id_window: Duration,
-    /// This much log or buffered state starts a checkpoint, and three times as much stops writes.
-    /// That bounds both memory and replay. The log's cap must be at least eight times as much.
+    /// This much log or buffered state starts a checkpoint. Two and a half times as much stops
+    /// writes, and three times stops entries from other leaders. That bounds both memory and
+    /// replay. The log's cap must be at least eight times as much.
     pub checkpoint_bytes: usize,
     /// The longest that a change waits for a checkpoint.
     pub checkpoint_interval: Duration,
