@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::ensure;
 use bytes::Bytes;
 use flotilla_client::{Client, Options, Routes};
-use flotilla_types::WallTime;
+use flotilla_types::{NodeId, ShardId, WallTime};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, watch};
@@ -34,6 +34,8 @@ pub struct Settings {
     pub warmup: Duration,
     pub duration: Duration,
     pub slice: Slice,
+    /// Leave out the shards that have a replica on this node.
+    pub avoid_node: Option<NodeId>,
     pub threads: usize,
     /// One gRPC call for each request, instead of the stream.
     pub unary: bool,
@@ -69,7 +71,12 @@ impl Bench {
     pub async fn connect(workload: Workload, settings: Settings) -> anyhow::Result<Bench> {
         ensure!(settings.threads > 0 && !settings.duration.is_zero(), "there is nothing to run");
         let routes = Routes::discover(&settings.addrs, &settings.client).await?;
-        let owners = rooms::owners(&routes, settings.slice, settings.threads);
+        let mut owners = rooms::owners(&routes, settings.slice, settings.threads);
+        for (shard, owner) in (0..).map(ShardId).zip(&mut owners) {
+            if settings.avoid_node.is_some_and(|node| routes.replicas(shard).contains(&node)) {
+                *owner = None;
+            }
+        }
         let mut rooms = Rooms::divide(&workload.rooms, &owners, settings.threads);
         rooms.retain(|rooms| !rooms.shards.is_empty());
         ensure!(rooms.iter().any(|rooms| rooms.weight > 0.0), "this slice has no rooms");

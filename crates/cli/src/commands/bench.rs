@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use flotilla_bench::{Bench, Report, Sample, Settings, Slice, Workload, find_rate, html};
 use flotilla_client::Options;
+use flotilla_types::NodeId;
 use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,9 @@ pub struct Args {
     /// Load only the rooms that the I-th of N shares of the nodes lead
     #[arg(long, value_name = "I/N")]
     slice: Option<Slice>,
+    /// Load only the shards that have no replica on this node
+    #[arg(long, value_name = "ID")]
+    avoid_node: Option<u32>,
     /// Write a page of charts
     #[arg(long, value_name = "FILE.html")]
     report: Option<PathBuf>,
@@ -121,6 +125,7 @@ impl Args {
             warmup: self.warmup,
             duration,
             slice: self.slice.unwrap_or(Slice::WHOLE),
+            avoid_node: self.avoid_node.map(NodeId),
             threads: self
                 .threads
                 .map_or(needed.clamp(1, cores.min(MOST_DEFAULT_THREADS)), usize::from),

@@ -1,0 +1,144 @@
+"""Moving data to a node while the cluster is in use."""
+
+import statistics
+import time
+from pathlib import Path
+
+from harness import MB, Cluster, holding_rate, report, spread, wait_until
+
+BIG_ROOM = '[rooms]\ncount = 1\n[[writes]]\nop = "append"\nsize = 10000\n'
+
+
+def worst_window(p99s):
+    """The worst 10 s, as the mean of its seconds' p99."""
+    return max(statistics.mean(p99s[start:start + 10]) for start in range(max(1, len(p99s) - 9)))
+
+
+def under_load(cluster, rate, is_done):
+    """Keeps the load up until `is_done`. Returns the seconds taken, each one's p99, and the errors."""
+    start, load = time.time(), cluster.loads[-1]
+    p99s, errors, end = [], 0, None
+    while True:
+        while load.is_running() and not end:
+            end = is_done() and time.time()
+            time.sleep(0.3)
+        p99s += load.p99s(start, end or time.time())
+        errors += load.errors()
+        load.show()
+        if end:
+            return end - start, p99s, errors
+        if time.time() > start + 180:
+            raise TimeoutError(cluster.status())
+        load = cluster.load(rate, 15, warmup=0)
+
+
+def come_back(what, away, **config):
+    rate = holding_rate(3, 400) / 2
+    with Cluster(3, 400, **config) as cluster:
+        load, node = cluster.load(rate, 8 + away + 20), cluster.nodes[2]
+        time.sleep(8)
+        killed = time.time()
+        node.kill()
+        time.sleep(away)
+        node.start()
+        took, p99s, errors = under_load(cluster, rate, cluster.is_whole)
+        usual, worst = statistics.mean(load.p99s(0, killed - 1)), worst_window(p99s)
+        report(
+            what,
+            f"{node.metric('catch_up_received_bytes') / MB:.0f} MB and "
+            f"{node.metric('snapshots_installed'):.0f} snapshots in {took:.1f} s; p99 {usual:.1f} ms "
+            f"before, {worst:.1f} in the worst 10 s, {spread(p99s, 1)} by second; {errors} errors",
+            "25 ms and twice before", worst <= min(25, 2 * usual),
+        )
+
+
+def catch_up_log():
+    """A node is away for 60 s."""
+    come_back("catch-up-log", 60)
+
+
+def catch_up_log_unlimited():
+    """The same, with the budget off."""
+    come_back("catch-up-log-unlimited", 60, catch_up_budget=False)
+
+
+def catch_up_snapshots():
+    """A node is away for longer than the log reaches back."""
+    come_back("catch-up-snapshots", 25, log_cap="256 MiB")
+
+
+def catch_up_snapshots_unlimited():
+    """The same, with the budget off."""
+    come_back("catch-up-snapshots-unlimited", 25, log_cap="256 MiB", catch_up_budget=False)
+
+
+def big_shard():
+    """The memory that it takes to send and to receive a shard of 1 GB."""
+    with Cluster(3, 1, log_cap="512 MiB") as cluster:
+        *senders, receiver = cluster.nodes
+        empty = receiver.memory_mb()
+        receiver.kill()
+        cluster.load(7000, 15, workload=BIG_ROOM, warmup=0).result()
+        time.sleep(2)
+        before = [node.memory_mb() for node in senders]
+        for node in senders:
+            Path(f"/proc/{node.process.pid}/clear_refs").write_text("5")  # Resets the peak.
+        receiver.start()
+        took = wait_until(lambda: receiver.metric("snapshots_installed") > 0, pause=0.2)
+        sending = max(node.memory_mb("VmHWM") - was for node, was in zip(senders, before))
+        receiving = receiver.memory_mb("VmHWM") - empty
+        report(
+            "big-shard",
+            f"{receiver.metric('catch_up_received_bytes') / MB:.0f} MB in {took:.1f} s; "
+            f"{sending:.0f} MB more on the sender, {receiving:.0f} on the receiver",
+            "128 MB", max(sending, receiving) <= 128,
+        )
+
+
+def report_move(what, cluster, took, p99s, errors):
+    nodes = [node for node in cluster.status()["nodes"] if node["up"]]
+    replicas = [node["replicas"] for node in nodes]
+    mean, worst = 3 * cluster.shards / len(nodes), worst_window(p99s)
+    report(
+        what,
+        f"{took:.1f} s; p99 {worst:.1f} ms in the worst 10 s, {spread(p99s, 1)} by second; "
+        f"{errors} errors; {min(replicas)}-{max(replicas)} replicas a node",
+        "25 ms, within 10%", worst <= 25 and all(abs(count - mean) <= mean / 10 for count in replicas),
+    )
+
+
+def resize():
+    """From 3 nodes to 12 and back to 6, at half the rate that 3 hold."""
+    rate = holding_rate(3, 400) / 2
+    with Cluster(3, 400, room_for=12) as cluster:
+        def has_settled_on(count):
+            status = cluster.status()
+            nodes = status["nodes"]
+            in_place = all(0 < node["replicas"] == node["target_replicas"] for node in nodes)
+            return len(nodes) == count and in_place and not status["moving"]
+
+        cluster.load(rate, 20, warmup=10)
+        for _ in range(9):
+            cluster.add_node()
+        report_move("grow", cluster, *under_load(cluster, rate, lambda: has_settled_on(12)))
+        cluster.load(rate, 15)
+        cluster.admin("decommission", "--no-wait", *(node.addr for node in cluster.nodes[6:]))
+        report_move("shrink", cluster, *under_load(cluster, rate, lambda: has_settled_on(6)))
+
+
+def rebuild():
+    """A node dies for good after 20 s of load. The time includes the 5 s of `dead_after`."""
+    rate = holding_rate(9, 1200) / 2
+    with Cluster(9, 1200, dead_after="5s") as cluster:
+        cluster.load(rate, 25, warmup=20)
+        cluster.nodes[-1].kill()
+        time.sleep(1)
+        took, p99s, errors = under_load(cluster, rate, cluster.is_whole)
+        moved = cluster.total("catch_up_received_bytes") / MB
+        report_move(f"rebuild, {moved:.0f} MB", cluster, took + 1, p99s, errors)
+
+
+DRILLS = [
+    catch_up_log, catch_up_log_unlimited, catch_up_snapshots, catch_up_snapshots_unlimited,
+    big_shard, resize, rebuild,
+]
