@@ -151,7 +151,7 @@ impl Checkpointer {
             self.changed_at.get_or_insert(now);
         }
         let Some(changed_at) = self.changed_at else { return };
-        let bytes = self.new_log_bytes.max(pressure.buffered_bytes).max(2 * intake.staged_bytes());
+        let bytes = self.new_log_bytes.max(pressure.buffered_bytes).max(4 * intake.staged_bytes());
         let is_hurried = intake.has_finished_snapshots() || pressure.disk_low;
         let is_due = bytes >= config.checkpoint_bytes
             || changed_at + config.checkpoint_interval <= now

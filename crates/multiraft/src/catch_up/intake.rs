@@ -71,7 +71,7 @@ impl Intake {
         Intake {
             me,
             budget: Budget::new(config.catch_up_bytes_per_s),
-            max_staged_bytes: config.checkpoint_bytes,
+            max_staged_bytes: config.checkpoint_bytes / 2,
             max_credit_bytes: MAX_CREDIT_CHUNKS * config.chunk_bytes() as u64,
             senders: Map::default(),
             finished: Vec::new(),
