@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// The limit is this many times higher until the node has been crowded for `BURST_TIME`, so that
 /// one slow sync makes requests late and does not fail them.
-const BURST_ALLOWANCE: usize = 5;
+const BURST_ALLOWANCE: usize = 10;
 const BURST_TIME: Duration = Duration::from_secs(1);
 /// Lets an idle node take a sudden load.
 const LEAST_REQUEST_LIMIT: usize = 4096;
