@@ -27,10 +27,6 @@ const BALLOT_TIME: Duration = Duration::from_millis(500);
 /// How often a replica that the map no longer wants asks whether it has been removed.
 const ORPHAN_INTERVAL: Duration = Duration::from_secs(3);
 
-/// For comparison: plain Raft, where each survivor waits a random time and none gives way.
-static RANDOMIZED: std::sync::LazyLock<bool> =
-    std::sync::LazyLock::new(|| std::env::var_os("FLOTILLA_RANDOMIZED_ELECTIONS").is_some());
-
 #[derive(Default)]
 pub struct Election {
     campaign_at: Option<Moment>,
@@ -90,9 +86,7 @@ impl Replica {
             self.election.tries = 0;
             return;
         }
-        let wait =
-            || if *RANDOMIZED { self.jitter(STAGGER, env) } else { STAGGER * self.rank(env) };
-        let due = self.election.campaign_at.unwrap_or_else(|| env.now + wait());
+        let due = self.election.campaign_at.unwrap_or_else(|| env.now + STAGGER * self.rank(env));
         self.election.campaign_at = Some(due);
         if due > env.now {
             return;
@@ -151,7 +145,6 @@ impl Replica {
             if granted || self.consensus.term() > term {
                 self.await_ballot(env);
             }
-        } else if *RANDOMIZED {
         } else if granted {
             self.make_way_for(candidate, last > self.consensus.last(), env);
         } else if standing == Standing::Follower && last < self.consensus.last() {
