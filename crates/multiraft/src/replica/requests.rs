@@ -21,6 +21,8 @@ const PARK_TIME: Duration = Duration::from_secs(1);
 /// Beyond either of these, one shard's further requests are refused as overloaded.
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 8 << 20;
+/// Bounds the work that one hot shard can put into a turn, which every other shard waits for.
+const MAX_UNAPPLIED: u64 = 1024;
 /// Chores are due by the wall clock, which may step.
 const LONGEST_CHORE_WAIT: Duration = Duration::from_secs(60);
 
@@ -133,7 +135,10 @@ impl Replica {
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
-        while let Some(request) = self.waiting.pop_if(|_, _| backlog < env.config.backlog_bytes()) {
+        let last_allowed = self.consensus.entries().applied() + MAX_UNAPPLIED;
+        while let Some(request) =
+            self.waiting.pop_if(|_, _| backlog < env.config.backlog_bytes() && index < last_allowed)
+        {
             let Request { ticket, deadline, operation: Operation::Write(command), .. } = request
             else {
                 unreachable!("on a leader only writes wait");
