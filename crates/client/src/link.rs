@@ -22,6 +22,8 @@ const BUSY_PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_secs(1);
 /// A node is lost when a ping, or the first dial, has had no answer for this long.
 const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+/// How long a refusal is taken to mean that the node is still overloaded.
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(500);
 /// With fewer calls than this in flight, there is too little to gain from waiting for more.
 const BUSY_CALLS: usize = 8;
 /// A message ends with the call that takes it past this size.
@@ -39,6 +41,9 @@ pub struct Link {
     in_flight: usize,
     /// The earliest that a busy link may send again.
     next_message: Instant,
+    /// The node reads more slowly than we write.
+    backed_up: bool,
+    refusing_until: Instant,
 
     heard: Instant,
     /// When the unanswered ping, or the first dial, was made.
@@ -67,6 +72,8 @@ impl Link {
             outbox: VecDeque::new(),
             in_flight: 0,
             next_message: now,
+            backed_up: false,
+            refusing_until: now,
             heard: now,
             asked: Some(now),
             lost: false,
@@ -100,10 +107,21 @@ impl Link {
         (self.heard, self.asked, self.lost) = (now, None, false);
     }
 
+    pub fn on_overloaded(&mut self, now: Instant) {
+        self.refusing_until = now + REFUSAL_LIFETIME;
+    }
+
+    /// The node cannot even refuse calls as fast as they come. More would only queue here, out of
+    /// its sight, and keep it buried after the load had dropped.
+    pub fn is_swamped(&self, now: Instant) -> bool {
+        self.backed_up && now < self.refusing_until
+    }
+
     /// Takes no calls until the node is heard from. The pipeline reroutes those that it had.
     pub fn lose(&mut self) {
         (self.lost, self.followers) = (true, None);
         self.outbox.clear();
+        self.backed_up = false;
     }
 
     /// Pings a quiet node. True if it has now been silent for too long.
@@ -158,13 +176,14 @@ impl Link {
         }
         while !self.outbox.is_empty() {
             let Ok(permit) = stream.try_reserve() else {
+                self.backed_up = true;
                 return Some(now + Duration::from_millis(1));
             };
             let message = next_message(self.node, &mut self.outbox, calls, now);
             self.in_flight += message.calls.len();
             permit.send(message);
         }
-        self.next_message = now + linger;
+        (self.next_message, self.backed_up) = (now + linger, false);
         None
     }
 }

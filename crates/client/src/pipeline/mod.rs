@@ -111,18 +111,18 @@ impl<T> Pipeline<T> {
         self.calls.len() + self.finished.len()
     }
 
-    /// Never waits. If the pipeline is full, the call completes as `Overloaded`.
+    /// Never waits. If the pipeline is full or the leader is swamped, the call completes as `Overloaded`.
     pub fn submit(&mut self, request: Request, token: T) {
+        let (now, shard) = (Instant::now(), self.routes().shard_of(request.partition()));
         let full = self.calls.len() >= self.options.max_pending_calls
-            || self.calls.bytes() >= self.options.max_pending_bytes;
+            || self.calls.bytes() >= self.options.max_pending_bytes
+            || self.nodes.is_leader_swamped(shard, now);
         if let Err(error) =
             request.validate().and(if full { Err(Error::Overloaded) } else { Ok(()) })
         {
             self.finished.push(Completion { token, result: Err(error) });
             return;
         }
-        let now = Instant::now();
-        let shard = self.routes().shard_of(request.partition());
         let is_write = matches!(request, Request::Write(_));
         let tag = self.calls.insert(|tag| Call {
             token,
@@ -234,6 +234,9 @@ impl<T> Pipeline<T> {
         call.failures += 1;
         call.in_doubt |= call.is_write && error.is_outcome_unknown();
         let (shard, failures) = (call.shard, call.failures);
+        if error == Error::Overloaded {
+            self.nodes.on_overloaded(node, now);
+        }
         match error {
             Error::NotLeader { leader: Some(leader) } if leader != node => {
                 // A scout has had its pause. Others pause if nodes keep pointing at each other.

@@ -152,6 +152,16 @@ impl Nodes {
         }
     }
 
+    pub fn on_overloaded(&mut self, node: NodeId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_overloaded(now);
+        }
+    }
+
+    pub fn is_leader_swamped(&self, shard: ShardId, now: Instant) -> bool {
+        self.links.get(&self.leaders[shard.0 as usize]).is_some_and(|link| link.is_swamped(now))
+    }
+
     /// True if the node was not lost already.
     pub fn on_closed(&mut self, node: NodeId) -> bool {
         let Some(link) = self.links.get_mut(&node) else { return false };
