@@ -1,7 +1,7 @@
 """Real node processes, load on them, and the means to harm them.
 
 A drill runs in a network namespace of its own, where node N has the address 127.0.1.N. It uses
-the cores that it is given: the last few for the load, and an equal share of the rest for each node.
+the cores that it is given: up to four for each node, and up to eight for the load.
 """
 
 import functools
@@ -20,8 +20,6 @@ ROOT = Path(__file__).resolve().parents[2]
 WORK = ROOT / "target/drills"
 CHAT = (ROOT / "workloads/chat.toml").read_text()
 CORES = sorted(os.sched_getaffinity(0))
-LOAD_CORES = CORES[-max(1, min(4, len(CORES) // 4)):]
-NODE_CORES = CORES[: -len(LOAD_CORES)]
 MB = 1e6
 
 # The command line's options. The entry point sets them.
@@ -126,7 +124,10 @@ class Cluster:
 
     def __init__(self, nodes, shards, room_for=None, **config):
         self.size, self.shards, self.config = nodes, shards, config
-        self.cores_each = max(1, min(4, len(NODE_CORES) // (room_for or nodes)))
+        room_for, spare = room_for or nodes, len(CORES) - max(1, min(4, len(CORES) // 4))
+        self.cores_each = max(1, min(4, spare // room_for))
+        self.node_cores = CORES[:min(spare, room_for * self.cores_each)]
+        self.load_cores = CORES[len(self.node_cores):][:8]
         self.seeds = ",".join(f"127.0.1.{number}:7400" for number in (1, 2, 3))
         self.nodes, self.loads = [], []
 
@@ -156,8 +157,8 @@ class Cluster:
         shutil.rmtree(self.dir)
 
     def add_node(self):
-        first = len(self.nodes) * self.cores_each
-        cores = [NODE_CORES[(first + core) % len(NODE_CORES)] for core in range(self.cores_each)]
+        first = len(self.nodes) * self.cores_each % len(self.node_cores)
+        cores = self.node_cores[first:first + self.cores_each]
         self.nodes.append(Node(self, len(self.nodes) + 1, cores))
 
     def admin(self, *args):
@@ -210,7 +211,7 @@ class Load:
         self.output = file.with_suffix(".json")
         metrics = ",".join(node.http for node in cluster.nodes)
         with open(self.output, "w") as output:
-            self.process = spawn(LOAD_CORES, "bench", "--addr", cluster.seeds, "--metrics", metrics,
+            self.process = spawn(cluster.load_cores, "bench", "--addr", cluster.seeds, "--metrics", metrics,
                                  "--workload", file, "--json", *flags, stdout=output)
 
     def is_running(self):

@@ -53,7 +53,9 @@ def overload():
     def run(*phases):
         text = "".join(f'[[phases]]\nduration = "{seconds}s"\nload = {load}\n' for seconds, load in phases)
         with Cluster(3, 400) as cluster:
-            load = cluster.load(holds, sum(seconds for seconds, _ in phases), workload=CHAT + text)
+            length, threads = sum(seconds for seconds, _ in phases), len(cluster.load_cores)
+            load = cluster.load(holds, length, "--threads", threads, workload=CHAT + text)
+            harness.detail("the generator fell behind by", load.result()["generator_lag_ms"], "ms")
             load.show()
             load.show("writes_per_s")
             load.show("longest_stall_ms")
@@ -71,7 +73,7 @@ def overload():
     report(
         "overload",
         f"{useful:.0%} of {capacity:.0f} writes/s get through; p99 is back within {recovery} s; "
-        f"{servers['elections']} elections, {servers['largest_rss_mb']:.0f} MB",
+        f"{servers['elections']:.0f} elections, {servers['largest_rss_mb']:.0f} MB",
         "90%, 2 s", useful >= 0.9 and recovery <= 2,
     )
 
@@ -85,7 +87,7 @@ def full_load():
         harness.detail(*map(round, p99s), result["errors_by_kind"], result["servers"])
         report(
             f"full-load, {seconds} s at {rate:.0f}/s",
-            f"{elections} elections; p99 of each 10 s {spread(p99s, 1)} ms; {result['errors']} errors",
+            f"{elections:.0f} elections, {cluster.total('transfers'):.0f} handovers; p99 of each 10 s {spread(p99s, 1)} ms; {result['errors']} errors",
             "no election", elections == 0,
         )
 
