@@ -15,6 +15,9 @@ pub struct Health {
     /// Checkpoints have fallen so far behind that the node takes no entries.
     pub congested: bool,
     pub catching_up: bool,
+    /// At least halfway to `disk_stalled`. When disks stall together, each node has heard this from
+    /// the others by the time that it would give way to them.
+    pub disk_slow: bool,
 }
 
 impl Health {
@@ -29,14 +32,28 @@ impl Health {
     }
 
     pub fn pack(self) -> u64 {
-        let Health { retiring, disk_stalled, disk_low, disk_critical, congested, catching_up } =
-            self;
-        pack([retiring, disk_stalled, disk_low, disk_critical, congested, catching_up])
+        pack([
+            self.retiring,
+            self.disk_stalled,
+            self.disk_low,
+            self.disk_critical,
+            self.congested,
+            self.catching_up,
+            self.disk_slow,
+        ])
     }
 
     pub fn unpack(bits: u64) -> Health {
-        let [retiring, disk_stalled, disk_low, disk_critical, congested, catching_up] =
+        let [retiring, disk_stalled, disk_low, disk_critical, congested, catching_up, disk_slow] =
             unpack(bits);
-        Health { retiring, disk_stalled, disk_low, disk_critical, congested, catching_up }
+        Health {
+            retiring,
+            disk_stalled,
+            disk_low,
+            disk_critical,
+            congested,
+            catching_up,
+            disk_slow,
+        }
     }
 }

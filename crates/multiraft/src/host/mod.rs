@@ -222,6 +222,7 @@ impl Host {
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
                 ),
             disk_stalled: disk_wait >= config.disk_stall_after,
+            disk_slow: disk_wait >= config.disk_stall_after / 2,
             disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
             disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= 3 * config.checkpoint_bytes,

@@ -63,7 +63,7 @@ impl Replica {
         let can_hand_over = lead.handover.is_some()
             || (lead.next_handover_at <= env.now && self.forced_successor(env).is_some());
         // A voter that is out of our reach may be within the others'.
-        let may_work = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_stalled);
+        let may_work = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_slow);
         !can_hand_over && self.membership.has_quorum(may_work)
     }
 
@@ -101,8 +101,9 @@ impl Replica {
                 || env.health.disk_stalled
         };
         if env.health.is_unfit()
-            && let Some(to) =
-                self.successor(env, |member, it| !it.is_unfit() && would_keep_it(member))
+            && let Some(to) = self.successor(env, |member, it| {
+                !it.is_unfit() && !it.disk_slow && would_keep_it(member)
+            })
         {
             Some(to)
         } else if misplaced && self.is_in_the_way(env) {
