@@ -15,8 +15,8 @@ pub struct Health {
     /// Checkpoints have fallen so far behind that the node takes no entries.
     pub congested: bool,
     pub catching_up: bool,
-    /// At least halfway to `disk_stalled`. When disks stall together, each node has heard this from
-    /// the others by the time that it would give way to them.
+    /// Set halfway to `disk_stalled`, and for as long afterwards. Disks that stall together never
+    /// do so at the same instant, and their nodes must not give way to each other.
     pub disk_slow: bool,
 }
 

@@ -207,14 +207,17 @@ impl Host {
         self.checkpointer.begin_if_due(vitals.now.moment, config, pressure, lanes, intake, syncs);
     }
 
-    fn assess_health(&self, awake: Moment, unflushed_bytes: usize) -> Health {
+    fn assess_health(&mut self, awake: Moment, unflushed_bytes: usize) -> Health {
         let (config, was) = (&self.config, self.vitals.health);
+        let disk_wait = self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake));
+        if disk_wait >= config.disk_stall_after / 2 {
+            self.vitals.disk_slow_until = awake + config.disk_stall_after / 2;
+        }
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
         let is_below = |threshold: u64, was_below: bool| {
             self.vitals.free_bytes < threshold + if was_below { threshold / 8 } else { 0 }
         };
-        let disk_wait = self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake));
         Health {
             retiring: self.vitals.told_to_retire
                 || matches!(
@@ -222,7 +225,7 @@ impl Host {
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
                 ),
             disk_stalled: disk_wait >= config.disk_stall_after,
-            disk_slow: disk_wait >= config.disk_stall_after / 2,
+            disk_slow: awake < self.vitals.disk_slow_until,
             disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
             disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= 3 * config.checkpoint_bytes,

@@ -13,6 +13,8 @@ pub struct Vitals {
     pub health: Health,
     pub traffic: Traffic,
     pub fetches: Fetches,
+    /// On the awake clock.
+    pub disk_slow_until: Moment,
     pub free_bytes: u64,
     pub told_to_retire: bool,
 }
@@ -25,6 +27,7 @@ impl Vitals {
             health: Health::default(),
             traffic: Traffic::default(),
             fetches: Fetches::default(),
+            disk_slow_until: Moment(0),
             free_bytes: u64::MAX,
             told_to_retire: false,
         }
