@@ -87,7 +87,10 @@ Beyond that the call fails at once as not applied. Retrying everything until a 1
 long after the load had dropped. Writes whose outcome is unknown are exempt. This is reasoning and a test against a fake
 node; the shares were not tuned on a real overload.
 
-## What it does not do
+[overload.md](overload.md) has what a real overload then showed.
 
-If only this client cannot reach a leader, the shard's calls wait until the timeout: the followers rightly keep naming that
-leader, and the stream is not forwarded. A plain unary call to a follower does get through.
+## A leader that only this client cannot reach
+
+Its followers rightly keep naming it, and the stream is not forwarded. After 2 s without a word from it, by when a node that
+had really failed would lead nothing, each call goes to a follower as a unary call, which nodes do forward. That is slow,
+but needs nothing new on the wire and ends by itself. It is tested against scripted nodes only, and `follow` not at all.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_proto::v1::{RoutesReply, StreamReply};
+use flotilla_proto::v1::{Reply, RoutesReply, StreamReply};
 use flotilla_proto::{MAX_MESSAGE_BYTES, metadata};
 use flotilla_security::Dialer;
 use flotilla_types::{ClusterId, NodeId};
@@ -41,6 +41,8 @@ pub enum Event {
     /// of another cluster, never leaves a write in doubt.
     Opened(NodeId, mpsc::Sender<StreamRequest>),
     Replies(NodeId, StreamReply),
+    /// The outcome of a call that the node was asked to forward.
+    Relayed(NodeId, Reply),
     Closed(NodeId),
     /// A refresh has ended.
     Routes(Option<RoutesReply>),

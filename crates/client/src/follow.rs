@@ -21,6 +21,8 @@ use crate::retry::backoff;
 
 const MIN_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
+/// After this many, the leader is taken to be out of our reach, and another replica may relay.
+const DIRECT_ATTEMPTS: u32 = 8;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -104,7 +106,9 @@ impl Follower {
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = metadata::pinned(self.request.clone(), self.client.cluster());
         // Through a relay, we would be watching the wrong node for silence.
-        request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
+        if self.attempts <= DIRECT_ATTEMPTS {
+            request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
+        }
         tokio::select! {
             opened = store.follow(request) => match opened {
                 Ok(stream) => self.stream = Some((stream.into_inner(), alive)),

@@ -22,6 +22,8 @@ const BUSY_PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_secs(1);
 /// A node is lost when a ping, or the first dial, has had no answer for this long.
 const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+/// By then a node that has really failed leads nothing.
+const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(2);
 /// How long a refusal is taken to mean that the node is still overloaded.
 const REFUSAL_LIFETIME: Duration = Duration::from_millis(500);
 /// With fewer calls than this in flight, there is too little to gain from waiting for more.
@@ -83,6 +85,10 @@ impl Link {
 
     pub fn is_lost(&self) -> bool {
         self.lost
+    }
+
+    pub fn is_out_of_reach(&self, now: Instant) -> bool {
+        self.lost && now >= self.heard + OUT_OF_REACH_AFTER
     }
 
     pub fn is_answering(&self) -> bool {

@@ -112,6 +112,17 @@ async fn a_silent_leader_is_left_without_a_retry_storm() {
 }
 
 #[tokio::test]
+async fn a_leader_that_only_the_client_cannot_reach_is_reached_through_a_follower() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    append(&client).await.unwrap();
+    cluster.state().silent = 1;
+
+    assert!(append_many(&client, 100).await.iter().all(Result::is_ok));
+    assert_eq!(cluster.state().log.len(), 101);
+}
+
+#[tokio::test]
 async fn overload_is_not_multiplied_by_retries() {
     let cluster = Cluster::start();
     cluster.state().refusal = Some(Error::Overloaded);

@@ -10,6 +10,7 @@
 //! ```
 
 mod nodes;
+mod relay;
 mod search;
 
 use std::cmp::Reverse;
@@ -196,6 +197,7 @@ impl<T> Pipeline<T> {
                 self.nodes.on_replies(node, replies.len(), routes_version, now);
                 replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
             }
+            Event::Relayed(node, reply) => self.on_reply(node, reply, now),
             Event::Closed(node) => {
                 if self.nodes.on_closed(node) {
                     self.evacuate(node, now);
@@ -243,6 +245,8 @@ impl<T> Pipeline<T> {
                 let at_once = failures <= FREE_REDIRECTS || self.is_scout(tag, shard);
                 if at_once && self.send(tag, leader, now) {
                     self.nodes.set_leader(shard, leader);
+                } else if self.nodes.is_out_of_reach(leader, now) {
+                    self.relay(tag, node, now);
                 } else {
                     self.hold(tag, node, now);
                 }

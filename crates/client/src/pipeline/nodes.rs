@@ -51,6 +51,14 @@ impl Nodes {
         &self.routes
     }
 
+    pub fn events(&self) -> mpsc::Sender<Event> {
+        self.events.clone()
+    }
+
+    pub fn is_out_of_reach(&self, node: NodeId, now: Instant) -> bool {
+        self.links.get(&node).is_some_and(|link| link.is_out_of_reach(now))
+    }
+
     /// The best guess.
     pub fn leader(&mut self, shard: ShardId, now: Instant) -> NodeId {
         if self.leaders[shard.0 as usize] == UNUSED {

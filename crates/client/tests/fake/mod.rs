@@ -138,7 +138,7 @@ impl Node {
     }
 }
 
-/// Implements `Store`, refusing the unary calls, which the client never makes.
+/// Implements `Store`, refusing the unary calls that no test needs.
 macro_rules! store {
     ($($call:ident($request:ident) -> $reply:ident),*; $($rest:item)*) => {
         #[tonic::async_trait]
@@ -155,8 +155,7 @@ store! {
     get(GetRequest) -> GetReply, scan(ScanRequest) -> ScanReply, read(ReadRequest) -> ReadReply,
     put(PutRequest) -> WriteReply, delete(DeleteRequest) -> WriteReply,
     increment(IncrementRequest) -> WriteReply, append(AppendRequest) -> WriteReply,
-    trim(TrimRequest) -> WriteReply, set_max_age(SetMaxAgeRequest) -> WriteReply,
-    batch(BatchRequest) -> WriteReply;
+    trim(TrimRequest) -> WriteReply, set_max_age(SetMaxAgeRequest) -> WriteReply;
 
     type StreamStream = Replies<v1::StreamReply>;
     type FollowStream = Replies<v1::FollowReply>;
@@ -179,6 +178,15 @@ store! {
             next_record(cluster.clone(), id, from)
         });
         Ok(tonic::Response::new(Box::pin(replies)))
+    }
+
+    /// As if forwarded to the leader.
+    async fn batch(&self, request: tonic::Request<v1::BatchRequest>) -> Reply<v1::WriteReply> {
+        let call = v1::Call { tag: 0, request: Some(v1::call::Request::Batch(request.into_inner())) };
+        match self.cluster.state().apply(Request::try_from(call).unwrap()) {
+            v1::reply::Result::Write(reply) => Ok(tonic::Response::new(reply)),
+            _ => unreachable!("a batch is a write"),
+        }
     }
 
     async fn routes(&self, _: tonic::Request<v1::RoutesRequest>) -> Reply<v1::RoutesReply> {
