@@ -4,7 +4,7 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: build test sim planted test-clients stubs test-faults faults faults-tool bench fuzz demo audit tools
+.PHONY: drills build test sim planted test-clients stubs test-faults faults faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -59,6 +59,10 @@ test-faults: faults-tool
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool
 	target/release/faults run -duration $(DURATION) $(if $(SEED),-seed $(SEED)) $(FAULT_FLAGS)
+
+# Times failover, restarts, catch-up and overload: see docs/resilience.md.
+drills: build
+	python3 benchmarks/drills $(DRILLS)
 
 faults-tool:
 	@scripts/install-tools.sh faults

@@ -37,9 +37,11 @@ def strike(cluster, rate, fault, node):
     if len(cluster.nodes) > 3:
         bystanders = cluster.load(2000, seconds, "--avoid-node", node.id, workload=PUTS, warmup=0)
     time.sleep(random.uniform(0.3, 0.6))
+    struck = time.time()
     fault.strike(node)
     time.sleep(fault.seconds)
     fault.mend(node)
+    load.check_covers(struck)
     load.show("longest_stall_ms")
     return load.result(), bystanders and bystanders.result()
 
@@ -71,6 +73,24 @@ def mass_failover():
     with Cluster(3, 40_000) as cluster:
         for fault in (KILL, PAUSE, TERMINATE):
             repeat(f"mass-failover, {fault.name}", cluster, rate, fault._replace(seconds=3.5, target_ms=3000))
+
+
+def all_disks():
+    """Every disk stalls at once, as when they are one device."""
+    with Cluster(3, 400) as cluster:
+        cluster.load(3000, 30, warmup=1)
+        elections, transfers = cluster.total("elections"), cluster.total("transfers")
+        for seconds in (1.1, 1.3, 2, 3):
+            for node in cluster.nodes:
+                HANG.strike(node)
+                time.sleep(random.uniform(0, 0.03))
+            time.sleep(seconds)
+            for node in cluster.nodes:
+                HANG.mend(node)
+            time.sleep(2)
+        elections, transfers = cluster.total("elections") - elections, cluster.total("transfers") - transfers
+        figures = f"4 stalls cause {elections:.0f} elections and {transfers:.0f} handovers"
+        report("all-disks", figures, "no election", elections == 0)
 
 
 def balance():
@@ -109,4 +129,5 @@ def detection():
             )
 
 
-DRILLS = [*map(stalls, (KILL, PAUSE, CUT, HANG, TERMINATE, NO_FAULT)), mass_failover, balance, detection]
+DRILLS = [stalls(fault) for fault in (KILL, PAUSE, CUT, HANG, TERMINATE, NO_FAULT)]
+DRILLS += [mass_failover, all_disks, balance, detection]

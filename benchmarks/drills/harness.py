@@ -230,6 +230,9 @@ class Load:
         begun = result["started_unix_ms"] / 1000
         return [each for each in result["seconds"] if start - 1 < begun + each["start_s"] < end]
 
+    def check_covers(self, moment):
+        assert self.result()["started_unix_ms"] / 1000 <= moment, "the fault fell in the warm-up"
+
     def worst(self, figure, *period):
         return max(second[figure] for second in self.seconds(*period))
 

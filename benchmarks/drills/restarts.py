@@ -55,12 +55,14 @@ def restart_all():
             stalls, errors = [], 0
             for _ in range(runs):
                 load = cluster.load(rate, 5, "--probe-interval", "250ms")
-                time.sleep(random.random())
+                time.sleep(random.uniform(1, 2))
+                killed = time.time()
                 for node in cluster.nodes:
                     node.process.kill()
                 for node in cluster.nodes:
                     node.process.wait()
                     node.start()
+                load.check_covers(killed)
                 stalls.append(load.worst("longest_stall_ms") / 1000)
                 errors += load.errors()
                 load.show()
