@@ -10,6 +10,8 @@ const TINY_LOG: &str = "log_cap = '4 MiB'";
 /// Writes more than `bytes` to every node, checking all the while that `node` keeps to its cap.
 async fn churn(cluster: &Cluster, load: &Load, node: usize, bytes: u64) {
     let written = async || cluster.metric(node, "flotilla_log_written_bytes_total").await;
+    // Count from when every shard has a leader, or some could sit all of it out.
+    load.progress(1).await;
     let goal = written().await + bytes;
     while written().await < goal {
         load.progress(1).await;
@@ -87,9 +89,9 @@ async fn a_node_that_was_briefly_away_catches_up_from_the_log() {
 
     cluster.restart(2);
     cluster.await_whole().await;
+    leave_node_2_in_charge(&mut cluster).await;
     assert!(cluster.metric(2, "flotilla_catch_up_received_bytes_total").await > 0);
     assert_eq!(cluster.metric(2, "flotilla_snapshots_installed_total").await, 0);
-    leave_node_2_in_charge(&mut cluster).await;
     acknowledged.verify(&cluster).await;
 }
 
@@ -106,8 +108,8 @@ async fn a_dead_node_does_not_pin_the_log_and_catches_up_by_snapshot_with_reques
     cluster.restart(2);
     cluster.await_whole().await;
     let acknowledged = load.stop().await;
-    assert!(cluster.metric(2, "flotilla_snapshots_installed_total").await >= 8);
     leave_node_2_in_charge(&mut cluster).await;
+    assert!(cluster.metric(2, "flotilla_snapshots_installed_total").await >= 8);
     acknowledged.verify(&cluster).await;
     assert_eq!(client.write(write).await.unwrap().effects, effects);
 }
