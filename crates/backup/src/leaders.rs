@@ -138,7 +138,9 @@ impl Leaders {
         let known = &mut *self.known.lock();
         let node = hint.filter(|&node| known.routes.addr(node).is_some()).unwrap_or_else(|| {
             let replicas = known.promising_replicas(shard);
-            replicas[std::mem::replace(turn, *turn + 1) % replicas.len()]
+            let next = replicas[*turn % replicas.len()];
+            *turn += 1;
+            next
         });
         let Known { routes, channels, .. } = known;
         let endpoint = routes.addr(node).and_then(|addr| self.options.endpoint(addr).ok());

@@ -38,7 +38,9 @@ impl Budget {
 
     pub fn try_spend(&mut self) -> bool {
         let allowed = self.retries >= 1.0;
-        self.retries -= f64::from(u8::from(allowed));
+        if allowed {
+            self.retries -= 1.0;
+        }
         allowed
     }
 

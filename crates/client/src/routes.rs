@@ -1,12 +1,12 @@
 //! Where the shards are. Routes are hints: stale ones cost a redirect, never a wrong answer.
 
 use std::collections::BTreeMap;
-use std::error::Error;
 use std::time::Duration;
 
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{RoutesReply, RoutesRequest};
 use flotilla_proto::{MAX_MESSAGE_BYTES, ROUTE_WIDTH, metadata};
+use flotilla_security::root_cause;
 use flotilla_types::{ClusterId, NodeId, ShardId};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -155,10 +155,6 @@ pub(crate) async fn fetch(
         Ok(store.routes(request).await?.into_inner())
     };
     timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
-}
-
-fn root_cause(error: &dyn Error) -> String {
-    error.source().map_or_else(|| error.to_string(), root_cause)
 }
 
 #[cfg(test)]

@@ -63,9 +63,7 @@ pub(crate) async fn submit_to(
     also: Option<NodeId>,
     change: Kind,
 ) -> Result<(u64, String), Status> {
-    let mapped =
-        map.replicas(ShardId::DIRECTORY).iter().chain(map.previous_replicas(ShardId::DIRECTORY));
-    let candidates: BTreeSet<_> = mapped.copied().chain(also).collect();
+    let candidates: BTreeSet<_> = map.possible_holders(ShardId::DIRECTORY).chain(also).collect();
     // All are asked at once: those that do not lead say so at no cost, and a paused one delays nothing.
     let mut answers = FuturesUnordered::new();
     for seat in candidates.into_iter().filter_map(|id| map.node(id)) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_proto::MAX_MESSAGE_BYTES;
-use flotilla_security::{Channel, Dialer};
+use flotilla_security::{Channel, Dialer, root_cause};
 use tonic::transport::Endpoint;
 use tonic::{Code, Response, Status};
 
@@ -12,12 +12,14 @@ use crate::wire::control_client::ControlClient;
 /// Calls that one node or command has under way at a time, well within the usual limit on files.
 pub(crate) const FAN_OUT: usize = 256;
 
+pub(crate) type Client = ControlClient<Channel>;
+
 /// Calls the internal service of the node at `addr`.
 pub(crate) async fn call<T, F: Future<Output = Result<Response<T>, Status>>>(
     dialer: &Dialer,
     addr: &str,
     timeout: Duration,
-    call: impl FnOnce(ControlClient<Channel>) -> F,
+    call: impl FnOnce(Client) -> F,
 ) -> Result<T, Status> {
     let client = |channel| ControlClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
     with_channel(dialer, addr, timeout, |channel| call(client(channel))).await
@@ -47,11 +49,4 @@ pub(crate) fn is_refusal(status: &Status) -> bool {
         status.code(),
         FailedPrecondition | InvalidArgument | Unauthenticated | PermissionDenied
     )
-}
-
-fn root_cause(mut error: &dyn std::error::Error) -> String {
-    while let Some(source) = error.source() {
-        error = source;
-    }
-    error.to_string()
 }

@@ -11,7 +11,7 @@ use rand::seq::SliceRandom;
 use tonic::Status;
 
 use crate::control::Shared;
-use crate::dial::call;
+use crate::dial::{Client, call};
 use crate::wire::change::Kind;
 use crate::{LocalNode, blocking, controller, spread, wire};
 
@@ -51,14 +51,8 @@ fn others_to_join<L>(node: &Shared<L>) -> Vec<String> {
 
 async fn ask<L>(node: &Shared<L>, addr: &str) -> Result<(), Status> {
     let me = node.describe();
-    let update =
-        call(
-            &node.settings.dialer,
-            addr,
-            ASK_TIMEOUT,
-            |mut peer| async move { peer.join(me).await },
-        )
-        .await?;
+    let join = |mut peer: Client| async move { peer.join(me).await };
+    let update = call(&node.settings.dialer, addr, ASK_TIMEOUT, join).await?;
     node.change_seat(move |seat| seat.join(ClusterMap::decode(&update.map)?)).await
 }
 

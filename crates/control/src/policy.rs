@@ -58,7 +58,10 @@ impl Draft<'_> {
             Kind::Join(newcomer) => self.seat(newcomer),
             Kind::Operator(request) => {
                 let before = self.nodes.clone();
-                return self.obey(&request).inspect_err(|_| self.nodes = before);
+                if let Err(refusal) = self.obey(&request) {
+                    self.nodes = before;
+                    return Err(refusal);
+                }
             }
             Kind::Silent(id) => return self.give_up_on(NodeId(id)),
             Kind::Lost(lost) => return self.remove(&lost.nodes),
@@ -137,7 +140,8 @@ impl Draft<'_> {
                 (Action::Decommission, _) => Leaving,
                 (_, state) => return Err(refusal(format!("node {id} is {}", state.name()))),
             };
-            if std::mem::replace(&mut node.state, state) != state {
+            if node.state != state {
+                node.state = state;
                 changed.insert(node.id);
             }
         }
@@ -184,12 +188,7 @@ impl Draft<'_> {
 
     fn shards_touching(&self, nodes: &BTreeSet<NodeId>) -> impl Iterator<Item = ShardId> {
         let map = self.map;
-        map.shards().filter(move |&shard| {
-            map.replicas(shard)
-                .iter()
-                .chain(map.previous_replicas(shard))
-                .any(|id| nodes.contains(id))
-        })
+        map.shards().filter(move |&shard| map.possible_holders(shard).any(|id| nodes.contains(&id)))
     }
 
     fn check_majority(&self, shard: ShardId, counts: impl Fn(NodeId) -> bool) -> Verdict {
@@ -230,8 +229,7 @@ fn departed(map: &ClusterMap) -> Vec<NodeInfo> {
     let mut leaving: Vec<_> =
         map.nodes().iter().filter(|n| n.state == NodeState::Leaving).collect();
     for shard in map.shards() {
-        let (target, previous) = (map.replicas(shard), map.previous_replicas(shard));
-        leaving.retain(|node| !target.contains(&node.id) && !previous.contains(&node.id));
+        leaving.retain(|node| map.possible_holders(shard).all(|holder| holder != node.id));
     }
     leaving.into_iter().map(|node| NodeInfo { state: NodeState::Removed, ..node.clone() }).collect()
 }

@@ -120,9 +120,8 @@ impl Recovery {
         if voters.iter().filter(votes).count() * 2 > voters.len() {
             return;
         }
-        let mapped = self.map.replicas(shard).iter().chain(self.map.previous_replicas(shard));
         let mut absent: BTreeSet<_> =
-            mapped.copied().chain(voters.iter().copied().map(NodeId)).collect();
+            self.map.possible_holders(shard).chain(voters.iter().copied().map(NodeId)).collect();
         absent.retain(|&n| {
             !survey.is_up(n) && !self.lost.contains(&n) && !spread::is_removed(&self.map, n)
         });

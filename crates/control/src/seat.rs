@@ -50,6 +50,14 @@ pub(crate) enum SeatError {
     Io(#[from] io::Error),
 }
 
+/// What the file holds.
+struct Stored {
+    round: u64,
+    node: NodeId,
+    addr: String,
+    map: ClusterMap,
+}
+
 struct Promise {
     round: u64,
     map: ClusterMap,
@@ -84,7 +92,7 @@ fn read(disk: &dyn Disk, name: &str) -> Result<Option<Vec<u8>>, ControlError> {
 impl Seat {
     pub fn open(disk: Arc<dyn Disk>, addr: &str) -> Result<Seat, ControlError> {
         let (mut promise, mut membership) = (None, None);
-        if let Some((round, node, owner, map)) = load(&*disk)? {
+        if let Some(Stored { round, node, addr: owner, map }) = load(&*disk)? {
             match (node, owner == addr) {
                 (NodeId(0), true) => promise = Some(Promise { round, map }),
                 (NodeId(0), false) => {}
@@ -239,23 +247,23 @@ impl Seat {
 
 /// The map in a data directory, for use before the control plane has been opened.
 pub fn stored_map(disk: &dyn Disk) -> Result<Option<ClusterMap>, ControlError> {
-    Ok(load(disk)?.map(|(.., map)| map))
+    Ok(load(disk)?.map(|stored| stored.map))
 }
 
-fn load(disk: &dyn Disk) -> Result<Option<(u64, NodeId, String, ClusterMap)>, ControlError> {
+fn load(disk: &dyn Disk) -> Result<Option<Stored>, ControlError> {
     let file = read(disk, MEMBERSHIP_FILE)?;
     let decoded = file.map(|bytes| decode(&bytes)).transpose();
     decoded.map_err(|error| ControlError::Damaged(error.to_string()))
 }
 
-fn decode(bytes: &[u8]) -> Result<(u64, NodeId, String, ClusterMap), Malformed> {
+fn decode(bytes: &[u8]) -> Result<Stored, Malformed> {
     let mut input = Decoder(bytes);
     if input.byte()? != FORMAT {
         return Err(Malformed("the membership file's format is unknown"));
     }
     let (round, node) = (input.varint()?, NodeId(input.varint32()?));
     let addr = String::from_utf8_lossy(input.blob()?).into_owned();
-    Ok((round, node, addr, ClusterMap::decode(input.0)?))
+    Ok(Stored { round, node, addr, map: ClusterMap::decode(input.0)? })
 }
 
 #[cfg(test)]

@@ -139,11 +139,9 @@ pub(crate) fn is_removed(map: &ClusterMap, node: NodeId) -> bool {
 
 /// The nodes that `me` shares a shard with, or did before a move that is not yet confirmed.
 pub(crate) fn neighbours(map: &ClusterMap, me: NodeId) -> BTreeSet<NodeId> {
-    let groups =
-        map.shards().map(|shard| map.replicas(shard).iter().chain(map.previous_replicas(shard)));
-    let ours = groups.filter(|nodes| nodes.clone().any(|&node| node == me));
+    let ours = map.shards().filter(|&shard| map.possible_holders(shard).any(|node| node == me));
     let mut neighbours = BTreeSet::new();
-    neighbours.extend(ours.flatten());
+    neighbours.extend(ours.flat_map(|shard| map.possible_holders(shard)));
     neighbours.retain(|&node| node != me && !is_removed(map, node));
     neighbours
 }

@@ -13,7 +13,7 @@ use flotilla_types::{NodeId, ShardId};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
-use crate::dial::{FAN_OUT, call};
+use crate::dial::{Client, FAN_OUT, call};
 use crate::{LocalNode, overview, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -28,20 +28,15 @@ pub(crate) struct Survey {
 impl Survey {
     pub async fn take(dialer: &Dialer, map: &ClusterMap) -> Survey {
         let patience = PATIENCE + PATIENCE_PER_NODE * map.nodes().len() as u32;
-        let asks: Vec<_> =
-            (present(map))
-                .map(|seat| async move {
-                    let request = pinned(wire::Empty {}, map.cluster());
-                    let report = call(dialer, &seat.addr, patience, |mut n| async move {
-                        n.report(request).await
-                    });
-                    report
-                        .await
-                        .ok()
-                        .filter(|report| report.id == seat.id.0)
-                        .map(|report| (seat.id, report))
-                })
-                .collect();
+        let mut asks = Vec::new();
+        for seat in present(map) {
+            let request = pinned(wire::Empty {}, map.cluster());
+            let ask = |mut node: Client| async move { node.report(request).await };
+            asks.push(async move {
+                let report = call(dialer, &seat.addr, patience, ask).await.ok()?;
+                (report.id == seat.id.0).then_some((seat.id, report))
+            });
+        }
         let answers: Vec<_> = stream::iter(asks).buffer_unordered(FAN_OUT).collect().await;
         Survey { reports: answers.into_iter().flatten().collect() }
     }
@@ -185,17 +180,12 @@ pub(crate) async fn own_shard_reports(
 /// search ends early only when a second node agrees.
 pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) -> v1::Location {
     let target = map.replicas(shard);
-    let holders: BTreeSet<_> = target.iter().chain(map.previous_replicas(shard)).collect();
+    let holders: BTreeSet<_> = map.possible_holders(shard).collect();
     let mut asks = FuturesUnordered::new();
-    for seat in holders.into_iter().filter_map(|&id| map.node(id)) {
+    for seat in holders.into_iter().filter_map(|id| map.node(id)) {
         let request = pinned(wire::Shards { ids: vec![shard.0] }, map.cluster());
-        let report =
-            call(
-                dialer,
-                &seat.addr,
-                PATIENCE,
-                |mut n| async move { n.report_shards(request).await },
-            );
+        let ask = |mut node: Client| async move { node.report_shards(request).await };
+        let report = call(dialer, &seat.addr, PATIENCE, ask);
         asks.push(async move {
             (seat.id.0, report.await.unwrap_or_default().reports.pop().unwrap_or_default())
         });
@@ -214,12 +204,10 @@ pub(crate) async fn locate(dialer: &Dialer, map: &ClusterMap, shard: ShardId) ->
             location.learners = report.learners.clone();
         }
         reports.push(report);
-        if reports
-            .iter()
-            .filter(|r| (Some(r.leader), r.term) == (location.leader, location.term))
-            .count()
-            > 1
-        {
+        let agrees = |it: &&wire::ShardReport| {
+            (Some(it.leader), it.term) == (location.leader, location.term)
+        };
+        if reports.iter().filter(agrees).count() > 1 {
             break;
         }
     }

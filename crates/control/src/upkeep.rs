@@ -59,7 +59,8 @@ async fn report_silence<L: LocalNode>(node: &Shared<L>) {
     loop {
         sleep(SILENCE_EVERY).await;
         let (Membership { node: me, map }, now) = (node.member(), Instant::now());
-        if std::mem::replace(&mut version, map.version()) != map.version() {
+        if version != map.version() {
+            version = map.version();
             let neighbours = spread::neighbours(&map, me).into_iter();
             heard_at = neighbours.map(|id| (id, *heard_at.get(&id).unwrap_or(&now))).collect();
         }

@@ -183,6 +183,11 @@ impl ClusterMap {
         self.previous.get(&shard).map_or(&[], Vec::as_slice)
     }
 
+    /// Every node that may hold the shard: its target, and then its previous ones. Some repeat.
+    pub fn possible_holders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.replicas(shard).iter().chain(self.previous_replicas(shard)).copied()
+    }
+
     /// The shards whose move is not yet confirmed.
     pub fn moving(&self) -> impl ExactSizeIterator<Item = ShardId> {
         self.previous.keys().copied()

@@ -152,3 +152,8 @@ impl Service<Request<Body>> for Channel {
         self.inner.call(request)
     }
 }
+
+/// Why a connection failed. The outer errors say no more than "transport error".
+pub fn root_cause(error: &dyn std::error::Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

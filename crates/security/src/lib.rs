@@ -20,7 +20,7 @@ mod token;
 
 pub use access::{AccessFile, Pass, Role, User};
 pub use authority::Authority;
-pub use dialer::{Channel, Dialer};
+pub use dialer::{Channel, Dialer, root_cause};
 pub use files::{ACCESS_FILE, CA_CERT, NODE_CERT, NODE_KEY, SetupError, client_files};
 pub use policy::Need;
 pub use server::{Port, Security};

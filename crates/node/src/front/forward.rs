@@ -67,8 +67,7 @@ impl Front {
         if !context.may_forward {
             return here().await;
         }
-        let mut search =
-            Search::new([map.replicas(shard), map.previous_replicas(shard)].concat(), *us);
+        let mut search = Search::new(map.possible_holders(shard).collect(), *us);
         loop {
             let attempt = match search.node {
                 node if node == *us => here().await,
