@@ -45,3 +45,4 @@
 | A replica in strict rejoin, whose old voters had all left and whose new ones it knew only as learners, asked nobody who could answer and waited for ever | The simulator, while trying frames spaced 4 ms apart | `disks::a_moved_node_rejoins_peers_that_it_last_knew_as_learners` |
 | When every voter rejoined strictly at once and a learner held one more entry, all waited for ever to match a log that no voter had | Simulator, three seeds in 100,000 | `rejoin::tests::a_voter_that_has_become_a_learner_does_not_set_the_floor` |
 | Raft counted a late pre-vote for one term toward the next, so a returning node deposed a healthy leader | Simulator, one seed in 100,000 | `consensus::tests::a_pre_vote_for_an_earlier_term_starts_no_election` |
+| A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | That drill; no test |

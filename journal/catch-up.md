@@ -1,0 +1,37 @@
+# Catching up without being noticed
+
+A node that was away for a minute lacks most of a gigabyte, which all its neighbours would send at once, into the same log and
+the same turns as live writes.
+
+## The budget
+
+The receiver grants it, because only the receiver sees the sum. It starts at an eighth of `catch_up_rate` and gains a
+thirty-second on each beat. It loses a third whenever the receiver or a sender finds its commits half as slow again as usual.
+It never falls below 1.5 times the shards' own growth, so catch-up always ends. Entries and snapshots draw on the same budget.
+
+The only alternative that was run is no budget. A fixed rate was not tried, and the constants were not tuned.
+
+**Measured** with the four `catch-up-*` drills: `chat` at 75,000 writes/s, 3 nodes of 4 cores, 400 shards, one run each, in
+round C of [resilience.md](../docs/resilience.md). p99 is the mean of each second's.
+
+| | Budget | Moved | Took | p99 before | p99 during | Worst second |
+|---|---|---|---|---|---|---|
+| From the log, after 60 s | On | 857 MB | 9.5 s | 9.4 ms | 13.6 ms | 20.1 ms |
+| | Off | 806 MB | 5.1 s | 14.8 ms | 31.9 ms | 72.2 ms |
+| 400 snapshots | On | 451 MB | 7.0 s | 10.0 ms | 15.3 ms | 20.6 ms |
+| | Off | 430 MB | 4.1 s | 9.3 ms | 19.7 ms | 26.8 ms |
+
+The budget nearly doubles the time, and keeps p99 within 1.5 times its usual value where it would otherwise double. The two
+runs without it happened to overlap on one disk, so the gap may be overstated.
+
+## What the drills found
+
+**A snapshot took more memory than was staged.** The receiver allowed itself a checkpoint's worth, 64 MiB, which seemed well
+within a target of 128 MB. Receiving a 1 GB shard took 157 MB. With half as much staged it takes 106 MB, in the same 10.1 s
+(`809d36b`).
+
+**Growing from 3 nodes to 12 stalled some shards for 6 s,** and the budget had nothing to do with it. Routes say where a shard
+is going. When all three of its replicas moved, clients asked only the new nodes, and each of those, having no replica yet,
+pointed at another. The shard was serving all along. No request failed, so tests that look for errors passed. A node that
+awaits a replica now points at where the shard was (`08713e6`). On a busy machine at 20,000 writes/s, that cut the requests
+turned away from 24,000 to 5,400. The latency has not been measured again.
