@@ -73,9 +73,13 @@ struct Trend {
 
 impl Admission {
     pub fn new(byte_limit: usize) -> Admission {
-        let (in_flight, finished, trend) = Default::default();
-        let request_limit = (LEAST_REQUEST_LIMIT * BURST_ALLOWANCE).into();
-        Admission { in_flight, request_limit, byte_limit, finished, trend }
+        Admission {
+            in_flight: InFlight::default(),
+            request_limit: AtomicUsize::new(LEAST_REQUEST_LIMIT * BURST_ALLOWANCE),
+            byte_limit,
+            finished: AtomicUsize::new(0),
+            trend: Mutex::default(),
+        }
     }
 
     pub fn in_flight(&self) -> Load {

@@ -128,14 +128,19 @@ impl Session {
         mut deliver: impl FnMut(Channel, Bytes),
     ) -> io::Result<()> {
         self.live.read(scratch, LIVE_BUDGET_BYTES, now, |frame| deliver(Channel::Live, frame))?;
-        self.bulk_in.take_if(|bulk| {
-            bulk.read(scratch, BULK_BUDGET_BYTES, now, |frame| deliver(Channel::Bulk, frame))
+        if let Some(bulk) = &mut self.bulk_in
+            && bulk
+                .read(scratch, BULK_BUDGET_BYTES, now, |frame| deliver(Channel::Bulk, frame))
                 .is_err()
-        });
+        {
+            self.bulk_in = None;
+        }
         // Nothing comes this way but the news that the peer has closed it.
-        self.bulk_out.take_if(|out| {
-            out.connection.as_mut().is_some_and(|bulk| bulk.read(scratch, 1, now, drop).is_err())
-        });
+        if let Some(BulkOut { connection: Some(bulk), .. }) = &mut self.bulk_out
+            && bulk.read(scratch, 1, now, drop).is_err()
+        {
+            self.bulk_out = None;
+        }
         Ok(())
     }
 
@@ -156,9 +161,11 @@ impl Session {
     /// An error ends the session.
     pub fn write(&mut self, now: Instant) -> io::Result<()> {
         self.live.write(&mut self.live_outbox, now)?;
-        self.bulk_out.take_if(|BulkOut { connection, outbox, .. }| {
-            connection.as_mut().is_some_and(|bulk| bulk.write(outbox, now).is_err())
-        });
+        if let Some(BulkOut { connection: Some(bulk), outbox, .. }) = &mut self.bulk_out
+            && bulk.write(outbox, now).is_err()
+        {
+            self.bulk_out = None;
+        }
         Ok(())
     }
 
