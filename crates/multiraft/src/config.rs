@@ -30,8 +30,24 @@ pub struct Config {
 }
 
 impl Config {
+    /// As checkpoints fall behind, a node gives up three things in turn. With this much unflushed,
+    /// it stops granting catch-up.
+    pub(crate) fn catch_up_yields_bytes(&self) -> usize {
+        2 * self.checkpoint_bytes
+    }
+
+    /// With this much, it refuses clients' writes.
+    pub(crate) fn backlogged_bytes(&self) -> usize {
+        self.checkpoint_bytes * 5 / 2
+    }
+
+    /// With this much, it drops entries from other leaders.
+    pub(crate) fn congested_bytes(&self) -> usize {
+        3 * self.checkpoint_bytes
+    }
+
     /// A follower may be sent a shard's whole backlog at once, so that too must fit in the log.
-    pub(crate) fn backlog_bytes(&self) -> usize {
+    pub(crate) fn max_unapplied_bytes(&self) -> usize {
         self.shard_backlog_bytes.min(self.checkpoint_bytes)
     }
 

@@ -107,9 +107,8 @@ impl Host {
                 errand.map(|errand| Job::catch_up(peer, session.number, errand, chunk_bytes)),
             );
         }
-        // Catch-up yields well before live entries would have to.
         let is_keeping_up =
-            (self.counters.unflushed_bytes as usize) < 2 * self.config.checkpoint_bytes;
+            (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();
         let has_room = is_keeping_up && !self.vitals.health.disk_critical;
         self.intake.grant(now, has_room, |peer, grant| {
             if let Some(session) = self.sessions.get_mut(&peer) {

@@ -2,10 +2,14 @@
 
 use std::time::Duration;
 
+use flotilla_placement::NodeState;
 use flotilla_types::{Moment, Now};
 
+use super::Host;
 use super::traffic::Traffic;
+use crate::checkpoint::Pressure;
 use crate::health::Health;
+use crate::report::Counters;
 
 pub struct Vitals {
     pub now: Now,
@@ -31,6 +35,61 @@ impl Vitals {
             free_bytes: u64::MAX,
             told_to_retire: false,
         }
+    }
+}
+
+impl Host {
+    /// Weighs up memory and the disk, and starts a checkpoint if they call for one.
+    pub(super) fn take_stock(&mut self, awake: Moment) {
+        let total = |gauge: fn(&Counters) -> u64| {
+            self.lanes.iter().map(|lane| gauge(&lane.out.counters)).sum::<u64>() as usize
+        };
+        let buffered_bytes = total(|it| it.buffered_bytes);
+        let cached_bytes = total(|it| it.cached_bytes);
+        self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
+        let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
+        self.counters.unflushed_bytes = unflushed_bytes as u64;
+
+        let health = self.assess_health(awake, unflushed_bytes);
+        let before = std::mem::replace(&mut self.vitals.health, health);
+        self.needs_review |= health != before;
+        if before.congested && !health.congested {
+            // We have been dropping entries.
+            self.sessions.values_mut().for_each(|session| session.link.resync());
+        }
+        let pressure = Pressure { buffered_bytes, disk_low: health.disk_low };
+        let Host { config, lanes, intake, syncs, vitals, .. } = self;
+        self.checkpointer.begin_if_due(vitals.now.moment, config, pressure, lanes, intake, syncs);
+    }
+
+    fn assess_health(&mut self, awake: Moment, unflushed_bytes: usize) -> Health {
+        let (config, was) = (&self.config, self.vitals.health);
+        let disk_wait = self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake));
+        if disk_wait >= config.disk_stall_after / 2 {
+            self.vitals.disk_slow_until = awake + config.disk_stall_after / 2;
+        }
+        let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
+        // A disk must gain a little more than it lacked, or it would flap at the threshold.
+        let is_below = |threshold: u64, was_below: bool| {
+            self.vitals.free_bytes < threshold + if was_below { threshold / 8 } else { 0 }
+        };
+        Health {
+            retiring: self.vitals.told_to_retire
+                || matches!(
+                    state,
+                    Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
+                ),
+            disk_stalled: disk_wait >= config.disk_stall_after,
+            disk_slow: awake < self.vitals.disk_slow_until,
+            disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
+            disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
+            congested: unflushed_bytes >= config.congested_bytes(),
+            catching_up: self.intake.is_active(),
+        }
+    }
+
+    pub(super) fn is_backlogged(&self) -> bool {
+        self.counters.unflushed_bytes as usize >= self.config.backlogged_bytes()
     }
 }
 

@@ -136,8 +136,9 @@ impl Replica {
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
         let last_allowed = self.consensus.entries().applied() + MAX_UNAPPLIED;
-        while let Some(request) =
-            self.waiting.pop_if(|_, _| backlog < env.config.backlog_bytes() && index < last_allowed)
+        while let Some(request) = self
+            .waiting
+            .pop_if(|_, _| backlog < env.config.max_unapplied_bytes() && index < last_allowed)
         {
             let Request { ticket, deadline, operation: Operation::Write(command), .. } = request
             else {
@@ -249,7 +250,7 @@ impl Replica {
         lead.doing_chores = false;
         let is_free = lead.handover.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
-        if is_free && !commands.is_empty() && backlog < env.config.backlog_bytes() {
+        if is_free && !commands.is_empty() && backlog < env.config.max_unapplied_bytes() {
             let passed = self.group_time(env).passed;
             self.propose_commands(commands, passed, passed, env);
         }
