@@ -22,7 +22,7 @@ The first was rejected on paper and not built.
 The checkpoint stays the only writer of the engine, so there is one atomic step to reason about and to
 cut the power in. An interrupted install leaves a slot that nothing refers to, which recovery drops.
 Thousands of small snapshots share one ingest. Memory is bounded by the receiver, which stops granting
-while a checkpoint's worth of chunks is waiting.
+while half a checkpoint's worth of chunks is waiting.
 
 It costs a wait of up to 400 ms for the next checkpoint, and the snapshot's bytes go through the
 engine's merges like any others. [docs/resilience.md](../docs/resilience.md) has the measurements.

@@ -1,0 +1,37 @@
+# The journal
+
+Why Flotilla is as it is. Each entry gives the problem, the options, the numbers and the wrong guesses.
+
+Where a design that lost was built, the last column names a commit on `main` that still holds it: check it out to run it again.
+A `^` means the commit before. "On paper" means that the rivals were weighed and never built. Figures said to come from the
+*design study* were taken before this code was written, and cannot be repeated from this repository.
+
+| Entry | Decision | What lost |
+|---|---|---|
+| [The baseline](baseline.md) | Every measurement is held against `9c1ec62`, the first commit that did the whole job | |
+| [Host turns](host-turns.md) | One loop works in turns, and forks a big one into 16 lanes | Several hosts, or a loop for each worker: on paper |
+| | Replicas are prefetched, and entries kept as encoded runs | Cold visits `cf1bb05^`; an allocation for each entry `4687c42^` |
+| [Threads and batching](threads-and-batching.md) | Work gathers only while many requests are in flight | A fixed timer `a1cf217` |
+| | A beat wakes nobody | Waking for each `fd5348c` |
+| | The host's thread takes back lanes that no other has begun | Waiting for every thread `3209801` |
+| [The shared log](shared-log.md) | Our own log of opaque batches, in recycled files, with buffered writes | `raft-engine`, appending and direct I/O: all still in [the benchmark](../benchmarks/wal-vs-raft-engine) |
+| [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 64 MiB | Rewriting entries forward, or one stop for all: on paper |
+| [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
+| | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
+| [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
+| [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
+| [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
+| [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
+| | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
+| [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
+| [Placement](placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |
+| [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
+| [Lives](lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
+| [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and any damage refills the node | Always waiting for both peers `46fefd6^` |
+| [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
+| [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
+| [The console](console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
+| [The simulator](simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
+| [Fault runs](fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
+
+[bugs.md](bugs.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
