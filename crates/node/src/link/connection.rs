@@ -7,7 +7,6 @@
 
 use std::collections::VecDeque;
 use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
-use std::os::fd::AsRawFd;
 use std::sync::LazyLock;
 use std::time::Instant;
 
@@ -19,6 +18,7 @@ use mio::{Interest, Registry, Token};
 
 use super::connector::Established;
 use super::frame::{self, Splitter};
+use super::socket_options;
 
 /// The most pieces that Linux takes in one write.
 const PIECES_PER_WRITE: usize = 1024;
@@ -109,7 +109,7 @@ impl Connection {
         now: Instant,
     ) -> io::Result<Connection> {
         let mut socket = TcpStream::from_std(socket);
-        set_low_water_mark(&socket, WAKE_BYTES as libc::c_int)?;
+        socket_options::set_low_water_mark(&socket, WAKE_BYTES)?;
         registry.register(&mut socket, token, Interest::READABLE | Interest::WRITABLE)?;
         if let Some(tls) = &mut tls {
             tls.set_buffer_limit(Some(SEALED_BYTES));
@@ -222,14 +222,4 @@ impl Connection {
         }
         Ok(())
     }
-}
-
-#[expect(unsafe_code, reason = "no library wraps this option")]
-fn set_low_water_mark(socket: &TcpStream, bytes: libc::c_int) -> io::Result<()> {
-    let (value, size) = ((&raw const bytes).cast(), size_of_val(&bytes) as libc::socklen_t);
-    // SAFETY: the socket is open, and `value` points to `size` bytes that outlive the call.
-    let status = unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_RCVLOWAT, value, size)
-    };
-    if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }

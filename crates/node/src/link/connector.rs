@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::handshake::{self, Greeting, HandshakeError, Member};
+use super::socket_options;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// About the longest that a restarted or healed peer waits for the next attempt.
@@ -132,6 +133,7 @@ impl Connector {
         if let Some(source) = self.source.filter(|source| source.is_ipv4() == target.is_ipv4()) {
             // The port that this takes may be one that a restarting node wants to listen on.
             socket.set_reuseaddr(true)?;
+            socket_options::bind_without_port(&socket)?;
             socket.bind(SocketAddr::new(source, 0))?;
         }
         socket.set_nodelay(true)?;

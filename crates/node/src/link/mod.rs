@@ -9,6 +9,7 @@ mod connector;
 mod frame;
 mod handshake;
 mod session;
+mod socket_options;
 #[cfg(test)]
 mod tests;
 
