@@ -161,7 +161,7 @@ def faults():
         # The judge repeats an unanswered probe every 150 ms and keeps them all, which for 40,000
         # shards in an outage is more than a machine can hold. So stalls are timed by `bench`.
         judge = subprocess.Popen([args.judge, "observe", f"-addr={seeds}", f"-duration={duration}s",
-                                  "-rate=4000", "-probe-rate=50", f"-out={args.out}"])
+                                  "-rate=2000", "-probe-rate=50", f"-out={args.out}"])
         bench = subprocess.Popen([args.binary, "bench", f"--addr={seeds}", "--workload=chat", "--json",
                                   f"--rate={args.rates[0]}", f"--duration={duration}s", "--timeout=60s"],
                                  stdout=open(args.out / "bench.json", "w"))
@@ -189,7 +189,7 @@ parser.add_argument("--nodes", type=int, default=300)
 parser.add_argument("--shards", type=int, default=40_000)
 parser.add_argument("--neighbours", type=int, default=16, help="not for idle")
 parser.add_argument("--settle", type=float, default=10, help="seconds to wait once the cluster is ready")
-parser.add_argument("--rates", type=int, nargs="+", default=[10_000])
+parser.add_argument("--rates", type=int, nargs="+", default=[2000])
 args = parser.parse_args()
 
 args.dir.mkdir(parents=True)
