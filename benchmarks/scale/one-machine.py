@@ -84,17 +84,21 @@ def measure_rest(nodes):
 
 
 class Node:
-    """Has a loopback address of its own, so that the firewall can tell it from the others."""
+    """Has a loopback address of its own, so that the firewall can tell it from the others. It is sized
+    for two cores, which it shares, and gives way to the load generator."""
 
     def __init__(self, index):
         self.ip = f"127.1.{index // 250}.{index % 250 + 1}"
         self.addr, self.http = f"{self.ip}:{args.port}", f"{self.ip}:{args.port + 1}"
         self.rack = index % RACKS
+        cpus = sorted(os.sched_getaffinity(0))
+        self.cpus = ",".join(str(cpus[at % len(cpus)]) for at in (2 * index, 2 * index + 1))
 
     def start(self, seeds):
         with open(args.dir / f"{self.ip}.log", "a") as log:
             self.process = subprocess.Popen(
-                [args.binary, "node", f"--data-dir={args.dir / self.ip}", f"--listen={self.addr}",
+                ["nice", "taskset", "-c", self.cpus,
+                 args.binary, "node", f"--data-dir={args.dir / self.ip}", f"--listen={self.addr}",
                  f"--http={self.http}", f"--join={seeds}", f"--rack={self.rack}"], stderr=log)
 
 
