@@ -46,3 +46,4 @@
 | When every voter rejoined strictly at once and a learner held one more entry, all waited for ever to match a log that no voter had | Simulator, three seeds in 100,000 | `rejoin::tests::a_voter_that_has_become_a_learner_does_not_set_the_floor` |
 | Raft counted a late pre-vote for one term toward the next, so a returning node deposed a healthy leader | Simulator, one seed in 100,000 | `consensus::tests::a_pre_vote_for_an_earlier_term_starts_no_election` |
 | A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | That drill; no test |
+| On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | `runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it` covers the plan. The second thread is shown only by the same fill |

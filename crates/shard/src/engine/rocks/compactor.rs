@@ -118,14 +118,15 @@ impl Compactor {
             let room_bytes = all_room_bytes.saturating_sub(state.merging_bytes);
             let deep = state.claims.iter().filter(|claim| *claim.start() > 0).count();
             let tiers = Tiers { shelves: &shelves, claims: &state.claims };
-            let (levels, inputs) =
-                match tiers.plan((deep < self.most_threads).then_some(room_bytes)) {
-                    Some(Plan::Merge { shelves: group, levels }) => {
-                        (levels, Some(shelves[group].to_vec()))
-                    }
-                    Some(Plan::PushDown) => (0..=DEEPEST, None),
-                    None => return Ok(()),
-                };
+            // With only one, a merge that takes minutes would let runs pile up until commits wait.
+            let has_thread = deep < self.most_threads.max(2);
+            let (levels, inputs) = match tiers.plan(has_thread.then_some(room_bytes)) {
+                Some(Plan::Merge { shelves: group, levels }) => {
+                    (levels, Some(shelves[group].to_vec()))
+                }
+                Some(Plan::PushDown) => (0..=DEEPEST, None),
+                None => return Ok(()),
+            };
             let (this, output) = (self.clone(), *levels.end());
             let bytes = inputs.as_deref().map_or(PIECE_BYTES, tiers::bytes);
             state.threads.push(thread::Builder::new().name("merge".into()).spawn(move || {

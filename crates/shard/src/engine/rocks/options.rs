@@ -26,8 +26,8 @@ const COLD_READ_BYTES: u64 = 32 << 10;
 pub struct RocksOptions {
     /// Bounds the memory for rows and blocks together. It fills only as they are read.
     pub cache_bytes: usize,
-    /// How many long merges may run at once, and how many threads each may split into. They exist
-    /// only while merging, at a low CPU priority.
+    /// How many long merges may run at once, though never fewer than two, and how many threads each
+    /// may split into. They exist only while merging, at a low CPU priority.
     pub background_threads: usize,
     /// How long writes must have been few before garbage is compacted away for its own sake.
     pub reclaim_after: Duration,

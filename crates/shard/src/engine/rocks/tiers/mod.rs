@@ -76,7 +76,11 @@ impl Tiers<'_> {
         let fits = |group: &Range<usize>| bytes(&self.shelves[group.clone()]) <= room_bytes;
         let (oldest, newer) = self.shelves[deep.clone()].split_last()?;
         let urgent = if too_high {
-            Some(self.above_the_widest_gap(deep)).filter(|group| self.may_merge(group))?
+            let group = self.above_the_widest_gap(deep.clone());
+            if !self.may_merge(&group) {
+                return self.above_all_claims(deep, room_bytes).map(|group| self.merge(group));
+            }
+            group
         } else if bytes(newer) > MOST_GROWTH * weight(oldest) && self.may_merge(&deep) {
             deep
         } else if deep.len() >= CROWDED && self.claims.is_empty() {
@@ -133,6 +137,16 @@ impl Tiers<'_> {
         let weights = self.shelves[group.clone()].iter().map(|shelf| weight(shelf) as f64);
         let total: f64 = weights.clone().sum();
         weights.map(|weight| (weight / total).powf(-weight / total)).product()
+    }
+
+    /// Runs that can be merged to free some levels without waiting for a merge below them, which
+    /// may take minutes. Commits would wait too, since level 0 is not merged meanwhile.
+    fn above_all_claims(&self, all: Range<usize>, room_bytes: u64) -> Option<Range<usize>> {
+        let is_claimed = |shelf: &Shelf| self.claims.iter().any(|it| it.contains(&shelf.level));
+        let groups = (all.start + RUNS_PER_TIER / 2..=all.end).map(|end| all.start..end);
+        let is_possible =
+            |shelves: &[Shelf]| bytes(shelves) <= room_bytes && !shelves.iter().any(is_claimed);
+        groups.take_while(|group| is_possible(&self.shelves[group.clone()])).last()
     }
 
     /// At least two runs if there are two, so that merging them always frees a level.

@@ -89,6 +89,15 @@ fn filling_a_node_without_a_pause_rewrites_each_byte_only_a_few_times() {
     }
 }
 
+#[test]
+fn runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it() {
+    let shelf = |level, bytes| Shelf { level, bytes, files: Vec::new() };
+    let mut shelves: Vec<_> = (6..30).step_by(2).map(|level| shelf(level, 200 * MIB)).collect();
+    shelves.extend([shelf(30, 2000 * MIB), shelf(DEEPEST, 5000 * MIB)]);
+    let plan = Tiers { shelves: &shelves, claims: &[30..=DEEPEST] }.plan(Some(4000 * MIB));
+    assert_eq!(plan, Some(Plan::Merge { shelves: 0..12, levels: 6..=28 }));
+}
+
 proptest! {
     #[test]
     fn merges_fit_never_collide_and_always_make_room_whatever_arrives(
