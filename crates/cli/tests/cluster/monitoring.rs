@@ -98,8 +98,8 @@ async fn the_failover_of_130_groups_takes_a_few_lines_of_json() {
     let mut cluster = Cluster::stopped(3, "");
     cluster.set_env("FLOTILLA_LOG_FORMAT", "json");
     cluster.found(3, 390).await;
-    let leads = async || cluster.status().await.nodes[2].leaders >= 130;
-    eventually("the third node leads its share", leads).await;
+    let leads = async || cluster.status().await.nodes.iter().all(|node| node.leaders >= 130);
+    eventually("each node leads its share", leads).await;
     await_line(&cluster, 0, "leadership changed").await;
     await_line(&cluster, 1, "leadership changed").await;
 
