@@ -55,12 +55,13 @@ impl LaneChanges {
         !self.to_save.is_empty() || !self.to_release.is_empty()
     }
 
-    pub fn next_to_save(&mut self) -> Option<ShardId> {
-        self.to_save.pop()
+    /// Every release must come before any save.
+    pub fn take_to_save(&mut self, most: usize) -> Vec<ShardId> {
+        self.to_save.split_off(self.to_save.len().saturating_sub(most))
     }
 
-    pub fn next_to_release(&mut self) -> Option<ShardId> {
-        self.to_release.pop()
+    pub fn take_to_release(&mut self, most: usize) -> Vec<ShardId> {
+        self.to_release.split_off(self.to_release.len().saturating_sub(most))
     }
 
     pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {

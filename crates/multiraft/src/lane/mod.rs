@@ -29,8 +29,10 @@ use crate::{Channel, Map};
 
 /// Timers fall on this grid, so that many groups share a turn.
 const TIMER_GRID_MICROS: u64 = 5000;
-/// Replicas that one turn saves or releases, so that a checkpoint never makes a long turn.
-const CHECKPOINT_STRIDE: usize = 64;
+/// A turn saves or releases this many replicas, and one more for every few events. So a checkpoint
+/// adds only a share to each turn, and still keeps up with the load.
+const CHECKPOINT_STRIDE: usize = 4;
+const EVENTS_PER_SAVE: usize = 6;
 /// Replicas whose memory is fetched together. More would push each other out of the cache.
 const PARTY: usize = 32;
 /// In `visits`, for a visit with no event.
@@ -129,9 +131,9 @@ impl Lane {
         }
         visits.clear();
         self.visits = visits;
+        self.continue_checkpoint(CHECKPOINT_STRIDE + self.events.len() / EVENTS_PER_SAVE);
         self.events.clear();
         self.events.shrink_to(512);
-        self.continue_checkpoint();
     }
 
     fn prefetch(&self, shards: impl Iterator<Item = ShardId>) {
@@ -216,18 +218,16 @@ impl Lane {
         self.changes.drop_slot(slot);
     }
 
-    fn continue_checkpoint(&mut self) {
-        for _ in 0..CHECKPOINT_STRIDE {
-            if let Some(shard) = self.changes.next_to_release() {
-                if let Some(replica) = self.replica_mut(shard) {
-                    replica.state().checkpointed();
-                }
-            } else if let Some(shard) = self.changes.next_to_save() {
-                self.save(shard);
-            } else {
-                break;
+    fn continue_checkpoint(&mut self, stride: usize) {
+        let releases = self.changes.take_to_release(stride);
+        let saves = self.changes.take_to_save(stride - releases.len());
+        self.prefetch(releases.iter().chain(&saves).copied());
+        for shard in releases {
+            if let Some((seat, _)) = self.seats.get_mut(&shard) {
+                seat.replica.state().checkpointed();
             }
         }
+        saves.into_iter().for_each(|shard| self.save(shard));
     }
 
     fn save(&mut self, shard: ShardId) {
