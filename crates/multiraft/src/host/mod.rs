@@ -34,7 +34,7 @@ use crate::syncs::Syncs;
 use crate::{Config, Cores, Identity, Map, OneCore, Output, Release, Suspicion};
 
 /// A turn with fewer visits than this is over sooner than other cores could be woken for it.
-const PARALLEL_VISITS: usize = 256;
+const PARALLEL_VISITS: usize = 512;
 
 pub struct Host {
     config: Config,
