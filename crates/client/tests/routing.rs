@@ -144,6 +144,23 @@ async fn a_shard_that_moved_is_found_through_newer_routes() {
 }
 
 #[tokio::test]
+async fn a_leader_is_kept_while_its_shard_moves_away() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    append(&client).await.unwrap();
+    {
+        let mut state = cluster.state();
+        (state.replicas, state.routes_version) = (vec![2, 3, 0], 2);
+    }
+    // Long enough for the client to have fetched the new routes.
+    for _ in 0..60 {
+        append(&client).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    assert!(cluster.state().calls.iter().all(|&node| node == 1));
+}
+
+#[tokio::test]
 async fn a_node_of_another_cluster_is_sent_no_calls() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;

@@ -63,13 +63,17 @@ impl Nodes {
     pub fn leader(&mut self, shard: ShardId, now: Instant) -> NodeId {
         if self.leaders[shard.0 as usize] == UNUSED {
             self.set_leader(shard, self.routes.replicas(shard)[0]);
-            if self.options.keep_warm {
-                for replica in self.routes.replicas(shard).to_vec() {
-                    self.usable(replica, now);
-                }
-            }
+            self.warm(shard, now);
         }
         self.leaders[shard.0 as usize]
+    }
+
+    fn warm(&mut self, shard: ShardId, now: Instant) {
+        if self.options.keep_warm {
+            for replica in self.routes.replicas(shard).to_vec() {
+                self.usable(replica, now);
+            }
+        }
     }
 
     pub fn set_leader(&mut self, shard: ShardId, leader: NodeId) {
@@ -185,9 +189,13 @@ impl Nodes {
         if !reply.is_some_and(|reply| self.routes.update(reply)) {
             return Vec::new();
         }
-        for (shard, leader) in (0..).map(ShardId).zip(&mut self.leaders) {
-            if !self.routes.replicas(shard).contains(leader) {
+        // Routes say where a shard is going. Its leader serves until it gets there, and then redirects.
+        for shard in (0..self.routes.shard_count()).map(ShardId) {
+            let leader = &mut self.leaders[shard.0 as usize];
+            if self.routes.addr(*leader).is_none() {
                 *leader = UNUSED;
+            } else {
+                self.warm(shard, now);
             }
         }
         let removed = self.links.extract_if(|&node, _| self.routes.addr(node).is_none());
