@@ -178,7 +178,10 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_take_over(&mut self, message: Message, env: &Env) {
+    pub(super) fn on_take_over(&mut self, message: Message, env: &Env, out: &mut Outbox) {
+        // A move hands over right after a change of membership, and nobody campaigns with one unapplied.
+        self.record_changes(env, out);
+        self.apply_committed(env, out);
         // If the request is stale, the leader gave up waiting long ago and has carried on.
         if !self.may_lead() || env.peers.may_be_stale(message.from.node, env.now) {
             return;

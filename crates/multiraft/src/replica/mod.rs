@@ -219,7 +219,7 @@ impl Replica {
             }
             Body::Vote { .. } => self.on_vote_request(message, env, out),
             Body::Voted { .. } => self.on_voted(message, env),
-            Body::TakeOver => self.on_take_over(message, env),
+            Body::TakeOver => self.on_take_over(message, env, out),
             Body::NotLeading => self.on_not_leading(&message),
             Body::Confirm { round } => self.on_confirm(&message, round, out),
             Body::Confirmed { round } => self.on_confirmed(&message, round),
