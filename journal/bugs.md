@@ -10,7 +10,7 @@
 | Strict rejoin, as designed, took its peers' reports one at a time, and both could miss a write that was committed between them | The model checker, before any code | `every_rule_is_needed` in `crates/witness/tests/model` |
 | With `strict_rejoin` on every node, the peer whose return convicted an old disk then waited for that disk for ever | The simulator | `disks::strict_rejoin_makes_a_rollback_safe_without_a_witness` |
 | One flipped bit in the kind of a manifest record made RocksDB spin for ever while opening, so the damage was never reported | Flipping bits at 500 places in each of the engine's files | `rocks_damage::a_manifest_record_that_looks_recycled_does_not_hang_the_open` |
-| A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones` |
+| A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones`, but since the blocks grew to 8 KiB it passes without the fix too |
 | Raft never ended the probing of a follower in an idle group, so it counted as under-replicated for ever and was never handed leadership | Simulator | `regressions::an_idle_shard_goes_home_to_a_node_that_missed_no_write` |
 | Raft dropped an append that began below the commit index. A catch-up that overlapped an earlier one never finished | Simulator, a story | `consensus::tests::an_append_that_overlaps_the_commit_index_still_adds_its_new_entries` |
 | A leader that had forgotten the terms of old entries scanned the log for a follower without end | Simulator | None that fails without the fix. A few seeds in 3,000 did |
@@ -47,3 +47,5 @@
 | Raft counted a late pre-vote for one term toward the next, so a returning node deposed a healthy leader | Simulator, one seed in 100,000 | `consensus::tests::a_pre_vote_for_an_earlier_term_starts_no_election` |
 | A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | That drill; no test |
 | On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | `runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it` covers the plan. The second thread is shown only by the same fill |
+| New routes made a client drop a leader that still served, and search among nodes that did not have the shard yet | The `resize` drill | `routing::a_leader_is_kept_while_its_shard_moves_away` |
+| A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | None: the simulator's clients pause too long between redirects to show it. The drill's worst second fell from 387 ms to 48 |

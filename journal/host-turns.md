@@ -60,6 +60,30 @@ Then, side by side with the commit before:
 | Thin link-time optimisation, with one code unit | 8% less | Within the noise | The first half |
 | An allocator that never returns memory | 5% less | Within the noise | No: it breaks the memory bound |
 
+## How many threads, and when
+
+**Measured** with real nodes: 3 of 4 cores, `chat` at 220,000 writes/s on 40,000 shards, 7 s a run, one run each, with the
+settings of commit `ed736ac`. That is close to the most that the machine could do, and its cores were at times kept waiting by
+other tenants, so the two runs with no change differ more than most of the changes do. Read the table as hints.
+
+| Change | p99, ms | CPU µs for a write and its read |
+|---|---|---|
+| None: four threads, forking from 256 visits | Fell behind; 56 | 45.6; 40.7 |
+| Three threads | 44 | 38.2 |
+| Forking from 1,000 visits | 94 | 42.2 |
+| Turns 2 ms apart, not 1 ms; not paced at all | 63; 123 | 42.3; 39.8 |
+| 1,024 replicas saved in each turn of a checkpoint, as at first | 90 | 40.4 |
+| Checkpoints of 128 MiB | Fell behind | 41.4 |
+| Checkpoints and merges only on idle cores | 53 | 40.3 |
+| No huge pages | 86 | 43.4 |
+| An allocator that never returns memory | 31 | 39.1 |
+| Three threads, forking from 600, turns 1.5 ms apart, background work only on idle cores | 28 | 36.6 |
+
+Three threads also had the second-lowest CPU under `puts` (17.5 µs against 18.2 and 21.3), and the reason is plain: with a
+thread on every core, one is often put aside in mid-lane for a read or a socket, and the whole turn waits. So a crew is now
+three quarters of the cores, and forks from 512 visits. We did not take the idle-only scheduling class: on a machine that is
+busy with anything else, checkpoints would starve and writes would stop. This tuning deserves repeating on a quiet machine.
+
 ## Wrong guesses
 
 - We expected the allocations and reference counts of entries to be a sixth of the host's time, since
