@@ -62,9 +62,10 @@ Then, side by side with the commit before:
 
 ## How many threads, and when
 
-**Measured** with real nodes: 3 of 4 cores, `chat` at 220,000 writes/s on 40,000 shards, 7 s a run, one run each, with the
-settings of commit `ed736ac`. That is close to the most that the machine could do, and its cores were at times kept waiting by
-other tenants, so the two runs with no change differ more than most of the changes do. Read the table as hints.
+**Measured** with real nodes: 3 of 4 cores, `chat` at 220,000 writes/s on 40,000 shards, 7 s a run, one run each. The build
+was `e6f67d9` with the change of `1b4e5bf`, and with switches for each row that are not in this history. That rate is close to
+the most that the machine could do, and its cores were at times kept waiting by other tenants, so the two runs with no change
+differ more than most of the changes do. Read the table as hints.
 
 | Change | p99, ms | CPU µs for a write and its read |
 |---|---|---|
