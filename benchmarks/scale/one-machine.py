@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a large cluster of real processes on this machine. See docs/scale.md.
 
-idle     times `flotilla local`, then measures what the cluster costs at rest
+idle     times `flotilla local`, then measures what the cluster costs at rest, and when many clients start
 load     runs `chat` at each of the given rates
 faults   pauses, cuts off and kills a node, a rack and all nodes, judged by `faults observe`.
          It changes the firewall, so run it as root under `unshare --net`
@@ -19,6 +19,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 RACKS = 10
+CLIENTS = 1000
 IDLE_S = 10
 FAULT_S = 8
 FAULT_GAP_S = 12
@@ -51,7 +52,9 @@ def idle():
             assert local.poll() is None, "the cluster did not start"
             time.sleep(0.1)
         print(f"ready in {time.time() - began:.1f} s, at a load average of {os.getloadavg()[0]:.0f}")
-        measure_rest(json.loads((args.dir / "cluster.json").read_text())["nodes"])
+        nodes = json.loads((args.dir / "cluster.json").read_text())["nodes"]
+        measure_rest(nodes)
+        start_clients(nodes)
     finally:
         local.terminate()
         local.wait()
@@ -81,6 +84,18 @@ def measure_rest(nodes):
         print(f"{name}: {sum(values):.5g} in all, {sum(values) / len(values):.3g} a node, {max(values):.3g} at most")
     print(f"load average {os.getloadavg()[0]:.0f}", flush=True)
     subprocess.run(["du", "-sh", args.dir])
+
+
+def start_clients(nodes):
+    """They all ask the same three nodes for the routes."""
+    seeds = ",".join(node["addr"] for node in nodes[:3])
+    began, before = time.time(), [cpu_seconds(node["pid"]) for node in nodes]
+    clients = [subprocess.Popen([args.binary, "put", f"--addr={seeds}", f"room-{number}", "key", "value"],
+                                stdout=subprocess.DEVNULL) for number in range(CLIENTS)]
+    failed = sum(client.wait() != 0 for client in clients)
+    spent = sorted(cpu_seconds(node["pid"]) - then for node, then in zip(nodes, before))
+    print(f"{CLIENTS} new clients wrote once in {time.time() - began:.1f} s, and {failed} failed.",
+          "The busiest nodes' CPU:", ", ".join(f"{seconds:.2f} s" for seconds in spent[-4:]))
 
 
 class Node:

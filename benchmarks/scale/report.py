@@ -77,6 +77,8 @@ def describe_nodes(files, began, ended):
         cores = [rate[name] for rate in rates]
         print(f"{label}: {statistics.median(cores):.2f} cores on the median node, {max(cores):.2f} at most,",
               f"{1e6 * total(name) / writes:.0f} us a write")
+    stolen = [rate["machine_stolen_seconds"] for rate in rates]
+    print(f"stolen by the host: {statistics.median(stolen):.2f} cores on the median node, {max(stolen):.2f} at most")
     print(f"a write: {total('frames_sent_total') / writes:.3f} frames, {total('fsyncs_total') / writes:.3f} fsyncs",
           f"of {1e3 * total('fsync_seconds_sum') / total('fsyncs_total'):.2f} ms")
     print(f"{len(rates)} nodes, at most {max(memory):.0f} MB, {total('elections_total') * (ended - began):.0f} elections")
