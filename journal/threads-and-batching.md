@@ -57,6 +57,8 @@ alone. It counts requests in flight, and not their rate, because one client in a
 to batch. The thresholds and the default gap are still to be tuned on quiet machines, and so is the lone write's budget
 of one sync, two round trips and 0.3 ms still to be shown.
 
+The gap has since been tuned on separate machines, and frames no longer leave in every turn: see [scale.md](scale.md).
+
 ## Not waking for beats
 
 We guessed that owning the sockets would be enough for the idle budget. It was not: 300 idle nodes used about 6 cores.

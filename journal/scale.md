@@ -1,0 +1,87 @@
+# Scale: what broke on many machines
+
+[docs/scale.md](../docs/scale.md) has the runs, and describes the machines. Every figure here was measured. The tuning used nine
+two-core virtual machines, each with 400 replicas, 8 neighbours and 5,000 `chat` writes/s.
+
+## Frames, not turns
+
+The first run sent 1.17 frames a write. In later ones the tunnels used about as much CPU as the node, and more with more frames.
+
+A longer gap between turns saves frames, but a write waits for a turn five times: half a gap at the leader, half at the
+follower, a whole one for the follower's sync, and half at the leader again. It crosses a link only twice. So we tried short
+turns, with each link resting between frames, and then with replies to clients resting too.
+
+| Turn, ms | A link sends every | Replies go every | Frames a write | p50, ms | p99, ms |
+|---|---|---|---|---|---|
+| The old default: up to 2 | turn | turn | 1.17 | 9.3 | 30 |
+| 2 | turn | turn | 0.72 | 11.9 | 26 |
+| 3 | turn | turn | 0.50 | 14.8 | 24 |
+| 4 | turn | turn | 0.38 | 18.2 | 27 |
+| 1 | 4th | turn | 0.35 | 12.7 | 23 |
+| 1 | 6th | turn | 0.23 | 13.8 | 25 |
+| 1.5 | 3rd | turn | 0.32 | 12.7, 13.5, 15.8 | 21, 27, 41 |
+| 1.5 | 2nd | 2nd | 0.47 | 12.7 | 30 |
+| **1.5** | **3rd** | **2nd** | 0.32 | 13.2 | 20 |
+
+Each figure is one run of 10 or 20 s. Frames and p50 repeat well, and show the gain: at about 0.35 frames a write, resting links
+take 13 ms where slow turns take 18. **The p99 does not rank these**, since one setting gave 21, 27 and 41. We took the last row,
+and a longer run of it gave 29. The rule in `pacing.rs` allows 1,000 frames/s for each core, so three nodes are not affected.
+The earlier rule is the code before 7b6954b.
+
+We did not change the confirmation of reads. At this load every link has entries to carry in nearly every turn, so the
+questions add bytes and hardly any frames.
+
+## Stalls at checkpoints were huge pages
+
+Every run stalled for about 300 ms at the first checkpoint. We blamed the checkpoint's thread. A profile showed the host and lane
+threads busy instead, with clearing pages at the top. Our reading is that these machines get their memory from the host only when
+it is touched, and a huge page touches 2 MB at once.
+
+| | Worst stall | p99 of the window with the checkpoint |
+|---|---|---|
+| As it was | 363 ms | 122 ms |
+| `MIMALLOC_ALLOW_THP=0` | 98 ms | 29 ms |
+| ... and checkpoints of 8 MiB, not 64 | 75 ms | 26 ms |
+
+The default is unchanged, because what huge pages gain elsewhere was not measured here. On such machines, set the variable.
+
+We also built a checkpoint that rests four times as long as it works, unless the next one is near. Without huge pages there was no
+spike left to see above the noise, so it was not kept.
+
+## A merge that stopped all writes
+
+Filling three nodes at 40 MB/s, writes stopped at 11.4 GB, for two minutes. The disk was too full for the next big merge, so the
+engine began to push runs down piece by piece, which takes minutes. On two cores that held the only thread for long merges. New
+runs piled up over it until level 0 could not be merged, commits waited, and the log's limit refused everything.
+
+There are now always two such threads, and runs that have climbed too high are merged without waiting for what is below them
+(ae18917). The same fill then reached 14 GB on two clusters, with a push-down under way for its last two minutes. Their only
+errors were during a rolling restart early on. The model that tests the merge policy had assumed two threads all along.
+
+## A thousand nodes on one address
+
+While 1,000 nodes started, the largest cost of their network threads was the kernel's search for a free port. Links bind their
+source address, and `bind` must find a port that is free for every target. They now leave the choice to `connect`. We changed
+the disk for memory in the same step, so there is no figure for this alone.
+
+## Neighbours
+
+[placement.md](placement.md) computes the chance of loss and the spread of failover. This is the cost in traffic, from 50 nodes
+on one busy machine at 1,000 writes/s each: `benchmarks/scale/one-machine.py load DIR --nodes 50 --shards 6667 --rates 50000
+--neighbours N`.
+
+| Limit | 8 | 16 | 32 | none |
+|---|---|---|---|---|
+| Frames a write | 1.8 | 2.5 | 3.7 | 3.7 |
+| CPU a write, µs | 161 | 170 | 197 | 190 |
+| p99, ms: mostly waiting for a core | 184 | 144 | 255 | 207 |
+
+On 30 eight-core machines at 50,000 writes/s each, 8 and 16 neighbours gave 0.086 and 0.097 frames a write, and p99s of 57 and
+52 ms. So the limit matters on small nodes and hardly on large ones, and 16 stays the default.
+
+## What is left
+
+The tail. On eight-core machines the nodes that refused requests were mostly those with the most CPU stolen, and on the worst the
+host thread was in a turn 95% of the time while the machine used three cores. A turn ends when its last lane does, so one helper
+whose core is taken away holds up all of it. Nor does a node that is merely slow give up its leadership: it sheds one shard every
+three seconds at most. Fewer helpers, and shedding by latency, are the next things to try. Neither was tried.
