@@ -78,10 +78,8 @@ pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Opti
     options.set_target_file_size_base(FILE_BYTES);
     options.set_max_compaction_bytes(PIECE_BYTES);
     options.set_bytes_per_sync(BYTES_PER_SYNC);
-    options.set_strict_bytes_per_sync(std::env::var("STRICT").is_ok());
-    if let Ok(limit) = std::env::var("LIMIT") {
-        options.set_ratelimiter(limit.parse::<i64>().unwrap() << 20, 10_000, 10);
-    }
+    // Each step waits for the last, so a merge goes at the disk's pace and never fills its queue.
+    options.set_strict_bytes_per_sync(true);
     options.set_compaction_filter_factory(GarbageFilters(views));
     Ok(options)
 }
