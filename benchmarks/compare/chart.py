@@ -30,7 +30,7 @@ PANELS = {
     "peak": ("Peak writes/s", "more is better"),
     "cpu_us": ("CPU µs per write at the peak", "all three replicas; less is better"),
 }
-MARGIN, LABELS, PANEL, BAR, ROW = 20, 205, 225, 165, 26
+MARGIN, LABELS, PANEL, BAR, ROW = 20, 205, 225, 155, 26
 WIDTH = LABELS + len(PANELS) * PANEL + MARGIN
 
 # The chart has its own background, so it is legible even on a page of the other scheme.
@@ -60,7 +60,7 @@ def short(figure, value):
         return "none"
     if figure == "cpu_us":
         return f"{value:.3g}" if value < 1000 else f"{value:.0f}"
-    return f"{value / 1e6:.2f}M" if value >= 999_500 else f"{value / 1e3:.3g}k"
+    return f"{value:,.0f}"
 
 
 def cell(x, y, figure, values, scale, colour):
