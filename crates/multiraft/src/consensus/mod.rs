@@ -22,6 +22,9 @@ use crate::format::record::Vote;
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::membership::{Membership, ReplicaId};
 
+/// An append ends with the entry that takes it past this size.
+const APPEND_BYTES: usize = 256 << 10;
+
 static SILENT: LazyLock<slog::Logger> =
     LazyLock::new(|| slog::Logger::root(slog::Discard, slog::o!()));
 
@@ -79,7 +82,7 @@ impl Consensus {
             // Never: it can commit an entry that only the leader holds.
             batch_append: false,
             max_inflight_msgs: 32,
-            max_size_per_msg: 256 << 10,
+            max_size_per_msg: APPEND_BYTES as u64,
             ..Default::default()
         };
         let (term, vote) = (vote.term, vote.candidate.map_or(0, raft_id));
@@ -286,6 +289,10 @@ impl Consensus {
         Some(first)
     }
 
+    pub fn unrecorded_bytes(&self) -> usize {
+        self.first_new.map_or(0, |first| self.entries().from(first).byte_len())
+    }
+
     pub fn on_durable(&mut self, through: EntryId) {
         self.raft.on_persist_entries(through.index, through.term);
     }
@@ -302,6 +309,10 @@ impl Consensus {
     pub fn evict(&mut self, replicated: u64, window_bytes: usize) {
         let durable = self.durable();
         self.raft.mut_store().entries.evict(replicated, durable, window_bytes);
+    }
+
+    pub fn limit_appends(&mut self, bytes: usize) {
+        self.raft.max_msg_size = bytes.min(APPEND_BYTES) as u64;
     }
 
     pub fn swap_scratch(&mut self, scratch: &mut Scratch) {

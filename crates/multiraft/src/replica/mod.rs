@@ -140,6 +140,8 @@ impl Replica {
 
     pub fn begin_visit(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
         self.consensus.swap_scratch(scratch);
+        // A follower logs a whole append at once, and that must fit a small log too.
+        self.consensus.limit_appends(env.config.checkpoint_bytes / 2);
         self.note_synced(env.synced);
         self.track_leadership(env, out);
     }
@@ -213,7 +215,7 @@ impl Replica {
             return;
         }
         match message.body {
-            Body::Append { .. } | Body::Ping { .. } => self.on_leader(message, channel, env),
+            Body::Append { .. } | Body::Ping { .. } => self.on_leader(message, channel, env, out),
             Body::Appended { .. } | Body::Rejected { .. } | Body::Pong { .. } => {
                 self.on_follower(message, out)
             }

@@ -10,7 +10,13 @@ use crate::outbox::Outbox;
 
 impl Replica {
     /// An append or a ping.
-    pub(super) fn on_leader(&mut self, message: Message, channel: Channel, env: &Env) {
+    pub(super) fn on_leader(
+        &mut self,
+        message: Message,
+        channel: Channel,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
         let (replicated, has_entries) = match &message.body {
             Body::Append { replicated, entries, .. } => (*replicated, entries.as_slice().len() > 0),
             Body::Ping { replicated, .. } => (*replicated, false),
@@ -18,6 +24,12 @@ impl Replica {
         };
         // The host resyncs when the congestion ends. Bulk frames are bounded by our own grants.
         if has_entries && env.health.congested && channel == Channel::Live {
+            return;
+        }
+        // Congestion is judged between turns, so one turn must not overrun a small log by itself.
+        let batch_bytes = out.records.len() + self.consensus.unrecorded_bytes();
+        if has_entries && batch_bytes >= env.config.checkpoint_bytes && channel == Channel::Live {
+            out.dropped_messages = true;
             return;
         }
         self.replicated = replicated;
