@@ -203,14 +203,19 @@ fn a_move_ends_when_its_target_changes_during_the_joint_step() {
         // The joint step is proposed, and cannot commit until no voter in it is wanted.
         let pauses = [b, c].map(|node| sim.inject(Fault::Pause(node)));
         sim.run_for(ms(500));
-        for node in [a, b, learner(sim).unwrap()] {
+        let unwanted = [a, b, learner(sim).unwrap()];
+        for node in unwanted {
             assert!(sim.change(Change::Dead(node)));
         }
         sim.run_for(ms(10));
         pauses.iter().for_each(|pause| sim.heal(pause));
         let term = sim.host(a).unwrap().pledge(ROOM).unwrap().term;
-        sim.run_for(ms(50));
-        assert!(sim.replicas(ROOM).all(|(_, it)| it.term == term), "nobody is a better leader yet");
+        // A voter that the map wants may take over as soon as there is one. No other may.
+        let is_no_better = |node| node == c || unwanted.contains(&node);
+        let passed_around = sim.run_until(ms(1) / 10, ms(50), |sim| {
+            sim.replicas(ROOM).any(|(_, it)| it.term != term && it.leader.is_some_and(is_no_better))
+        });
+        assert!(!passed_around, "an unwanted voter was handed the shard");
     });
 }
 
