@@ -22,6 +22,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
 | [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
 | [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
+| | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |
 | [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
 | [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |

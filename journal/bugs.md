@@ -49,3 +49,4 @@
 | On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | `runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it` covers the plan. The second thread is shown only by the same fill |
 | New routes made a client drop a leader that still served, and search among nodes that did not have the shard yet | The `resize` drill | `routing::a_leader_is_kept_while_its_shard_moves_away` |
 | A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | None: the simulator's clients pause too long between redirects to show it. The drill's worst second fell from 387 ms to 48 |
+| A small log overran its cap when a lagging follower was sent 200 KiB in one turn | Simulator, one seed in 100,000 | None but that seed, 66962, which a later change may retell |

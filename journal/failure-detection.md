@@ -57,4 +57,15 @@ A node now calls its disk slow halfway to a stall, and for half a second after i
 | Slow from halfway (`a559878`) | 84 | 880 |
 | And for a moment afterwards (`ccf3d11`) | 2 | 65 |
 
-It is not yet none, and the ten minutes have not been run again.
+That treated the symptom. Ten more minutes at full load had 70 elections, and a run with its logs kept showed syncs of over a
+second just as the first deep merges ran. RocksDB started each write-back without waiting for the last, so three nodes' merges
+filled the queue of their one disk. We tried two ways of pacing them (`1d9daea`), **measured** once each under `puts` at 200,000
+writes/s for 70 s, on a busy machine:
+
+| Merges | p99 of each 10 s, ms | Longest stall, ms |
+|---|---|---|
+| Unpaced | 56-225 | 338 |
+| At most 120 MiB/s | 27-116 | 220 |
+| Each 512 KiB waits for the one before (kept, `b65eaa4`) | 35-76 | 143 |
+
+The last also needs no number that suits every disk. With it, the ten minutes had no election and no handover. That is one run.
