@@ -216,6 +216,7 @@ fn a_move_ends_when_its_target_changes_during_the_joint_step() {
             sim.replicas(ROOM).any(|(_, it)| it.term != term && it.leader.is_some_and(is_no_better))
         });
         assert!(!passed_around, "an unwanted voter was handed the shard");
+        assert!(sim.replicas(ROOM).all(|(_, it)| it.term <= term + 1), "one handover is enough");
     });
 }
 
