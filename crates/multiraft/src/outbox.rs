@@ -24,7 +24,7 @@ pub struct Outbox {
     /// What followers now need from catch-up, or `None` when they no longer do.
     pub needs: Vec<(ShardId, ReplicaId, Option<Need>)>,
     pub membership_changed: bool,
-    /// A replica has stopped ignoring its peers, who must tell it again where they stand.
+    /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,
     pub counters: Counters,
 }
