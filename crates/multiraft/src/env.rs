@@ -11,6 +11,7 @@ use crate::entries::LogSpan;
 use crate::health::Health;
 use crate::membership::Member;
 use crate::peers::Peers;
+use crate::quota::Quota;
 use crate::{Config, Identity, Suspicion};
 
 /// The same for all lanes, and fixed for the turn.
@@ -34,6 +35,7 @@ pub struct Env<'a> {
     pub entry_window_bytes: usize,
     /// Requests that this node serves in a second.
     pub load: u64,
+    pub quota: Quota,
     /// Whoever takes this may move its leadership to even out load. One at a time avoids overshoot.
     pub shed_permit: &'a AtomicBool,
     /// Set when peers, health or the map have changed, and every replica must look again.

@@ -31,6 +31,7 @@ mod links;
 mod membership;
 mod outbox;
 mod peers;
+mod quota;
 mod recovery;
 mod replica;
 mod report;

@@ -6,9 +6,16 @@ use crate::harness::{Cluster, Load, eventually};
 
 /// Waits until exactly `count` nodes are active, each within 10% (or 1) of an even share.
 async fn await_balanced(cluster: &Cluster, count: usize) {
+    let mut last_seen = String::new();
     eventually(&format!("{count} nodes are balanced"), async || {
         let status = cluster.status().await;
         let active: Vec<_> = status.nodes.iter().filter(|node| node.state == "active").collect();
+        let counts: Vec<_> = active.iter().map(|node| (node.replicas, node.leaders)).collect();
+        let seen =
+            format!("{} moving, {} short, {counts:?}", status.moving, status.under_replicated);
+        if std::mem::replace(&mut last_seen, seen) != last_seen {
+            eprintln!("{last_seen}");
+        }
         let leaders = f64::from(status.shards) / count as f64;
         let near =
             |found: u32, share: f64| (f64::from(found) - share).abs() <= (share / 10.0).max(1.0);

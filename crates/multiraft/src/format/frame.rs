@@ -14,6 +14,7 @@ use super::counter;
 use crate::entries::EntryId;
 use crate::health::Health;
 use crate::membership::{Membership, ReplicaId};
+use crate::quota::Quota;
 
 /// Section tags of a snapshot: its header, any number of chunks, then an empty end.
 pub const SNAPSHOT_BEGIN: u8 = 0x80;
@@ -40,6 +41,7 @@ pub struct Beat {
     pub wall: WallTime,
     /// Requests served in a second.
     pub load: u64,
+    pub quota: Quota,
     pub map_version: u64,
 }
 
@@ -89,8 +91,10 @@ pub struct SnapshotHeader {
 
 impl LiveHeader {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let flags = [self.hears_you, self.resync, self.want.is_some(), self.grant.is_some()];
-        let beat = self.beat;
+        let LiveHeader { hears_you, resync, beat, .. } = *self;
+        let Quota { too_few, may_shed, may_take, too_many } = beat.quota;
+        let (wants, grants) = (self.want.is_some(), self.grant.is_some());
+        let flags = [hears_you, resync, wants, grants, too_few, may_shed, may_take, too_many];
         let fields = [
             self.number,
             pack(flags),
@@ -113,15 +117,17 @@ impl LiveHeader {
 
     pub fn decode(input: &mut Decoder) -> Result<LiveHeader, Malformed> {
         let number = counter(input)?;
-        let [hears_you, resync, has_want, has_grant] = unpack(input.varint()?);
+        let [hears_you, resync, wants, grants, too_few, may_shed, may_take, too_many] =
+            unpack(input.varint()?);
         let beat = Beat {
             health: Health::unpack(input.varint()?),
             wall: WallTime(input.varint()?),
             load: input.varint32()?.into(),
+            quota: Quota { too_few, may_shed, may_take, too_many },
             map_version: input.varint()?,
         };
-        let want = has_want.then(|| Want::decode(input)).transpose()?;
-        let grant = has_grant.then(|| Grant::decode(input)).transpose()?;
+        let want = wants.then(|| Want::decode(input)).transpose()?;
+        let grant = grants.then(|| Grant::decode(input)).transpose()?;
         Ok(LiveHeader { number, hears_you, resync, beat, want, grant })
     }
 }
@@ -198,7 +204,13 @@ mod tests {
             number: 300,
             hears_you: true,
             resync: false,
-            beat: Beat { health, wall: WallTime(1 << 40), load: 5, map_version: 6 },
+            beat: Beat {
+                health,
+                wall: WallTime(1 << 40),
+                load: 5,
+                map_version: 6,
+                ..Beat::default()
+            },
             want: Some(Want {
                 shards: 7,
                 bytes: 8,

@@ -6,6 +6,8 @@ use std::time::Duration;
 use flotilla_types::{Moment, ShardId};
 
 use super::Host;
+use crate::format::lane_of;
+use crate::quota::Quota;
 use crate::replica::Event;
 
 /// Between moves of leadership for load, so that each shows in the loads before the next.
@@ -23,6 +25,11 @@ impl Host {
         let strained = self.vitals.traffic.strained;
         self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
+        if let Some(map) = &self.map {
+            let directory = self.lanes[lane_of(ShardId::DIRECTORY)].replica(ShardId::DIRECTORY);
+            let leads_directory = directory.is_some_and(|it| it.footprint().leads);
+            self.vitals.quota = Quota::of(counters.leaders - u64::from(leads_directory), map);
+        }
         self.shed_permit.renew(now);
         self.begin_scrubs();
     }

@@ -218,6 +218,7 @@ impl Host {
             backlogged: self.is_backlogged(),
             entry_window_bytes: self.entry_window.bytes,
             load: self.vitals.traffic.requests_per_s,
+            quota: self.vitals.quota,
             shed_permit: &self.shed_permit.available,
             review,
         }

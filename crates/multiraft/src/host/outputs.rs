@@ -123,6 +123,7 @@ impl Host {
             health: self.vitals.health,
             wall: now.wall,
             load: self.vitals.traffic.requests_per_s.min(u32::MAX.into()),
+            quota: self.vitals.quota,
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
         };
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);

@@ -9,6 +9,7 @@ use super::Host;
 use super::traffic::Traffic;
 use crate::checkpoint::Pressure;
 use crate::health::Health;
+use crate::quota::Quota;
 use crate::report::Counters;
 
 pub struct Vitals {
@@ -16,6 +17,7 @@ pub struct Vitals {
     pub awake: AwakeClock,
     pub health: Health,
     pub traffic: Traffic,
+    pub quota: Quota,
     pub fetches: Fetches,
     /// On the awake clock.
     pub disk_slow_until: Moment,
@@ -30,6 +32,7 @@ impl Vitals {
             awake: AwakeClock::new(now.moment, beat_interval),
             health: Health::default(),
             traffic: Traffic::default(),
+            quota: Quota::default(),
             fetches: Fetches::default(),
             disk_slow_until: Moment(0),
             free_bytes: u64::MAX,

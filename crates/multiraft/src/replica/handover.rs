@@ -1,7 +1,8 @@
 //! Moving leadership on purpose: off an unfit node, back to the preferred one, or to even out load.
 //!
 //! The map deals preferred leaders out evenly, so going home balances by count with no
-//! coordination and nothing to oscillate between. Only a hot shard stays away from a busy home.
+//! coordination and nothing to oscillate between. Only a hot shard stays away from a busy home,
+//! and only as far as each node's [quota](crate::quota) allows.
 //!
 //! A handover fails no request. The leader stops proposing, finishes what it has begun, and only
 //! then tells its successor to campaign. Requests that arrive meanwhile wait and are redirected.
@@ -125,6 +126,7 @@ impl Replica {
             health.is_willing() && peer(member).and_then(|it| it.up_since).is_some_and(is_steady)
         };
         let load_with_ours = |member: &Member| peer(member).map_or(0, |it| it.beat.load) + load;
+        let quota = |member: &Member| peer(member).map(|it| it.beat.quota).unwrap_or_default();
         let is_hot = env.load >= BUSY_LOAD && load * 100 >= env.load * 2;
 
         // Each limit for going home is short of its twin for shedding, so a shard stays where it went.
@@ -133,13 +135,16 @@ impl Replica {
             let has_room = at_home < BUSY_LOAD * 4 / 5
                 || load * 100 < at_home
                 || at_home * 100 <= env.load * 115;
-            Some(member.id.node) == home && is_ready(member, health) && has_room
+            let is_owed = env.quota.too_many || quota(member).too_few;
+            Some(member.id.node) == home && is_ready(member, health) && (has_room || is_owed)
         });
         let shedding = || {
             let is_far_lighter = |member: &Member| load_with_ours(member) * 130 < env.load * 100;
-            let to =
-                self.successor(env, |it, health| is_ready(it, health) && is_far_lighter(it))?;
-            (is_hot && env.shed_permit.swap(false, Ordering::Relaxed)).then_some(to)
+            let to = self.successor(env, |it, health| {
+                is_ready(it, health) && is_far_lighter(it) && quota(it).may_take
+            })?;
+            (is_hot && env.quota.may_shed && env.shed_permit.swap(false, Ordering::Relaxed))
+                .then_some(to)
         };
         let has_settled = self.lead.as_ref().is_some_and(|lead| is_steady(lead.since));
         if has_settled && let Some(to) = going_home.or_else(shedding) {

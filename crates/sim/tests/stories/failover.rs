@@ -263,3 +263,19 @@ fn a_node_that_leads_two_hot_shards_sheds_one_and_it_stays_away() {
     assert_eq!(sim.coverage().count(Rare::Transfer), transfers + 1);
     sim.finish();
 }
+
+#[test]
+fn shedding_load_keeps_every_node_within_a_tenth_of_its_share_of_leaders() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 60));
+    let home = sim.leader(ROOM).unwrap();
+    let hot: Vec<_> = (0..60).map(ShardId).filter(|&it| sim.leader(it) == Some(home)).collect();
+    for _ in 0..20_000 {
+        for &shard in &hot[..8] {
+            sim.ask(sim.leader(shard).unwrap_or(home), sim.whole_log(shard));
+        }
+        sim.run_for(ms(1));
+    }
+    let still_at_home = hot.iter().filter(|&&shard| sim.leader(shard) == Some(home));
+    assert_eq!(still_at_home.count(), 18);
+    sim.finish();
+}
