@@ -26,6 +26,13 @@ use crate::{Config, Job, Output, Release};
 /// The least time between checkpoints that snapshots or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
 
+/// Saving and releasing each take as long as the log takes to grow by this share of a checkpoint.
+const SPREAD_OVER_ONE_IN: usize = 3;
+/// Replicas for each lane and turn, however little is logged.
+const LEAST_STRIDE: usize = 2;
+/// Once checkpoints have fallen behind, the log may stop growing.
+const LATE_STRIDE: usize = 64;
+
 /// One lane's part in checkpoints.
 #[derive(Default)]
 pub struct LaneChanges {
@@ -33,8 +40,7 @@ pub struct LaneChanges {
     /// Slots go with the checkpoint that begins next, which also saves whatever replaced them.
     dropped: Vec<Slot>,
     to_save: Vec<ShardId>,
-    records: Vec<(u64, Option<Vec<u8>>)>,
-    frozen: Vec<Frozen>,
+    saved: Checkpoint,
     /// Shards whose frozen buffers are being written.
     in_flight: Vec<ShardId>,
     to_release: Vec<ShardId>,
@@ -65,10 +71,10 @@ impl LaneChanges {
     }
 
     pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {
-        self.records.push((shard.0.into(), Some(record)));
+        self.saved.records.push((shard.0.into(), Some(record)));
         if let Some(frozen) = frozen {
             self.in_flight.push(shard);
-            self.frozen.push(frozen);
+            self.saved.shards.push(frozen);
         }
     }
 }
@@ -82,6 +88,9 @@ pub struct Checkpointer {
     /// Log written since `began`, and before it but still needed for replay.
     new_log_bytes: usize,
     old_log_bytes: usize,
+    last_batch_bytes: usize,
+    /// The most replicas that a lane has had to save for the latest checkpoint.
+    lane_work: usize,
     /// When the oldest unsaved change was noticed.
     changed_at: Option<Moment>,
     finished_at: Moment,
@@ -90,7 +99,7 @@ pub struct Checkpointer {
 enum Stage {
     Idle,
     Saving { dropped: Vec<Slot> },
-    Syncing { through: BatchNo, checkpoint: Checkpoint },
+    Syncing { through: BatchNo, parts: Vec<Checkpoint> },
     Writing,
 }
 
@@ -109,6 +118,8 @@ impl Checkpointer {
             next_slot: saved.next_slot,
             new_log_bytes: replayed_bytes,
             old_log_bytes: 0,
+            last_batch_bytes: 0,
+            lane_work: 0,
             changed_at: None,
             finished_at: Moment(0),
         }
@@ -125,7 +136,17 @@ impl Checkpointer {
     }
 
     pub fn on_batch(&mut self, payload_bytes: usize) {
-        self.new_log_bytes += flotilla_wal::footprint(payload_bytes) as usize;
+        self.last_batch_bytes = flotilla_wal::footprint(payload_bytes) as usize;
+        self.new_log_bytes += self.last_batch_bytes;
+    }
+
+    /// Keeps pace with the log, so that a checkpoint adds a small and even share to each turn.
+    pub fn stride(&self, config: &Config) -> usize {
+        if self.replay_bytes() >= config.catch_up_yields_bytes() {
+            return LATE_STRIDE;
+        }
+        let share = self.last_batch_bytes * flotilla_types::tune!("SPREAD", SPREAD_OVER_ONE_IN);
+        LEAST_STRIDE + self.lane_work * share / config.checkpoint_bytes
     }
 
     /// How much log a restart would replay.
@@ -161,13 +182,17 @@ impl Checkpointer {
             return;
         }
         let mut dropped = intake.take_abandoned();
-        for LaneChanges { unsaved, to_save, dropped: more, .. } in
+        self.lane_work = 0;
+        for LaneChanges { unsaved, to_save, dropped: more, saved, .. } in
             lanes.iter_mut().map(|it| &mut it.changes)
         {
             dropped.append(more);
             *to_save = std::mem::take(unsaved);
             to_save.sort_unstable();
             to_save.dedup();
+            saved.records.reserve(to_save.len());
+            saved.shards.reserve(to_save.len());
+            self.lane_work = self.lane_work.max(to_save.len());
         }
         self.began = syncs.issued.next();
         self.changed_at = None;
@@ -192,18 +217,15 @@ impl Checkpointer {
                     (SavedNode::KEY, Some(node.encode())),
                     (TESTIMONY_KEY, Some(testimony.encode())),
                 ];
-                let mut checkpoint = Checkpoint { shards: intake.freeze(), records, dropped };
-                for lane in lanes {
-                    checkpoint.shards.extend(std::mem::take(&mut lane.changes.frozen));
-                    checkpoint.records.extend(std::mem::take(&mut lane.changes.records));
-                }
-                Stage::Syncing { through: must_reach, checkpoint }
+                let mut parts = vec![Checkpoint { shards: intake.freeze(), records, dropped }];
+                parts.extend(lanes.iter_mut().map(|lane| std::mem::take(&mut lane.changes.saved)));
+                Stage::Syncing { through: must_reach, parts }
             }
             stage => stage,
         };
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
-            Stage::Syncing { through, checkpoint } if through <= syncs.synced => {
-                out.jobs.push(Job::checkpoint(checkpoint));
+            Stage::Syncing { through, parts } if through <= syncs.synced => {
+                out.jobs.push(Job::checkpoint(parts));
                 Stage::Writing
             }
             stage => stage,

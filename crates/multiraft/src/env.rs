@@ -31,6 +31,8 @@ pub struct Env<'a> {
     pub health: Health,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,
+    /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
+    pub checkpoint_stride: usize,
     /// How many bytes of applied entries each replica may cache.
     pub entry_window_bytes: usize,
     /// Requests that this node serves in a second.

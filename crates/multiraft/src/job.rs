@@ -42,7 +42,8 @@ enum Work {
     Chores(ShardId, Chores),
     /// For the scrub at the given index.
     Digest(ShardId, u64, Box<SnapshotReader>),
-    Checkpoint(Checkpoint),
+    /// In parts, since joining them would take the host's thread milliseconds.
+    Checkpoint(Vec<Checkpoint>),
     CatchUp {
         peer: NodeId,
         session: u64,
@@ -72,8 +73,8 @@ impl Job {
         Job(Work::Digest(shard, index, reader))
     }
 
-    pub(crate) fn checkpoint(checkpoint: Checkpoint) -> Job {
-        Job(Work::Checkpoint(checkpoint))
+    pub(crate) fn checkpoint(parts: Vec<Checkpoint>) -> Job {
+        Job(Work::Checkpoint(parts))
     }
 
     pub(crate) fn catch_up(peer: NodeId, session: u64, errand: Errand, chunk_bytes: usize) -> Job {
@@ -95,7 +96,9 @@ impl Job {
             Work::Digest(shard, index, reader) => {
                 Finished::Digest(shard, index, Digested::read(reader)?)
             }
-            Work::Checkpoint(checkpoint) => Finished::Checkpoint(engine.commit(checkpoint)?),
+            Work::Checkpoint(parts) => {
+                Finished::Checkpoint(engine.commit(Checkpoint::join(parts))?)
+            }
             Work::CatchUp { peer, session, errand, chunk_bytes } => {
                 Finished::CatchUp(peer, session, errand.run(log, chunk_bytes)?)
             }

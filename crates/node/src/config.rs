@@ -113,7 +113,7 @@ impl Config {
 
     pub(crate) fn host(&self) -> flotilla_multiraft::Config {
         let default = flotilla_multiraft::Config::default();
-        let usual_checkpoint = self.memory_share(32).min((self.log_cap.as_u64() / 8) as usize);
+        let usual_checkpoint = self.memory_share(16).min((self.log_cap.as_u64() / 8) as usize);
         let catch_up_rate =
             self.catch_up_rate.map(|rate| rate.as_u64()).or(default.catch_up_bytes_per_s);
         flotilla_multiraft::Config {

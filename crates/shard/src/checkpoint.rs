@@ -40,6 +40,17 @@ pub struct Checkpoint {
 pub(crate) type Store<'a> = dyn FnMut(&[u8], Option<&[u8]>) -> Result<(), EngineError> + 'a;
 
 impl Checkpoint {
+    pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
+        let mut whole = Checkpoint::default();
+        whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
+        for Checkpoint { shards, records, dropped } in parts {
+            whole.shards.extend(shards);
+            whole.records.extend(records);
+            whole.dropped.extend(dropped);
+        }
+        whole
+    }
+
     /// The keys to delete. No change lies within them.
     pub(crate) fn dropped_ranges(&self) -> impl Iterator<Item = Range<Key>> {
         self.dropped.iter().flat_map(|&slot| Space::OF_SHARDS.map(|space| space.slot_range(slot)))
@@ -50,7 +61,7 @@ impl Checkpoint {
         self.records.sort_unstable_by_key(|&(number, _)| number);
         self.dropped.sort_unstable();
         self.shards.retain(|frozen| self.dropped.binary_search(&frozen.slot).is_err());
-        self.shards.sort_unstable_by_key(|frozen| frozen.slot);
+        self.shards.sort_by_cached_key(|frozen| frozen.slot);
 
         for (number, record) in &self.records {
             store(&keys::host(*number), record.as_deref())?;
@@ -75,7 +86,9 @@ impl Checkpoint {
     fn sorted_entries(&self) -> [Vec<Entry<'_>>; 3] {
         let (mut logs, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut entries = Vec::new();
+        let mut courtesy = Courtesy(0);
         for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
+            courtesy.tick(frozen.buffer.bytes() / 2 + 200);
             entries.extend(frozen.buffer.entries());
             // Newest first, which the stable sort preserves and `dedup` keeps.
             entries.reverse();
@@ -166,4 +179,16 @@ fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, Engi
         shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead);
     }
     Ok(shard)
+}
+pub struct Courtesy(pub usize);
+impl Courtesy {
+    pub fn tick(&mut self, b: usize) {
+        self.0 += b;
+        if self.0 > 65536 {
+            self.0 = 0;
+            if flotilla_types::tune!("YIELD", 0) == 1 {
+                std::thread::yield_now();
+            }
+        }
+    }
 }

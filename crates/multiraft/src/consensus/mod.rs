@@ -9,7 +9,7 @@ mod translate;
 use std::cell::Cell;
 use std::sync::LazyLock;
 
-use flotilla_types::prefetch::prefetch;
+use flotilla_types::prefetch::{Hint, Reach};
 use raft::eraftpb::{self, HardState, MessageType};
 use raft::{Progress, ProgressState, Raft, RaftState, StateRole};
 use smallvec::SmallVec;
@@ -32,6 +32,8 @@ pub struct Consensus {
     raft: Raft<Storage>,
     /// The first entry that has changed since [`Self::take_new_entries`].
     first_new: Option<u64>,
+    /// Where a leader keeps its followers' progress. Asking Raft would itself wait for memory.
+    tables: Hint,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -90,7 +92,7 @@ impl Consensus {
         let initial = RaftState::new(hard_state, translate::conf_state(membership));
         let storage = Storage { entries, initial: Cell::new(Some(Box::new(initial))) };
         let raft = Raft::new(&config, storage, &SILENT).expect("the settings are valid");
-        Consensus { raft, first_new: None }
+        Consensus { raft, first_new: None, tables: Hint::default() }
     }
 
     pub fn term(&self) -> u64 {
@@ -141,12 +143,17 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn prefetch(&self) {
-        self.entries().prefetch();
-        if self.raft.state == StateRole::Leader {
-            self.raft.prs().iter().for_each(|(_, progress)| prefetch(progress));
+    pub fn prefetch(&self, reach: Reach) {
+        match reach {
+            Reach::Near => {
+                self.entries().prefetch();
+                self.tables.prefetch();
+            }
             // Raft does not show where its voters are, so we can only read them early.
-            std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
+            Reach::Far if self.raft.state == StateRole::Leader => {
+                std::hint::black_box(self.raft.prs().conf().voters().contains(self.raft.id));
+            }
+            Reach::Far => {}
         }
     }
 
@@ -343,6 +350,16 @@ impl Consensus {
             }
         }
         self.raft.msgs.clear();
+        self.tables = Hint::default();
+        if self.raft.state == StateRole::Leader {
+            for (_, progress) in self.raft.mut_prs().iter_mut() {
+                // Raft counts appends in flight in memory of its own. A follower this near needs no limit.
+                if progress.next_idx <= progress.matched + 3 {
+                    progress.ins.reset();
+                }
+                self.tables.cover(progress);
+            }
+        }
     }
 
     /// Whether the last step granted a vote or pre-vote.

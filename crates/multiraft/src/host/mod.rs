@@ -193,7 +193,7 @@ impl Host {
             }
         };
         let workload: usize = lanes.iter().map(|lane| lane.workload(review.is_some())).sum();
-        if workload >= PARALLEL_VISITS {
+        if workload >= flotilla_types::tune!("PAR", PARALLEL_VISITS) {
             cores.for_each(&mut lanes, run);
         } else {
             OneCore.for_each(&mut lanes, run);
@@ -216,6 +216,7 @@ impl Host {
             suspicion: self.suspicion,
             health: self.vitals.health,
             backlogged: self.is_backlogged(),
+            checkpoint_stride: self.checkpointer.stride(&self.config),
             entry_window_bytes: self.entry_window.bytes,
             load: self.vitals.traffic.requests_per_s,
             quota: self.vitals.quota,

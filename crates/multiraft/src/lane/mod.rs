@@ -21,18 +21,15 @@ use self::seat::Seat;
 use crate::checkpoint::LaneChanges;
 use crate::consensus::Scratch;
 use crate::env::Env;
-use crate::format::message::{Body, Message};
+use crate::format::message::Message;
 use crate::format::record::Saved;
 use crate::outbox::Outbox;
-use crate::replica::{Event, ReadDesk, Replica, answer_absent};
+use crate::replica::{Event, Purpose, ReadDesk, Replica, answer_absent};
 use crate::{Channel, Map};
 
 /// Timers fall on this grid, so that many groups share a turn.
 const TIMER_GRID_MICROS: u64 = 5000;
-/// A turn saves or releases this many replicas, and one more for every few events. So a checkpoint
-/// adds only a share to each turn, and still keeps up with the load.
-const CHECKPOINT_STRIDE: usize = 4;
-const EVENTS_PER_SAVE: usize = 6;
+
 /// Replicas whose memory is fetched together. More would push each other out of the cache.
 const PARTY: usize = 32;
 /// In `visits`, for a visit with no event.
@@ -94,8 +91,8 @@ impl Lane {
     pub fn workload(&self, reviewing: bool) -> usize {
         let messages: usize = self.sections.iter().map(|(_, _, bytes)| bytes.len() / 64).sum();
         let everyone = if reviewing { self.seats.len() } else { 0 };
-        let saves = if self.changes.has_work() { CHECKPOINT_STRIDE } else { 0 };
-        self.visits.len() + self.births.len() + messages + everyone + saves
+
+        self.visits.len() + self.births.len() + messages + everyone
     }
 
     pub fn on_synced(&mut self, synced: BatchNo) {
@@ -112,6 +109,7 @@ impl Lane {
             self.deliver(birth, env);
         }
         self.decode_sections(env.me.node);
+        self.attend_desks();
         self.fire_timers(env.now);
         if env.review.is_some() {
             self.visits.extend(self.seats.keys().map(|&shard| (shard, NO_EVENT)));
@@ -124,25 +122,31 @@ impl Lane {
             if party.is_empty() {
                 break;
             }
-            self.prefetch(party.iter().map(|visit| visit[0].0));
+            self.prefetch(party.iter().map(|visit| (visit[0].0, self.purpose(visit))));
             for visit in party {
-                self.visit(visit[0].0, visit.iter().map(|&(_, event)| event), env);
+                self.visit(visit, env);
             }
         }
         visits.clear();
         self.visits = visits;
-        self.continue_checkpoint(CHECKPOINT_STRIDE + self.events.len() / EVENTS_PER_SAVE);
+        self.continue_checkpoint(env.checkpoint_stride);
         self.events.clear();
         self.events.shrink_to(512);
     }
 
-    fn prefetch(&self, shards: impl Iterator<Item = ShardId>) {
-        let seats = shards.filter_map(|shard| Some(&*self.seats.get(&shard)?.0));
-        let seats: SmallVec<[&Seat; PARTY]> = seats.collect();
-        seats.iter().for_each(|&seat| prefetch(seat));
-        for reach in [Reach::Near, Reach::Far] {
-            seats.iter().for_each(|seat| seat.replica.prefetch(reach));
-        }
+    fn purpose(&self, visit: &[(ShardId, u32)]) -> Purpose {
+        let event = |&(_, index): &(_, u32)| self.events.get(index as usize)?.as_ref();
+        let purposes = visit.iter().map(|it| event(it).map_or(Purpose::Anything, Event::purpose));
+        purposes.max().expect("a visit has a cause")
+    }
+
+    fn prefetch(&self, visits: impl Iterator<Item = (ShardId, Purpose)>) {
+        let seats =
+            visits.filter_map(|(shard, purpose)| Some((&*self.seats.get(&shard)?.0, purpose)));
+        let seats: SmallVec<[(&Seat, Purpose); PARTY]> = seats.collect();
+        seats.iter().for_each(|&(seat, _)| prefetch(seat));
+        seats.iter().for_each(|&(seat, purpose)| seat.replica.prefetch(purpose, Reach::Near));
+        seats.iter().for_each(|&(seat, purpose)| seat.replica.prefetch(purpose, Reach::Far));
     }
 
     fn decode_sections(&mut self, me: NodeId) {
@@ -156,18 +160,25 @@ impl Lane {
                     self.out.counters.bad_frames += 1;
                     break;
                 };
-                let is_about_reads =
-                    matches!(message.body, Body::Confirm { .. } | Body::Confirmed { .. });
-                if is_about_reads
-                    && let Some((_, desk)) = self.seats.get(&shard)
-                    && desk.deal_with(shard, &message, &mut self.out)
-                {
-                    continue;
-                }
                 self.push(shard, Event::Message(message, channel));
             }
         }
         self.sections = sections;
+    }
+
+    /// Deals with the messages that need no visit.
+    fn attend_desks(&mut self) {
+        // A loop this short has many lookups under way at once, so their cache misses overlap.
+        for (shard, _) in &self.visits {
+            std::hint::black_box(self.seats.get(shard).map(|it| it.1.is_open()));
+        }
+        self.visits.retain(|&(shard, index)| {
+            let Some(Some(Event::Message(message, _))) = self.events.get(index as usize) else {
+                return true;
+            };
+            let desk = self.seats.get(&shard).map(|(_, desk)| desk);
+            !desk.is_some_and(|desk| desk.deal_with(shard, message, &mut self.out))
+        });
     }
 
     fn fire_timers(&mut self, now: Moment) {
@@ -181,28 +192,36 @@ impl Lane {
         }
     }
 
-    fn visit(&mut self, shard: ShardId, events: impl Iterator<Item = u32>, env: &Env) {
-        let events = events.filter_map(|index| self.events.get_mut(index as usize)?.take());
+    fn visit(&mut self, visit: &[(ShardId, u32)], env: &Env) {
+        let (shard, purpose) = (visit[0].0, self.purpose(visit));
+        let events =
+            visit.iter().filter_map(|&(_, index)| self.events.get_mut(index as usize)?.take());
         let out = &mut self.out;
         let Some((seat, desk)) = self.seats.get_mut(&shard) else {
             return events.for_each(|event| turn_away(shard, event, env, out));
         };
         let replica = &mut seat.replica;
-        let progress = replica.progress();
-        replica.begin_visit(&mut self.scratch, env, out);
-        events.for_each(|event| replica.handle(event, env, out));
-        replica.advance(&mut self.scratch, env, out);
+        if purpose < Purpose::Anything && replica.leads() {
+            events.for_each(|event| replica.handle(event, env, out));
+            replica.advance_reads(env, out);
+        } else {
+            let progress = replica.progress();
+            replica.begin_visit(&mut self.scratch, env, out);
+            events.for_each(|event| replica.handle(event, env, out));
+            replica.advance(&mut self.scratch, env, out);
 
-        seat.recount(&mut out.counters);
+            if !seat.unsaved && replica.progress() != progress {
+                seat.unsaved = true;
+                self.changes.note(shard, true);
+            }
+            if let Some(batch) = replica.awaited_sync().filter(|&it| Some(it) != seat.awaited_sync)
+            {
+                seat.awaited_sync = Some(batch);
+                self.awaiting_sync.push(Reverse((batch, shard)));
+            }
+            seat.recount(&mut out.counters);
+        }
         let replica = &seat.replica;
-        if !seat.unsaved && replica.progress() != progress {
-            seat.unsaved = true;
-            self.changes.note(shard, true);
-        }
-        if let Some(batch) = replica.awaited_sync().filter(|&it| Some(it) != seat.awaited_sync) {
-            seat.awaited_sync = Some(batch);
-            self.awaiting_sync.push(Reverse((batch, shard)));
-        }
         *desk = replica.read_desk();
         let wake_at = on_timer_grid(replica.wake_at(env.now), env.now);
         if wake_at < seat.wake_at {
@@ -221,7 +240,7 @@ impl Lane {
     fn continue_checkpoint(&mut self, stride: usize) {
         let releases = self.changes.take_to_release(stride);
         let saves = self.changes.take_to_save(stride - releases.len());
-        self.prefetch(releases.iter().chain(&saves).copied());
+        self.prefetch(releases.iter().chain(&saves).map(|&shard| (shard, Purpose::Anything)));
         for shard in releases {
             if let Some((seat, _)) = self.seats.get_mut(&shard) {
                 seat.replica.state().checkpointed();

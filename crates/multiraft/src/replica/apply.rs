@@ -3,7 +3,7 @@
 use flotilla_shard::{Applied, Fetched, Slot};
 use flotilla_types::{Effects, Error, Written};
 
-use super::Replica;
+use super::{Replica, free_if_empty};
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
@@ -67,6 +67,7 @@ impl Replica {
     fn answer(&mut self, index: u64, outcome: Result<Effects, Error>, env: &Env, out: &mut Outbox) {
         let Some(lead) = &mut self.lead else { return };
         let Some(proposal) = lead.proposals.pop_front_if(|it| it.index == index) else { return };
+        free_if_empty(&mut lead.proposals);
         let (shard, term, leader) = (self.shard, lead.term, env.me.node);
         let written = |effects| Reply::Written(Written { effects, shard, term, leader });
         out.replies.push((proposal.ticket, outcome.map_or_else(Reply::Failed, written)));

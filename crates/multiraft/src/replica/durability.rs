@@ -24,7 +24,7 @@ pub struct Durability {
     vote_batch: BatchNo,
     last_batch: BatchNo,
     /// The last entry of each batch that is not yet known to be synced.
-    unsynced: SmallVec<[(BatchNo, EntryId); 1]>,
+    unsynced: SmallVec<[(BatchNo, EntryId); 2]>,
 }
 
 impl Durability {
@@ -157,6 +157,9 @@ impl Replica {
         let done = self.disk.unsynced.iter().take_while(|(batch, _)| *batch <= synced).count();
         if let Some((_, through)) = self.disk.unsynced.drain(..done).next_back() {
             self.consensus.on_durable(through);
+        }
+        if self.disk.unsynced.is_empty() {
+            self.disk.unsynced.shrink_to_fit();
         }
     }
 

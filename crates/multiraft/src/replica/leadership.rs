@@ -152,6 +152,12 @@ impl Replica {
         }
     }
 
+    /// Ends a leader's visit that brought nothing but reads and their confirmations.
+    pub fn advance_reads(&mut self, env: &Env, out: &mut Outbox) {
+        self.leading().tick_by(env.now + TICK);
+        self.serve_reads(env, out);
+    }
+
     fn tick(&mut self, env: &Env, out: &mut Outbox) {
         let lead = self.leading();
         let elapsed = env.now - std::mem::replace(&mut lead.ticked_at, env.now);

@@ -27,11 +27,12 @@ mod scrub;
 mod status;
 mod watches;
 
+use std::collections::VecDeque;
 use std::hash::BuildHasher;
 use std::time::Duration;
 
 use flotilla_shard::{Command, Fetched, Shard, Slot};
-use flotilla_types::prefetch::{Reach, prefetch, prefetch_end};
+use flotilla_types::prefetch::{Reach, prefetch};
 use flotilla_types::{Moment, ShardId};
 
 use self::durability::Durability;
@@ -50,7 +51,7 @@ use crate::format::record::Image;
 use crate::format::run::Run;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
-use crate::{Channel, Request, Ticket};
+use crate::{Channel, Operation, Request, Ticket};
 
 pub struct Replica {
     shard: ShardId,
@@ -97,6 +98,28 @@ pub enum Event {
     },
 }
 
+/// What a visit may involve, from the least to the most.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Purpose {
+    TakeReads,
+    AnswerReads,
+    Anything,
+}
+
+impl Event {
+    #[inline]
+    pub fn purpose(&self) -> Purpose {
+        if flotilla_types::tune!("LIGHT", 1) == 0 {
+            return Purpose::Anything;
+        }
+        match self {
+            Event::Request(Request { operation: Operation::Read(_), .. }) => Purpose::TakeReads,
+            Event::Message(Message { body: Body::Confirmed { .. }, .. }, _) => Purpose::AnswerReads,
+            _ => Purpose::Anything,
+        }
+    }
+}
+
 impl Replica {
     fn new(shard: ShardId, id: ReplicaId, image: Image, state: Shard, disk: Durability) -> Self {
         let Image { vote, commit, membership, entries, .. } = image;
@@ -120,22 +143,25 @@ impl Replica {
 
     /// Gets ready for a visit.
     #[inline]
-    pub fn prefetch(&self, reach: Reach) {
-        if reach == Reach::Near {
-            self.consensus.prefetch();
+    pub fn prefetch(&self, purpose: Purpose, reach: Reach) {
+        if purpose >= Purpose::AnswerReads {
+            self.state.prefetch(reach);
         }
-        self.state.prefetch(reach);
+        if purpose == Purpose::Anything {
+            self.consensus.prefetch(reach);
+        }
         match (reach, self.lead.as_deref()) {
-            (Reach::Near, Some(lead)) => {
-                prefetch(lead);
-                self.waiting.prefetch();
-            }
+            (Reach::Near, Some(lead)) => prefetch(lead),
             (Reach::Far, Some(lead)) => {
-                prefetch_end(lead.proposals.as_slices().0);
+                lead.proposals.front().map(prefetch);
                 lead.reads.prefetch();
             }
             (_, None) => {}
         }
+    }
+
+    pub fn leads(&self) -> bool {
+        self.lead.is_some()
     }
 
     pub fn begin_visit(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
@@ -278,6 +304,15 @@ impl Replica {
 
     pub fn state(&mut self) -> &mut Shard {
         &mut self.state
+    }
+}
+
+/// Most queues are empty between visits. Memory that the allocator has just taken back is in the
+/// cache, and memory that a replica has kept since its last visit is not.
+#[inline]
+fn free_if_empty<T>(queue: &mut VecDeque<T>) {
+    if queue.is_empty() && queue.capacity() > 0 {
+        *queue = VecDeque::new();
     }
 }
 

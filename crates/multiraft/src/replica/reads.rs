@@ -9,11 +9,11 @@
 use std::collections::VecDeque;
 
 use flotilla_shard::Read;
-use flotilla_types::prefetch::{prefetch, prefetch_end};
+use flotilla_types::prefetch::prefetch;
 use flotilla_types::{Error, Moment, Query, ShardId};
 use smallvec::SmallVec;
 
-use super::Replica;
+use super::{Replica, free_if_empty};
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::membership::ReplicaId;
@@ -51,6 +51,10 @@ pub enum ReadDesk {
 }
 
 impl ReadDesk {
+    pub fn is_open(self) -> bool {
+        !matches!(self, ReadDesk::Closed)
+    }
+
     /// Returns whether `message` has been dealt with.
     ///
     /// The desk dates from the last visit. A vote that the replica casts later in this turn comes
@@ -92,10 +96,7 @@ impl Reads {
 
     #[inline]
     pub fn prefetch(&self) {
-        match self.pending.front() {
-            Some(oldest) => prefetch(oldest),
-            None => prefetch_end(self.pending.as_slices().0),
-        }
+        self.pending.front().map(prefetch);
     }
 
     /// Returns whether any reads remain.
@@ -180,6 +181,7 @@ impl Replica {
                 Read::Deferred(lookup) => out.lookups.push((ticket, lookup)),
             }
         }
+        free_if_empty(&mut reads.pending);
         if let Some(round) = begun {
             // Learners too: one may be a voter by the time that it answers.
             self.others().for_each(|member| self.tell(member.id, Body::Confirm { round }, out));

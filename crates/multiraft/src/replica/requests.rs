@@ -10,7 +10,7 @@ use flotilla_shard::Command;
 use flotilla_types::{Error, Moment, WallTime, limits};
 use smallvec::SmallVec;
 
-use super::Replica;
+use super::{Replica, free_if_empty};
 use crate::env::Env;
 use crate::format::run::EntryKind;
 use crate::membership::Member;
@@ -76,11 +76,6 @@ impl Waiting {
 
     pub fn restart_clock(&mut self, now: Moment) {
         self.queue.iter_mut().for_each(|(_, since)| *since = now);
-    }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        flotilla_types::prefetch::prefetch_end(self.queue.as_slices().0);
     }
 
     pub fn parked_until(&self) -> Moment {
@@ -166,6 +161,7 @@ impl Replica {
                 commands.push(command);
             }
         }
+        free_if_empty(&mut self.waiting.queue);
         if !commands.is_empty() {
             // Dated by a slow clock, a record would be trimmed before its time.
             let is_stale = |member: &Member| env.peers.may_be_stale(member.id.node, env.now);

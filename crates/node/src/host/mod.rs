@@ -76,7 +76,13 @@ impl HostThread {
             self.carry_out(began, &mut out, &mut callers);
             if callers.are_owed() && began >= next_replies {
                 callers.deliver(&self.handle.latencies);
-                next_replies = began + gaps.replies;
+                next_replies = began
+                    + if gaps.turn >= Duration::from_millis(1) {
+                        gaps.replies
+                            .max(Duration::from_micros(flotilla_types::tune!("REPLY", 0) as u64))
+                    } else {
+                        gaps.replies
+                    };
             }
 
             let took = began.elapsed();
@@ -146,14 +152,15 @@ impl HostThread {
         if std::mem::take(&mut out.healed) {
             (self.on_healed)();
         }
+        // Frames go first, since a follower's sync ends later than ours.
+        let dropped = self.links.send(out.frames.drain(..), began);
+        self.metrics.frames_dropped.inc_by(dropped);
         if let Some((number, parts)) = out.batch.take() {
             self.workers.log.append(number, parts);
         }
         if let Some(release) = out.release.take() {
             self.workers.log.release(release);
         }
-        let dropped = self.links.send(out.frames.drain(..), began);
-        self.metrics.frames_dropped.inc_by(dropped);
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
 

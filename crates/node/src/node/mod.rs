@@ -79,7 +79,7 @@ pub fn run(options: Options) -> ! {
     let huge_pages = process::postpone_huge_pages();
     let logging = process::log_to_stderr();
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((process::cores() / 2).clamp(1, 4))
+        .worker_threads(flotilla_types::tune!("FRONT", (process::cores() / 2).clamp(1, 4)))
         .max_blocking_threads(4)
         .thread_name("front")
         .enable_all()

@@ -1,11 +1,12 @@
 //! Runs the lanes of a big turn on several cores.
 
 use flotilla_multiraft::Cores;
-use rayon::prelude::*;
+use parking_lot::Mutex;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-/// The host thread and its helpers. The host thread is a member of the pool, and takes back any
-/// lane that no helper has begun, so it never waits for one to be given a core.
+/// The host thread and its helpers. Each starts with the same lanes in every turn, since their
+/// replicas are in its core's cache, and then takes any that nobody has begun. So the host thread
+/// never waits for a helper to be given a core.
 pub struct Crew(ThreadPool);
 
 impl Crew {
@@ -18,6 +19,24 @@ impl Crew {
 
 impl Cores for Crew {
     fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync) {
-        self.0.install(|| items.par_iter_mut().with_max_len(1).for_each(&work));
+        if flotilla_types::tune!("OLDCREW", 0) == 1 {
+            use rayon::prelude::*;
+            return self.0.install(|| items.par_iter_mut().with_max_len(1).for_each(&work));
+        }
+        let (count, threads) = (items.len(), self.0.current_num_threads());
+        let unclaimed: Vec<_> = items.iter_mut().map(|item| Mutex::new(Some(item))).collect();
+        let shift = || {
+            let me = self.0.current_thread_index().unwrap_or(0);
+            let own = me * count / threads..(me + 1) * count / threads;
+            // Others' lanes are taken from the end that they will reach last.
+            for index in own.chain((0..count).rev()) {
+                let item = unclaimed[index].lock().take();
+                item.map(&work);
+            }
+        };
+        self.0.scope(|scope| {
+            (1..threads).for_each(|_| scope.spawn(|_| shift()));
+            shift();
+        });
     }
 }

@@ -49,7 +49,10 @@ impl<T: Send + 'static> Pool<T> {
             state.queue.extend(tasks);
             state.queue.len()
         };
-        for _ in 0..waiting.min(2 + waiting / TASKS_PER_WAKE) {
+        for _ in 0..waiting.min(
+            flotilla_types::tune!("WAKE0", 1)
+                + waiting / flotilla_types::tune!("WAKE", 4 * TASKS_PER_WAKE),
+        ) {
             if !self.0.arrived.notify_one() && !self.add_thread() {
                 break;
             }

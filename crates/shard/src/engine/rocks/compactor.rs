@@ -16,6 +16,7 @@ use rocksdb::{
 };
 
 use super::options::{FILE_BYTES, PIECE_BYTES};
+use super::throttle::Throttle;
 use super::tiers::{self, DEEPEST, MOST_RUNS, Plan, Shelf, Tiers};
 use super::view::approximate_bytes;
 use crate::EngineError;
@@ -31,6 +32,7 @@ pub(super) struct Compactor {
     /// Besides one for the newest runs, which must never wait behind long merges.
     most_threads: usize,
     cancel: Arc<CompactionCancellationToken>,
+    throttle: Arc<Throttle>,
     state: Mutex<State>,
     merge_ended: Condvar,
 }
@@ -39,18 +41,21 @@ pub(super) struct Compactor {
 struct State {
     claims: Vec<RangeInclusive<usize>>,
     merging_bytes: u64,
+    /// Few reads came between the last two checkpoints.
+    unread: bool,
     threads: Vec<JoinHandle<()>>,
     failure: Option<EngineError>,
     stopping: bool,
 }
 
 impl Compactor {
-    pub fn new(db: Arc<DB>, most_threads: usize) -> Arc<Compactor> {
+    pub fn new(db: Arc<DB>, throttle: Arc<Throttle>, most_threads: usize) -> Arc<Compactor> {
         let cancel = Arc::new(CompactionCancellationToken::new());
         Arc::new(Compactor {
             db,
             most_threads,
             cancel,
+            throttle,
             state: Mutex::default(),
             merge_ended: Condvar::new(),
         })
@@ -82,6 +87,12 @@ impl Compactor {
         state.failure.clone().map_or(Ok(()), Err)
     }
 
+    pub fn on_checkpoint(self: &Arc<Self>, bytes: u64, is_read: bool) -> Result<(), EngineError> {
+        self.throttle.on_checkpoint(bytes);
+        self.state.lock().unread = !is_read && flotilla_types::tune!("LAZY", 1) == 1;
+        self.start_merges()
+    }
+
     pub fn start_merges(self: &Arc<Self>) -> Result<(), EngineError> {
         self.start_merges_in(&mut self.state.lock())
     }
@@ -93,6 +104,7 @@ impl Compactor {
             self.merge_ended.wait(&mut state);
         }
         state.claims.push(0..=DEEPEST);
+        self.throttle.share_among(None);
         drop(state);
         self.finish(DEEPEST, 0, self.push_down(Some(range)));
     }
@@ -117,7 +129,7 @@ impl Compactor {
         loop {
             let room_bytes = all_room_bytes.saturating_sub(state.merging_bytes);
             let deep = state.claims.iter().filter(|claim| *claim.start() > 0).count();
-            let tiers = Tiers { shelves: &shelves, claims: &state.claims };
+            let tiers = Tiers { shelves: &shelves, claims: &state.claims, unread: state.unread };
             // With only one, a merge that takes minutes would let runs pile up until commits wait.
             let has_thread = deep < self.most_threads.max(2);
             let (levels, inputs) = match tiers.plan(has_thread.then_some(room_bytes)) {
@@ -125,7 +137,10 @@ impl Compactor {
                     (levels, Some(shelves[group].to_vec()))
                 }
                 Some(Plan::PushDown) => (0..=DEEPEST, None),
-                None => return Ok(()),
+                None => {
+                    self.throttle.share_among(tiers.has_time().then_some(state.claims.len()));
+                    return Ok(());
+                }
             };
             let (this, output) = (self.clone(), *levels.end());
             let bytes = inputs.as_deref().map_or(PIECE_BYTES, tiers::bytes);
@@ -165,7 +180,10 @@ impl Compactor {
         let fits =
             |&end: &usize| shelves[end - 1].level == 0 || tiers::bytes(&shelves[..end]) <= bytes;
         let Some(end) = (1..=shelves.len()).take_while(fits).last() else { return Ok(()) };
-        self.merge(&shelves[..end], Tiers { shelves, claims: &[] }.output_level(&(0..end)))
+        self.merge(
+            &shelves[..end],
+            Tiers { shelves, claims: &[], unread: false }.output_level(&(0..end)),
+        )
     }
 
     /// How much of the disk all the merges together may borrow.

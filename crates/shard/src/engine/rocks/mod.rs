@@ -14,6 +14,7 @@ mod options;
 mod rows;
 mod sample;
 mod seal;
+mod throttle;
 mod tiers;
 mod view;
 
@@ -31,7 +32,8 @@ pub use self::options::RocksOptions;
 use self::rows::Rows;
 use self::sample::Sample;
 use self::seal::Seal;
-use self::view::{LiveViews, RocksView};
+use self::throttle::Throttle;
+use self::view::{GarbageFilters, LiveViews, RocksView};
 use crate::{Checkpoint, Engine, EngineError, View};
 
 /// Holds the format and the number of the last checkpoint, as two varints.
@@ -73,7 +75,9 @@ impl RocksEngine {
             fs::remove_file(&incoming)?;
         }
         let views = Arc::new(LiveViews::default());
-        let mut options = options::database(settings.block_cache_bytes(), views.clone())?;
+        let throttle = Arc::new(Throttle::default());
+        let filters = GarbageFilters { views: views.clone(), throttle: throttle.clone() };
+        let mut options = options::database(settings.block_cache_bytes(), filters)?;
         options.create_if_missing(seal.checkpoint == 0);
         let db = Arc::new(DB::open(&options, path)?);
 
@@ -87,7 +91,7 @@ impl RocksEngine {
         }
         let rows = Arc::new(Rows::new(settings.row_cache_bytes(), number));
         let current = Mutex::new(views.create(db.clone(), rows.clone(), number));
-        let compactor = Compactor::new(db.clone(), settings.background_threads.max(1));
+        let compactor = Compactor::new(db.clone(), throttle, settings.background_threads.max(1));
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
         let incoming = Mutex::new(incoming);
         let direct_io = options::allows_direct_io(&path.join("CURRENT"));
@@ -124,7 +128,11 @@ impl Engine for RocksEngine {
         let mut sample = Sample::default();
         let bytes = write_file(&incoming, self.direct_io, number, &mut checkpoint, &mut sample)?;
         self.compactor.wait_for_room()?;
-        let ingestion = options::ingestion(bytes, before.reads());
+        let is_read = options::is_worth_caching(bytes, before.reads());
+        if is_read && flotilla_types::tune!("FADV", 1) == 1 {
+            options::read_ahead(&incoming, bytes);
+        }
+        let ingestion = options::ingestion(is_read && flotilla_types::tune!("FADV", 1) == 0);
         self.db.ingest_external_file_opts(&ingestion, vec![&*incoming])?;
 
         let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
@@ -132,7 +140,7 @@ impl Engine for RocksEngine {
         self.rows.update(number, &checkpoint.shards);
         let view = self.views.create(self.db.clone(), self.rows.clone(), number);
         *self.current.lock() = view.clone();
-        self.compactor.start_merges()?;
+        self.compactor.on_checkpoint(bytes, is_read)?;
         Ok(view)
     }
 }
@@ -167,7 +175,9 @@ fn write_file(
     stamp.varint(FORMAT);
     stamp.varint(number);
     file.put(ENGINE_KEY, stamp)?;
+    let mut courtesy = crate::checkpoint::Courtesy(0);
     checkpoint.write(&mut |key, value| {
+        courtesy.tick(100 + value.map_or(0, |v| v.len()));
         sample.offer(key, value);
         Ok(match value {
             Some(value) => file.put(key, value),

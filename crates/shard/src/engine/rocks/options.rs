@@ -1,16 +1,16 @@
 //! How RocksDB is tuned. `journal/state-engine.md` has the measurements.
 
 use std::path::Path;
-use std::sync::Arc;
+
 use std::time::Duration;
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, Env,
-    EnvOptions, IngestExternalFileOptions, LogLevel, Options, SliceTransform,
+    EnvOptions, IngestExternalFileOptions, LogLevel, Options, SliceTransform, SstFileManager,
 };
 
 use super::tiers::LEVELS;
-use super::view::{GarbageFilters, LiveViews};
+use super::view::GarbageFilters;
 use crate::{EngineError, keys};
 
 pub(super) const FILE_BYTES: u64 = 64 << 20;
@@ -19,6 +19,8 @@ pub(super) const PIECE_BYTES: u64 = 256 << 20;
 /// Files are written back in steps this small, so that the shared log's syncs do not queue behind
 /// a whole file.
 const BYTES_PER_SYNC: u64 = 512 << 10;
+/// A file system that discards what is deleted holds up the disk meanwhile.
+const DELETED_BYTES_PER_S: i64 = 512 << 20;
 /// One read from the disk costs about as much CPU as loading this much of a file in bulk.
 const COLD_READ_BYTES: u64 = 32 << 10;
 
@@ -51,7 +53,10 @@ impl RocksOptions {
     }
 }
 
-pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Options, EngineError> {
+pub(super) fn database(
+    cache_bytes: usize,
+    filters: GarbageFilters,
+) -> Result<Options, EngineError> {
     let mut options = for_files(merged_tables(cache_bytes));
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
@@ -69,6 +74,10 @@ pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Opti
     options.set_max_manifest_file_size(4 << 20);
     // Whoever drops the last reader of a merged file does not wait for its deletion.
     options.set_avoid_unnecessary_blocking_io(true);
+    let files = SstFileManager::new();
+    files.set_delete_rate_bytes_per_second(DELETED_BYTES_PER_S);
+    files.set_max_trash_db_ratio(1.0);
+    options.set_sst_file_manager(&files);
 
     options.set_disable_auto_compactions(true);
     options.set_num_levels(LEVELS as i32);
@@ -80,7 +89,7 @@ pub(super) fn database(cache_bytes: usize, views: Arc<LiveViews>) -> Result<Opti
     options.set_bytes_per_sync(BYTES_PER_SYNC);
     // Each step waits for the last, so a merge goes at the disk's pace and never fills its queue.
     options.set_strict_bytes_per_sync(true);
-    options.set_compaction_filter_factory(GarbageFilters(views));
+    options.set_compaction_filter_factory(filters);
     Ok(options)
 }
 
@@ -104,11 +113,28 @@ pub(super) fn allows_direct_io(file: &Path) -> bool {
 }
 
 /// `reads` reached the engine since the last checkpoint.
-pub(super) fn ingestion(file_bytes: u64, reads: u64) -> IngestExternalFileOptions {
+pub(super) fn is_worth_caching(file_bytes: u64, reads: u64) -> bool {
+    file_bytes <= reads * COLD_READ_BYTES
+}
+
+/// Has the kernel bring a file into the page cache. It is only a hint, so failure does not matter.
+pub(super) fn read_ahead(path: &Path, bytes: u64) {
+    #[cfg(target_os = "linux")]
+    if let Ok(file) = std::fs::File::open(path) {
+        // The kernel reads no more than its own limit for one call.
+        for offset in (0..bytes).step_by(BYTES_PER_SYNC as usize) {
+            let length = std::num::NonZero::new(BYTES_PER_SYNC);
+            rustix::fs::fadvise(&file, offset, length, rustix::fs::Advice::WillNeed).ok();
+            _ = std::os::unix::fs::FileExt::read_at(&file, &mut [0], offset);
+        }
+    }
+}
+
+pub(super) fn ingestion(v: bool) -> IngestExternalFileOptions {
     let mut options = IngestExternalFileOptions::default();
     options.set_move_files(true);
     // The file holds the data most likely to be read. Verifying it brings it into the page cache.
-    options.set_verify_checksums_before_ingest(file_bytes <= reads * COLD_READ_BYTES);
+    options.set_verify_checksums_before_ingest(v);
     options.set_verify_checksums_readahead_size(1 << 20);
     options
 }

@@ -10,6 +10,7 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilt
 use rocksdb::{CompactionDecision, DB, ReadOptions, Snapshot};
 
 use super::rows::Rows;
+use super::throttle::Throttle;
 use crate::garbage::Sieve;
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
@@ -170,18 +172,26 @@ impl View for LiveViews {
     }
 }
 
-pub(super) struct GarbageFilters(pub Arc<LiveViews>);
+/// A merge rests after this much. The filter is the only code of ours that it runs.
+const STINT_BYTES: usize = 256 << 10;
+
+#[derive(Clone)]
+pub(super) struct GarbageFilters {
+    pub views: Arc<LiveViews>,
+    pub throttle: Arc<Throttle>,
+}
 
 pub(super) struct GarbageFilter {
-    views: Arc<LiveViews>,
+    shared: GarbageFilters,
     sieve: Sieve,
+    stint_bytes: usize,
 }
 
 impl CompactionFilterFactory for GarbageFilters {
     type Filter = GarbageFilter;
 
     fn create(&mut self, _: CompactionFilterContext) -> GarbageFilter {
-        GarbageFilter { views: self.0.clone(), sieve: Sieve::default() }
+        GarbageFilter { shared: self.clone(), sieve: Sieve::default(), stint_bytes: 0 }
     }
 
     fn name(&self) -> &CStr {
@@ -190,8 +200,13 @@ impl CompactionFilterFactory for GarbageFilters {
 }
 
 impl CompactionFilter for GarbageFilter {
-    fn filter(&mut self, _level: u32, key: &[u8], _value: &[u8]) -> CompactionDecision {
-        match self.sieve.is_garbage(key, &*self.views) {
+    fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
+        self.stint_bytes += key.len() + value.len();
+        if self.stint_bytes >= STINT_BYTES && flotilla_types::tune!("THR", 1) == 1 {
+            let bytes = std::mem::take(&mut self.stint_bytes);
+            std::thread::sleep(self.shared.throttle.charge(bytes, Instant::now()));
+        }
+        match self.sieve.is_garbage(key, &*self.shared.views) {
             Ok(true) => CompactionDecision::Remove,
             // Keeping is always safe, and whoever needs the unreadable mark will report it.
             Ok(false) | Err(_) => CompactionDecision::Keep,

@@ -23,10 +23,12 @@ pub(super) const LEVELS: usize = 64;
 pub(super) const DEEPEST: usize = LEVELS - 1;
 const TOO_HIGH: Range<usize> = 1..8;
 /// Each run is one more place for a read to look. Commits wait at this many.
-pub(super) const MOST_RUNS: usize = 32;
+pub(super) const MOST_RUNS: usize = 48;
 /// With this many below level 0, the best merge is made even if it is a poor one.
 const CROWDED: usize = 12;
 const RUNS_PER_TIER: usize = 6;
+/// Merging is mostly for the sake of reads. Without any, a wider first tier rewrites less.
+const UNREAD_CHECKPOINTS: usize = 18;
 /// Smaller runs are all of one tier.
 const SMALL_BYTES: u64 = 16 << 20;
 /// Newer runs may all be overwrites, so they may only grow to this many times the oldest.
@@ -56,6 +58,7 @@ pub(super) enum Plan {
 pub(super) struct Tiers<'a> {
     pub shelves: &'a [Shelf],
     pub claims: &'a [RangeInclusive<usize>],
+    pub unread: bool,
 }
 
 impl Tiers<'_> {
@@ -67,7 +70,7 @@ impl Tiers<'_> {
         let too_high = self.shelves.iter().any(|shelf| TOO_HIGH.contains(&shelf.level));
         let newest = 0..deep.start;
         if !too_high
-            && runs(&self.shelves[newest.clone()]) >= RUNS_PER_TIER
+            && runs(&self.shelves[newest.clone()]) >= self.first_tier()
             && self.may_merge(&newest)
         {
             return Some(self.merge(newest));
@@ -94,6 +97,19 @@ impl Tiers<'_> {
         } else {
             self.claims.is_empty().then_some(Plan::PushDown)
         }
+    }
+
+    /// Whether merges are keeping up, and so may take their time.
+    pub fn has_time(&self) -> bool {
+        let (newest, deep) =
+            self.shelves.split_at(self.shelves.partition_point(|it| it.level == 0));
+        runs(newest) < 2 * self.first_tier()
+            && deep.len() < CROWDED
+            && !deep.iter().any(|shelf| TOO_HIGH.contains(&shelf.level))
+    }
+
+    fn first_tier(&self) -> usize {
+        if self.unread { UNREAD_CHECKPOINTS } else { RUNS_PER_TIER }
     }
 
     /// The level for a merge of `group`: as deep as it can go while leaving one empty below it.

@@ -59,7 +59,7 @@ impl Model {
         loop {
             let claims: Vec<_> = self.merges.iter().map(|(levels, ..)| levels.clone()).collect();
             let deep = claims.iter().filter(|claim| *claim.start() > 0).count();
-            let tiers = Tiers { shelves: &self.shelves, claims: &claims };
+            let tiers = Tiers { shelves: &self.shelves, claims: &claims, unread: false };
             let (levels, inputs) = match tiers.plan((deep < 2).then_some(room_bytes)) {
                 None => return,
                 Some(Plan::PushDown) => (0..=DEEPEST, self.shelves.clone()),
@@ -94,7 +94,8 @@ fn runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it() {
     let shelf = |level, bytes| Shelf { level, bytes, files: Vec::new() };
     let mut shelves: Vec<_> = (6..30).step_by(2).map(|level| shelf(level, 200 * MIB)).collect();
     shelves.extend([shelf(30, 2000 * MIB), shelf(DEEPEST, 5000 * MIB)]);
-    let plan = Tiers { shelves: &shelves, claims: &[30..=DEEPEST] }.plan(Some(4000 * MIB));
+    let plan =
+        Tiers { shelves: &shelves, claims: &[30..=DEEPEST], unread: false }.plan(Some(4000 * MIB));
     assert_eq!(plan, Some(Plan::Merge { shelves: 0..12, levels: 6..=28 }));
 }
 
