@@ -145,7 +145,7 @@ impl Checkpointer {
         if self.replay_bytes() >= config.catch_up_yields_bytes() {
             return LATE_STRIDE;
         }
-        let share = self.last_batch_bytes * flotilla_types::tune!("SPREAD", SPREAD_OVER_ONE_IN);
+        let share = self.last_batch_bytes * SPREAD_OVER_ONE_IN;
         LEAST_STRIDE + self.lane_work * share / config.checkpoint_bytes
     }
 

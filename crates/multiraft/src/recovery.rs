@@ -131,7 +131,7 @@ impl Recovery {
         cores: &impl Cores,
     ) -> Result<Host, RecoveryError> {
         let replay_from = self.node.replay_from;
-        cores.for_each(&mut self.lanes, |lane| lane.error = lane.replay(replay_from).err());
+        cores.for_each(&mut self.lanes, LANES, |lane| lane.error = lane.replay(replay_from).err());
         if let Some(error) = self.error.or(self.lanes.iter().find_map(|lane| lane.error)) {
             return Err(error.into());
         }

@@ -31,10 +31,12 @@ use crate::links::Link;
 use crate::peers::Peers;
 use crate::report::Counters;
 use crate::syncs::Syncs;
-use crate::{Config, Cores, Identity, Map, OneCore, Output, Release, Suspicion};
+use crate::{Config, Cores, Identity, Map, Output, Release, Suspicion};
 
 /// A turn with fewer visits than this is over sooner than other cores could be woken for it.
 const PARALLEL_VISITS: usize = 512;
+/// Each further thread is one more that may lose its core while the turn waits for it.
+const VISITS_PER_THREAD: usize = 170;
 
 pub struct Host {
     config: Config,
@@ -193,11 +195,9 @@ impl Host {
             }
         };
         let workload: usize = lanes.iter().map(|lane| lane.workload(review.is_some())).sum();
-        if workload >= flotilla_types::tune!("PAR", PARALLEL_VISITS) {
-            cores.for_each(&mut lanes, run);
-        } else {
-            OneCore.for_each(&mut lanes, run);
-        }
+        let worth_threads =
+            if workload < PARALLEL_VISITS { 1 } else { workload / VISITS_PER_THREAD };
+        cores.for_each(&mut lanes, worth_threads, run);
         self.lanes = lanes;
     }
 

@@ -201,7 +201,7 @@ impl Lane {
             return events.for_each(|event| turn_away(shard, event, env, out));
         };
         let replica = &mut seat.replica;
-        if purpose < Purpose::Anything && replica.leads() {
+        if purpose != Purpose::Anything && replica.leads() {
             events.for_each(|event| replica.handle(event, env, out));
             replica.advance_reads(env, out);
         } else {
@@ -209,16 +209,9 @@ impl Lane {
             replica.begin_visit(&mut self.scratch, env, out);
             events.for_each(|event| replica.handle(event, env, out));
             replica.advance(&mut self.scratch, env, out);
-
-            if !seat.unsaved && replica.progress() != progress {
-                seat.unsaved = true;
-                self.changes.note(shard, true);
-            }
-            if let Some(batch) = replica.awaited_sync().filter(|&it| Some(it) != seat.awaited_sync)
-            {
-                seat.awaited_sync = Some(batch);
-                self.awaiting_sync.push(Reverse((batch, shard)));
-            }
+            let has_changed = replica.progress() != progress;
+            self.changes.note(shard, has_changed && !std::mem::replace(&mut seat.unsaved, true));
+            self.awaiting_sync.extend(seat.newly_awaited_sync().map(|it| Reverse((it, shard))));
             seat.recount(&mut out.counters);
         }
         let replica = &seat.replica;

@@ -10,7 +10,7 @@ use crate::report::Counters;
 pub struct Seat {
     pub replica: Replica,
     pub wake_at: Moment,
-    pub awaited_sync: Option<BatchNo>,
+    awaited_sync: Option<BatchNo>,
     footprint: Footprint,
     /// It has changed since it was last saved, and the lane's `changes` knows.
     pub unsaved: bool,
@@ -30,6 +30,13 @@ impl Seat {
         let footprint = self.replica.footprint();
         account(gauges, self.footprint, footprint);
         self.footprint = footprint;
+    }
+
+    /// The batch whose sync should bring a visit, unless that has been arranged already.
+    #[inline]
+    pub fn newly_awaited_sync(&mut self) -> Option<BatchNo> {
+        let batch = self.replica.awaited_sync()?;
+        (self.awaited_sync.replace(batch) != Some(batch)).then_some(batch)
     }
 
     pub fn vacate(self, gauges: &mut Counters) -> Replica {

@@ -1,7 +1,8 @@
 //! One member of one group.
 //!
 //! A replica is visited only when something has happened to it. A visit hands it each [`Event`]
-//! and then calls [`Replica::advance`], which does whatever has become possible.
+//! and then calls [`Replica::advance`], which does whatever has become possible. A leader's visit
+//! that is only about reads ends with the much shorter [`Replica::advance_reads`].
 //!
 //! | To follow | Read |
 //! |---|---|
@@ -98,7 +99,7 @@ pub enum Event {
     },
 }
 
-/// What a visit may involve, from the least to the most.
+/// What a visit may involve. Each needs more of the replica's memory than the one before.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Purpose {
     TakeReads,
@@ -109,9 +110,6 @@ pub enum Purpose {
 impl Event {
     #[inline]
     pub fn purpose(&self) -> Purpose {
-        if flotilla_types::tune!("LIGHT", 1) == 0 {
-            return Purpose::Anything;
-        }
         match self {
             Event::Request(Request { operation: Operation::Read(_), .. }) => Purpose::TakeReads,
             Event::Message(Message { body: Body::Confirmed { .. }, .. }, _) => Purpose::AnswerReads,
@@ -153,7 +151,7 @@ impl Replica {
         match (reach, self.lead.as_deref()) {
             (Reach::Near, Some(lead)) => prefetch(lead),
             (Reach::Far, Some(lead)) => {
-                lead.proposals.front().map(prefetch);
+                lead.proposals.front().into_iter().for_each(prefetch);
                 lead.reads.prefetch();
             }
             (_, None) => {}

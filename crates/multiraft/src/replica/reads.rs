@@ -96,7 +96,7 @@ impl Reads {
 
     #[inline]
     pub fn prefetch(&self) {
-        self.pending.front().map(prefetch);
+        self.pending.front().into_iter().for_each(prefetch);
     }
 
     /// Returns whether any reads remain.

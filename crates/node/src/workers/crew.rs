@@ -18,12 +18,17 @@ impl Crew {
 }
 
 impl Cores for Crew {
-    fn for_each<T: Send>(&self, items: &mut [T], work: impl Fn(&mut T) + Sync) {
-        if flotilla_types::tune!("OLDCREW", 0) == 1 {
-            use rayon::prelude::*;
-            return self.0.install(|| items.par_iter_mut().with_max_len(1).for_each(&work));
-        }
+    fn for_each<T: Send>(
+        &self,
+        items: &mut [T],
+        worth_threads: usize,
+        work: impl Fn(&mut T) + Sync,
+    ) {
         let (count, threads) = (items.len(), self.0.current_num_threads());
+        let helpers = worth_threads.clamp(1, threads) - 1;
+        if helpers == 0 {
+            return items.iter_mut().for_each(work);
+        }
         let unclaimed: Vec<_> = items.iter_mut().map(|item| Mutex::new(Some(item))).collect();
         let shift = || {
             let me = self.0.current_thread_index().unwrap_or(0);
@@ -31,12 +36,24 @@ impl Cores for Crew {
             // Others' lanes are taken from the end that they will reach last.
             for index in own.chain((0..count).rev()) {
                 let item = unclaimed[index].lock().take();
-                item.map(&work);
+                item.into_iter().for_each(&work);
             }
         };
         self.0.scope(|scope| {
-            (1..threads).for_each(|_| scope.spawn(|_| shift()));
+            (0..helpers).for_each(|_| scope.spawn(|_| shift()));
             shift();
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_lane_runs_once_however_many_threads_take_part() {
+        let (crew, mut runs) = (Crew::new(3).unwrap(), [0; 16]);
+        (0..5).for_each(|threads| crew.for_each(&mut runs, threads, |count| *count += 1));
+        assert_eq!(runs, [5; 16]);
     }
 }

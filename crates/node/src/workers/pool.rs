@@ -12,7 +12,8 @@ use crate::{failure, process};
 
 const IDLE_LIFETIME: Duration = Duration::from_secs(5);
 /// Waking a thread costs about as much as a few cached reads, so each is woken for many.
-const TASKS_PER_WAKE: usize = 32;
+const TASKS_PER_WAKE: usize = 128;
+const FEW_TASKS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Settings {
@@ -42,17 +43,18 @@ impl<T: Send + 'static> Pool<T> {
         Pool(Arc::new(Shared { settings, work: Box::new(work), state, arrived: Condvar::new() }))
     }
 
-    /// Never waits for a task. Enough threads are set going that one slow task holds up no other.
+    /// Never waits for a task. Each call sets more threads going if tasks are left over, so one
+    /// slow task holds up no other.
     pub fn submit(&self, tasks: impl IntoIterator<Item = T>) {
         let waiting = {
             let mut state = self.0.state.lock();
             state.queue.extend(tasks);
             state.queue.len()
         };
-        for _ in 0..waiting.min(
-            flotilla_types::tune!("WAKE0", 1)
-                + waiting / flotilla_types::tune!("WAKE", 4 * TASKS_PER_WAKE),
-        ) {
+        // Many tasks mean a busy host, which will soon call again and find what is left.
+        let threads =
+            if waiting < FEW_TASKS { waiting.min(2) } else { 1 + waiting / TASKS_PER_WAKE };
+        for _ in 0..threads {
             if !self.0.arrived.notify_one() && !self.add_thread() {
                 break;
             }

@@ -41,8 +41,9 @@ pub(super) struct Compactor {
 struct State {
     claims: Vec<RangeInclusive<usize>>,
     merging_bytes: u64,
-    /// Few reads came between the last two checkpoints.
-    unread: bool,
+    bulk_load: bool,
+    /// Space is short or has been promised back, so no merge rests.
+    pushing_down: bool,
     threads: Vec<JoinHandle<()>>,
     failure: Option<EngineError>,
     stopping: bool,
@@ -88,8 +89,9 @@ impl Compactor {
     }
 
     pub fn on_checkpoint(self: &Arc<Self>, bytes: u64, is_read: bool) -> Result<(), EngineError> {
-        self.throttle.on_checkpoint(bytes);
-        self.state.lock().unread = !is_read && flotilla_types::tune!("LAZY", 1) == 1;
+        // A flood ends with a checkpoint that comes late, so its last files are not left unmerged.
+        let is_flood = self.throttle.on_checkpoint(bytes);
+        self.state.lock().bulk_load = is_flood && !is_read;
         self.start_merges()
     }
 
@@ -104,7 +106,6 @@ impl Compactor {
             self.merge_ended.wait(&mut state);
         }
         state.claims.push(0..=DEEPEST);
-        self.throttle.share_among(None);
         drop(state);
         self.finish(DEEPEST, 0, self.push_down(Some(range)));
     }
@@ -129,7 +130,8 @@ impl Compactor {
         loop {
             let room_bytes = all_room_bytes.saturating_sub(state.merging_bytes);
             let deep = state.claims.iter().filter(|claim| *claim.start() > 0).count();
-            let tiers = Tiers { shelves: &shelves, claims: &state.claims, unread: state.unread };
+            let tiers =
+                Tiers { shelves: &shelves, claims: &state.claims, bulk_load: state.bulk_load };
             // With only one, a merge that takes minutes would let runs pile up until commits wait.
             let has_thread = deep < self.most_threads.max(2);
             let (levels, inputs) = match tiers.plan(has_thread.then_some(room_bytes)) {
@@ -138,7 +140,8 @@ impl Compactor {
                 }
                 Some(Plan::PushDown) => (0..=DEEPEST, None),
                 None => {
-                    self.throttle.share_among(tiers.has_time().then_some(state.claims.len()));
+                    let has_time = tiers.has_time() && !state.pushing_down;
+                    self.throttle.share_among(has_time.then_some(state.claims.len()));
                     return Ok(());
                 }
             };
@@ -182,7 +185,7 @@ impl Compactor {
         let Some(end) = (1..=shelves.len()).take_while(fits).last() else { return Ok(()) };
         self.merge(
             &shelves[..end],
-            Tiers { shelves, claims: &[], unread: false }.output_level(&(0..end)),
+            Tiers { shelves, claims: &[], bulk_load: false }.output_level(&(0..end)),
         )
     }
 
@@ -194,6 +197,8 @@ impl Compactor {
 
     /// The caller has claimed every level.
     fn push_down(&self, range: Option<Range<Key>>) -> Result<(), EngineError> {
+        self.state.lock().pushing_down = true;
+        self.throttle.share_among(None);
         // RocksDB would merge level 0 straight into the next run, however large, in one piece.
         self.merge_newest(&self.shelves()?, 0)?;
         // Checkpoints that arrive from now on are merged above the claim.
@@ -225,6 +230,7 @@ impl Compactor {
         let mut state = self.state.lock();
         state.claims.retain(|claim| *claim.end() != output);
         state.merging_bytes -= bytes;
+        state.pushing_down &= output != DEEPEST;
         if let Err(failure) = result.and_then(|()| self.start_merges_in(&mut state)) {
             state.failure.get_or_insert(failure);
         }

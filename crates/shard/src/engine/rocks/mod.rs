@@ -129,11 +129,11 @@ impl Engine for RocksEngine {
         let bytes = write_file(&incoming, self.direct_io, number, &mut checkpoint, &mut sample)?;
         self.compactor.wait_for_room()?;
         let is_read = options::is_worth_caching(bytes, before.reads());
-        if is_read && flotilla_types::tune!("FADV", 1) == 1 {
+        if is_read {
             options::read_ahead(&incoming, bytes);
         }
-        let ingestion = options::ingestion(is_read && flotilla_types::tune!("FADV", 1) == 0);
-        self.db.ingest_external_file_opts(&ingestion, vec![&*incoming])?;
+
+        self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
 
         let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
         self.janitor.record(number, footprint)?;

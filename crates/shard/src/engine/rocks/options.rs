@@ -1,5 +1,7 @@
 //! How RocksDB is tuned. `journal/state-engine.md` has the measurements.
 
+use std::fs::File;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use std::time::Duration;
@@ -112,30 +114,32 @@ pub(super) fn allows_direct_io(file: &Path) -> bool {
     return false;
 }
 
-/// `reads` reached the engine since the last checkpoint.
+/// A checkpoint holds the data most likely to be read. `reads` reached the engine since the last.
 pub(super) fn is_worth_caching(file_bytes: u64, reads: u64) -> bool {
     file_bytes <= reads * COLD_READ_BYTES
 }
 
-/// Has the kernel bring a file into the page cache. It is only a hint, so failure does not matter.
+/// Has the kernel bring a file into the page cache, without copying it out. It is only a hint, so
+/// failure does not matter.
 pub(super) fn read_ahead(path: &Path, bytes: u64) {
-    #[cfg(target_os = "linux")]
-    if let Ok(file) = std::fs::File::open(path) {
-        // The kernel reads no more than its own limit for one call.
-        for offset in (0..bytes).step_by(BYTES_PER_SYNC as usize) {
-            let length = std::num::NonZero::new(BYTES_PER_SYNC);
-            rustix::fs::fadvise(&file, offset, length, rustix::fs::Advice::WillNeed).ok();
-            _ = std::os::unix::fs::FileExt::read_at(&file, &mut [0], offset);
-        }
+    let Ok(file) = File::open(path) else { return };
+    for offset in (0..bytes).step_by(BYTES_PER_SYNC as usize) {
+        #[cfg(target_os = "linux")]
+        rustix::fs::fadvise(
+            &file,
+            offset,
+            BYTES_PER_SYNC.try_into().ok(),
+            rustix::fs::Advice::WillNeed,
+        )
+        .ok();
+        // Waiting for each piece keeps the disk's queue short.
+        file.read_at(&mut [0], offset).ok();
     }
 }
 
-pub(super) fn ingestion(v: bool) -> IngestExternalFileOptions {
+pub(super) fn ingestion() -> IngestExternalFileOptions {
     let mut options = IngestExternalFileOptions::default();
     options.set_move_files(true);
-    // The file holds the data most likely to be read. Verifying it brings it into the page cache.
-    options.set_verify_checksums_before_ingest(v);
-    options.set_verify_checksums_readahead_size(1 << 20);
     options
 }
 

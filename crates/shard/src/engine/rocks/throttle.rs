@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 /// Each merge goes this much faster than checkpoints arrive, so that it ends before the next is due.
 const HEADROOM: f64 = 1.5;
 const LEAST_BYTES_PER_S: f64 = 64e6;
+const FLOOD_BYTES_PER_S: f64 = 16e6;
 
 #[derive(Debug)]
 pub(super) struct Throttle(Mutex<State>);
@@ -35,10 +36,13 @@ impl Default for Throttle {
 }
 
 impl Throttle {
-    pub fn on_checkpoint(&self, bytes: u64) {
+    /// Returns whether it came so soon after the last that the disk may be the limit.
+    pub fn on_checkpoint(&self, bytes: u64) -> bool {
         let (mut state, now) = (self.0.lock(), Instant::now());
         let seconds = (now - std::mem::replace(&mut state.last_checkpoint, now)).as_secs_f64();
-        state.intake_bytes_per_s += (bytes as f64 / seconds - state.intake_bytes_per_s) / 3.0;
+        let bytes_per_s = bytes as f64 / seconds.max(1e-3);
+        state.intake_bytes_per_s += (bytes_per_s - state.intake_bytes_per_s) / 3.0;
+        bytes_per_s >= FLOOD_BYTES_PER_S
     }
 
     pub fn share_among(&self, merges: Option<usize>) {

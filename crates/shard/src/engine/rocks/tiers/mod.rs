@@ -28,7 +28,7 @@ pub(super) const MOST_RUNS: usize = 48;
 const CROWDED: usize = 12;
 const RUNS_PER_TIER: usize = 6;
 /// Merging is mostly for the sake of reads. Without any, a wider first tier rewrites less.
-const UNREAD_CHECKPOINTS: usize = 18;
+const BULK_FIRST_TIER: usize = 18;
 /// Smaller runs are all of one tier.
 const SMALL_BYTES: u64 = 16 << 20;
 /// Newer runs may all be overwrites, so they may only grow to this many times the oldest.
@@ -58,7 +58,8 @@ pub(super) enum Plan {
 pub(super) struct Tiers<'a> {
     pub shelves: &'a [Shelf],
     pub claims: &'a [RangeInclusive<usize>],
-    pub unread: bool,
+    /// Checkpoints are coming fast, and reads are few.
+    pub bulk_load: bool,
 }
 
 impl Tiers<'_> {
@@ -109,7 +110,7 @@ impl Tiers<'_> {
     }
 
     fn first_tier(&self) -> usize {
-        if self.unread { UNREAD_CHECKPOINTS } else { RUNS_PER_TIER }
+        if self.bulk_load { BULK_FIRST_TIER } else { RUNS_PER_TIER }
     }
 
     /// The level for a merge of `group`: as deep as it can go while leaving one empty below it.

@@ -12,15 +12,17 @@ struct Model {
     shelves: Vec<Shelf>,
     /// Each with its inputs and the bytes that it has left.
     merges: Vec<(RangeInclusive<usize>, Vec<Shelf>, u64)>,
+    bulk_load: bool,
     rewritten: u64,
     stalls: usize,
     runs_seen: usize,
 }
 
 impl Model {
-    fn run(checkpoints: &[u64], bytes_per_tick: u64, room_bytes: u64) -> Model {
+    /// Each checkpoint comes with whether it is part of a bulk load.
+    fn run(checkpoints: &[(u64, bool)], bytes_per_tick: u64, room_bytes: u64) -> Model {
         let mut model = Model::default();
-        for &checkpoint in checkpoints {
+        for &(checkpoint, bulk_load) in checkpoints {
             while runs(&model.shelves) >= MOST_RUNS {
                 assert!(!model.merges.is_empty(), "a commit would wait for ever");
                 model.tick(bytes_per_tick, room_bytes);
@@ -32,6 +34,7 @@ impl Model {
             model.shelves[0].bytes += checkpoint;
             model.shelves[0].files.push(String::new());
             model.runs_seen += runs(&model.shelves);
+            model.bulk_load = bulk_load;
             model.start_merges(room_bytes);
             model.tick(bytes_per_tick, room_bytes);
         }
@@ -59,7 +62,8 @@ impl Model {
         loop {
             let claims: Vec<_> = self.merges.iter().map(|(levels, ..)| levels.clone()).collect();
             let deep = claims.iter().filter(|claim| *claim.start() > 0).count();
-            let tiers = Tiers { shelves: &self.shelves, claims: &claims, unread: false };
+            let tiers =
+                Tiers { shelves: &self.shelves, claims: &claims, bulk_load: self.bulk_load };
             let (levels, inputs) = match tiers.plan((deep < 2).then_some(room_bytes)) {
                 None => return,
                 Some(Plan::PushDown) => (0..=DEEPEST, self.shelves.clone()),
@@ -81,7 +85,7 @@ impl Model {
 #[test]
 fn filling_a_node_without_a_pause_rewrites_each_byte_only_a_few_times() {
     for speed in [1, 2, 3, 4, 5, 20] {
-        let model = Model::run(&[40 * MIB; 1000], speed * 40 * MIB, u64::MAX);
+        let model = Model::run(&[(40 * MIB, false); 1000], speed * 40 * MIB, u64::MAX);
         let rewrites = model.rewritten as f64 / bytes(&model.shelves) as f64;
         let (stalls, runs) = (model.stalls, model.runs_seen as f64 / 1000.0);
         println!("speed {speed}: {rewrites:.1} rewrites, {runs:.1} runs, {stalls} stalls");
@@ -90,12 +94,19 @@ fn filling_a_node_without_a_pause_rewrites_each_byte_only_a_few_times() {
 }
 
 #[test]
+fn a_bulk_load_is_rewritten_less() {
+    let rewritten =
+        |bulk_load| Model::run(&[(40 * MIB, bulk_load); 200], 80 * MIB, u64::MAX).rewritten;
+    assert!(rewritten(true) < rewritten(false));
+}
+
+#[test]
 fn runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it() {
     let shelf = |level, bytes| Shelf { level, bytes, files: Vec::new() };
     let mut shelves: Vec<_> = (6..30).step_by(2).map(|level| shelf(level, 200 * MIB)).collect();
     shelves.extend([shelf(30, 2000 * MIB), shelf(DEEPEST, 5000 * MIB)]);
-    let plan =
-        Tiers { shelves: &shelves, claims: &[30..=DEEPEST], unread: false }.plan(Some(4000 * MIB));
+    let plan = Tiers { shelves: &shelves, claims: &[30..=DEEPEST], bulk_load: false }
+        .plan(Some(4000 * MIB));
     assert_eq!(plan, Some(Plan::Merge { shelves: 0..12, levels: 6..=28 }));
 }
 
@@ -103,9 +114,11 @@ proptest! {
     #[test]
     fn merges_fit_never_collide_and_always_make_room_whatever_arrives(
         sizes in prop::collection::vec((10..28u32).prop_map(|bits| 1 << bits), 1..600),
+        bulk_loads in 0..600usize,
         bytes_per_tick in 20 * MIB..500 * MIB,
         room_bytes in 256 * MIB..8192 * MIB,
     ) {
-        Model::run(&sizes, bytes_per_tick, room_bytes);
+        let checkpoints: Vec<_> = (0..).zip(sizes).map(|(n, size)| (size, n < bulk_loads)).collect();
+        Model::run(&checkpoints, bytes_per_tick, room_bytes);
     }
 }
