@@ -51,3 +51,4 @@
 | A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | None: the simulator's clients pause too long between redirects to show it. The drill's worst second fell from 387 ms to 48 |
 | A small log overran its cap when a lagging follower was sent 200 KiB in one turn | Simulator, one seed in 100,000 | None but that seed, 66962, which a later change may retell |
 | On a fast machine, hot shards were shed until some nodes led over 10% more or fewer than their share, and stayed so | `membership::a_cluster_grows_to_twelve_and_shrinks_to_six_through_crashes`, on a quiet machine | `failover::shedding_load_keeps_every_node_within_a_tenth_of_its_share_of_leaders` |
+| Answers left unread on batched streams were bounded only stream by stream: 1.1 GiB from 100 streams of one connection | Review | `greedy::answers_left_unread_on_many_streams_do_not_pile_up` |

@@ -25,7 +25,7 @@ use crate::admission::{Admission, Share};
 use crate::link::{self, Connector, HandshakeError};
 use crate::process;
 use crate::security::Caller;
-use crate::transit::{self, Allowance, Transit};
+use crate::transit::{Allowance, Cargo, Transit};
 
 /// How long a new connection may take to show what it is.
 pub const OPENING: Duration = Duration::from_secs(10);
@@ -166,15 +166,16 @@ impl Listener {
         let allowance = Allowance::new(self.transit.clone());
         let service = service_fn(move |request: Request<Incoming>| {
             let mut request = request.map(|body| allowance.receive(body));
-            let allowance = transit::is_read(request.uri().path()).then(|| allowance.clone());
+            let leaving = Cargo::of(request.uri().path()).map(|cargo| (allowance.clone(), cargo));
+            request.extensions_mut().insert(allowance.clone());
             request.extensions_mut().insert(share.clone());
             request.extensions_mut().insert(addresses.clone());
             let response = match &caller {
                 None => Either::Left(routes.call(request)),
                 Some(caller) => Either::Right(caller.grpc(request, &routes)),
             };
-            response.map_ok(|response| match allowance {
-                Some(allowance) => allowance.send(response),
+            response.map_ok(|response| match leaving {
+                Some((allowance, cargo)) => allowance.send(response, cargo),
                 None => response,
             })
         });

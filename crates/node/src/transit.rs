@@ -17,7 +17,7 @@ use hyper::{HeaderMap, Response};
 use tonic::Status;
 
 /// Every call has a buffer this large anyway, so smaller messages are not counted.
-const FREE_BYTES: usize = 8 << 10;
+pub const FREE_BYTES: usize = 8 << 10;
 /// A gRPC message follows a flag and its length.
 const PREFIX_BYTES: usize = 5;
 
@@ -55,36 +55,72 @@ impl Allowance {
         }
     }
 
-    /// Only for a call that changes nothing, since its answer may be replaced by a refusal.
     pub fn send(
         self: Arc<Self>,
         answer: Response<tonic::body::Body>,
+        cargo: Cargo,
     ) -> Response<tonic::body::Body> {
-        answer.map(|body| tonic::body::Body::new(Leaving { body, allowance: self }))
+        answer.map(|body| tonic::body::Body::new(Leaving { body, cargo, allowance: self }))
+    }
+
+    /// Counts `bytes`, whether or not they fit.
+    pub fn count(self: &Arc<Self>, bytes: usize) -> Claim {
+        let mut claim = Claim { allowance: self.clone(), bytes: 0 };
+        claim.resize(bytes);
+        claim
     }
 
     fn claim(self: &Arc<Self>, bytes: usize) -> Result<Claim, Status> {
-        let held = self.bytes.fetch_add(bytes, Relaxed) + bytes;
-        let free = self.node.limit_bytes.saturating_sub(self.node.bytes.fetch_add(bytes, Relaxed));
-        let claim = Claim { allowance: self.clone(), bytes };
-        if held <= free { Ok(claim) } else { Err(status_from_error(Error::Overloaded)) }
+        let fits = bytes <= self.room();
+        fits.then(|| self.count(bytes)).ok_or_else(|| status_from_error(Error::Overloaded))
+    }
+
+    fn room(&self) -> usize {
+        let free = self.node.limit_bytes.saturating_sub(self.node.bytes.load(Relaxed));
+        free.saturating_sub(self.bytes.load(Relaxed))
     }
 }
 
-/// Whether the gRPC method at `path` answers with stored data. `Stream` bounds its own replies.
-pub fn is_read(path: &str) -> bool {
-    matches!(path.strip_prefix("/flotilla.v1.Store/"), Some("Get" | "Scan" | "Read" | "Follow"))
+/// What a method that answers with stored data may send.
+#[derive(Clone, Copy)]
+pub enum Cargo {
+    /// Only answers, any of which may be replaced by a refusal.
+    Answers,
+    /// The outcomes of writes too, so it must go. Its mailbox turns further answers away instead.
+    Replies,
 }
 
-struct Claim {
+impl Cargo {
+    pub fn of(path: &str) -> Option<Cargo> {
+        match path.strip_prefix("/flotilla.v1.Store/")? {
+            "Get" | "Scan" | "Read" | "Follow" => Some(Cargo::Answers),
+            "Stream" => Some(Cargo::Replies),
+            _ => None,
+        }
+    }
+}
+
+pub struct Claim {
     allowance: Arc<Allowance>,
     bytes: usize,
 }
 
+impl Claim {
+    /// How much it could grow and still fit.
+    pub fn room(&self) -> usize {
+        self.allowance.room()
+    }
+
+    pub fn resize(&mut self, bytes: usize) {
+        let growth = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
+        self.allowance.bytes.fetch_add(growth, Relaxed);
+        self.allowance.node.bytes.fetch_add(growth, Relaxed);
+    }
+}
+
 impl Drop for Claim {
     fn drop(&mut self) {
-        self.allowance.bytes.fetch_sub(self.bytes, Relaxed);
-        self.allowance.node.bytes.fetch_sub(self.bytes, Relaxed);
+        self.resize(0);
     }
 }
 
@@ -151,6 +187,7 @@ impl Body for Arriving {
 /// An answer's body, whose messages are claimed until the socket has taken them.
 struct Leaving {
     body: tonic::body::Body,
+    cargo: Cargo,
     allowance: Arc<Allowance>,
 }
 
@@ -171,7 +208,11 @@ impl Leaving {
         let Some(data) = frame.data_ref().filter(|data| data.len() >= FREE_BYTES) else {
             return Ok(frame);
         };
-        match self.allowance.claim(data.len()) {
+        let claim = match self.cargo {
+            Cargo::Answers => self.allowance.claim(data.len()),
+            Cargo::Replies => Ok(self.allowance.count(data.len())),
+        };
+        match claim {
             Ok(_claim) => {
                 Ok(Frame::data(Bytes::from_owner(Claimed { data: data.clone(), _claim })))
             }

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
-use flotilla_types::Error;
 use flotilla_types::limits::VALUE_BYTES;
+use flotilla_types::Error;
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -48,6 +48,18 @@ fn get() -> v1::GetRequest {
     v1::GetRequest { partition: "lobby".into(), key: "large".into() }
 }
 
+/// Sends all of `calls` in one message.
+async fn count_replies(cluster: &Cluster, node: usize, calls: Vec<v1::Call>) -> usize {
+    let message = futures::stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
+    let mut stub = stub(endpoint(cluster, node)).await;
+    let mut messages = stub.stream(message).await.unwrap().into_inner();
+    let mut replies = 0;
+    while let Some(message) = messages.message().await.unwrap() {
+        replies += message.replies.len();
+    }
+    replies
+}
+
 /// The lists of a `StreamRequest` and a `BatchRequest`, whose members take two bytes each.
 #[derive(Clone, prost::Message)]
 struct Hollow {
@@ -80,15 +92,26 @@ async fn one_small_message_cannot_ask_for_gigabytes_at_once() {
     let scan = v1::ScanRequest { partition: "lobby".into(), limit: 1, ..Default::default() };
     for request in [call::Request::Get(get()), call::Request::Scan(scan)] {
         let calls = vec![v1::Call { tag: 0, request: Some(request) }; GREED];
-        let message = futures::stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
-        let mut stub = stub(endpoint(&cluster, node)).await;
-        let mut messages = stub.stream(message).await.unwrap().into_inner();
-        let mut replies = 0;
-        while let Some(message) = messages.message().await.unwrap() {
-            replies += message.replies.len();
-        }
-        assert_eq!(replies, GREED);
+        assert_eq!(count_replies(&cluster, node, calls).await, GREED);
     }
+    assert_unharmed(&cluster, node).await;
+}
+
+#[tokio::test]
+async fn answers_left_unread_on_many_streams_do_not_pile_up() {
+    let (cluster, node) = victim().await;
+    let deaf = endpoint(&cluster, node).initial_stream_window_size(1024);
+    let mut deaf = stub(deaf.initial_connection_window_size(1 << 30)).await;
+    let mut streams = Vec::new();
+    for _ in 0..100 {
+        let calls = vec![v1::Call { tag: 0, request: Some(call::Request::Get(get())) }; 12];
+        let message = futures::stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
+        streams.push(deaf.stream(message).await.unwrap());
+    }
+
+    // A shard answers reads in order, so all of those have been answered before this one.
+    let value = cluster.client().await.get("lobby", "large").await.unwrap().unwrap().value;
+    assert_eq!(value.len(), VALUE_BYTES);
     assert_unharmed(&cluster, node).await;
 }
 

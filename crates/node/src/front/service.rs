@@ -147,7 +147,8 @@ impl Store for StoreService {
         request: Request<Streaming<v1::StreamRequest>>,
     ) -> Outcome<Self::StreamStream> {
         let (context, _) = self.0.context(&request).map_err(status_from_error)?;
-        Ok(Response::new(self.0.stream(context, request.into_inner())))
+        let allowance = request.extensions().get().cloned().expect("each connection has one");
+        Ok(Response::new(self.0.stream(context, allowance, request.into_inner())))
     }
 
     async fn routes(&self, request: Request<v1::RoutesRequest>) -> Outcome<v1::RoutesReply> {

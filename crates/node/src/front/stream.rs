@@ -18,6 +18,7 @@ use super::{Context, DEFAULT_TIMEOUT, Front, authorise, call_for};
 use crate::admission::{Gate, Share};
 use crate::clock;
 use crate::host::{Call, Mailbox, Submission};
+use crate::transit::Allowance;
 
 /// Calls can be two bytes long, and their refusals must fit in a message too.
 const CALLS_PER_MESSAGE: usize = 100_000;
@@ -36,9 +37,10 @@ impl Front {
     pub(super) fn stream(
         self: &Arc<Self>,
         Context { share, pass, .. }: Context,
+        allowance: Arc<Allowance>,
         requests: Streaming<v1::StreamRequest>,
     ) -> BoxStream<'static, Result<v1::StreamReply, Status>> {
-        let mailbox = Arc::new(Mailbox::charged_to(share.clone()));
+        let mailbox = Arc::new(Mailbox::charged_to(share.clone()).within(&allowance));
         let front = self.clone();
         let exchange = Exchange {
             front,

@@ -9,6 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::admission::{Load, Share};
+use crate::transit::{Allowance, Claim, FREE_BYTES};
 
 /// About what a request, reply, item or record takes beyond its own bytes.
 pub const OVERHEAD_BYTES: usize = 128;
@@ -63,11 +64,19 @@ pub struct Mailbox {
 struct Waiting {
     replies: VecDeque<(u64, Reply)>,
     bytes: usize,
+    /// For `bytes`, if the caller collects only as fast as its client reads.
+    claim: Option<Claim>,
 }
 
 impl Mailbox {
     pub fn charged_to(share: Arc<Share>) -> Mailbox {
         Mailbox { share: Some(share), ..Mailbox::default() }
+    }
+
+    /// Makes it full as soon as its connection has no more room in transit.
+    pub fn within(mut self, allowance: &Arc<Allowance>) -> Mailbox {
+        self.waiting.get_mut().claim = Some(allowance.count(0));
+        self
     }
 
     /// `finished` is what the requests were charged.
@@ -76,15 +85,18 @@ impl Mailbox {
             share.release(finished);
         }
         let mut waiting = self.waiting.lock();
+        let room = waiting.claim.as_ref().map_or(usize::MAX, Claim::room);
+        let most_bytes = waiting.bytes.saturating_add(room).max(FREE_BYTES);
         for (tag, mut reply) in replies {
-            if waiting.bytes > MAILBOX_BYTES
-                && matches!(reply, Reply::Answer(_) | Reply::Appended(_))
-            {
-                reply = Reply::Failed(Error::Overloaded);
+            let mut bytes = size_of_reply(&reply);
+            let is_full = waiting.bytes > MAILBOX_BYTES || waiting.bytes + bytes > most_bytes;
+            if is_full && matches!(reply, Reply::Answer(_) | Reply::Appended(_)) {
+                (reply, bytes) = (Reply::Failed(Error::Overloaded), OVERHEAD_BYTES);
             }
-            waiting.bytes += size_of_reply(&reply);
+            waiting.bytes += bytes;
             waiting.replies.push_back((tag, reply));
         }
+        waiting.update_claim();
         drop(waiting);
         self.arrived.notify_one();
     }
@@ -104,14 +116,21 @@ impl Mailbox {
 impl Waiting {
     fn take(&mut self) -> Vec<(u64, Reply)> {
         if self.bytes <= COLLECTION_BYTES {
-            return std::mem::take(self).replies.into();
+            self.bytes = 0;
+            self.update_claim();
+            return std::mem::take(&mut self.replies).into();
         }
         let (mut replies, stop_at) = (Vec::new(), self.bytes - COLLECTION_BYTES);
         while let Some(reply) = self.replies.pop_front_if(|_| self.bytes > stop_at) {
             self.bytes -= size_of_reply(&reply.1);
             replies.push(reply);
         }
+        self.update_claim();
         replies
+    }
+
+    fn update_claim(&mut self) {
+        self.claim.iter_mut().for_each(|claim| claim.resize(self.bytes));
     }
 }
 
