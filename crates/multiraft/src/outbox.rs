@@ -20,6 +20,8 @@ pub struct Outbox {
     pub addressed: Vec<NodeId>,
     pub replies: Vec<(Ticket, Reply)>,
     pub lookups: Vec<(Ticket, Lookup)>,
+    /// The stored data that this turn's reads have copied.
+    pub read_bytes: usize,
     pub jobs: Vec<Job>,
     /// What followers now need from catch-up, or `None` when they no longer do.
     pub needs: Vec<(ShardId, ReplicaId, Option<Need>)>,

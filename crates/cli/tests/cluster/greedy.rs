@@ -1,5 +1,6 @@
 //! A client that asks for much with little, or never finishes, cannot take a node's memory or files.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -7,8 +8,8 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::limits::VALUE_BYTES;
-use flotilla_types::Error;
-use futures::future::join_all;
+use flotilla_types::{Error, ShardId};
+use futures::future::{join_all, try_join_all};
 use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -95,6 +96,38 @@ async fn one_small_message_cannot_ask_for_gigabytes_at_once() {
         assert_eq!(count_replies(&cluster, node, calls).await, GREED);
     }
     assert_unharmed(&cluster, node).await;
+}
+
+/// One node, and a partition in each of its `shards`.
+async fn crowded_victim(shards: u32) -> (Cluster, Vec<String>) {
+    let mut cluster = Cluster::stopped(1, MEMORY);
+    cluster.found(1, shards).await;
+    let (mut names, mut by_shard) = ((0..).map(|number| format!("{number}")), BTreeMap::new());
+    while by_shard.len() < shards as usize {
+        let name = names.next().unwrap();
+        by_shard.insert(ShardId::of(name.as_bytes(), shards), name);
+    }
+    (cluster, by_shard.into_values().collect())
+}
+
+#[tokio::test]
+async fn one_small_message_cannot_ask_many_shards_for_a_megabyte_each() {
+    let (cluster, partitions) = crowded_victim(800).await;
+    let client = cluster.client().await;
+    let put = |partition: &String| client.put(partition.clone(), "large", vec![7; 60_000]);
+    for some in partitions.chunks(50) {
+        try_join_all(some.iter().map(put)).await.unwrap();
+    }
+    let call = |partition: &String| {
+        let request = v1::GetRequest { partition: partition.clone().into(), ..get() };
+        v1::Call { tag: 0, request: Some(call::Request::Get(request)) }
+    };
+    // The first time brings the values into the cache.
+    for _ in 0..2 {
+        let calls = partitions.iter().map(call).cycle().take(16_000).collect();
+        assert_eq!(count_replies(&cluster, 0, calls).await, 16_000);
+    }
+    assert_unharmed(&cluster, 0).await;
 }
 
 #[tokio::test]

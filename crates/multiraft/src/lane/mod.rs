@@ -105,6 +105,7 @@ impl Lane {
     }
 
     pub fn run(&mut self, env: &Env) {
+        self.out.read_bytes = 0;
         for birth in std::mem::take(&mut self.births) {
             self.deliver(birth, env);
         }

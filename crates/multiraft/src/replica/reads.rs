@@ -22,8 +22,9 @@ use crate::{Operation, Reply, Request, Ticket};
 
 /// Beyond this, one shard's further reads are refused as overloaded.
 const MAX_PENDING: usize = 8192;
-/// One visit copies no more. A read is asked for in a few bytes, and may be answered in a megabyte.
-const BYTES_PER_VISIT: usize = 1 << 20;
+/// A read is asked for in a few bytes, and may be answered in a megabyte. Once a lane has copied
+/// this much in a turn, each of its replicas answers only one.
+const BYTES_PER_TURN: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Reads {
@@ -159,7 +160,6 @@ impl Replica {
         let begun = begins.then(|| reads.begin_round(self.consensus.commit()));
 
         let applied = self.consensus.entries().applied();
-        let mut bytes = 0;
         while !reads.cut_short
             && let Some(read) = reads.pending.front()
             && read.index <= applied
@@ -174,8 +174,8 @@ impl Replica {
                 continue;
             }
             let read = self.state.read(query, env.view);
-            bytes += read.copied_bytes();
-            reads.cut_short = bytes >= BYTES_PER_VISIT;
+            out.read_bytes += read.copied_bytes();
+            reads.cut_short = out.read_bytes >= BYTES_PER_TURN;
             match read {
                 Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
                 Read::Deferred(lookup) => out.lookups.push((ticket, lookup)),
