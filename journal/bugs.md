@@ -53,3 +53,4 @@
 | On a fast machine, hot shards were shed until some nodes led over 10% more or fewer than their share, and stayed so | `membership::a_cluster_grows_to_twelve_and_shrinks_to_six_through_crashes`, on a quiet machine | `failover::shedding_load_keeps_every_node_within_a_tenth_of_its_share_of_leaders` |
 | Answers left unread on batched streams were bounded only stream by stream: 1.1 GiB from 100 streams of one connection | Review | `greedy::answers_left_unread_on_many_streams_do_not_pile_up` |
 | What reads copied in one turn was bounded only shard by shard: 1.0 GiB for one small message to 800 shards | Review | `greedy::one_small_message_cannot_ask_many_shards_for_a_megabyte_each` |
+| A shard set aside room for its last burst however long ago that was, and no gauge counted it. After 6,000 shards had been loaded in turn, a one-byte write to each took a node from 280 to 548 MiB | Review | `buffer::tests::only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took` |

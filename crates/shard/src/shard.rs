@@ -43,7 +43,8 @@ pub(crate) struct Memory {
 }
 
 /// How much the last buffer took. The next starts that large, since with many shards it would
-/// otherwise be moved in memory for every other write.
+/// otherwise be moved in memory for every other write. No gauge counts that room, so only shards
+/// that are still busy get it, and together they take little more than the last checkpoint did.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Appetite {
     entries: u16,
@@ -113,6 +114,7 @@ impl Shard {
         let Some((_, counter)) = memory.frozen.take() else { return };
         self.stored_counter = counter;
         memory.foreseen = None;
+        self.appetite = Appetite::default();
         let dropped_before = memory.ids.checkpointed(self.header.time, memory.changed);
         self.stored_ids_before = self.stored_ids_before.max(dropped_before);
         if !memory.changed && memory.ids.is_empty() {

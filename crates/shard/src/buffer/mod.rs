@@ -162,3 +162,25 @@ fn short_hash(group: &[u8]) -> u32 {
 pub(crate) fn widen(hash: u32) -> u64 {
     u64::from(hash) << 32 | u64::from(hash)
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Shard, Slot, keys};
+
+    #[test]
+    fn only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took() {
+        let room_after_a_burst = |has_gone_quiet| {
+            let mut shard = Shard::new(Slot(1));
+            for number in 0..1000u32 {
+                shard.change().active.delete(&keys::item(Slot(1), b"room", &number.to_be_bytes()));
+            }
+            shard.freeze();
+            if has_gone_quiet {
+                shard.checkpointed();
+            }
+            shard.change().active.index.capacity()
+        };
+        assert!(room_after_a_burst(false) >= 1000);
+        assert_eq!(room_after_a_burst(true), 0);
+    }
+}
