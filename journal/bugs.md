@@ -54,3 +54,4 @@
 | Answers left unread on batched streams were bounded only stream by stream: 1.1 GiB from 100 streams of one connection | Review | `greedy::answers_left_unread_on_many_streams_do_not_pile_up` |
 | What reads copied in one turn was bounded only shard by shard: 1.0 GiB for one small message to 800 shards | Review | `greedy::one_small_message_cannot_ask_many_shards_for_a_megabyte_each` |
 | A shard set aside room for its last burst however long ago that was, and no gauge counted it. After 6,000 shards had been loaded in turn, a one-byte write to each took a node from 280 to 548 MiB | Review | `buffer::tests::only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took` |
+| A leader whose followers were up but could not sync kept logging writes after earlier ones had timed out: up to 2 MiB in every shard, outside the memory bound | Review | `regressions::writes_that_time_out_do_not_pile_up_in_a_shard_that_cannot_commit` |

@@ -28,6 +28,8 @@ pub struct Leadership {
     pub term: u64,
     pub since: Moment,
     pub proposals: VecDeque<Proposal>,
+    /// The last proposal that outlasted its deadline.
+    pub overdue_index: u64,
     pub reads: Reads,
     pub watches: Watches,
     pub lags: Vec<Lag>,
@@ -52,6 +54,7 @@ impl Leadership {
             term,
             since: now,
             proposals: VecDeque::new(),
+            overdue_index: 0,
             reads: Reads::default(),
             watches: Watches::default(),
             lags: Vec::new(),

@@ -126,6 +126,10 @@ impl Replica {
         if self.waiting.queue.is_empty() {
             return;
         }
+        // Admission has let go of an overdue write, so nothing else would bound them over all shards.
+        if self.leading().overdue_index > self.consensus.commit() {
+            return;
+        }
         let (time, has_room) = (self.group_time(env), self.has_disk_room(env));
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
@@ -222,6 +226,7 @@ impl Replica {
             let is_late = proposal.deadline <= env.now;
             if is_late {
                 out.fail(proposal.ticket, Error::Interrupted);
+                lead.overdue_index = lead.overdue_index.max(proposal.index);
             }
             !is_late
         });

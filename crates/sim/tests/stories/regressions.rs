@@ -291,3 +291,22 @@ fn a_burst_of_writes_that_each_need_the_disk_does_not_stall_their_shard() {
         assert!(sim.expect_progress());
     });
 }
+
+#[test]
+fn writes_that_time_out_do_not_pile_up_in_a_shard_that_cannot_commit() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        let hangs = [b, c].map(|node| sim.inject(Fault::HungDisk(node)));
+        let [early, late] = [(); 2].map(|()| {
+            for _ in 0..40 {
+                let write = sim.new_append(ROOM, "stuck");
+                sim.send_to(leader, write);
+                sim.run_for(ms(500));
+            }
+            sim.host(leader).unwrap().shard_report(ROOM).unwrap().last_index
+        });
+        assert_eq!(late, early);
+        hangs.iter().for_each(|hang| sim.heal(hang));
+        assert!(sim.expect_progress());
+    });
+}
