@@ -38,12 +38,16 @@ const TRIM: u8 = 5;
 const SET_MAX_AGE: u8 = 6;
 
 const BODY_AT: usize = 17;
+/// About what a shard adds to an operation, besides its partition.
+const OPERATION_BYTES: usize = 32;
 
 /// An encoded write or chore that the leader has yet to stamp.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Command {
     bytes: Vec<u8>,
     only_frees_space: bool,
+    /// What its operations take when each has a whole key.
+    growth_bytes: u32,
 }
 
 impl Command {
@@ -54,7 +58,9 @@ impl Command {
         let mut bytes = start(WRITE, length.0);
         bytes.extend_from_slice(&write.id.0);
         encode_batch(write, &mut bytes);
-        Command { bytes, only_frees_space: write.only_frees_space() }
+        let further = (write.guards.len() + write.mutations.len()).saturating_sub(1);
+        let growth_bytes = (further * (write.partition.len() + OPERATION_BYTES)) as u32;
+        Command { bytes, only_frees_space: write.only_frees_space(), growth_bytes }
     }
 
     /// Skips `count` versions and positions, so that a shard which may have lost its latest writes
@@ -62,7 +68,7 @@ impl Command {
     pub fn jump_counter(count: u64) -> Command {
         let mut bytes = start(JUMP, BODY_AT + 1);
         bytes.varint(count);
-        Command { bytes, only_frees_space: true }
+        Command { bytes, only_frees_space: true, growth_bytes: 0 }
     }
 
     /// `backup` names the backup, and is not 0. The outcome is a [`crate::RestoreProgress`].
@@ -81,7 +87,7 @@ impl Command {
                 bytes.varint(chunks.into());
             }
         }
-        Command { bytes, only_frees_space: false }
+        Command { bytes, only_frees_space: false, growth_bytes: 0 }
     }
 
     pub(crate) fn sweep(sweep: &Sweep) -> Command {
@@ -97,13 +103,19 @@ impl Command {
             bytes.varint(trim.before);
             bytes.varint(trim.newest.0);
         }
-        Command { bytes, only_frees_space: true }
+        Command { bytes, only_frees_space: true, growth_bytes: 0 }
     }
 
     /// In bytes, the same before and after stamping.
     #[expect(clippy::len_without_is_empty, reason = "a command is never empty")]
     pub fn len(&self) -> usize {
         self.bytes.len()
+    }
+
+    /// Roughly the memory that applying it takes. A batch names its partition once, and the shard
+    /// stores it with every key. Never much over the largest batch, which must always be admitted.
+    pub fn footprint(&self) -> usize {
+        (self.len() + self.growth_bytes as usize).min(limits::BATCH_BYTES).max(self.len())
     }
 
     /// Chores have none.

@@ -7,16 +7,16 @@ use bytes::Bytes;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
-use flotilla_types::limits::VALUE_BYTES;
-use flotilla_types::{Error, ShardId};
+use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
+use flotilla_types::{Error, Mutation, ShardId, Write};
 use futures::future::{join_all, try_join_all};
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 
 use crate::front_end::leader_and_other;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, append, eventually};
 
 const MEMORY: &str = "memory = '512 MiB'";
 /// Each attack here once took far more.
@@ -128,6 +128,35 @@ async fn one_small_message_cannot_ask_many_shards_for_a_megabyte_each() {
         assert_eq!(count_replies(&cluster, 0, calls).await, 16_000);
     }
     assert_unharmed(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn small_batches_that_store_a_long_partition_with_every_key_are_charged_for_it() {
+    let mut cluster = Cluster::with_config(&format!("{MEMORY}\nsuspect_after = '6s'")).await;
+    let partition = "p".repeat(NAME_BYTES);
+    let leader = cluster.leader_of(&partition).await;
+    let followers = [1, 2].map(|step| (leader + step) % 3);
+    let stub = stub(endpoint(&cluster, leader)).await;
+
+    // They are all taken before the first is applied, as behind one slow sync.
+    followers.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
+    let send = |_| {
+        let mutations = vec![Mutation::Delete { key: Bytes::new() }; BATCH_OPERATIONS].into();
+        let batch = v1::BatchRequest::from(Write { mutations, ..append(&partition, "") });
+        let mut stub = stub.clone();
+        tokio::spawn(async move { stub.batch(batch).await.is_ok() })
+    };
+    let calls: Vec<_> = (0..200).map(send).collect();
+    let metric = |name| cluster.metric(leader, name);
+    let have_arrived = async || {
+        metric("flotilla_requests_in_flight").await + metric("flotilla_overloaded_total").await
+            >= 200
+    };
+    eventually("every batch has arrived", have_arrived).await;
+    followers.iter().for_each(|&node| cluster.signal(node, Signal::CONT));
+
+    assert!(try_join_all(calls).await.unwrap().contains(&true));
+    assert_unharmed(&cluster, leader).await;
 }
 
 #[tokio::test]

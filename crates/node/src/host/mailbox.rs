@@ -39,7 +39,7 @@ impl Call {
     /// The bytes that admission charges for it.
     pub fn cost(&self) -> usize {
         match &self.operation {
-            Operation::Write(command) => OVERHEAD_BYTES + command.len(),
+            Operation::Write(command) => OVERHEAD_BYTES + command.footprint(),
             Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
                 if !(1..=SCAN_ITEMS).contains(limit) =>
             {
