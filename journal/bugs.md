@@ -56,3 +56,4 @@
 | A shard set aside room for its last burst however long ago that was, and no gauge counted it. After 6,000 shards had been loaded in turn, a one-byte write to each took a node from 280 to 548 MiB | Review | `buffer::tests::only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took` |
 | A leader whose followers were up but could not sync kept logging writes after earlier ones had timed out: up to 2 MiB in every shard, outside the memory bound | Review | `regressions::writes_that_time_out_do_not_pile_up_in_a_shard_that_cannot_commit` |
 | A batch was charged for its bytes, but a shard stores its partition with every key. 200 batches of 16 KiB, behind one slow commit, took 837 MiB | Review | `greedy::small_batches_that_store_a_long_partition_with_every_key_are_charged_for_it` |
+| A watch that was given up while it waited out an election was still made by the winner, and fed for as long as that led | Review | `requests::a_watch_that_is_given_up_during_an_election_does_not_outlive_it` |

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
-use flotilla_types::{Answer, LogRange, NodeId, Query, Record};
+use flotilla_types::{Answer, LogRange, Moment, NodeId, Query, Record};
 
 use crate::check::{Followed, Stream};
 use crate::clients::{Ask, Asker, Attempt};
@@ -13,6 +13,8 @@ use crate::sim::{Event, Sim};
 
 /// The `caller` in the tickets of watches.
 pub(crate) const WATCHER: u64 = 1;
+/// The `tag` of watches that nobody waits for.
+const ABANDONED: u64 = u64::MAX;
 
 /// Its stream has the same index in the history.
 pub(crate) struct Follower {
@@ -33,6 +35,15 @@ impl Sim {
         self.history.streams.push(Stream { partition, log, steps: Vec::new() });
         self.followers.push(Follower { next_position: 0, watch: None });
         self.reconnect_follower(self.followers.len() - 1);
+    }
+
+    /// Asks `node` for a watch, and gives it up before any answer.
+    pub fn abandon_watch(&mut self, node: NodeId, partition: Bytes, log: Bytes) {
+        let (shard, operation) = (self.shard_of(&partition), Operation::Watch { partition, log });
+        let ticket = Ticket { caller: WATCHER, tag: ABANDONED };
+        let request = Request { ticket, shard, deadline: Moment::NEVER, operation };
+        self.give(node, Input::Request(request));
+        self.give(node, Input::Unwatch { shard, ticket });
     }
 
     pub(crate) fn followers_are_live(&self) -> bool {
@@ -77,6 +88,7 @@ impl Sim {
 
     /// Takes the replies to a watch, and to the reads that go with it.
     pub(crate) fn on_watch_reply(&mut self, tag: u64, reply: Reply) {
+        assert!(tag != ABANDONED || !matches!(reply, Reply::Appended(_)), "a watch has leaked");
         let has_tag =
             |follower: &Follower| follower.watch.as_ref().is_some_and(|watch| watch.tag == tag);
         let Some(follower) = self.followers.iter().position(has_tag) else { return };

@@ -177,6 +177,8 @@ impl Replica {
             Event::Unwatch(ticket) => {
                 if let Some(lead) = &mut self.lead {
                     lead.watches.remove(ticket);
+                } else {
+                    self.waiting.forget_watch(ticket);
                 }
             }
             Event::Rescue => self.rescue(env, out),

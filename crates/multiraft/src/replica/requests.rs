@@ -74,6 +74,10 @@ impl Waiting {
         self.take_all().for_each(|request| out.fail(request.ticket, error.clone()));
     }
 
+    pub fn forget_watch(&mut self, ticket: Ticket) {
+        self.queue.retain(|(request, _)| request.ticket != ticket);
+    }
+
     pub fn restart_clock(&mut self, now: Moment) {
         self.queue.iter_mut().for_each(|(_, since)| *since = now);
     }

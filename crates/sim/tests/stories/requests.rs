@@ -85,3 +85,18 @@ fn follow_has_no_gap_or_repeat_across_failovers() {
         assert!(sim.coverage().count(Rare::FollowResumed) > 0);
     });
 }
+
+#[test]
+fn a_watch_that_is_given_up_during_an_election_does_not_outlive_it() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::Kill(leader));
+        assert!(sim.run_until(ms(1) / 10, secs(1), |sim| {
+            sim.replicas(ROOM).all(|(_, it)| it.leader.is_none())
+        }));
+        for node in [b, c] {
+            sim.abandon_watch(node, sim.partition_in(ROOM), "chat".into());
+        }
+        append(sim, ROOM, "for nobody");
+    });
+}
