@@ -69,3 +69,14 @@ writes/s for 70 s, on a busy machine:
 | Each 512 KiB waits for the one before (kept, `b65eaa4`) | 35-76 | 143 |
 
 The last also needs no number that suits every disk. With it, the ten minutes had no election and no handover. That is one run.
+
+## A disk that stalls again and again
+
+Half a second is too short a memory for one bad disk. In the `slow-disk` drill leadership left the node, came home, and left
+again, and each time its shards waited out a stall. A longer `disk_slow` would have been the smallest change, but nobody gives way
+to a slow disk, so a hung leader could have found no successor for as long. So there is a separate flag, `disk_erratic`, which
+only stops leadership from moving to the node by choice and puts it last in an election.
+
+One stall, however long, does not set it. A second within a minute sets it for twice as long as the spell has lasted, and at most
+30 s after the latest. A follower syncs too, so a disk that stays bad keeps renewing it without leading anything. A disk that
+stalls less often than every 30 s still gets its shards back in between.

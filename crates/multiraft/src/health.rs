@@ -18,6 +18,8 @@ pub struct Health {
     /// Set halfway to `disk_stalled`, and for as long afterwards. Disks that stall together never
     /// do so at the same instant, and their nodes must not give way to each other.
     pub disk_slow: bool,
+    /// It has stalled again and again of late. The node leads if it must, and otherwise waits.
+    pub disk_erratic: bool,
 }
 
 impl Health {
@@ -40,12 +42,21 @@ impl Health {
             self.congested,
             self.catching_up,
             self.disk_slow,
+            self.disk_erratic,
         ])
     }
 
     pub fn unpack(bits: u64) -> Health {
-        let [retiring, disk_stalled, disk_low, disk_critical, congested, catching_up, disk_slow] =
-            unpack(bits);
+        let [
+            retiring,
+            disk_stalled,
+            disk_low,
+            disk_critical,
+            congested,
+            catching_up,
+            disk_slow,
+            disk_erratic,
+        ] = unpack(bits);
         Health {
             retiring,
             disk_stalled,
@@ -54,6 +65,7 @@ impl Health {
             congested,
             catching_up,
             disk_slow,
+            disk_erratic,
         }
     }
 }

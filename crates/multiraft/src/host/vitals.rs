@@ -12,6 +12,10 @@ use crate::health::Health;
 use crate::quota::Quota;
 use crate::report::Counters;
 
+/// A stall this soon after another belongs to the same spell.
+const SPELL_GAP: Duration = Duration::from_secs(60);
+const LONGEST_PROBATION: Duration = Duration::from_secs(30);
+
 pub struct Vitals {
     pub now: Now,
     pub awake: AwakeClock,
@@ -21,6 +25,7 @@ pub struct Vitals {
     pub fetches: Fetches,
     /// On the awake clock.
     pub disk_slow_until: Moment,
+    pub stalls: Stalls,
     pub free_bytes: u64,
     pub told_to_retire: bool,
 }
@@ -35,6 +40,7 @@ impl Vitals {
             quota: Quota::default(),
             fetches: Fetches::default(),
             disk_slow_until: Moment(0),
+            stalls: Stalls::default(),
             free_bytes: u64::MAX,
             told_to_retire: false,
         }
@@ -71,6 +77,10 @@ impl Host {
         if disk_wait >= config.disk_stall_after / 2 {
             self.vitals.disk_slow_until = awake + config.disk_stall_after / 2;
         }
+        let disk_stalled = disk_wait >= config.disk_stall_after;
+        if disk_stalled {
+            self.vitals.stalls.note(awake, !was.disk_stalled);
+        }
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
         let is_below = |threshold: u64, was_below: bool| {
@@ -82,8 +92,9 @@ impl Host {
                     state,
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
                 ),
-            disk_stalled: disk_wait >= config.disk_stall_after,
+            disk_stalled,
             disk_slow: awake < self.vitals.disk_slow_until,
+            disk_erratic: self.vitals.stalls.is_on_probation(awake),
             disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
             disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= config.congested_bytes(),
@@ -93,6 +104,32 @@ impl Host {
 
     pub(super) fn is_backlogged(&self) -> bool {
         self.counters.unflushed_bytes as usize >= self.config.backlogged_bytes()
+    }
+}
+
+/// The latest spell of disk stalls, on the awake clock.
+///
+/// One stall, however long, is forgiven at once. After more, the disk must behave for twice as long
+/// as the spell has lasted, or leadership would come home between every two of them.
+#[derive(Default)]
+pub struct Stalls {
+    first_began: Option<Moment>,
+    last_seen: Moment,
+    probation: Duration,
+}
+
+impl Stalls {
+    fn note(&mut self, awake: Moment, is_new: bool) {
+        if is_new {
+            self.first_began.take_if(|_| awake - self.last_seen > SPELL_GAP);
+            let spell = awake - *self.first_began.get_or_insert(awake);
+            self.probation = LONGEST_PROBATION.min(2 * spell);
+        }
+        self.last_seen = awake;
+    }
+
+    fn is_on_probation(&self, awake: Moment) -> bool {
+        awake < self.last_seen + self.probation
     }
 }
 

@@ -279,3 +279,23 @@ fn shedding_load_keeps_every_node_within_a_tenth_of_its_share_of_leaders() {
     assert_eq!(still_at_home.count(), 18);
     sim.finish();
 }
+
+#[test]
+fn leadership_goes_home_after_one_stall_but_not_between_many() {
+    tell(Shape::plain(3, 6), |sim| {
+        let [home, ..] = cast(sim, ROOM);
+        let share = leaders_on(sim, home);
+        sim.start_load();
+        let stall_and_lead_again = |sim: &mut Sim, within| {
+            let hang = sim.inject(Fault::HungDisk(home));
+            sim.run_for(secs(3));
+            assert_eq!(leaders_on(sim, home), 0);
+            sim.heal(&hang);
+            sim.run_until(ms(100), within, |sim| leaders_on(sim, home) == share)
+        };
+        assert!(stall_and_lead_again(sim, secs(4)));
+        sim.run_for(secs(8));
+        (0..3).for_each(|_| assert!(!stall_and_lead_again(sim, secs(12))));
+        assert!(stall_and_lead_again(sim, secs(35)));
+    });
+}
