@@ -12,6 +12,10 @@ use serde::Deserialize;
 
 use crate::link;
 
+const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
+/// What a replica takes under load, beyond its part of the shares.
+const REPLICA_BYTES: u64 = 8 << 10;
+
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
     #[error(transparent)]
@@ -26,7 +30,7 @@ pub enum ConfigError {
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    memory: ByteSize,
+    pub(crate) memory: ByteSize,
     log_cap: ByteSize,
     log_segment: Option<ByteSize>,
     checkpoint_bytes: Option<ByteSize>,
@@ -89,7 +93,7 @@ impl Config {
     fn check(&self) -> Result<(), ConfigError> {
         let require = |holds: bool, rule| holds.then_some(()).ok_or(ConfigError::Invalid(rule));
         let (host, log) = (self.host(), self.log());
-        require(self.memory >= ByteSize::mib(128), "memory must be at least 128 MiB")?;
+        require(self.memory >= LEAST_MEMORY, "memory must be at least 128 MiB")?;
         require(self.log_cap >= ByteSize::mib(1), "log_cap must be at least 1 MiB")?;
         require(
             (64 << 10..=log.cap_bytes / 8).contains(&log.segment_bytes),
@@ -104,6 +108,12 @@ impl Config {
         require(self.suspect_after.as_millis() >= 60, "suspect_after must be at least 60ms")?;
         require(self.disk_stall_after.as_millis() >= 60, "disk_stall_after must be at least 60ms")?;
         require(self.batch_delay <= Some(Duration::from_millis(20)), "batch_delay is over 20ms")
+    }
+
+    /// The shares leave a quarter of the memory over. If `replicas` need more, the shares shrink.
+    pub(crate) fn beside(&self, replicas: usize) -> Config {
+        let left = self.memory.as_u64().saturating_sub(replicas as u64 * REPLICA_BYTES);
+        Config { memory: ByteSize(left / 3 * 4).clamp(LEAST_MEMORY, self.memory), ..self.clone() }
     }
 
     /// One part in `parts` of the memory setting.
@@ -163,7 +173,17 @@ impl Config {
 
     /// Of messages on their way from or to clients. The largest always fits.
     pub(crate) fn transit_bytes(&self) -> usize {
-        self.memory_share(8).max(32 << 20)
+        self.memory_share(16).max(32 << 20)
+    }
+
+    /// Of clients' open connections, calls and followers.
+    pub(crate) fn occupancy_bytes(&self) -> usize {
+        3 * self.memory_share(16)
+    }
+
+    /// Of the newest records of followed logs.
+    pub(crate) fn tail_bytes(&self) -> usize {
+        self.memory_share(64)
     }
 
     /// Of the clients' requests in flight. The largest batch always fits.
@@ -188,13 +208,31 @@ mod tests {
     #[test]
     fn sizes_follow_from_memory_and_the_log_cap() {
         let config = Config::parse("memory = '1 GiB'").unwrap();
-        assert_eq!(config.host().checkpoint_bytes, 32 << 20);
+        assert_eq!(config.host().checkpoint_bytes, 64 << 20);
         assert_eq!(config.engine_cache_bytes(), 256 << 20);
 
         let config = Config::parse("log_cap = '8 MiB'\ncatch_up_budget = false").unwrap();
         assert_eq!(config.host().checkpoint_bytes, 1 << 20);
         assert_eq!(config.log().segment_bytes, 512 << 10);
         assert_eq!(config.host().catch_up_bytes_per_s, None);
+    }
+
+    #[test]
+    fn the_shares_fit_in_memory_and_make_way_for_many_replicas() {
+        let config = Config::default();
+        let host = config.host();
+        let shares = [
+            config.engine_cache_bytes(),
+            3 * host.checkpoint_bytes,
+            config.occupancy_bytes(),
+            config.transit_bytes(),
+            config.request_bytes(),
+            host.entry_cache_bytes,
+            config.tail_bytes(),
+        ];
+        assert!(shares.iter().sum::<usize>() <= 3 * config.memory_share(4));
+        assert_eq!(config.beside(40_000), config);
+        assert!(config.beside(200_000).engine_cache_bytes() < config.engine_cache_bytes() / 3);
     }
 
     #[test]

@@ -6,13 +6,18 @@ use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::serve::Listener;
 use flotilla_control::Control;
 use flotilla_security::Security;
+use hyper::server::conn::http1;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 
 use crate::front::Front;
 use crate::listener::Door;
 use crate::local::Local;
+use crate::occupancy::Guests;
 use crate::security;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -29,11 +34,29 @@ pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) ->
         .route("/readyz", get(move || readiness(front)))
 }
 
-pub async fn serve(socket: Door, router: Router, security: Option<Arc<Security>>) {
-    match security {
-        Some(security) => security::serve_http(socket, router, security).await,
-        None => _ = axum::serve(socket, router).await,
+/// Every connection here is a guest, since none needs to last.
+pub async fn serve(mut door: Door, router: Router, security: Option<Arc<Security>>) {
+    let guests = Arc::new(Guests::default());
+    loop {
+        let (socket, _) = door.accept().await;
+        let (guests, router, security) = (guests.clone(), router.clone(), security.clone());
+        let visit = async move {
+            match security {
+                Some(security) => _ = security::serve_http(socket, router, security).await,
+                None => {
+                    let service = TowerToHyperService::new(router);
+                    _ = server().serve_connection(TokioIo::new(socket), service).await;
+                }
+            }
+        };
+        tokio::spawn(async move { guests.host(visit).await });
     }
+}
+
+pub fn server() -> http1::Builder {
+    let mut server = http1::Builder::new();
+    server.timer(TokioTimer::new()).max_buf_size(32 << 10);
+    server
 }
 
 async fn metrics(registry: Arc<Registry>) -> impl IntoResponse {

@@ -12,6 +12,7 @@
 //! thread reports its sync. Start reading at `node`, and then `host`.
 
 mod admission;
+mod allocator;
 mod chronicle;
 mod clock;
 mod config;
@@ -26,6 +27,7 @@ mod listener;
 mod local;
 mod metrics;
 mod node;
+mod occupancy;
 mod process;
 mod rebirth;
 mod security;

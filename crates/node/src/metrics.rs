@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 
 use crate::admission::Admission;
 use crate::host::HostHandle;
+use crate::occupancy::Occupancy;
 use crate::process;
 
 /// What the node's own threads count. The host keeps its own counters.
@@ -55,6 +56,7 @@ pub struct Exporter {
     pub metrics: Arc<Metrics>,
     pub host: Arc<HostHandle>,
     pub admission: Arc<Admission>,
+    pub occupancy: Arc<Occupancy>,
     pub engine: Arc<OnceLock<Arc<RocksEngine>>>,
 }
 
@@ -97,6 +99,7 @@ impl Exporter {
         out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's rows and blocks", engine.cache_bytes)?;
         out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
         out.gauge("flotilla_request_bytes_in_flight", "Bytes charged for those requests", load.bytes as u64)?;
+        out.gauge("flotilla_connection_bytes", "Bytes charged for open connections, calls and followers", self.occupancy.bytes() as u64)?;
         out.gauge("process_resident_memory_bytes", "Resident memory", process::resident_bytes().unwrap_or(0))?;
         out.add("process_cpu_seconds", "User and system time", &ConstCounter::new(process::cpu_seconds()))
     }

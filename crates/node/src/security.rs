@@ -12,15 +12,13 @@ use std::time::Duration;
 use axum::Router;
 use axum::http::{Request, Response, StatusCode, header};
 use axum::response::IntoResponse;
-use axum::serve::Listener;
 use bytes::Bytes;
 use flotilla_proto::status_from_error;
 use flotilla_security::{Need, Pass, Peer, Port, Security, SetupError};
 use flotilla_types::Error;
 use hyper::body::{Frame, Incoming};
-use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpStream;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -30,7 +28,7 @@ use tonic::body::Body;
 use tonic::service::Routes;
 
 use crate::failure::Failure;
-use crate::listener::{Door, OPENING};
+use crate::listener::OPENING;
 use crate::transit::Arriving;
 
 /// Polling works wherever the files come from, even when a whole directory is swapped.
@@ -131,14 +129,7 @@ impl hyper::body::Body for Revocable {
 }
 
 /// Serves HTTPS, and on the same port the health checks in plain HTTP.
-pub async fn serve_http(mut door: Door, router: Router, security: Arc<Security>) {
-    loop {
-        let (stream, _) = door.accept().await;
-        tokio::spawn(serve_http_connection(stream, router.clone(), security.clone()));
-    }
-}
-
-async fn serve_http_connection(
+pub async fn serve_http(
     socket: TcpStream,
     router: Router,
     security: Arc<Security>,
@@ -151,9 +142,7 @@ async fn serve_http_connection(
             Err(error) => Ok(refusal(&caller.peer, error)),
         }
     });
-    let connection = http1::Builder::new()
-        .timer(TokioTimer::new())
-        .serve_connection(TokioIo::new(stream), service);
+    let connection = crate::http::server().serve_connection(TokioIo::new(stream), service);
     connection.await.map_err(io::Error::other)
 }
 

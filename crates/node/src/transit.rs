@@ -16,10 +16,12 @@ use hyper::body::{Body, Frame, Incoming};
 use hyper::{HeaderMap, Response};
 use tonic::Status;
 
-/// Every call has a buffer this large anyway, so smaller messages are not counted.
+/// A call may have one message smaller than this in transit without its being counted.
 pub const FREE_BYTES: usize = 8 << 10;
+/// What HTTP/2 takes to queue a message, however short.
+const QUEUED_BYTES: usize = 512;
 /// A gRPC message follows a flag and its length.
-const PREFIX_BYTES: usize = 5;
+pub const PREFIX_BYTES: usize = 5;
 
 /// What a node has in transit.
 pub struct Transit {
@@ -55,12 +57,14 @@ impl Allowance {
         }
     }
 
-    pub fn send(
+    /// `held` is kept until the answer has ended.
+    pub fn send<H>(
         self: Arc<Self>,
         answer: Response<tonic::body::Body>,
         cargo: Cargo,
-    ) -> Response<tonic::body::Body> {
-        answer.map(|body| tonic::body::Body::new(Leaving { body, cargo, allowance: self }))
+        held: H,
+    ) -> Response<Leaving<H>> {
+        answer.map(|body| Leaving { body, cargo, allowance: self, free: None, _held: held })
     }
 
     /// Counts `bytes`, whether or not they fit.
@@ -81,21 +85,20 @@ impl Allowance {
     }
 }
 
-/// What a method that answers with stored data may send.
+/// What a method may send.
 #[derive(Clone, Copy)]
 pub enum Cargo {
     /// Only answers, any of which may be replaced by a refusal.
     Answers,
-    /// The outcomes of writes too, so it must go. Its mailbox turns further answers away instead.
+    /// The outcomes of writes too, so it must go. A stream's mailbox turns further answers away instead.
     Replies,
 }
 
 impl Cargo {
-    pub fn of(path: &str) -> Option<Cargo> {
-        match path.strip_prefix("/flotilla.v1.Store/")? {
-            "Get" | "Scan" | "Read" | "Follow" => Some(Cargo::Answers),
-            "Stream" => Some(Cargo::Replies),
-            _ => None,
+    pub fn of(path: &str) -> Cargo {
+        match path.strip_prefix("/flotilla.v1.Store/") {
+            Some("Get" | "Scan" | "Read" | "Follow") => Cargo::Answers,
+            _ => Cargo::Replies,
         }
     }
 }
@@ -185,10 +188,13 @@ impl Body for Arriving {
 }
 
 /// An answer's body, whose messages are claimed until the socket has taken them.
-struct Leaving {
+pub struct Leaving<H> {
     body: tonic::body::Body,
     cargo: Cargo,
     allowance: Arc<Allowance>,
+    /// The last message that was not counted. It has left once nobody else holds it.
+    free: Option<Bytes>,
+    _held: H,
 }
 
 struct Claimed {
@@ -202,20 +208,20 @@ impl AsRef<[u8]> for Claimed {
     }
 }
 
-impl Leaving {
+impl<H> Leaving<H> {
     /// A frame of data holds whole messages, so the call can end in its place.
-    fn weigh(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
-        let Some(data) = frame.data_ref().filter(|data| data.len() >= FREE_BYTES) else {
+    fn weigh(&mut self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
+        let Some(data) = frame.data_ref().cloned() else { return Ok(frame) };
+        if data.len() < FREE_BYTES && self.free.as_ref().is_none_or(Bytes::is_unique) {
+            self.free = Some(data);
             return Ok(frame);
-        };
+        }
         let claim = match self.cargo {
-            Cargo::Answers => self.allowance.claim(data.len()),
-            Cargo::Replies => Ok(self.allowance.count(data.len())),
+            Cargo::Answers => self.allowance.claim(QUEUED_BYTES + data.len()),
+            Cargo::Replies => Ok(self.allowance.count(QUEUED_BYTES + data.len())),
         };
         match claim {
-            Ok(_claim) => {
-                Ok(Frame::data(Bytes::from_owner(Claimed { data: data.clone(), _claim })))
-            }
+            Ok(_claim) => Ok(Frame::data(Bytes::from_owner(Claimed { data, _claim }))),
             Err(refusal) => {
                 let mut trailers = HeaderMap::new();
                 refusal.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
@@ -224,7 +230,7 @@ impl Leaving {
     }
 }
 
-impl Body for Leaving {
+impl<H: Unpin> Body for Leaving<H> {
     type Data = Bytes;
     type Error = Status;
 

@@ -5,7 +5,7 @@
 
 use std::any::TypeId;
 
-use bytes::Buf;
+use bytes::{Buf, Bytes};
 use prost::Message;
 use tonic::Status;
 use tonic::codec::{DecodeBuf, Decoder};
@@ -47,13 +47,24 @@ impl<U: Message + Default + 'static> Decoder for CountingDecoder<U> {
     type Error = Status;
 
     fn decode(&mut self, bytes: &mut DecodeBuf<'_>) -> Result<Option<U>, Status> {
-        // A shorter message cannot hold too many.
-        if bytes.remaining() > 2 * MOST_PARTS && parts::<U>(bytes.chunk()) > MOST_PARTS {
-            let complaint = "a message holds too many calls, guards or mutations";
-            return Err(crate::status_from_error(flotilla_types::Error::Invalid(complaint.into())));
-        }
+        check_parts::<U>(bytes.chunk())?;
         self.0.decode(bytes)
     }
+}
+
+/// Decodes one whole message, under the same limit.
+pub fn decode<U: Message + Default + 'static>(message: Bytes) -> Result<U, Status> {
+    check_parts::<U>(&message)?;
+    U::decode(message).map_err(|error| Status::internal(error.to_string()))
+}
+
+fn check_parts<U: 'static>(message: &[u8]) -> Result<(), Status> {
+    // A shorter message cannot hold too many.
+    if message.len() > 2 * MOST_PARTS && parts::<U>(message) > MOST_PARTS {
+        let complaint = "a message holds too many calls, guards or mutations";
+        return Err(crate::status_from_error(flotilla_types::Error::Invalid(complaint.into())));
+    }
+    Ok(())
 }
 
 /// Of a malformed message, those before the fault, since decoding would get as far.

@@ -15,6 +15,7 @@ mod generated {
     include!(concat!(env!("OUT_DIR"), "/packages.rs"));
 }
 
+pub use codec::decode;
 pub use error::{error_from_status, status_from_error};
 pub use generated::flotilla::*;
 pub use reply::Response;

@@ -14,6 +14,8 @@ use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
+use tonic_health::pb::HealthCheckRequest;
+use tonic_health::pb::health_client::HealthClient;
 
 use crate::front_end::leader_and_other;
 use crate::harness::{Cluster, append, eventually};
@@ -59,6 +61,10 @@ async fn count_replies(cluster: &Cluster, node: usize, calls: Vec<v1::Call>) -> 
         replies += message.replies.len();
     }
     replies
+}
+
+fn follow_from(from: u64) -> v1::FollowRequest {
+    v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from }
 }
 
 /// The lists of a `StreamRequest` and a `BatchRequest`, whose members take two bytes each.
@@ -183,7 +189,7 @@ async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
     cluster.client().await.append("lobby", "messages", vec![7; VALUE_BYTES]).await.unwrap();
     let deaf = endpoint(&cluster, node).initial_stream_window_size(1024);
     let deaf = stub(deaf.initial_connection_window_size(1 << 30)).await;
-    let follow = v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from: 0 };
+    let follow = follow_from(0);
     let followers = (0..GREED).map(|_| async { deaf.clone().follow(follow.clone()).await });
     let mut followers = join_all(followers).await;
 
@@ -195,6 +201,73 @@ async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
     assert_unharmed(&cluster, node).await;
     let value = cluster.client().await.get("lobby", "large").await.unwrap().unwrap().value;
     assert_eq!(value.len(), VALUE_BYTES);
+}
+
+#[tokio::test]
+async fn a_follower_keeps_nothing_of_a_large_record_that_it_has_carried() {
+    let (cluster, leader) = victim().await;
+    cluster.client().await.append("lobby", "messages", vec![7; VALUE_BYTES]).await.unwrap();
+    let mut stub = stub(endpoint(&cluster, leader)).await;
+    let mut followers = Vec::new();
+    for _ in 0..600 {
+        let mut follower = stub.follow(follow_from(0)).await.unwrap().into_inner();
+        assert_eq!(follower.message().await.unwrap().unwrap().records.len(), 1);
+        followers.push(follower);
+    }
+    assert_unharmed(&cluster, leader).await;
+}
+
+#[tokio::test]
+async fn followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on() {
+    let (cluster, node) = victim().await;
+    let mut followers = Vec::new();
+    let refusal = 'full: loop {
+        assert!(followers.len() < 50_000, "no follower is ever refused");
+        let stub = stub(endpoint(&cluster, node)).await;
+        let more = (0..500).map(|_| async { stub.clone().follow(follow_from(1)).await });
+        for follower in join_all(more).await {
+            match follower {
+                Ok(follower) => followers.push(follower),
+                Err(status) => break 'full status,
+            }
+        }
+    };
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded));
+    assert!(followers.len() > 5000);
+    assert_unharmed(&cluster, node).await;
+
+    drop(followers);
+    let follow = async || stub(endpoint(&cluster, node)).await.follow(follow_from(1)).await.is_ok();
+    eventually("there is room again", follow).await;
+}
+
+#[tokio::test]
+async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks() {
+    let mut cluster = Cluster::with_config("memory = '128 MiB'").await;
+    let mut stubs = Vec::new();
+    let refusal = loop {
+        assert!(stubs.len() < 900, "no connection is ever refused");
+        let mut stub = stub(endpoint(&cluster, 0)).await;
+        match stub.routes(v1::RoutesRequest::default()).await {
+            Ok(_) => stubs.push(stub),
+            Err(status) => break status,
+        }
+    };
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded));
+    let mut lingering = Vec::new();
+    for addr in [cluster.addr(0), cluster.http(0)].iter().cycle().take(300) {
+        lingering.push(TcpStream::connect(addr).await.unwrap());
+    }
+
+    let mut health = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    health.check(HealthCheckRequest::default()).await.unwrap();
+    assert!(cluster.http_get(0, "/healthz").await.contains("200 OK"));
+    cluster.kill([1, 2]);
+    let has_peers =
+        async |cluster: &Cluster, up| cluster.metric(0, "flotilla_peers_up").await == up;
+    eventually("the links are gone", async || has_peers(&cluster, 0).await).await;
+    [1, 2].into_iter().for_each(|node| cluster.restart(node));
+    eventually("the links are back", async || has_peers(&cluster, 2).await).await;
 }
 
 /// An HTTP/2 frame.
@@ -244,7 +317,7 @@ async fn messages_that_a_client_never_finishes_do_not_pile_up() {
 async fn relayed_followers_that_stop_reading_hold_up_no_other_call() {
     let (cluster, leader) = victim().await;
     let relay = endpoint(&cluster, (leader + 1) % 3);
-    let follow = v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from: 0 };
+    let follow = follow_from(0);
     let mut asleep = Vec::new();
     for _ in 0..6 {
         let mut stub = stub(relay.clone().initial_stream_window_size(16)).await;

@@ -14,6 +14,7 @@ use flotilla_multiraft::Operation;
 use flotilla_proto::{Request, Response, error_from_status, status_from_error, v1};
 use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use prost::Message;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
@@ -23,6 +24,7 @@ use super::tail::Tail;
 use super::{Context, DEFAULT_TIMEOUT, Front, authorise};
 use crate::clock;
 use crate::host::Call;
+use crate::occupancy::Occupant;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -30,6 +32,8 @@ const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 /// Small enough to count as a short read, and to keep little for a client that stops reading.
 const PAGE_RECORDS: u32 = 100;
+/// A relay's buffer stays as large as the largest reply. Past this size, a lull renews it.
+const RELAY_BUFFER_BYTES: usize = 8 << 10;
 /// Ends a stream, and has the client look for the leader.
 const GO_ELSEWHERE: Error = Error::NotLeader { leader: None };
 
@@ -88,7 +92,7 @@ impl Front {
     ) -> Result<Replies, Error> {
         let shard = ShardId::of(&wanted.partition, membership.map.shard_count());
         let here = || self.follow_here(context, shard, wanted.clone());
-        let there = |hop| follow_there(hop, wanted.clone());
+        let there = |hop| self.follow_there(hop, wanted.clone());
         self.at_leader(&self.relay, context, membership, shard, here, there).await
     }
 
@@ -99,8 +103,7 @@ impl Front {
         wanted: v1::FollowRequest,
     ) -> Result<Replies, Error> {
         self.host.check_running()?;
-        let mut tail =
-            self.tails.subscribe(shard, (wanted.partition.clone(), wanted.log.clone()))?;
+        let mut tail = self.tails.subscribe(shard, (wanted.partition.clone(), wanted.log.clone()));
         let settled = tail.wait_for(|tail| tail.begun || tail.ended.is_some());
         let settled = timeout(clock::until(context.deadline), settled).await;
         let ended = settled.or(Err(Error::DeadlinePassed))?.or(Err(GO_ELSEWHERE))?.ended.clone();
@@ -114,12 +117,25 @@ impl Front {
         });
         Ok(replies.map_err(status_from_error).boxed())
     }
-}
 
-async fn follow_there(mut hop: Hop, wanted: v1::FollowRequest) -> Result<Replies, Status> {
-    let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
-    let explain = |status| status_from_error(error_from_status(&status).unwrap_or(GO_ELSEWHERE));
-    Ok(replies.map_err(explain).boxed())
+    async fn follow_there(
+        &self,
+        mut hop: Hop,
+        wanted: v1::FollowRequest,
+    ) -> Result<Replies, Status> {
+        let place = self.occupancy.enter(Occupant::Relay);
+        let place = place.ok_or_else(|| status_from_error(self.overloaded()))?;
+        let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
+        let explain =
+            |status| status_from_error(error_from_status(&status).unwrap_or(GO_ELSEWHERE));
+        let mut swollen = false;
+        let goes_on = move |reply: &v1::FollowReply| {
+            let (_held, bytes) = (&place, reply.encoded_len());
+            swollen |= bytes > RELAY_BUFFER_BYTES;
+            std::future::ready(Ok(bytes > 0 || !swollen))
+        };
+        Ok(replies.map_err(explain).try_take_while(goes_on).boxed())
+    }
 }
 
 fn next_page(wanted: &v1::FollowRequest) -> Query {
@@ -152,6 +168,8 @@ impl Resuming {
     }
 
     async fn resume(&mut self) -> Result<(), Error> {
+        // Gives up its place before it asks for another.
+        self.replies = futures::stream::empty().boxed();
         sleep(PAUSE).await;
         self.context.deadline = clock::moment() + DEFAULT_TIMEOUT;
         let membership = self.front.membership()?;

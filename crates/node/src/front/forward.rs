@@ -163,13 +163,15 @@ type SharedChannel = Arc<OnceCell<Channel>>;
 /// gRPC connections to other nodes, made when they are first needed.
 pub struct Forwarder {
     dialer: Dialer,
+    /// How much of each call's answer may arrive before it is wanted.
+    window_bytes: u32,
     /// Each with the time of its last use.
     channels: Mutex<HashMap<NodeId, (SharedChannel, Instant)>>,
 }
 
 impl Forwarder {
-    pub fn new(dialer: Dialer) -> Forwarder {
-        Forwarder { dialer, channels: Mutex::default() }
+    pub fn new(dialer: Dialer, window_bytes: u32) -> Forwarder {
+        Forwarder { dialer, window_bytes, channels: Mutex::default() }
     }
 
     pub fn close_idle(&self) {
@@ -189,7 +191,7 @@ impl Forwarder {
             let endpoint = Endpoint::from_shared(format!("http://{address}"))?
                 .connect_timeout(PATIENCE)
                 // Room for every stream's window, so that a follower that stops reading holds up no other.
-                .initial_stream_window_size(256 << 10)
+                .initial_stream_window_size(self.window_bytes)
                 .initial_connection_window_size(i32::MAX as u32)
                 .http2_keep_alive_interval(PATIENCE / 4)
                 .keep_alive_timeout(PATIENCE);

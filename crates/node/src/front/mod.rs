@@ -6,6 +6,7 @@
 mod backup;
 mod follow;
 mod forward;
+mod framing;
 mod service;
 mod stream;
 mod tail;
@@ -31,6 +32,8 @@ use crate::clock;
 use crate::host::{Call, HostHandle};
 use crate::local::Local;
 use crate::metrics::Metrics;
+use crate::occupancy::Occupancy;
+use crate::transit::Allowance;
 
 /// For calls that name none.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,6 +47,7 @@ pub struct Front {
     /// For followers, which would otherwise use up the streams of the other connection.
     relay: Forwarder,
     tails: Arc<Tails>,
+    occupancy: Arc<Occupancy>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
     pub closing: CancellationToken,
@@ -53,6 +57,7 @@ pub struct Front {
 #[derive(Clone)]
 struct Context {
     share: Arc<Share>,
+    allowance: Arc<Allowance>,
     deadline: Moment,
     may_forward: bool,
     /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
@@ -65,15 +70,18 @@ impl Front {
         control: Control<Local>,
         metrics: Arc<Metrics>,
         dialer: Dialer,
+        occupancy: Arc<Occupancy>,
+        tail_bytes: usize,
     ) -> Front {
         Front {
-            tails: Arc::new(Tails::new(host.clone())),
+            tails: Arc::new(Tails::new(host.clone(), tail_bytes)),
+            occupancy,
             host,
             membership: control.membership(),
             control,
             metrics,
-            forwarder: Forwarder::new(dialer.clone()),
-            relay: Forwarder::new(dialer),
+            forwarder: Forwarder::new(dialer.clone(), 256 << 10),
+            relay: Forwarder::new(dialer, 64 << 10),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
         }
@@ -111,6 +119,7 @@ impl Front {
         let timeout = timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
         let context = Context {
             share: request.extensions().get().cloned().expect("each connection has a share"),
+            allowance: request.extensions().get().cloned().expect("and an allowance"),
             deadline: clock::moment() + timeout,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
             pass: request.extensions().get().cloned(),

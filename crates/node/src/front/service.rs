@@ -3,6 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Router;
+use axum::extract::{Request as Call, State};
+use axum::routing::any;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server::{Store, StoreServer};
 use flotilla_proto::{self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, status_from_error, v1};
@@ -16,6 +19,7 @@ use tonic_health::server::HealthReporter;
 
 use super::Front;
 use super::backup::BackupService;
+use super::framing::{Messages, respond};
 
 type Outcome<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -30,7 +34,15 @@ pub fn services(front: Arc<Front>) -> Routes {
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
     let backup = BackupServer::new(BackupService::new(front.clone()));
-    Routes::new(StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    let lasting = Router::new()
+        .route(
+            "/flotilla.v1.Store/Follow",
+            any(async |front, call| respond(follow(front, call).await)),
+        )
+        .route("/flotilla.v1.Store/Stream", any(async |front, call| respond(stream(front, call))))
+        .with_state(front.clone());
+    let store = StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    Routes::from(Routes::new(store).into_axum_router().merge(lasting))
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
         // Anyone at all may call it.
         .add_service(health.max_decoding_message_size(1 << 10))
@@ -52,6 +64,23 @@ async fn tend(front: Arc<Front>, health: HealthReporter) {
         front.relay.close_idle();
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
+}
+
+async fn follow(
+    State(front): State<Arc<Front>>,
+    call: Call,
+) -> Result<Replies<v1::FollowReply>, Status> {
+    let call = Request::from_http(call);
+    let (context, membership) = front.context(&call).map_err(status_from_error)?;
+    let wanted = Messages::new(call.into_inner()).next().await?;
+    let wanted = wanted.ok_or_else(|| Status::internal("the request has no message"))?;
+    front.follow(&context, &membership, wanted).await.map_err(status_from_error)
+}
+
+fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<v1::StreamReply>, Status> {
+    let call = Request::from_http(call);
+    let (context, _) = front.context(&call).map_err(status_from_error)?;
+    Ok(front.stream(context, Messages::new(call.into_inner())))
 }
 
 struct StoreService(Arc<Front>);
@@ -136,19 +165,15 @@ impl Store for StoreService {
         self.write(request).await
     }
 
-    async fn follow(&self, request: Request<v1::FollowRequest>) -> Outcome<Self::FollowStream> {
-        let (context, membership) = self.0.context(&request).map_err(status_from_error)?;
-        let replies = self.0.follow(&context, &membership, request.into_inner()).await;
-        replies.map(Response::new).map_err(status_from_error)
+    async fn follow(&self, _: Request<v1::FollowRequest>) -> Outcome<Self::FollowStream> {
+        unreachable!("it has a route of its own")
     }
 
     async fn stream(
         &self,
-        request: Request<Streaming<v1::StreamRequest>>,
+        _: Request<Streaming<v1::StreamRequest>>,
     ) -> Outcome<Self::StreamStream> {
-        let (context, _) = self.0.context(&request).map_err(status_from_error)?;
-        let allowance = request.extensions().get().cloned().expect("each connection has one");
-        Ok(Response::new(self.0.stream(context, allowance, request.into_inner())))
+        unreachable!("it has a route of its own")
     }
 
     async fn routes(&self, request: Request<v1::RoutesRequest>) -> Outcome<v1::RoutesReply> {

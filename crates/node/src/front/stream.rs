@@ -12,13 +12,13 @@ use flotilla_proto::{Request, v1};
 use flotilla_security::Pass;
 use flotilla_types::Error;
 use futures::stream::{BoxStream, StreamExt};
-use tonic::{Status, Streaming};
+use tonic::Status;
 
+use super::framing::Messages;
 use super::{Context, DEFAULT_TIMEOUT, Front, authorise, call_for};
 use crate::admission::{Gate, Share};
 use crate::clock;
 use crate::host::{Call, Mailbox, Submission};
-use crate::transit::Allowance;
 
 /// Calls can be two bytes long, and their refusals must fit in a message too.
 const CALLS_PER_MESSAGE: usize = 100_000;
@@ -28,7 +28,7 @@ struct Exchange {
     share: Arc<Share>,
     pass: Option<Arc<Pass>>,
     mailbox: Arc<Mailbox>,
-    requests: Streaming<v1::StreamRequest>,
+    requests: Messages,
     taking_requests: bool,
     unanswered: usize,
 }
@@ -36,9 +36,8 @@ struct Exchange {
 impl Front {
     pub(super) fn stream(
         self: &Arc<Self>,
-        Context { share, pass, .. }: Context,
-        allowance: Arc<Allowance>,
-        requests: Streaming<v1::StreamRequest>,
+        Context { share, allowance, pass, .. }: Context,
+        requests: Messages,
     ) -> BoxStream<'static, Result<v1::StreamReply, Status>> {
         let mailbox = Arc::new(Mailbox::charged_to(share.clone()).within(&allowance));
         let front = self.clone();
@@ -71,7 +70,7 @@ impl Exchange {
                     self.unanswered -= replies.len();
                     return Ok(Some(replies.into_iter().map(encode).collect()));
                 }
-                message = self.requests.message(), if self.taking_requests => match message? {
+                message = self.requests.next::<v1::StreamRequest>(), if self.taking_requests => match message? {
                     None => self.taking_requests = false,
                     Some(ping) if ping.calls.is_empty() => return Ok(Some(Vec::new())),
                     Some(message) if message.calls.len() > CALLS_PER_MESSAGE => {

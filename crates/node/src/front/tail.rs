@@ -5,6 +5,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use flotilla_multiraft::{Operation, Reply};
@@ -15,8 +16,8 @@ use tokio::sync::watch;
 use crate::host::{Call, HostHandle, Mailbox, OVERHEAD_BYTES, Submission};
 
 const TAIL_BYTES: usize = 64 << 10;
-/// Of the logs followed through one node at a time.
-const MOST_TAILS: usize = 16_384;
+/// While all tails together are over their budget. It is part of a follower's price.
+const LEAST_TAIL_BYTES: usize = 2 << 10;
 
 /// Invariant: `records` holds every record applied since the watch began whose position is above
 /// `forgotten`. After `ended` is set, nothing changes.
@@ -36,7 +37,7 @@ impl Tail {
         (self.forgotten < Some(position)).then(|| self.records.range(start..).cloned().collect())
     }
 
-    fn note(&mut self, reply: Reply) {
+    fn note(&mut self, reply: Reply, most_bytes: usize) {
         match reply {
             _ if self.ended.is_some() => {}
             Reply::Watching => self.begun = true,
@@ -44,7 +45,7 @@ impl Tail {
             Reply::Appended(record) => {
                 self.bytes += OVERHEAD_BYTES + record.value.len();
                 self.records.push_back(record);
-                while let Some(oldest) = self.records.pop_front_if(|_| self.bytes > TAIL_BYTES) {
+                while let Some(oldest) = self.records.pop_front_if(|_| self.bytes > most_bytes) {
                     self.bytes -= OVERHEAD_BYTES + oldest.value.len();
                     self.forgotten = Some(oldest.position);
                 }
@@ -60,29 +61,24 @@ type Name = (Bytes, Bytes);
 pub struct Tails {
     host: Arc<HostHandle>,
     by_name: Mutex<HashMap<Name, watch::Sender<Tail>>>,
+    budget_bytes: usize,
+    bytes: AtomicUsize,
 }
 
 impl Tails {
-    pub fn new(host: Arc<HostHandle>) -> Tails {
-        Tails { host, by_name: Mutex::default() }
+    pub fn new(host: Arc<HostHandle>, budget_bytes: usize) -> Tails {
+        Tails { host, by_name: Mutex::default(), budget_bytes, bytes: AtomicUsize::new(0) }
     }
 
-    pub fn subscribe(
-        self: &Arc<Self>,
-        shard: ShardId,
-        name: Name,
-    ) -> Result<watch::Receiver<Tail>, Error> {
+    pub fn subscribe(self: &Arc<Self>, shard: ShardId, name: Name) -> watch::Receiver<Tail> {
         let mut by_name = self.by_name.lock();
         if let Some(tail) = by_name.get(&name) {
-            return Ok(tail.subscribe());
-        }
-        if by_name.len() == MOST_TAILS {
-            return Err(Error::Overloaded);
+            return tail.subscribe();
         }
         let (tail, subscription) = watch::channel(Tail::default());
         by_name.insert(name.clone(), tail.clone());
         tokio::spawn(self.clone().feed(shard, name, tail));
-        Ok(subscription)
+        subscription
     }
 
     /// Runs until the watch fails or the last follower leaves. Being a task of its own, it spares
@@ -94,9 +90,7 @@ impl Tails {
         self.host.submit(Submission { calls, deadline: Moment::NEVER, reply_to: mailbox.clone() });
         loop {
             tokio::select! {
-                replies = mailbox.collect() => {
-                    tail.send_modify(|tail| replies.into_iter().for_each(|(_, reply)| tail.note(reply)));
-                }
+                replies = mailbox.collect() => tail.send_modify(|tail| self.extend(tail, replies)),
                 () = tail.closed() => {}
             }
             let ended = tail.borrow().ended.is_some();
@@ -105,10 +99,19 @@ impl Tails {
                 let mut by_name = self.by_name.lock();
                 if ended || tail.is_closed() {
                     by_name.remove(&name);
-                    return;
+                    break;
                 }
             }
         }
+        self.bytes.fetch_sub(tail.borrow().bytes, Relaxed);
+    }
+
+    fn extend(&self, tail: &mut Tail, replies: Vec<(u64, Reply)>) {
+        let has_room = self.bytes.load(Relaxed) < self.budget_bytes;
+        let most_bytes = if has_room { TAIL_BYTES } else { LEAST_TAIL_BYTES };
+        let before = tail.bytes;
+        replies.into_iter().for_each(|(_, reply)| tail.note(reply, most_bytes));
+        self.bytes.fetch_add(tail.bytes.wrapping_sub(before), Relaxed);
     }
 }
 
@@ -127,10 +130,10 @@ mod tests {
     #[test]
     fn a_follower_is_told_when_it_has_missed_a_record() {
         let mut tail = Tail::default();
-        [10, 20].into_iter().for_each(|position| tail.note(appended(position)));
+        [10, 20].into_iter().for_each(|position| tail.note(appended(position), TAIL_BYTES));
         assert_eq!(positions(&tail, 0), Some(vec![10, 20]));
 
-        tail.note(appended(30));
+        tail.note(appended(30), TAIL_BYTES);
         assert_eq!(positions(&tail, 10), None);
         assert_eq!(positions(&tail, 11), Some(vec![20, 30]));
         assert_eq!(positions(&tail, 31), Some(vec![]));
@@ -141,7 +144,7 @@ mod tests {
         let mut tail = Tail::default();
         [appended(10), Reply::Failed(Error::Overloaded), appended(30)]
             .into_iter()
-            .for_each(|reply| tail.note(reply));
+            .for_each(|reply| tail.note(reply, TAIL_BYTES));
         assert_eq!(positions(&tail, 0), Some(vec![10]));
     }
 }

@@ -13,6 +13,7 @@ use tokio::runtime::Handle;
 
 use super::Node;
 use crate::chronicle::Chronicle;
+use crate::config::Config;
 use crate::failure::{self, Failure};
 use crate::host::{HostThread, Message, Pacer};
 use crate::link::{Connector, Links, Member};
@@ -51,8 +52,9 @@ impl Node {
         // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
         let crew =
             Crew::new(flotilla_types::tune!("CREW", (process::cores() * 3).div_ceil(4).min(8)))?;
-        let engine = self.open_engine()?;
-        let (mut host, wal) = self.recover(Identity { node, life }, &*engine, &crew)?;
+        let config = self.config.beside(map.shards_on(node).count());
+        let engine = self.open_engine(&config)?;
+        let (mut host, wal) = self.recover(&config, Identity { node, life }, &*engine, &crew)?;
         stamps.record(wal.last()).map_err(Failure::Stamp)?;
         let refilled = map.node(node).is_some_and(|seat| seat.life != life);
 
@@ -107,9 +109,9 @@ impl Node {
         })
     }
 
-    fn open_engine(&self) -> Result<Arc<dyn Engine>, Failure> {
+    fn open_engine(&self, config: &Config) -> Result<Arc<dyn Engine>, Failure> {
         let options = RocksOptions {
-            cache_bytes: self.config.engine_cache_bytes(),
+            cache_bytes: config.engine_cache_bytes(),
             background_threads: (process::cores() / 2).clamp(1, 2),
             ..RocksOptions::default()
         };
@@ -121,12 +123,12 @@ impl Node {
     /// The last checkpoint, and then the log from where that left off.
     fn recover(
         &self,
+        config: &Config,
         identity: Identity,
         engine: &dyn Engine,
         crew: &Crew,
     ) -> Result<(Host, Wal), Failure> {
-        let mut recovery =
-            Recovery::begin(self.config.host(), identity, rand::random(), engine.view())?;
+        let mut recovery = Recovery::begin(config.host(), identity, rand::random(), engine.view())?;
         if let Some(suspicion) = self.data_dir.suspicion {
             tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
             recovery.rejoin_strictly(suspicion);

@@ -31,9 +31,10 @@ use crate::link::Connector;
 use crate::listener::Listener;
 use crate::local::Local;
 use crate::metrics::{Exporter, Metrics};
+use crate::occupancy::{Guests, Occupancy};
 use crate::transit::Transit;
 use crate::workers::Log;
-use crate::{Config, http, process, rebirth, security};
+use crate::{Config, allocator, http, process, rebirth, security};
 
 /// The longest that a retiring node waits for others to take over its shards.
 const HAND_OVER: Duration = Duration::from_secs(5);
@@ -66,6 +67,7 @@ struct Node {
     membership: watch::Receiver<Option<Membership>>,
     host: Arc<HostHandle>,
     admission: Arc<Admission>,
+    occupancy: Arc<Occupancy>,
     metrics: Arc<Metrics>,
     connector: Arc<OnceLock<Arc<Connector>>>,
     engine: Arc<OnceLock<Arc<RocksEngine>>>,
@@ -78,6 +80,7 @@ pub fn run(options: Options) -> ! {
     process::raise_file_limit();
     let huge_pages = process::postpone_huge_pages();
     let logging = process::log_to_stderr();
+    allocator::keep_within(options.config.memory.as_u64());
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(flotilla_types::tune!("FRONT", (process::cores() / 2).clamp(1, 4)))
         .max_blocking_threads(4)
@@ -115,6 +118,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
         Control::open(settings, data_dir.life, data_dir.disk.clone(), Local(host.clone()))?;
     let node = Arc::new(Node {
         admission: Arc::new(Admission::new(config.request_bytes())),
+        occupancy: Arc::new(Occupancy::new(config.occupancy_bytes())),
         membership: control.membership(),
         metrics: Arc::default(),
         connector: Arc::default(),
@@ -155,12 +159,16 @@ impl Node {
             control.clone(),
             self.metrics.clone(),
             self.dialer.clone().bound_to(self.source),
+            self.occupancy.clone(),
+            self.config.tail_bytes(),
         ));
         let clients = TaskTracker::new();
         let listener = Listener {
             routes: control.add_services(front::services(front.clone())).prepare(),
             admission: self.admission.clone(),
             transit: Arc::new(Transit::new(self.config.transit_bytes())),
+            occupancy: self.occupancy.clone(),
+            guests: Guests::default(),
             connector: self.connector.clone(),
             closing: front.closing.clone(),
             clients: clients.clone(),
@@ -180,6 +188,7 @@ impl Node {
             metrics: self.metrics.clone(),
             host: self.host.clone(),
             admission: self.admission.clone(),
+            occupancy: self.occupancy.clone(),
             engine: self.engine.clone(),
         }
     }

@@ -1,0 +1,51 @@
+//! Keeps memory that has been freed from taking the process past its `memory` setting.
+//!
+//! The allocator holds on to free pages for seconds, since getting them back from the kernel costs
+//! a fault each. Under overload with large values they came to more than all the memory in use.
+//! So they are kept while there is room, and returned at once when there is not.
+
+use std::ffi::c_long;
+use std::time::{Duration, Instant};
+
+use libmimalloc_sys::{
+    mi_arenas_purge, mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_set,
+};
+
+use crate::{failure, process};
+
+/// Sets how long a given headroom is sure to last.
+const FASTEST_GROWTH_BYTES_PER_S: f64 = 4e9;
+const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+/// How long free pages are still returned at once, after the process has shrunk.
+const CAUTION: Duration = Duration::from_secs(1);
+/// The allocator's own default.
+const USUAL_DELAY_MS: c_long = 1000;
+
+pub fn keep_within(memory_bytes: u64) {
+    failure::spawn("allocator", move || {
+        let mut crowded_at = None;
+        while let Some(resident_bytes) = process::resident_bytes() {
+            let headroom = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
+            if headroom == 0 {
+                crowded_at = Some(Instant::now());
+                return_free_pages(0);
+            } else if crowded_at.take_if(|at| at.elapsed() > CAUTION).is_some() {
+                return_free_pages(USUAL_DELAY_MS);
+            }
+            let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
+            std::thread::sleep(SHORTEST_PAUSE + lasts);
+        }
+    });
+}
+
+/// Those that are free now go at once, and later ones after `delay_ms`.
+#[expect(unsafe_code, reason = "no library wraps these calls")]
+fn return_free_pages(delay_ms: c_long) {
+    // SAFETY: none takes a pointer, and the allocator reads both options afresh at each use.
+    unsafe {
+        mi_option_set(mi_option_purge_delay, delay_ms);
+        // In KiB. Otherwise it returns only whole huge pages.
+        mi_option_set(mi_option_arena_purge_min_size, 64);
+        mi_arenas_purge();
+    }
+}
