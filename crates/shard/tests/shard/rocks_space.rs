@@ -61,19 +61,21 @@ fn trimmed_records_give_their_space_back_even_across_a_restart() {
     assert_eq!(replica.positions(), Vec::from_iter(991..=1000));
 }
 
-/// Sized so that the newer records alone fill the first piece of a compaction.
+/// Sized so that the newer records alone fill the first piece of a compaction. Without the items,
+/// the records would be the whole engine, and one merge would take them all.
 #[test]
 fn trimmed_records_give_their_space_back_from_behind_many_newer_ones() {
     let directory = tempfile::tempdir().unwrap();
     let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    (0..20).for_each(|key| _ = replica.write(put(key, MB as usize)));
     replica.checkpoint();
     (0..160).for_each(|_| _ = replica.write(append(MB as usize)));
     (0..6).for_each(|_| replica.checkpoint());
     eventually("all is merged", || replica.engine.stats().sorted_runs == 1);
     (0..300).for_each(|_| _ = replica.write(append(MB as usize)));
-    replica.write(Mutation::Trim { log: LOG, before: 151 });
+    replica.write(Mutation::Trim { log: LOG, before: 171 });
     replica.checkpoint();
-    shrinks_below(320 * MB, &replica.engine);
+    shrinks_below(340 * MB, &replica.engine);
 }
 
 #[test]
