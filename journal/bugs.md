@@ -10,7 +10,7 @@
 | Strict rejoin, as designed, took its peers' reports one at a time, and both could miss a write that was committed between them | The model checker, before any code | `every_rule_is_needed` in `crates/witness/tests/model` |
 | With `strict_rejoin` on every node, the peer whose return convicted an old disk then waited for that disk for ever | The simulator | `disks::strict_rejoin_makes_a_rollback_safe_without_a_witness` |
 | One flipped bit in the kind of a manifest record made RocksDB spin for ever while opening, so the damage was never reported | Flipping bits at 500 places in each of the engine's files | `rocks_damage::a_manifest_record_that_looks_recycled_does_not_hang_the_open` |
-| A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones`, but since the blocks grew to 8 KiB it passes without the fix too |
+| A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones` |
 | Raft never ended the probing of a follower in an idle group, so it counted as under-replicated for ever and was never handed leadership | Simulator | `regressions::an_idle_shard_goes_home_to_a_node_that_missed_no_write` |
 | Raft dropped an append that began below the commit index. A catch-up that overlapped an earlier one never finished | Simulator, a story | `consensus::tests::an_append_that_overlaps_the_commit_index_still_adds_its_new_entries` |
 | A leader that had forgotten the terms of old entries scanned the log for a follower without end | Simulator | None that fails without the fix. A few seeds in 3,000 did |
@@ -25,7 +25,7 @@
 | A drained voter and one that the map no longer wanted passed leadership back and forth for ever | Simulator | `regressions::a_shard_moves_even_when_the_only_voter_that_stays_is_drained` |
 | Unwanted voters passed leadership around for ever in a joint configuration | Simulator | `regressions::a_move_ends_when_its_target_changes_during_the_joint_step` |
 | A leader that had slept through a move ignored the new member that needed its vote | Simulator | `regressions::a_leader_that_slept_through_a_move_votes_for_a_member_that_it_never_knew` |
-| A removed replica stayed for ever if it believed that it led, or was made by a late snapshot from a leader since removed | Simulator | None. Two seeds in 30,000 |
+| A removed replica stayed for ever if it believed that it led, or was made by a late snapshot from a leader since removed | Simulator | `regressions::a_leader_that_slept_while_its_whole_group_moved_away_is_removed` for the first. None for the second |
 | A voter began a rival campaign in the middle of an election, when a returning node asked for a pre-vote | Simulator | None. One seed in 30,000 |
 | A shard shed for load went straight home again, every few seconds | Simulator, a story | `failover::a_node_that_leads_two_hot_shards_sheds_one_and_it_stays_away` |
 | A small log overran its cap when a leader's backlog arrived in one turn | Simulator | `regressions::a_backlog_that_arrives_all_at_once_fits_in_a_small_log` |
@@ -48,8 +48,8 @@
 | A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | That drill; no test |
 | On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | `runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it` covers the plan. The second thread is shown only by the same fill |
 | New routes made a client drop a leader that still served, and search among nodes that did not have the shard yet | The `resize` drill | `routing::a_leader_is_kept_while_its_shard_moves_away` |
-| A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | None: the simulator's clients pause too long between redirects to show it. The drill's worst second fell from 387 ms to 48 |
-| A small log overran its cap when a lagging follower was sent 200 KiB in one turn | Simulator, one seed in 100,000 | None but that seed, 66962, which a later change may retell |
+| A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | `regressions::a_successor_takes_over_at_once_just_after_a_change_of_membership`. The drill's worst second fell from 387 ms to 48 |
+| A small log overran its cap when a lagging follower was sent 200 KiB in one turn | Simulator, one seed in 100,000 | `regressions::all_that_a_follower_missed_fits_in_a_small_log_when_it_arrives_at_once` |
 | On a fast machine, hot shards were shed until some nodes led over 10% more or fewer than their share, and stayed so | `membership::a_cluster_grows_to_twelve_and_shrinks_to_six_through_crashes`, on a quiet machine | `failover::shedding_load_keeps_every_node_within_a_tenth_of_its_share_of_leaders` |
 | Answers left unread on batched streams were bounded only stream by stream: 1.1 GiB from 100 streams of one connection | Review | `greedy::answers_left_unread_on_many_streams_do_not_pile_up` |
 | What reads copied in one turn was bounded only shard by shard: 1.0 GiB for one small message to 800 shards | Review | `greedy::one_small_message_cannot_ask_many_shards_for_a_megabyte_each` |

@@ -310,3 +310,43 @@ fn writes_that_time_out_do_not_pile_up_in_a_shard_that_cannot_commit() {
         assert!(sim.expect_progress());
     });
 }
+
+#[test]
+fn a_successor_takes_over_at_once_just_after_a_change_of_membership() {
+    at_each_moment(30, Shape { map_delay: ms(1), ..Shape::plain(7, 1) }, |sim, _| {
+        let leaving @ [leader, ..] = cast(sim, ROOM);
+        leaving.iter().for_each(|&node| assert!(sim.change(Change::Dead(node))));
+        let is_joint = |sim: &mut Sim| sim.replicas(ROOM).any(|(_, it)| it.voters.len() == 4);
+        assert!(sim.run_until(ms(1) / 10, secs(10), is_joint));
+        assert!(
+            sim.run_until(ms(1), ms(300), |sim| sim.leader(ROOM).is_some_and(|it| it != leader))
+        );
+    });
+}
+
+#[test]
+fn all_that_a_follower_missed_fits_in_a_small_log_when_it_arrives_at_once() {
+    let mut shape = Shape { turn_time: ms(3), ..Shape::plain(3, 1) };
+    shape.config.entry_cache_bytes = 4 << 20;
+    at_each_moment(20, shape, |sim, moment| {
+        let [.., follower] = cast(sim, ROOM);
+        let pause = sim.inject(Fault::Pause(follower));
+        // Less than a megabyte in all, since the model knows no limit on the bytes in a page.
+        (0..20 + moment % 14).for_each(|_| append(sim, ROOM, &"x".repeat(30_000)));
+        sim.heal(&pause);
+    });
+}
+
+#[test]
+fn a_leader_that_slept_while_its_whole_group_moved_away_is_removed() {
+    tell(Shape { pipe_frames: 1, ..Shape::plain(7, 1) }, |sim| {
+        let leaving @ [sleeper, ..] = cast(sim, ROOM);
+        let sleep = sim.inject(Fault::Pause(sleeper));
+        sim.run_for(secs(2));
+        leaving.iter().for_each(|&node| assert!(sim.change(Change::Dead(node))));
+        let have_left =
+            |sim: &mut Sim| sim.replicas(ROOM).all(|(node, _)| !leaving[1..].contains(&node));
+        assert!(sim.run_until(ms(10), secs(30), have_left));
+        sim.heal(&sleep);
+    });
+}
