@@ -17,6 +17,8 @@ pub struct Config {
     pub checkpoint_bytes: usize,
     /// The longest that a change waits for a checkpoint.
     pub checkpoint_interval: Duration,
+    /// This much log that awaits its sync also stops writes and entries. Memory holds three copies.
+    pub unsynced_bytes: usize,
     /// Applied entries kept in memory for followers that trail, over all groups.
     pub entry_cache_bytes: usize,
     /// Entries that one shard may have proposed and not yet applied.
@@ -66,6 +68,7 @@ impl Default for Config {
             request_id_window: Duration::from_secs(600),
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(30),
+            unsynced_bytes: 128 << 20,
             entry_cache_bytes: 32 << 20,
             shard_backlog_bytes: 2 << 20,
             catch_up_bytes_per_s: Some(128 << 20),

@@ -12,7 +12,7 @@ pub struct Health {
     pub disk_low: bool,
     /// Free space is below a quarter of the reserve.
     pub disk_critical: bool,
-    /// Checkpoints have fallen so far behind that the node takes no entries.
+    /// Checkpoints or syncs have fallen so far behind that the node takes no entries.
     pub congested: bool,
     pub catching_up: bool,
     /// Set halfway to `disk_stalled`, and for as long afterwards. Disks that stall together never

@@ -9,25 +9,34 @@ use flotilla_types::{BatchNo, Moment};
 pub struct Syncs {
     pub issued: BatchNo,
     pub synced: BatchNo,
-    issued_at: VecDeque<Moment>,
+    pub unsynced_bytes: usize,
+    /// When each was issued, and its size.
+    unsynced: VecDeque<(Moment, usize)>,
     /// Since when the node has relied on its disk without syncing anything.
     untested_since: Option<Moment>,
 }
 
 impl Syncs {
     pub fn new(last: BatchNo) -> Syncs {
-        Syncs { issued: last, synced: last, issued_at: VecDeque::new(), untested_since: None }
+        Syncs {
+            issued: last,
+            synced: last,
+            unsynced_bytes: 0,
+            unsynced: VecDeque::new(),
+            untested_since: None,
+        }
     }
 
-    pub fn issue(&mut self, awake: Moment) -> BatchNo {
+    pub fn issue(&mut self, awake: Moment, bytes: usize) -> BatchNo {
         self.issued = self.issued.next();
-        self.issued_at.push_back(awake);
+        self.unsynced.push_back((awake, bytes));
+        self.unsynced_bytes += bytes;
         self.untested_since = None;
         self.issued
     }
 
     pub fn is_test_due(&mut self, relied_on: bool, awake: Moment, patience: Duration) -> bool {
-        if relied_on && self.issued_at.is_empty() {
+        if relied_on && self.unsynced.is_empty() {
             self.untested_since.get_or_insert(awake);
         }
         self.untested_since.is_some_and(|since| awake - since >= patience)
@@ -35,11 +44,12 @@ impl Syncs {
 
     pub fn on_synced(&mut self, through: BatchNo) {
         assert!(through <= self.issued, "batch {through} was synced before it was issued");
-        self.issued_at.drain(..through.0.saturating_sub(self.synced.0) as usize);
+        let synced = self.unsynced.drain(..through.0.saturating_sub(self.synced.0) as usize);
+        self.unsynced_bytes -= synced.map(|(_, bytes)| bytes).sum::<usize>();
         self.synced = self.synced.max(through);
     }
 
     pub fn longest_wait(&self, awake: Moment) -> Duration {
-        self.issued_at.front().map_or(Duration::ZERO, |&since| awake - since)
+        self.unsynced.front().map_or(Duration::ZERO, |&(since, _)| awake - since)
     }
 }

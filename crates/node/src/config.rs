@@ -136,6 +136,7 @@ impl Config {
                 .map_or(usual_checkpoint, |c| c.as_u64() as usize),
             checkpoint_interval: self.checkpoint_interval,
             scrub_interval: Some(self.scrub_interval).filter(|interval| !interval.is_zero()),
+            unsynced_bytes: self.memory_share(16).max(16 << 20),
             entry_cache_bytes: self.memory_share(64),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),
             disk_reserve_bytes: self

@@ -72,7 +72,7 @@ impl Host {
             }
         }
         self.checkpointer.on_batch(batch.len());
-        let unsent = out.batch.replace((self.syncs.issue(awake), vec![batch.into()]));
+        let unsent = out.batch.replace((self.syncs.issue(awake, batch.len()), vec![batch.into()]));
         assert!(unsent.is_none(), "the last turn's batch was never taken");
     }
 

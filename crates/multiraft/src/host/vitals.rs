@@ -97,13 +97,15 @@ impl Host {
             disk_erratic: self.vitals.stalls.is_on_probation(awake),
             disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
             disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
-            congested: unflushed_bytes >= config.congested_bytes(),
+            congested: unflushed_bytes >= config.congested_bytes()
+                || self.syncs.unsynced_bytes >= config.unsynced_bytes,
             catching_up: self.intake.is_active(),
         }
     }
 
     pub(super) fn is_backlogged(&self) -> bool {
         self.counters.unflushed_bytes as usize >= self.config.backlogged_bytes()
+            || self.vitals.health.congested
     }
 }
 

@@ -241,3 +241,18 @@ fn a_short_absence_is_made_up_from_the_log() {
         assert_eq!(sim.coverage().count(Rare::SnapshotInstalled), 0);
     });
 }
+
+#[test]
+fn entries_do_not_pile_up_in_memory_behind_a_sync() {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.unsynced_bytes = 20_000;
+    tell(shape, |sim| {
+        let [.., follower] = cast(sim, ROOM);
+        let last_index = |sim: &Sim| sim.host(follower).unwrap().pledge(ROOM).unwrap().last_index;
+        let before = last_index(sim);
+        let hang = sim.inject(Fault::HungDisk(follower));
+        (0..25).for_each(|_| append(sim, ROOM, &"x".repeat(2000)));
+        assert!(last_index(sim) - before <= 12);
+        sim.heal(&hang);
+    });
+}
