@@ -122,29 +122,6 @@ impl Listener {
         let listener = Arc::new(self);
         while let Some((stream, from)) = listener.closing.run_until_cancelled(door.accept()).await {
             let listener = listener.clone();
-            if flotilla_types::tune!("SHARDED", 0) > 0 {
-                static RT: std::sync::LazyLock<Vec<tokio::runtime::Runtime>> =
-                    std::sync::LazyLock::new(|| {
-                        (0..flotilla_types::tune!("SHARDED", 0))
-                            .map(|_| {
-                                tokio::runtime::Builder::new_multi_thread()
-                                    .worker_threads(1)
-                                    .thread_name("front")
-                                    .enable_all()
-                                    .build()
-                                    .unwrap()
-                            })
-                            .collect()
-                    });
-                static N: std::sync::atomic::AtomicUsize = std::sync::atomic::AtomicUsize::new(0);
-                let s = stream.into_std().unwrap();
-                RT[N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % RT.len()].spawn(
-                    async move {
-                        _ = listener.serve(TcpStream::from_std(s).unwrap()).await;
-                    },
-                );
-                continue;
-            }
             tokio::spawn(async move {
                 if let Err(error) = listener.serve(stream).await {
                     tracing::debug!(%from, %error, "connection ended");

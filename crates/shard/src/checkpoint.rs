@@ -86,9 +86,7 @@ impl Checkpoint {
     fn sorted_entries(&self) -> [Vec<Entry<'_>>; 3] {
         let (mut logs, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut entries = Vec::new();
-        let mut courtesy = Courtesy(0);
         for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
-            courtesy.tick(frozen.buffer.bytes() / 2 + 200);
             entries.extend(frozen.buffer.entries());
             // Newest first, which the stable sort preserves and `dedup` keeps.
             entries.reverse();
@@ -179,16 +177,4 @@ fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, Engi
         shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead);
     }
     Ok(shard)
-}
-pub struct Courtesy(pub usize);
-impl Courtesy {
-    pub fn tick(&mut self, b: usize) {
-        self.0 += b;
-        if self.0 > 65536 {
-            self.0 = 0;
-            if flotilla_types::tune!("YIELD", 0) == 1 {
-                std::thread::yield_now();
-            }
-        }
-    }
 }

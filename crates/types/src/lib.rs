@@ -14,11 +14,3 @@ pub use ids::{BatchNo, ClusterId, Life, NodeId, RequestId, ShardId};
 pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
 pub use time::{Moment, Now, WallTime};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};
-#[macro_export]
-macro_rules! tune {
-    ($n:literal, $d:expr) => {{
-        static V: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($n).map_or($d, |v| v.parse().unwrap()));
-        *V
-    }};
-}

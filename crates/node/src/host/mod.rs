@@ -76,13 +76,7 @@ impl HostThread {
             self.carry_out(began, &mut out, &mut callers);
             if callers.are_owed() && began >= next_replies {
                 callers.deliver(&self.handle.latencies);
-                next_replies = began
-                    + if gaps.turn >= Duration::from_millis(1) {
-                        gaps.replies
-                            .max(Duration::from_micros(flotilla_types::tune!("REPLY", 0) as u64))
-                    } else {
-                        gaps.replies
-                    };
+                next_replies = began + gaps.replies;
             }
 
             let took = began.elapsed();

@@ -50,8 +50,7 @@ impl Node {
     ) -> Result<HostThread, Failure> {
         let (began, life) = (Instant::now(), self.data_dir.life);
         // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
-        let crew =
-            Crew::new(flotilla_types::tune!("CREW", (process::cores() * 3).div_ceil(4).min(8)))?;
+        let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
         let config = self.config.beside(map.shards_on(node).count());
         let engine = self.open_engine(&config)?;
         let (mut host, wal) = self.recover(&config, Identity { node, life }, &*engine, &crew)?;

@@ -82,7 +82,7 @@ pub fn run(options: Options) -> ! {
     let logging = process::log_to_stderr();
     allocator::keep_within(options.config.memory.as_u64());
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(flotilla_types::tune!("FRONT", (process::cores() / 2).clamp(1, 4)))
+        .worker_threads((process::cores() + 2).div_ceil(4).min(4))
         .max_blocking_threads(4)
         .thread_name("front")
         .enable_all()

@@ -175,9 +175,7 @@ fn write_file(
     stamp.varint(FORMAT);
     stamp.varint(number);
     file.put(ENGINE_KEY, stamp)?;
-    let mut courtesy = crate::checkpoint::Courtesy(0);
     checkpoint.write(&mut |key, value| {
-        courtesy.tick(100 + value.map_or(0, |v| v.len()));
         sample.offer(key, value);
         Ok(match value {
             Some(value) => file.put(key, value),

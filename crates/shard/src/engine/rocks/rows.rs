@@ -100,12 +100,10 @@ impl Rows {
     /// Applies a checkpoint's changes to the rows that they concern, and adds none.
     pub fn update(&self, checkpoint: u64, shards: &[Frozen]) {
         self.checkpoint.store(checkpoint, SeqCst);
-        let mut courtesy = crate::checkpoint::Courtesy(0);
         let read = shards.iter().filter(|frozen| self.was_read(frozen.slot).load(SeqCst));
         let read: Vec<_> = read.collect();
         let read = prefetched(&read, |frozen, reach| frozen.prefetch_entries(reach));
         for Entry { key, value } in read.flat_map(|frozen| frozen.buffer.entries()) {
-            courtesy.tick(300);
             match Space::of(key) {
                 Some(Space::Records) => self.change(&keys::log_of(key), checkpoint, |tail| {
                     with_record(Tail::decode(tail), key, value?)

@@ -202,7 +202,7 @@ impl CompactionFilterFactory for GarbageFilters {
 impl CompactionFilter for GarbageFilter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
         self.stint_bytes += key.len() + value.len();
-        if self.stint_bytes >= STINT_BYTES && flotilla_types::tune!("THR", 1) == 1 {
+        if self.stint_bytes >= STINT_BYTES {
             let bytes = std::mem::take(&mut self.stint_bytes);
             std::thread::sleep(self.shared.throttle.charge(bytes, Instant::now()));
         }
