@@ -79,8 +79,8 @@ The price is 260 bytes on each frame, and that an idle node may take up to one b
 ## Huge pages
 
 `mimalloc` asks for transparent huge pages. An idle node with 400 replicas held 34 MB of private memory with them and
-8 MB without (the mean of 18 nodes). A node now starts without them, at 11 MB, and turns them on once it passes 80 MiB.
-What they gain a busy node was not measured.
+8 MB without (the mean of 18 nodes). A node now starts without them, at 11 MB. At first it turned them on once it passed
+80 MiB, but [that stalled virtual machines](scale.md#stalls-at-checkpoints-were-huge-pages), so now it takes 16,000 replicas.
 
 ## How long a queue to admit
 

@@ -1,10 +1,12 @@
-//! Keeps memory that has been freed from taking the process past its `memory` setting.
+//! Keeps memory that has been freed from taking the process past its `memory` setting, and huge
+//! pages from nodes that would lose by them.
 //!
 //! The allocator holds on to free pages for seconds, since getting them back from the kernel costs
 //! a fault each. Under overload with large values they came to more than all the memory in use.
 //! So they are kept while there is room, and returned at once when there is not.
 
 use std::ffi::c_long;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use libmimalloc_sys::{
@@ -20,6 +22,38 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
 const CAUTION: Duration = Duration::from_secs(1);
 /// The allocator's own default.
 const USUAL_DELAY_MS: c_long = 1000;
+/// With this many, a turn misses the TLB so often that huge pages are worth their price.
+const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
+
+/// False if whoever started the process had turned them off.
+static HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
+
+/// The allocator asks for huge pages. They quadruple the memory of a small node, and on a virtual
+/// machine touching a new one can stop a thread for milliseconds.
+pub fn postpone_huge_pages() {
+    HUGE_PAGES_POSTPONED.store(allow_huge_pages(false), Relaxed);
+}
+
+/// Call it before making the replicas, so that they lie in huge pages if there are to be any.
+pub fn prepare_for(replicas: usize) {
+    if replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed) {
+        allow_huge_pages(true);
+    }
+}
+
+/// Returns whether they were allowed before.
+#[cfg(target_os = "linux")]
+fn allow_huge_pages(allow: bool) -> bool {
+    use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
+    let were_allowed = transparent_huge_pages_are_disabled() == Ok(false);
+    disable_transparent_huge_pages(!allow).ok();
+    were_allowed
+}
+
+#[cfg(not(target_os = "linux"))]
+fn allow_huge_pages(_: bool) -> bool {
+    false
+}
 
 pub fn keep_within(memory_bytes: u64) {
     failure::spawn("allocator", move || {

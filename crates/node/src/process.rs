@@ -75,28 +75,6 @@ pub fn can_spare(file: &impl std::os::fd::AsRawFd) -> bool {
     limit.is_none_or(|limit| (file.as_raw_fd() as u64) < limit / 4 * 3)
 }
 
-/// The allocator asks for huge pages, which quadruple the memory of a small node. This turns them
-/// off, and returns a task that turns them back on once the node is large enough to gain by them.
-#[cfg(target_os = "linux")]
-pub fn postpone_huge_pages() -> impl Future<Output = ()> {
-    use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_disabled};
-    const LARGE_BYTES: u64 = 80 << 20;
-
-    let postponed = transparent_huge_pages_are_disabled() == Ok(false)
-        && disable_transparent_huge_pages(true).is_ok();
-    async move {
-        if postponed {
-            while resident_bytes() < Some(LARGE_BYTES) {
-                tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-            }
-            disable_transparent_huge_pages(false).ok();
-        }
-    }
-}
-
-#[cfg(not(target_os = "linux"))]
-pub async fn postpone_huge_pages() {}
-
 /// How many cores the node may use, by its affinity and its cgroup.
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

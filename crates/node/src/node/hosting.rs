@@ -18,7 +18,7 @@ use crate::failure::{self, Failure};
 use crate::host::{HostThread, Message, Pacer};
 use crate::link::{Connector, Links, Member};
 use crate::workers::{Crew, Log, Workers};
-use crate::{clock, process};
+use crate::{allocator, clock, process};
 
 impl Node {
     /// Starts the host thread with the first map, and passes each later one on to it.
@@ -51,7 +51,9 @@ impl Node {
         let (began, life) = (Instant::now(), self.data_dir.life);
         // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
         let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
-        let config = self.config.beside(map.shards_on(node).count());
+        let replicas = map.shards_on(node).count();
+        allocator::prepare_for(replicas);
+        let config = self.config.beside(replicas);
         let engine = self.open_engine(&config)?;
         let (mut host, wal) = self.recover(&config, Identity { node, life }, &*engine, &crew)?;
         stamps.record(wal.last()).map_err(Failure::Stamp)?;

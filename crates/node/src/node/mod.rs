@@ -78,7 +78,7 @@ struct Node {
 pub fn run(options: Options) -> ! {
     process::stop_on_panic();
     process::raise_file_limit();
-    let huge_pages = process::postpone_huge_pages();
+    allocator::postpone_huge_pages();
     let logging = process::log_to_stderr();
     allocator::keep_within(options.config.memory.as_u64());
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -88,7 +88,6 @@ pub fn run(options: Options) -> ! {
         .enable_all()
         .build()
         .unwrap_or_else(|error| failure::stop(error));
-    runtime.spawn(huge_pages);
     runtime.block_on(serve(options)).unwrap_or_else(|error| failure::stop(error));
     drop(logging);
     process::exit(0)
