@@ -57,3 +57,4 @@
 | A leader whose followers were up but could not sync kept logging writes after earlier ones had timed out: up to 2 MiB in every shard, outside the memory bound | Review | `regressions::writes_that_time_out_do_not_pile_up_in_a_shard_that_cannot_commit` |
 | A batch was charged for its bytes, but a shard stores its partition with every key. 200 batches of 16 KiB, behind one slow commit, took 837 MiB | Review | `greedy::small_batches_that_store_a_long_partition_with_every_key_are_charged_for_it` |
 | A watch that was given up while it waited out an election was still made by the winner, and fed for as long as that led | Review | `requests::a_watch_that_is_given_up_during_an_election_does_not_outlive_it` |
+| Health watches need no credentials and could take all the room for calls, so a stranger with a few connections shut every client out of a secured node | Review | `greedy::a_stranger_who_watches_health_leaves_room_for_clients` |

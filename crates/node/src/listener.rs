@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use axum::serve::Listener as _;
 use flotilla_proto::status_from_error;
-use flotilla_security::{Peer, Port, Security, Stream, is_link};
+use flotilla_security::{Need, Peer, Port, Security, Stream, is_link};
 use flotilla_types::Error;
 use futures::TryFutureExt;
 use futures::future::{self, Either};
@@ -106,13 +106,12 @@ impl Usher {
     fn admit(&self, path: &str) -> Option<Place> {
         let is_for_data =
             path.starts_with("/flotilla.v1.Store/") || path.starts_with("/flotilla.v1.Backup/");
+        let is_for_anyone = Need::of_grpc(path) == Need::Nothing;
+        let call = if is_for_anyone { Occupant::HealthCheck } else { Occupant::Call };
         match path {
             _ if self.is_guest && is_for_data => None,
             "/flotilla.v1.Store/Follow" => self.occupancy.enter(Occupant::Follower),
-            _ => self
-                .own_place
-                .enter(Occupant::Call)
-                .or_else(|| self.occupancy.enter(Occupant::Call)),
+            _ => self.own_place.enter(Occupant::Call).or_else(|| self.occupancy.enter(call)),
         }
     }
 }

@@ -14,6 +14,8 @@ const MOST_GUESTS: usize = 128;
 
 #[derive(Clone, Copy)]
 pub enum Occupant {
+    /// Anyone at all may ask, and may keep asking for as long as they like.
+    HealthCheck,
     Follower,
     /// The call to the leader, for a follower of a shard that is led elsewhere.
     Relay,
@@ -26,7 +28,7 @@ impl Occupant {
     fn bytes(self) -> usize {
         match self {
             Occupant::Follower => 10 << 10,
-            Occupant::Relay | Occupant::Call => 16 << 10,
+            Occupant::HealthCheck | Occupant::Relay | Occupant::Call => 16 << 10,
             Occupant::Connection => 48 << 10,
         }
     }
@@ -34,6 +36,7 @@ impl Occupant {
     /// How many eighths of the limit its kind may fill.
     fn eighths(self) -> usize {
         match self {
+            Occupant::HealthCheck => 4,
             Occupant::Follower | Occupant::Relay => 6,
             Occupant::Connection => 7,
             Occupant::Call => 8,

@@ -270,6 +270,22 @@ async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks(
     eventually("the links are back", async || has_peers(&cluster, 2).await).await;
 }
 
+#[tokio::test]
+async fn a_stranger_who_watches_health_leaves_room_for_clients() {
+    let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
+    cluster.secure().await;
+    cluster.restart(0);
+    cluster.run("init --shards 1").await.text();
+
+    let mut stranger = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    let mut watches = Vec::new();
+    while let Ok(watch) = stranger.watch(HealthCheckRequest::default()).await {
+        watches.push(watch);
+        assert!(watches.len() < GREED, "no watch is ever refused");
+    }
+    cluster.run("put lobby topic boats --timeout 10s").await.text();
+}
+
 /// An HTTP/2 frame.
 fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
     let length = (payload.len() as u32).to_be_bytes();
