@@ -10,9 +10,12 @@ use flotilla_disk::RealDisk;
 use flotilla_witness::{Place, Safeguards};
 use serde::Deserialize;
 
-use crate::link;
+use crate::{link, machine};
 
 const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
+const MOST_USUAL_MEMORY: ByteSize = ByteSize::gib(4);
+/// A restart may have to replay three times this.
+const LARGEST_USUAL_CHECKPOINT_BYTES: usize = 128 << 20;
 /// What a replica takes under load, beyond its part of the shares.
 const REPLICA_BYTES: u64 = 8 << 10;
 
@@ -59,7 +62,7 @@ impl Default for Config {
     fn default() -> Config {
         let host = flotilla_multiraft::Config::default();
         Config {
-            memory: ByteSize::gib(2),
+            memory: usual_memory(machine::memory_bytes(), machine::cgroup_memory_bytes()),
             log_cap: ByteSize::gib(2),
             log_segment: None,
             checkpoint_bytes: None,
@@ -77,6 +80,17 @@ impl Default for Config {
             batch_delay: None,
         }
     }
+}
+
+/// What is left over goes to the page cache, and to whatever else the machine runs.
+fn usual_memory(machine_bytes: Option<u64>, cgroup_bytes: Option<u64>) -> ByteSize {
+    let limits = [machine_bytes.map(|bytes| bytes / 2), cgroup_bytes.map(|bytes| bytes / 4 * 3)];
+    limits
+        .into_iter()
+        .flatten()
+        .map(ByteSize)
+        .fold(MOST_USUAL_MEMORY, ByteSize::min)
+        .max(LEAST_MEMORY)
 }
 
 impl Config {
@@ -123,7 +137,10 @@ impl Config {
 
     pub(crate) fn host(&self) -> flotilla_multiraft::Config {
         let default = flotilla_multiraft::Config::default();
-        let usual_checkpoint = self.memory_share(16).min((self.log_cap.as_u64() / 8) as usize);
+        let usual_checkpoint = self
+            .memory_share(16)
+            .min((self.log_cap.as_u64() / 8) as usize)
+            .min(LARGEST_USUAL_CHECKPOINT_BYTES);
         let catch_up_rate =
             self.catch_up_rate.map(|rate| rate.as_u64()).or(default.catch_up_bytes_per_s);
         flotilla_multiraft::Config {
@@ -219,8 +236,18 @@ mod tests {
     }
 
     #[test]
+    fn memory_by_default_fits_the_machine_and_the_cgroup() {
+        let usual =
+            |machine: u64, cgroup: u64| usual_memory(Some(machine << 30), Some(cgroup << 30));
+        assert_eq!(
+            [usual(64, 99), usual(4, 99), usual(64, 2)],
+            [4096, 2048, 1536].map(ByteSize::mib)
+        );
+    }
+
+    #[test]
     fn the_shares_fit_in_memory_and_make_way_for_many_replicas() {
-        let config = Config::default();
+        let config = Config::parse("memory = '2 GiB'").unwrap();
         let host = config.host();
         let shares = [
             config.engine_cache_bytes(),

@@ -25,6 +25,7 @@ mod latency;
 mod link;
 mod listener;
 mod local;
+mod machine;
 mod metrics;
 mod node;
 mod occupancy;
