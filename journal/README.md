@@ -15,14 +15,16 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Threads and batching](threads-and-batching.md) | Work gathers only while many requests are in flight | A fixed timer `a1cf217` |
 | | A beat wakes nobody | Waking for each `fd5348c` |
 | | The host's thread takes back lanes that no other has begun | Waiting for every thread `3209801` |
+| [Smoothing](smoothing.md) | Checkpoints, merges and deletions are spread evenly, and reads make short visits | Bursts `1733b35`; other threads, yields and pacing `6043cf5` |
 | [The shared log](shared-log.md) | Our own log of opaque batches, in recycled files, with buffered writes | `raft-engine`, appending and direct I/O: all still in [the benchmark](../benchmarks/wal-vs-raft-engine) |
-| [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 64 MiB | Rewriting entries forward, or one stop for all: on paper |
+| [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
 | [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
 | [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
 | [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
 | [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
 | | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |
+| [Leader balance](leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |
 | [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
 | [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |

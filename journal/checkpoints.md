@@ -36,6 +36,8 @@ Going from 16 to 64 MiB saves 15% of the CPU, and going on to 256 only 5% more. 
 node may be three checkpoints behind. That **projects** to 0.8 s at 64 MiB, and to 3 s, past the 2 s target, at 256. So the
 default stays. The memory of the last row is understated, since so short a run holds few checkpoints of that size.
 
+With 40,000 shards a checkpoint has a large fixed cost, and the default [later became 128 MiB](smoothing.md). That projects to 1.5 s.
+
 ## Does anything pin it?
 
 **Measured** with `bounded-log`: for ten minutes, with two nodes of five dead, 200 shards without a majority and others idle,

@@ -182,6 +182,8 @@ them, only while the engine is being read. Without reads that took a commit from
 
 ### Left as it was
 
+The first and the last of these were [taken up later](smoothing.md), and the reading back was dropped.
+
 - **Checkpoints of 128 MiB** are the largest saving that remains, since 40,000 shards add three keys each to every
   checkpoint. They double what a restart replays, so `checkpoint_bytes` leaves that choice to the operator.
 - **Request ids in a column family of their own** would spare merges about a quarter of their keys (projected). The
