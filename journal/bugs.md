@@ -58,3 +58,5 @@
 | A batch was charged for its bytes, but a shard stores its partition with every key. 200 batches of 16 KiB, behind one slow commit, took 837 MiB | Review | `greedy::small_batches_that_store_a_long_partition_with_every_key_are_charged_for_it` |
 | A watch that was given up while it waited out an election was still made by the winner, and fed for as long as that led | Review | `requests::a_watch_that_is_given_up_during_an_election_does_not_outlive_it` |
 | Health watches need no credentials and could take all the room for calls, so a stranger with a few connections shut every client out of a secured node | Review | `greedy::a_stranger_who_watches_health_leaves_room_for_clients` |
+| Connections and followers were outside the memory bound, and each follower kept a buffer as large as the largest record that it had carried | Review | `greedy::followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on`, `greedy::a_follower_keeps_nothing_of_a_large_record_that_it_has_carried`, `greedy::a_node_that_is_full_of_connections_still_takes_links_and_health_checks` |
+| Under overload with 4 KiB values, pages that the allocator kept took a node to 864 MiB of its 512 | Measuring | None but [the benchmark](../benchmarks/memory/run.sh) |
