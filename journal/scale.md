@@ -43,7 +43,9 @@ it is touched, and a huge page touches 2 MB at once.
 | `MIMALLOC_ALLOW_THP=0` | 98 ms | 29 ms |
 | ... and checkpoints of 8 MiB, not 64 | 75 ms | 26 ms |
 
-The default is unchanged, because what huge pages gain elsewhere was not measured here. On such machines, set the variable.
+On eight-core machines they more than doubled p99 ([below](#slow-machines-and-the-size-of-the-crew)). They save about 5% of the
+CPU with 40,000 replicas, so since 976212c only a node with 16,000 or more takes them. We did not measure where between
+4,000 and 40,000 the line belongs.
 
 We also built a checkpoint that rests four times as long as it works, unless the next one is near. Without huge pages there was no
 spike left to see above the noise, so it was not kept.
@@ -79,9 +81,39 @@ on one busy machine at 1,000 writes/s each: `benchmarks/scale/one-machine.py loa
 On 30 eight-core machines at 50,000 writes/s each, 8 and 16 neighbours gave 0.086 and 0.097 frames a write, and p99s of 57 and
 52 ms. So the limit matters on small nodes and hardly on large ones, and 16 stays the default.
 
+## Slow machines, and the size of the crew
+
+Nine eight-core machines each had 4,000 replicas and 50,000 writes/s, without huge pages unless it says so (6043cf5, whose
+switches set the threads). Each row is one run of 15 or 20 s.
+
+| | p50 / p99, ms | Errors | CPU a write, µs | Most cores stolen |
+|---|---|---|---|---|
+| The machines as they came: 6 lane threads, 4 for clients | 18 / timeout, twice | 542,000; 393,000 | 45; 40 | 4.0; 3.9 |
+| 1 lane thread, 2 for clients | 26 / timeout | 1.4 million | 34 | 3.5 |
+| 4 lane threads, and the node at `nice 10` | 15 / timeout | 352,000 | 35 | 4.2 |
+| ... and an idle-priority loop on 6 cores, or on 7 | 26 / timeout; 20 / 74 | 472,000; 0 | 31; 30 | 2.8; 1.8 |
+| Such a loop on all 8, with 6 lane threads, or with 2 | 22 / 55; 23 / 48 | 0 | 36; 32 | 0.7; 0.5 |
+| **The two slowest machines replaced**, 6 and 4 threads | 14 / 28 | 0 | 41 | 0.9 |
+| 3 and 2 threads | 14 / 32 | 0 | 33 | 1.1 |
+| 4 lane threads, turns 0.7 ms apart, clients lingering 1 ms | 13 / 41 | 0 | 37 | 2.3 |
+| 4 lane threads, and huge pages | 15 / 69 | 0 | 36 | 1.6 |
+
+We had blamed a lane's helper, whose stolen core holds up the turn. But with no helpers it was worse: one thread cannot do the work,
+and was in a turn 95% of the time even on some good machines. Three do as well as six, for a fifth less CPU.
+
+What decided the tail was which machines we had. Two of the nine lost half their cores' time, took 4 ms for a turn and 5 to 8 for a
+sync, and refused requests. With them, even a ping had a p99 of 18 ms, and without them 6. A loop that kept every core awake removed
+most of the stolen time, so our reading is that a busy host is slow to wake a sleeping core. The loop made the good machines slower.
+
+## Returning memory
+
+In three of the last four runs above, the worst second was the same one, at 56 to 69 ms. In the two nodes that we looked at, resident
+memory fell by 130 and 210 MB about then: the allocator was returning the first checkpoint's buffers, which it does on whichever
+thread allocates next. We built a node that keeps free memory until it is quiet, which is not in this history. On one busy machine
+its best run was the best of all (p99 20 ms, against 58 and more), but four of its six stalled for about a second, which the usual
+policy never did. It also held 1.25 GB, not 0.8. So it was not kept.
+
 ## What is left
 
-The tail. On eight-core machines the nodes that refused requests were mostly those with the most CPU stolen, and on the worst the
-host thread was in a turn 95% of the time while the machine used three cores. A turn ends when its last lane does, so one helper
-whose core is taken away holds up all of it. Nor does a node that is merely slow give up its leadership: it sheds one shard every
-three seconds at most. Fewer helpers, and shedding by latency, are the next things to try. Neither was tried.
+A node that is merely slow keeps its leadership: it sheds one shard every three seconds at most. One such node in 30 leads over 3% of
+the requests, and so sets the cluster's p99, while a slow follower costs nothing. Shedding by latency is the next thing to try.
