@@ -4,8 +4,8 @@ The map deals each shard a home, evenly, and leadership goes home when it can. T
 node with over 5,000 requests/s also sheds one hot shard every three seconds to a much lighter follower.
 
 The two can disagree. A test that shrinks a cluster to six nodes waits until each leads within 10% of its share, and once waited
-in vain. It had always passed on our busy machine. With the data in memory, so that its closed loop ran faster, seven of nine runs
-ended exactly at the edge of the 10%, and a story in the simulator then went past it and stayed there. We never saw the failure
+in vain. It had always passed on our busy machine. With the data in memory, so that its closed loop ran faster, eight of nine runs
+ended at the very edge of the 10%, against two of twelve on disk, and a story in the simulator then went past it and stayed there. We never saw the failure
 itself again, so this is its likely cause and not a proven one.
 
 | Option | |

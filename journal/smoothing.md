@@ -8,7 +8,7 @@ thread and the disk's counters showed four kinds of burst.
 
 | Burst | What we saw | Now |
 |---|---|---|
-| Saving for a checkpoint | All 40,000 replicas were saved in a third of a second, and the host's thread then joined the pieces, in turns of up to 19 ms | Saves keep pace with the log, over a third of a checkpoint. The checkpoint's thread joins them |
+| Saving for a checkpoint | All 40,000 replicas were saved in a rush. At its end, when the host's thread joined the pieces, turns took up to 19 ms | Saves keep pace with the log, over a third of a checkpoint. The checkpoint's thread joins them |
 | Checkpoints themselves | Each costs two visits and three keys for every shard, however little it changed | 128 MiB, not 64 |
 | Merges | 1,000 MB/s of writes, on a disk that sustains 900-1,400, and syncs of up to 0.8 s | Each goes 1.5 times as fast as checkpoints arrive, and flat out only when runs pile up |
 | Deleting what was merged | The file system discards it at once. Deleting 2 GB held up syncs for 19-26 ms | 512 MiB/s. A pause after each file gave 13-14 ms |
@@ -63,7 +63,7 @@ with the first checkpoint that is read or late, so data that is loaded and then 
 
 - **The scheduling class.** On our own machine `SCHED_IDLE` took p99 from 72 and 84 ms to 37 and 36. Once the bursts were gone it
   did nothing, and in overload it was the only switch that lost in every round. Pinning each lane thread to a core made p99 worse.
-- **That we could judge by single runs.** The same binary and load cost 24 µs and 33 µs within five minutes. Two copies of one
+- **That we could judge by single runs.** One binary cost 27 µs at 260,000 writes/s, and ten minutes later 36 at 280,000. Two copies of one
   single-threaded benchmark, side by side, took 10 and 18 µs. These virtual cores share their caches and memory with strangers.
 - **That the earlier drop in the peak of `puts` came from the host.** At the peak the nodes were waiting for the disk.
 
@@ -72,4 +72,4 @@ with the first checkpoint that is read or late, so data that is loaded and then 
 A write and its read make seven visits: the proposal, two appends, one and a half acknowledgements, the read's arrival and its
 confirmation, and a third of a timer. They are half of the CPU, and most of that is waiting for memory. Putting off the slower
 acknowledgement and applying in bulk on followers each **project** to 3%, and were not built. Nor was keeping values where they
-were first written. It would spare `puts` a third of its disk traffic, but scatter a room's latest records over many files.
+were first written. We project that it would spare `puts` a third of its disk traffic, but it would scatter a room's latest records over many files.
