@@ -60,3 +60,4 @@
 | Health watches need no credentials and could take all the room for calls, so a stranger with a few connections shut every client out of a secured node | Review | `greedy::a_stranger_who_watches_health_leaves_room_for_clients` |
 | Connections and followers were outside the memory bound, and each follower kept a buffer as large as the largest record that it had carried | Review | `greedy::followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on`, `greedy::a_follower_keeps_nothing_of_a_large_record_that_it_has_carried`, `greedy::a_node_that_is_full_of_connections_still_takes_links_and_health_checks` |
 | Under overload with 4 KiB values, pages that the allocator kept took a node to 864 MiB of its 512 | Measuring | None but [the benchmark](../benchmarks/memory/run.sh) |
+| A follower that caught up on such batches applied them faster than checkpoints could take them: 638 MiB under a setting of 512 | Review | `greedy::a_returning_follower_applies_such_batches_no_faster_than_it_can_save_them` |

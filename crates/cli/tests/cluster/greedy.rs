@@ -136,6 +136,11 @@ async fn one_small_message_cannot_ask_many_shards_for_a_megabyte_each() {
     assert_unharmed(&cluster, 0).await;
 }
 
+fn many_short_keys(partition: &str) -> Write {
+    let mutations = vec![Mutation::Delete { key: Bytes::new() }; BATCH_OPERATIONS].into();
+    Write { mutations, ..append(partition, "") }
+}
+
 #[tokio::test]
 async fn small_batches_that_store_a_long_partition_with_every_key_are_charged_for_it() {
     let mut cluster = Cluster::with_config(&format!("{MEMORY}\nsuspect_after = '6s'")).await;
@@ -147,8 +152,7 @@ async fn small_batches_that_store_a_long_partition_with_every_key_are_charged_fo
     // They are all taken before the first is applied, as behind one slow sync.
     followers.iter().for_each(|&node| cluster.signal(node, Signal::STOP));
     let send = |_| {
-        let mutations = vec![Mutation::Delete { key: Bytes::new() }; BATCH_OPERATIONS].into();
-        let batch = v1::BatchRequest::from(Write { mutations, ..append(&partition, "") });
+        let batch = v1::BatchRequest::from(many_short_keys(&partition));
         let mut stub = stub.clone();
         tokio::spawn(async move { stub.batch(batch).await.is_ok() })
     };
@@ -163,6 +167,24 @@ async fn small_batches_that_store_a_long_partition_with_every_key_are_charged_fo
 
     assert!(try_join_all(calls).await.unwrap().contains(&true));
     assert_unharmed(&cluster, leader).await;
+}
+
+#[tokio::test]
+async fn a_returning_follower_applies_such_batches_no_faster_than_it_can_save_them() {
+    let mut cluster = Cluster::with_config(MEMORY).await;
+    let partition = "p".repeat(NAME_BYTES);
+    let away = (cluster.leader_of(&partition).await + 1) % 3;
+    let client = cluster.client().await;
+    cluster.kill([away]);
+    for _ in 0..400 {
+        client.write(many_short_keys(&partition)).await.unwrap();
+    }
+
+    cluster.restart(away);
+    cluster.await_whole().await;
+    let applied = async || cluster.metric(away, "flotilla_entries_applied_total").await >= 400;
+    eventually("it has applied them all", applied).await;
+    assert_unharmed(&cluster, away).await;
 }
 
 #[tokio::test]

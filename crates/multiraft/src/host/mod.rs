@@ -216,6 +216,7 @@ impl Host {
             suspicion: self.suspicion,
             health: self.vitals.health,
             backlogged: self.is_backlogged(),
+            buffers_full: self.vitals.buffers_full,
             checkpoint_stride: self.checkpointer.stride(&self.config),
             entry_window_bytes: self.entry_window.bytes,
             load: self.vitals.traffic.requests_per_s,

@@ -20,6 +20,7 @@ pub struct Vitals {
     pub now: Now,
     pub awake: AwakeClock,
     pub health: Health,
+    pub buffers_full: bool,
     pub traffic: Traffic,
     pub quota: Quota,
     pub fetches: Fetches,
@@ -36,6 +37,7 @@ impl Vitals {
             now,
             awake: AwakeClock::new(now.moment, beat_interval),
             health: Health::default(),
+            buffers_full: false,
             traffic: Traffic::default(),
             quota: Quota::default(),
             fetches: Fetches::default(),
@@ -58,6 +60,9 @@ impl Host {
         self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
+        let are_full = buffered_bytes >= self.config.congested_bytes();
+        self.needs_review |=
+            std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full;
 
         let health = self.assess_health(awake, unflushed_bytes);
         let before = std::mem::replace(&mut self.vitals.health, health);

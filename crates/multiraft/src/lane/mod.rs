@@ -217,7 +217,7 @@ impl Lane {
         }
         let replica = &seat.replica;
         *desk = replica.read_desk();
-        let wake_at = on_timer_grid(replica.wake_at(env.now), env.now);
+        let wake_at = on_timer_grid(replica.wake_at(env), env.now);
         if wake_at < seat.wake_at {
             seat.wake_at = wake_at;
             self.timers.push(Reverse((wake_at, shard)));

@@ -11,19 +11,23 @@ use crate::membership::Membership;
 use crate::outbox::Outbox;
 use crate::{Job, Reply};
 
-/// One visit applies no more, so that a shard with a backlog does not hold up the turn.
+/// One visit applies or stores no more, so that a shard with a backlog does not hold up the turn.
 const BYTES_PER_VISIT: usize = 256 << 10;
 
 impl Replica {
-    pub(super) fn can_apply(&self) -> bool {
+    pub(super) fn can_apply(&self, env: &Env) -> bool {
         self.consensus.entries().applied() < self.consensus.commit()
             && !self.fetching
             && !self.removed
+            && !env.buffers_full
     }
 
     pub(super) fn apply_committed(&mut self, env: &Env, out: &mut Outbox) {
-        let mut bytes = 0;
-        while self.can_apply() && bytes < BYTES_PER_VISIT {
+        let (mut bytes, buffered) = (0, self.state.buffered_bytes());
+        while self.can_apply(env)
+            && bytes < BYTES_PER_VISIT
+            && self.state.buffered_bytes() < buffered + BYTES_PER_VISIT
+        {
             let index = self.consensus.entries().applied() + 1;
             let entry =
                 self.consensus.entries().from(index).iter().next().expect("it is committed");

@@ -213,9 +213,9 @@ impl Replica {
     }
 
     /// When to visit next, if nothing happens before.
-    pub fn wake_at(&self, now: Moment) -> Moment {
-        if self.can_apply() || self.lead.as_ref().is_some_and(|lead| lead.reads.cut_short) {
-            return now;
+    pub fn wake_at(&self, env: &Env) -> Moment {
+        if self.can_apply(env) || self.lead.as_ref().is_some_and(|lead| lead.reads.cut_short) {
+            return env.now;
         }
         let wake_at = match &self.lead {
             Some(lead) => lead.wake_at(),
