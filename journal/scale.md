@@ -99,7 +99,8 @@ switches set the threads). Each row is one run of 15 or 20 s.
 | 4 lane threads, and huge pages | 15 / 69 | 0 | 36 | 1.6 |
 
 We had blamed a lane's helper, whose stolen core holds up the turn. But with no helpers it was worse: one thread cannot do the work,
-and was in a turn 95% of the time even on some good machines. Three do as well as six, for a fifth less CPU.
+and was in a turn 95% of the time even on some good machines. Three, with two for clients, do about as well as six and four, for a fifth
+less CPU.
 
 What decided the tail was which machines we had. Two of the nine lost half their cores' time, took 4 ms for a turn and 5 to 8 for a
 sync, and refused requests. With them, even a ping had a p99 of 18 ms, and without them 6. A loop that kept every core awake removed
@@ -110,7 +111,7 @@ most of the stolen time, so our reading is that a busy host is slow to wake a sl
 In three of the last four runs above, the worst second was the same one, at 56 to 69 ms. In the two nodes that we looked at, resident
 memory fell by 130 and 210 MB about then: the allocator was returning the first checkpoint's buffers, which it does on whichever
 thread allocates next. We built a node that keeps free memory until it is quiet, which is not in this history. On one busy machine
-its best run was the best of all (p99 20 ms, against 58 and more), but four of its six stalled for about a second, which the usual
+its best run, made when the machine was quietest, had a p99 of 20 ms against the usual 58 and more. But four of its six stalled for about a second, which the usual
 policy never did. It also held 1.25 GB, not 0.8. So it was not kept.
 
 ## What is left
