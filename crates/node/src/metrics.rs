@@ -94,7 +94,7 @@ impl Exporter {
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
         let engine = self.engine.get().map(|engine| engine.stats()).unwrap_or_default();
         out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;
-        out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look; checkpoints wait at 32", engine.sorted_runs)?;
+        out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look; checkpoints wait at 48", engine.sorted_runs)?;
         out.gauge("flotilla_engine_merging_bytes", "What the merges under way are rewriting", engine.compaction_debt_bytes)?;
         out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's rows and blocks", engine.cache_bytes)?;
         out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
