@@ -31,7 +31,7 @@ const RUNS_PER_TIER: usize = 6;
 const BULK_FIRST_TIER: usize = 18;
 /// Smaller runs are all of one tier.
 const SMALL_BYTES: u64 = 16 << 20;
-/// Newer runs may all be overwrites, so they may only grow to this many times the oldest.
+/// All but the largest run may be duplicates of it, so they may only grow to this many times its size.
 const MOST_GROWTH: u64 = 2;
 /// A merge this many times the size of another is not worth that one's waiting for.
 const FAR_LONGER: u64 = 8;
@@ -78,14 +78,16 @@ impl Tiers<'_> {
         }
         let room_bytes = room_bytes?;
         let fits = |group: &Range<usize>| bytes(&self.shelves[group.clone()]) <= room_bytes;
-        let (oldest, newer) = self.shelves[deep.clone()].split_last()?;
+        let largest = self.shelves[deep.clone()].iter().map(weight).max()?;
         let urgent = if too_high {
             let group = self.above_the_widest_gap(deep.clone());
             if !self.may_merge(&group) {
                 return self.above_all_claims(deep, room_bytes).map(|group| self.merge(group));
             }
             group
-        } else if bytes(newer) > MOST_GROWTH * weight(oldest) && self.may_merge(&deep) {
+        } else if bytes(&self.shelves[deep.clone()]) > (1 + MOST_GROWTH) * largest
+            && self.may_merge(&deep)
+        {
             deep
         } else if deep.len() >= CROWDED && self.claims.is_empty() {
             self.best_within(deep, |_| true)?

@@ -101,6 +101,16 @@ fn a_bulk_load_is_rewritten_less() {
 }
 
 #[test]
+fn a_large_run_is_not_rewritten_for_the_sake_of_a_small_old_one() {
+    let shelf = |level, bytes| Shelf { level, bytes, files: Vec::new() };
+    let shelves = [shelf(61, 2000 * MIB), shelf(DEEPEST, 100 * MIB)];
+    assert_eq!(
+        Tiers { shelves: &shelves, claims: &[], bulk_load: false }.plan(Some(u64::MAX)),
+        None
+    );
+}
+
+#[test]
 fn runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it() {
     let shelf = |level, bytes| Shelf { level, bytes, files: Vec::new() };
     let mut shelves: Vec<_> = (6..30).step_by(2).map(|level| shelf(level, 200 * MIB)).collect();
