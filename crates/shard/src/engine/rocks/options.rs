@@ -21,6 +21,8 @@ pub(super) const PIECE_BYTES: u64 = 256 << 20;
 /// Files are written back in steps this small, so that the shared log's syncs do not queue behind
 /// a whole file.
 const BYTES_PER_SYNC: u64 = 512 << 10;
+/// A merge uses up all its inputs at the same pace, so it reads this much of each at nearly one time.
+const MERGE_READ_BYTES: usize = 256 << 10;
 /// A file system that discards what is deleted holds up the disk meanwhile.
 const DELETED_BYTES_PER_S: i64 = 512 << 20;
 /// One read from the disk costs about as much CPU as loading this much of a file in bulk.
@@ -91,6 +93,7 @@ pub(super) fn database(
     options.set_bytes_per_sync(BYTES_PER_SYNC);
     // Each step waits for the last, so a merge goes at the disk's pace and never fills its queue.
     options.set_strict_bytes_per_sync(true);
+    options.set_compaction_readahead_size(MERGE_READ_BYTES);
     options.set_compaction_filter_factory(filters);
     Ok(options)
 }
