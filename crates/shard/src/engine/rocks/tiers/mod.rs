@@ -31,7 +31,9 @@ const RUNS_PER_TIER: usize = 6;
 const BULK_FIRST_TIER: usize = 18;
 /// Smaller runs are all of one tier.
 const SMALL_BYTES: u64 = 16 << 20;
-/// All but the largest run may be duplicates of it, so they may only grow to this many times its size.
+/// An old run this small beside the largest holds too little garbage to be worth rewriting that one.
+const NEGLIGIBLE_ONE_IN: u64 = 12;
+/// Newer runs may all be overwrites, so they may only grow to this many times the oldest.
 const MOST_GROWTH: u64 = 2;
 /// A merge this many times the size of another is not worth that one's waiting for.
 const FAR_LONGER: u64 = 8;
@@ -79,15 +81,17 @@ impl Tiers<'_> {
         let room_bytes = room_bytes?;
         let fits = |group: &Range<usize>| bytes(&self.shelves[group.clone()]) <= room_bytes;
         let largest = self.shelves[deep.clone()].iter().map(weight).max()?;
+        let matters = |&shelf: &usize| weight(&self.shelves[shelf]) * NEGLIGIBLE_ONE_IN > largest;
+        let base = deep.clone().rfind(matters)?;
+        let has_outgrown =
+            bytes(&self.shelves[deep.start..base]) > MOST_GROWTH * weight(&self.shelves[base]);
         let urgent = if too_high {
             let group = self.above_the_widest_gap(deep.clone());
             if !self.may_merge(&group) {
                 return self.above_all_claims(deep, room_bytes).map(|group| self.merge(group));
             }
             group
-        } else if bytes(&self.shelves[deep.clone()]) > (1 + MOST_GROWTH) * largest
-            && self.may_merge(&deep)
-        {
+        } else if has_outgrown && self.may_merge(&deep) {
             deep
         } else if deep.len() >= CROWDED && self.claims.is_empty() {
             self.best_within(deep, |_| true)?
