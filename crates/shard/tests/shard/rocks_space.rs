@@ -131,8 +131,8 @@ fn compaction_leaves_what_an_older_snapshot_or_lookup_still_needs() {
     replica.write(Mutation::Trim { log: LOG, before: u64::MAX });
     replica.wait(WINDOW * 2);
     // More checkpoints than there may be sorted runs, each spanning the records and the ids.
-    for _ in 0..40 {
-        replica.write(Mutation::Append { log: "zzz".into(), record: vec![0; 200_000].into() });
+    for _ in 0..64 {
+        replica.write(Mutation::Append { log: "zzz".into(), record: vec![0; 125_000].into() });
         replica.checkpoint();
     }
     assert_eq!(snapshot.digest(), digest);
