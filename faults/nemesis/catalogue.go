@@ -33,6 +33,7 @@ var Catalogue = []Fault{
 	{"terminate", terminate, mixes},
 	{"pause", pause, mixes},
 	{"clock-step", stepClock, rigged | mixes},
+	{"crowd", crowd, 0},
 
 	{"isolate", isolate, rigged | mixes},
 	{"split", split, rigged | mixes},
