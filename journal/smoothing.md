@@ -59,13 +59,31 @@ That is a real trade. The wide merge is cheaper and usually quieter, but its wor
 its first merge begins after 24. We kept it because the disk is the limit under such a load, and it rewrites a tier less. It ends
 with the first checkpoint that is read or late, so data that is loaded and then read is merged as usual.
 
+## What ninety seconds showed
+
+Searches in steps of 3 s now gave `puts` 359,000 writes/s, but every run of 90 s refused writes, even at 200,000. We blamed the
+deletions, and then a limit on the disk's bursts, which took 104 GB at 1,200-2,400 MB/s without complaint. Its counters showed a
+second merge straight after the first, which read nothing from the disk. The very first checkpoint lands deepest, and the rule
+that newer runs may not outgrow the oldest had 2 GB rewritten for the sake of 110 MB. These are single runs at 250,000 writes/s:
+
+| | Refused | p99 of the worst second, ms |
+|---|---|---|
+| As it was, 60 s | 1,204,647 | Refusals |
+| A negligible old run is left alone, 60 s | None | 194, as a merge began |
+| And merges read ahead 256 KiB of each input, not 2 MiB, 30 s | None | 63 |
+
+A bad window remains when a wide merge runs, of 42 to 143 ms in two later runs, so six checkpoints to a merge may yet be the
+better choice for the tail. Our first form of the new rule (`fe6b92e`) also stopped a merge that a test of reclaiming space waits for. Why the second merge
+slowed the disk so much, at no higher a rate than the first, we do not know.
+
 ## Wrong guesses
 
 - **The scheduling class.** On our own machine `SCHED_IDLE` took p99 from 72 and 84 ms to 37 and 36. Once the bursts were gone it
   did nothing, and in overload it was the only switch that lost in every round. Pinning each lane thread to a core made p99 worse.
 - **That we could judge by single runs.** One binary cost 27 µs at 260,000 writes/s, and ten minutes later 36 at 280,000. Two copies of one
   single-threaded benchmark, side by side, took 10 and 18 µs. These virtual cores share their caches and memory with strangers.
-- **That the earlier drop in the peak of `puts` came from the host.** At the peak the nodes were waiting for the disk.
+- **That an earlier drop in the peak of `puts` came from the crew or the limit for hot shards.** Neither was undone, and the peak
+  is now above the baseline's. When we looked, the nodes were waiting for the disk.
 
 ## What is left
 

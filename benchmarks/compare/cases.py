@@ -155,7 +155,7 @@ COMPARISON = {
     "dragonboat-400": partial(search_peer, "dragonboat", 400, 20_000),
     "puts-400": partial(search, "puts", 400, 225_000),
     "dragonboat-4000": partial(search_peer, "dragonboat", 4_000, 4_000),
-    "puts-4000": partial(search, "puts", 4_000, 200_000),
+    "puts-4000": partial(search, "puts", 4_000, 225_000),
     "etcd": partial(search_peer, "etcd", 1, 8_000),
     "puts-40000": partial(search, "puts", 40_000, 150_000),
     "baseline-puts-400": partial(baseline, "puts", 400, 200_000),
