@@ -34,3 +34,12 @@ messages. Under `chat` at 150,000 writes/s the front end's threads took 4.2 to 4
 
 A node cannot tell a link from a client until it has read from it, and refused clients come straight back. A reserve for strangers
 would fill with them, so the newest 128 are kept instead, and each pushes out the oldest.
+
+## The default
+
+It was a fixed 2 GiB. Once checkpoints had doubled, `chat` on 40,000 shards reached 1,576 MiB after 140 s (**measured**, once). That
+is past the three quarters at which free pages go back at once. And in a container of 2 GB the default left nothing for the page cache.
+
+The default is now 4 GiB, half the machine or three quarters of the cgroup, whichever is least. Checkpoints stay at 128 MiB at most,
+since they set the time of a restart. We weighed this against a larger fixed figure on paper only, and never measured what
+returning pages costs `chat`. Several nodes on one machine each take the same default, so together they may ask for more than it has.
