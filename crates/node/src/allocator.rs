@@ -4,6 +4,9 @@
 //! The allocator holds on to free pages for seconds, since getting them back from the kernel costs
 //! a fault each. Under overload with large values they came to more than all the memory in use.
 //! So they are kept while there is room, and returned at once when there is not.
+//!
+//! Left to itself, the allocator returns those that it has kept on whichever thread next calls it.
+//! That is often the host's, for 30 ms. So a thread of ours returns them first.
 
 use std::ffi::c_long;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -20,8 +23,10 @@ const FASTEST_GROWTH_BYTES_PER_S: f64 = 4e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
 /// How long free pages are still returned at once, after the process has shrunk.
 const CAUTION: Duration = Duration::from_secs(1);
-/// The allocator's own default.
-const USUAL_DELAY_MS: c_long = 1000;
+/// How often free pages are returned while there is room.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
+/// So long that a sweep always comes first.
+const USUAL_DELAY_MS: c_long = 60_000;
 /// With this many, a turn misses the TLB so often that huge pages are worth their price.
 const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
 
@@ -57,17 +62,18 @@ fn allow_huge_pages(_: bool) -> bool {
 
 pub fn keep_within(memory_bytes: u64) {
     failure::spawn("allocator", move || {
-        let mut crowded_at = None;
+        let mut next_sweep = Instant::now();
         while let Some(resident_bytes) = process::resident_bytes() {
             let headroom = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
             if headroom == 0 {
-                crowded_at = Some(Instant::now());
                 return_free_pages(0);
-            } else if crowded_at.take_if(|at| at.elapsed() > CAUTION).is_some() {
+                next_sweep = Instant::now() + CAUTION;
+            } else if Instant::now() >= next_sweep {
                 return_free_pages(USUAL_DELAY_MS);
+                next_sweep = Instant::now() + SWEEP_INTERVAL;
             }
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
-            std::thread::sleep(SHORTEST_PAUSE + lasts);
+            std::thread::sleep(SHORTEST_PAUSE + lasts.min(SWEEP_INTERVAL));
         }
     });
 }
