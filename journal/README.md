@@ -28,6 +28,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
 | [Memory](memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
+| | Every connection is a guest until it shows credentials; HTTP/2's windows stay uncounted | A reserve or a time limit for strangers; small or charged windows: on paper |
 | | The default follows the machine and the cgroup | A fixed 2 GiB `6c1fee9^` |
 | [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
 | [Placement](placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |

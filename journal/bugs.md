@@ -13,7 +13,7 @@
 | A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones` |
 | Raft never ended the probing of a follower in an idle group, so it counted as under-replicated for ever and was never handed leadership | Simulator | `regressions::an_idle_shard_goes_home_to_a_node_that_missed_no_write` |
 | Raft dropped an append that began below the commit index. A catch-up that overlapped an earlier one never finished | Simulator, a story | `consensus::tests::an_append_that_overlaps_the_commit_index_still_adds_its_new_entries` |
-| A leader that had forgotten the terms of old entries scanned the log for a follower without end | Simulator | None that fails without the fix. A few seeds in 3,000 did |
+| A leader that had forgotten the terms of old entries scanned the log for a follower without end | Simulator | `regressions::a_follower_catches_up_when_its_leader_forgets_the_terms_that_it_is_scanning_for` |
 | With one slow clock and one replica away, a record was dated in the past and trimmed before its maximum age. So was one written just after a pause | Simulator | `regressions::a_slow_clock_does_not_have_a_record_trimmed_before_its_age` |
 | A leader whose engine hung in a read never handed over, because it first waited to apply | Simulator | `regressions::a_leader_whose_engine_hangs_in_a_read_is_replaced` |
 | A leader with a hung disk and nobody to hand over to kept leading | Simulator | `regressions::a_hung_leader_resigns_when_it_has_nobody_to_hand_over_to` |
@@ -25,8 +25,8 @@
 | A drained voter and one that the map no longer wanted passed leadership back and forth for ever | Simulator | `regressions::a_shard_moves_even_when_the_only_voter_that_stays_is_drained` |
 | Unwanted voters passed leadership around for ever in a joint configuration | Simulator | `regressions::a_move_ends_when_its_target_changes_during_the_joint_step` |
 | A leader that had slept through a move ignored the new member that needed its vote | Simulator | `regressions::a_leader_that_slept_through_a_move_votes_for_a_member_that_it_never_knew` |
-| A removed replica stayed for ever if it believed that it led, or was made by a late snapshot from a leader since removed | Simulator | `regressions::a_leader_that_slept_while_its_whole_group_moved_away_is_removed` for the first. None for the second |
-| A voter began a rival campaign in the middle of an election, when a returning node asked for a pre-vote | Simulator | None. One seed in 30,000 |
+| A removed replica stayed for ever if it believed that it led, or was made by a late snapshot from a leader since removed | Simulator | `regressions::a_leader_that_slept_while_its_whole_group_moved_away_is_removed`, `regressions::a_replica_made_by_a_late_snapshot_from_a_leader_since_removed_is_removed_too` |
+| A voter began a rival campaign in the middle of an election, when a returning node asked for a pre-vote | Simulator, one seed in 30,000 | `regressions::a_node_that_returns_with_a_short_log_does_not_make_a_voter_upset_an_election` |
 | A shard shed for load went straight home again, every few seconds | Simulator, a story | `failover::a_node_that_leads_two_hot_shards_sheds_one_and_it_stays_away` |
 | A small log overran its cap when a leader's backlog arrived in one turn | Simulator | `regressions::a_backlog_that_arrives_all_at_once_fits_in_a_small_log` |
 | A small log overran its cap with the votes of a node that was waiting for a checkpoint | Simulator | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |
@@ -41,11 +41,11 @@
 | One 16 MiB message of empty calls took 1.3 GiB to decode | Review | `greedy::millions_of_empty_calls_are_refused_before_they_are_decoded` |
 | 2,000 reads of one large value, in one small message, were all copied in one turn: 2.1 GiB | Review | `greedy::one_small_message_cannot_ask_for_gigabytes_at_once` |
 | Answers that a client did not read, and requests that it did not finish, were outside the memory bound: 2.4 GiB from one connection | Review | `greedy::answers_that_a_client_leaves_unread_do_not_pile_up`, `greedy::messages_that_a_client_never_finishes_do_not_pile_up` |
-| Idle connections, which need no credentials, could use up a node's open files, and its next checkpoint then stopped it | Review | `greedy::strangers_connections_leave_a_node_the_files_that_it_needs` |
+| Idle connections, which need no credentials, could use up a node's open files, and its next checkpoint then stopped it | Review | `strangers::strangers_connections_leave_a_node_the_files_that_it_needs` |
 | A replica in strict rejoin, whose old voters had all left and whose new ones it knew only as learners, asked nobody who could answer and waited for ever | The simulator, while trying frames spaced 4 ms apart | `disks::a_moved_node_rejoins_peers_that_it_last_knew_as_learners` |
 | When every voter rejoined strictly at once and a learner held one more entry, all waited for ever to match a log that no voter had | Simulator, three seeds in 100,000 | `rejoin::tests::a_voter_that_has_become_a_learner_does_not_set_the_floor` |
 | Raft counted a late pre-vote for one term toward the next, so a returning node deposed a healthy leader | Simulator, one seed in 100,000 | `consensus::tests::a_pre_vote_for_an_earlier_term_starts_no_election` |
-| A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | That drill; no test |
+| A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | `regressions::a_shard_is_served_where_it_was_until_one_of_three_new_nodes_has_it` |
 | On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | `runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it` covers the plan. The second thread is shown only by the same fill |
 | New routes made a client drop a leader that still served, and search among nodes that did not have the shard yet | The `resize` drill | `routing::a_leader_is_kept_while_its_shard_moves_away` |
 | A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | `regressions::a_successor_takes_over_at_once_just_after_a_change_of_membership`. The drill's worst second fell from 387 ms to 48 |
@@ -57,7 +57,9 @@
 | A leader whose followers were up but could not sync kept logging writes after earlier ones had timed out: up to 2 MiB in every shard, outside the memory bound | Review | `regressions::writes_that_time_out_do_not_pile_up_in_a_shard_that_cannot_commit` |
 | A batch was charged for its bytes, but a shard stores its partition with every key. 200 batches of 16 KiB, behind one slow commit, took 837 MiB | Review | `greedy::small_batches_that_store_a_long_partition_with_every_key_are_charged_for_it` |
 | A watch that was given up while it waited out an election was still made by the winner, and fed for as long as that led | Review | `requests::a_watch_that_is_given_up_during_an_election_does_not_outlive_it` |
-| Health watches need no credentials and could take all the room for calls, so a stranger with a few connections shut every client out of a secured node | Review | `greedy::a_stranger_who_watches_health_leaves_room_for_clients` |
+| Health watches need no credentials and could take all the room for calls, so a stranger with a few connections shut every client out of a secured node | Review | `strangers::a_stranger_who_watches_health_leaves_room_for_clients` |
 | Connections and followers were outside the memory bound, and each follower kept a buffer as large as the largest record that it had carried | Review | `greedy::followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on`, `greedy::a_follower_keeps_nothing_of_a_large_record_that_it_has_carried`, `greedy::a_node_that_is_full_of_connections_still_takes_links_and_health_checks` |
 | Under overload with 4 KiB values, pages that the allocator kept took a node to 864 MiB of its 512 | Measuring | None but [the benchmark](../benchmarks/memory/run.sh) |
 | A follower that caught up on such batches applied them faster than checkpoints could take them: 638 MiB under a setting of 512 | Review | `greedy::a_returning_follower_applies_such_batches_no_faster_than_it_can_save_them` |
+| Idle connections with no credentials could take all the room for connections, or all the files to spare, and so shut new clients out of a secured node | Review | `strangers::strangers_who_stay_connected_neither_shut_clients_out_nor_push_them_out`, `strangers::strangers_connections_leave_files_for_a_client_to_connect` |
+| 8,000 calls at once, all refused for lack of credentials, left 6 MiB behind for as long as their connection lasted | Measuring | `strangers::bursts_of_strangers_calls_do_not_pile_up` |

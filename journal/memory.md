@@ -32,8 +32,30 @@ A fixed price is true only if a quiet call holds nothing, and tonic's buffers st
 for that, but idle followers of one large record would then have kept everyone else out. So `Stream` and `Follow` frame their own
 messages. Under `chat` at 150,000 writes/s the front end's threads took 4.2 to 4.8 s of CPU with it, and 4.6 to 5.0 s before.
 
-A node cannot tell a link from a client until it has read from it, and refused clients come straight back. A reserve for strangers
-would fill with them, so the newest 128 are kept instead, and each pushes out the oldest.
+A node cannot tell a link or a client from a stranger until it has read from it. At first any connection took a place if there was one, so
+idle strangers could hold them all. A reserve would only have filled too, and a time limit only makes them reconnect. Now every
+connection is a guest until it shows credentials, and a newcomer pushes out the oldest guest. Guests use the room that is free, since a
+fixed 128 would be too few when a large cluster's clients all connect at once.
+
+## What HTTP/2 holds
+
+We attacked one node from 100 raw connections, and divided the rise in its peak resident memory by 100:
+
+| Each connection | KiB |
+|---|---|
+| Does nothing | 42 to 54 |
+| Stops one byte short of the largest frame | 300 |
+| Sends 1,000 malformed calls, and that frame | 979 |
+| Sends 8,000 calls at once, which are refused | 6,427. Now 529, as it is hung up on |
+| Fills its windows on two batched streams whose replies it does not read | 5,185 |
+
+Only the last needs credentials. We had expected the windows to be the worst, but the table of calls is larger, and never shrinks. So a
+guest is charged 1 MiB, and may make only 128 calls without credentials. After 64 it is asked to reconnect, which a prober does unharmed.
+
+The windows stay outside the bound. These were weighed on paper only. `hyper` fixes a window when the connection opens, so it cannot
+be lent as needed. Charging all 4 MiB would leave room for under 100 connections at 2 GiB. The smallest window, of 64 KiB, would hold a client
+2 ms away to 32 MB/s. Reading ahead and ending a stream that does not fit would break the streams of honest clients under overload, which
+the window now merely slows.
 
 ## The default
 

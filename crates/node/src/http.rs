@@ -15,9 +15,9 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 
 use crate::front::Front;
+use crate::guests::Guests;
 use crate::listener::Door;
 use crate::local::Local;
-use crate::occupancy::Guests;
 use crate::security;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -39,7 +39,7 @@ pub async fn serve(mut door: Door, router: Router, security: Option<Arc<Security
     let guests = Arc::new(Guests::default());
     loop {
         let (socket, _) = door.accept().await;
-        let (guests, router, security) = (guests.clone(), router.clone(), security.clone());
+        let (guest, router, security) = (guests.welcome(0), router.clone(), security.clone());
         let visit = async move {
             match security {
                 Some(security) => _ = security::serve_http(socket, router, security).await,
@@ -49,7 +49,7 @@ pub async fn serve(mut door: Door, router: Router, security: Option<Arc<Security
                 }
             }
         };
-        tokio::spawn(async move { guests.host(visit).await });
+        tokio::spawn(async move { guest.stay(visit).await });
     }
 }
 

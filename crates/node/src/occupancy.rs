@@ -2,15 +2,15 @@
 //!
 //! Each is charged a fixed price for as long as it lasts. As the node fills up it turns away
 //! followers first, then connections, and calls last, so the clients that it has can still work.
+//! Guests have whatever room is left, and give it up to anyone who needs it.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use parking_lot::Mutex;
-use tokio_util::sync::CancellationToken;
+use crate::guests::{Guest, Guests};
 
-const MOST_GUESTS: usize = 128;
+/// A guest may be hostile, so it is charged the most that we could make HTTP/2 hold for one.
+const GUEST_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy)]
 pub enum Occupant {
@@ -47,6 +47,7 @@ impl Occupant {
 pub struct Occupancy {
     limit_bytes: usize,
     bytes: AtomicUsize,
+    guests: Arc<Guests>,
 }
 
 /// Given back when it is dropped.
@@ -57,7 +58,7 @@ pub struct Place {
 
 impl Occupancy {
     pub fn new(limit_bytes: usize) -> Occupancy {
-        Occupancy { limit_bytes, bytes: AtomicUsize::new(0) }
+        Occupancy { limit_bytes, bytes: AtomicUsize::new(0), guests: Arc::default() }
     }
 
     pub fn for_one_call() -> Occupancy {
@@ -71,35 +72,25 @@ impl Occupancy {
     pub fn enter(self: &Arc<Self>, occupant: Occupant) -> Option<Place> {
         let place = Place { node: self.clone(), bytes: occupant.bytes() };
         let total = self.bytes.fetch_add(place.bytes, Relaxed) + place.bytes;
-        (total <= self.limit_bytes / 8 * occupant.eighths()).then_some(place)
+        if total > self.limit_bytes / 8 * occupant.eighths() {
+            return None;
+        }
+        self.guests.fit_into(self.room_for_guests());
+        Some(place)
+    }
+
+    pub fn welcome(&self) -> Guest {
+        self.guests.welcome(self.room_for_guests())
+    }
+
+    fn room_for_guests(&self) -> usize {
+        self.limit_bytes.saturating_sub(self.bytes()) / GUEST_BYTES
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
         self.node.bytes.fetch_sub(self.bytes, Relaxed);
-    }
-}
-
-/// Connections that have no place. A newcomer pushes the oldest out, so however many linger, one
-/// that needs only a moment gets it.
-#[derive(Default)]
-pub struct Guests(Mutex<VecDeque<CancellationToken>>);
-
-impl Guests {
-    /// `None` if it was pushed out before `visit` ended.
-    pub async fn host<T>(&self, visit: impl Future<Output = T>) -> Option<T> {
-        let gone = CancellationToken::new();
-        {
-            let mut guests = self.0.lock();
-            guests.retain(|guest| !guest.is_cancelled());
-            guests.push_back(gone.clone());
-            if guests.len() > MOST_GUESTS {
-                guests[0].cancel();
-            }
-        }
-        let _leaving = gone.drop_guard_ref();
-        gone.run_until_cancelled(visit).await
     }
 }
 

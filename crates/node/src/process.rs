@@ -69,10 +69,13 @@ pub fn raise_file_limit() {
     rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).ok();
 }
 
+pub fn file_limit() -> usize {
+    rustix::process::getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize)
+}
+
 /// Whether keeping `file` open leaves a quarter of the limit. Each new file gets the lowest free number.
 pub fn can_spare(file: &impl std::os::fd::AsRawFd) -> bool {
-    let limit = rustix::process::getrlimit(Resource::Nofile).current;
-    limit.is_none_or(|limit| (file.as_raw_fd() as u64) < limit / 4 * 3)
+    (file.as_raw_fd() as usize) < file_limit() / 4 * 3
 }
 
 /// How many cores the node may use, by its affinity and its cgroup.

@@ -1,7 +1,6 @@
 //! Where a secured node checks its callers: in front of every gRPC service and HTTP route at once,
 //! so that none can be added unguarded.
 
-use std::convert::Infallible;
 use std::io;
 use std::path::Path;
 use std::pin::Pin;
@@ -10,10 +9,9 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{Request, Response, StatusCode, header};
+use axum::http::{Request, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use flotilla_proto::status_from_error;
 use flotilla_security::{Need, Pass, Peer, Port, Security, SetupError};
 use flotilla_types::Error;
 use hyper::body::{Frame, Incoming};
@@ -25,11 +23,9 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 use tokio::time::timeout;
 use tonic::Status;
 use tonic::body::Body;
-use tonic::service::Routes;
 
 use crate::failure::Failure;
 use crate::listener::OPENING;
-use crate::transit::Arriving;
 
 /// Polling works wherever the files come from, even when a whole directory is swapped.
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
@@ -72,33 +68,27 @@ pub struct Caller {
 }
 
 impl Caller {
-    /// Gives the request its pass, or refuses it before its body is read.
-    pub fn grpc(
+    /// Gives the request its pass, or refuses it before its body is read. Takes the token out of
+    /// the request, so that nothing behind this can log it or pass it on.
+    pub fn admit<B>(
         &self,
-        mut request: Request<Arriving>,
-        routes: &TowerToHyperService<Routes>,
-    ) -> impl Future<Output = Result<Response<Body>, Infallible>> + use<> {
-        let call = self.admit(Need::of_grpc(request.uri().path()), &mut request);
-        let call = call.map(|pass| (routes.call(request), pass));
-        async move {
-            match call {
-                Ok((response, None)) => response.await,
-                Ok((response, Some(pass))) => {
-                    Ok(response.await?.map(|body| Body::new(Revocable { body, pass })))
-                }
-                Err(error) => Ok(status_from_error(error).into_http()),
-            }
-        }
-    }
-
-    /// Takes the token out of the request, so that nothing behind this can log it or pass it on.
-    fn admit<B>(&self, need: Need, request: &mut Request<B>) -> Result<Option<Arc<Pass>>, Error> {
+        need: Need,
+        request: &mut Request<B>,
+    ) -> Result<Option<Arc<Pass>>, Error> {
         let pass = self.security.admit(&self.peer, request.headers(), need)?;
         request.headers_mut().remove(header::AUTHORIZATION);
         if let Some(pass) = &pass {
             request.extensions_mut().insert(pass.clone());
         }
         Ok(pass)
+    }
+}
+
+/// Makes `body` end when `pass` is revoked.
+pub fn until_revoked(body: Body, pass: Option<Arc<Pass>>) -> Body {
+    match pass {
+        Some(pass) => Body::new(Revocable { body, pass }),
+        None => body,
     }
 }
 

@@ -1,4 +1,4 @@
-//! A client that asks for much with little, or never finishes, cannot take a node's memory or files.
+//! A client that asks for much with little, or never finishes, cannot take a node's memory.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -10,17 +10,17 @@ use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
 use flotilla_types::{Error, Mutation, ShardId, Write};
 use futures::future::{join_all, try_join_all};
-use rustix::process::{Resource, Rlimit, Signal, prlimit};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use rustix::process::Signal;
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 
 use crate::front_end::leader_and_other;
+use crate::harness::http2::{DATA, HEADERS, SETTINGS, deliver, frame, headers, opening};
 use crate::harness::{Cluster, append, eventually};
 
-const MEMORY: &str = "memory = '512 MiB'";
+pub const MEMORY: &str = "memory = '512 MiB'";
 /// Each attack here once took far more.
 const MEMORY_BYTES: u64 = 512 << 20;
 const GREED: usize = 2000;
@@ -33,13 +33,13 @@ async fn victim() -> (Cluster, usize) {
     (cluster, leader)
 }
 
-async fn assert_unharmed(cluster: &Cluster, node: usize) {
+pub async fn assert_unharmed(cluster: &Cluster, node: usize) {
     let peak = cluster.peak_memory_bytes(node);
     assert!(peak < MEMORY_BYTES, "the node took {} MiB", peak >> 20);
     cluster.client().await.put("lobby", "topic", "boats").await.unwrap();
 }
 
-fn endpoint(cluster: &Cluster, node: usize) -> Endpoint {
+pub fn endpoint(cluster: &Cluster, node: usize) -> Endpoint {
     Endpoint::from_shared(format!("http://{}", cluster.addr(node))).unwrap()
 }
 
@@ -47,7 +47,7 @@ async fn stub(endpoint: Endpoint) -> StoreClient<Channel> {
     StoreClient::new(endpoint.connect().await.unwrap())
 }
 
-fn get() -> v1::GetRequest {
+pub fn get() -> v1::GetRequest {
     v1::GetRequest { partition: "lobby".into(), key: "large".into() }
 }
 
@@ -63,7 +63,7 @@ async fn count_replies(cluster: &Cluster, node: usize, calls: Vec<v1::Call>) -> 
     replies
 }
 
-fn follow_from(from: u64) -> v1::FollowRequest {
+pub fn follow_from(from: u64) -> v1::FollowRequest {
     v1::FollowRequest { partition: "lobby".into(), log: "messages".into(), from }
 }
 
@@ -293,50 +293,13 @@ async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks(
 }
 
 #[tokio::test]
-async fn a_stranger_who_watches_health_leaves_room_for_clients() {
-    let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
-    cluster.secure().await;
-    cluster.restart(0);
-    cluster.run("init --shards 1").await.text();
-
-    let mut stranger = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
-    let mut watches = Vec::new();
-    while let Ok(watch) = stranger.watch(HealthCheckRequest::default()).await {
-        watches.push(watch);
-        assert!(watches.len() < GREED, "no watch is ever refused");
-    }
-    cluster.run("put lobby topic boats --timeout 10s").await.text();
-}
-
-/// An HTTP/2 frame.
-fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
-    let length = (payload.len() as u32).to_be_bytes();
-    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
-}
-
-/// Returns once the node has read the `frames`.
-async fn deliver(socket: &mut TcpStream, frames: &[u8]) {
-    const PING: u8 = 6;
-    socket.write_all(&[frames, &frame(PING, 0, 0, b"the end.")].concat()).await.unwrap();
-    let mut heard = Vec::new();
-    while !heard.windows(8).any(|window| window == b"the end.") {
-        assert!(socket.read_buf(&mut heard).await.unwrap() > 0, "the node hung up");
-    }
-}
-
-#[tokio::test]
 async fn messages_that_a_client_never_finishes_do_not_pile_up() {
-    const DATA: u8 = 0;
-    const HEADERS: u8 = 1;
-    const SETTINGS: u8 = 4;
     const PIECE: usize = 16 << 10;
     let (cluster, node) = victim().await;
-    let path = b"/flotilla.v1.Store/Put";
-    let headers = [&[0x83, 0x86, 0x04, path.len() as u8][..], path].concat();
+    let headers = headers("/flotilla.v1.Store/Put");
     let prefix = [&[0][..], &(VALUE_BYTES as u32).to_be_bytes()].concat();
 
     // Just under a megabyte, which fits the window of a new connection, on each of many.
-    let opening = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])].concat();
     let mut call = [frame(SETTINGS, 1, 0, &[]), frame(HEADERS, 4, 1, &headers)].concat();
     call.extend(frame(DATA, 0, 1, &prefix));
     call.extend(frame(DATA, 0, 1, &[0; PIECE]).repeat(VALUE_BYTES / PIECE - 1));
@@ -344,7 +307,7 @@ async fn messages_that_a_client_never_finishes_do_not_pile_up() {
     for _ in 0..800 {
         let mut socket = TcpStream::connect(cluster.addr(node)).await.unwrap();
         socket.set_nodelay(true).unwrap();
-        deliver(&mut socket, &opening).await;
+        deliver(&mut socket, &opening()).await;
         deliver(&mut socket, &call).await;
         sockets.push(socket);
     }
@@ -371,27 +334,5 @@ async fn relayed_followers_that_stop_reading_hold_up_no_other_call() {
         stub.append(append.clone()).await.unwrap();
         let arrival = async { while awake.message().await.unwrap().unwrap().records.is_empty() {} };
         tokio::time::timeout(Duration::from_secs(30), arrival).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn strangers_connections_leave_a_node_the_files_that_it_needs() {
-    let mut cluster = Cluster::stopped(1, "checkpoint_bytes = '256 KiB'");
-    cluster.secure().await;
-    cluster.restart(0);
-    cluster.run("init --shards 1").await.text();
-    let client = cluster.client().await;
-    client.put("lobby", "topic", "boats").await.unwrap();
-
-    let files = Rlimit { current: Some(400), maximum: Some(400) };
-    prlimit(Some(cluster.pid(0)), Resource::Nofile, files).unwrap();
-    let mut sockets = Vec::new();
-    for addr in [cluster.addr(0), cluster.http(0)].iter().cycle().take(800) {
-        sockets.push(TcpStream::connect(addr).await.unwrap());
-    }
-    // Each of these needs a checkpoint, and so a new file, before long.
-    for _ in 0..30 {
-        let put = async || client.put("lobby", "large", vec![7; 200_000]).await.is_ok();
-        eventually("a write is acknowledged", put).await;
     }
 }

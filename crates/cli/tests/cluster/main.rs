@@ -19,4 +19,5 @@ mod monitoring;
 mod recover;
 mod security;
 mod shared_log;
+mod strangers;
 mod upgrades;

@@ -31,7 +31,7 @@ use crate::link::Connector;
 use crate::listener::Listener;
 use crate::local::Local;
 use crate::metrics::{Exporter, Metrics};
-use crate::occupancy::{Guests, Occupancy};
+use crate::occupancy::Occupancy;
 use crate::transit::Transit;
 use crate::workers::Log;
 use crate::{Config, allocator, http, process, rebirth, security};
@@ -167,7 +167,6 @@ impl Node {
             admission: self.admission.clone(),
             transit: Arc::new(Transit::new(self.config.transit_bytes())),
             occupancy: self.occupancy.clone(),
-            guests: Guests::default(),
             connector: self.connector.clone(),
             closing: front.closing.clone(),
             clients: clients.clone(),

@@ -2,6 +2,7 @@
 
 mod browser;
 mod cluster;
+pub mod http2;
 mod load;
 
 use std::process::{Output, Stdio};

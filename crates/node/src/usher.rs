@@ -1,0 +1,80 @@
+//! Finds room for one connection and its calls.
+//!
+//! A connection begins as a guest. It gets a place of its own with its first call that needs
+//! credentials and has them, if the node has room. Until then its calls for data are refused.
+
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use flotilla_security::Need;
+use flotilla_types::Error;
+use tokio_util::sync::CancellationToken;
+
+use crate::guests::Guest;
+use crate::occupancy::{Occupancy, Occupant, Place};
+
+/// HTTP/2 keeps room for the most calls that a connection has had at once, even refused ones. So a
+/// guest is asked to reconnect after this many without credentials, and hung up on at twice that.
+const STRANGERS_CALLS: usize = 64;
+
+pub struct Usher {
+    pub guest: Guest,
+    /// Asks the client to finish its calls and go.
+    pub closing: CancellationToken,
+    strangers_calls: AtomicUsize,
+    node: Arc<Occupancy>,
+    place: OnceLock<Place>,
+    /// Has room for the one call that comes with the connection.
+    own: Arc<Occupancy>,
+}
+
+impl Usher {
+    pub fn new(node: Arc<Occupancy>, node_closing: &CancellationToken) -> Usher {
+        Usher {
+            guest: node.welcome(),
+            closing: node_closing.child_token(),
+            strangers_calls: AtomicUsize::new(0),
+            node,
+            place: OnceLock::new(),
+            own: Arc::new(Occupancy::for_one_call()),
+        }
+    }
+
+    /// For a call that has no credentials, whether or not it needs them.
+    pub fn note_stranger(&self) {
+        if self.place.get().is_some() {
+            return;
+        }
+        let calls = self.strangers_calls.fetch_add(1, Relaxed) + 1;
+        if calls > 2 * STRANGERS_CALLS {
+            self.guest.push_out();
+        } else if calls > STRANGERS_CALLS {
+            self.closing.cancel();
+        }
+    }
+
+    /// For a call whose credentials have been checked.
+    pub fn admit(&self, path: &str) -> Result<Place, Error> {
+        let is_for_data =
+            path.starts_with("/flotilla.v1.Store/") || path.starts_with("/flotilla.v1.Backup/");
+        let enter = |call| self.own.enter(Occupant::Call).or_else(|| self.node.enter(call));
+        let place = match path {
+            _ if Need::of_grpc(path) == Need::Nothing => enter(Occupant::HealthCheck),
+            _ if !self.settle() && is_for_data => None,
+            "/flotilla.v1.Store/Follow" => self.node.enter(Occupant::Follower),
+            _ => enter(Occupant::Call),
+        };
+        place.ok_or(Error::Overloaded)
+    }
+
+    /// Whether the connection has a place, or can be given one.
+    fn settle(&self) -> bool {
+        if self.place.get().is_none()
+            && let Some(place) = self.node.enter(Occupant::Connection)
+        {
+            self.guest.sign_out();
+            _ = self.place.set(place);
+        }
+        self.place.get().is_some()
+    }
+}
