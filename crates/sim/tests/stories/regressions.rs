@@ -350,3 +350,79 @@ fn a_leader_that_slept_while_its_whole_group_moved_away_is_removed() {
         sim.heal(&sleep);
     });
 }
+
+#[test]
+fn a_replica_made_by_a_late_snapshot_from_a_leader_since_removed_is_removed_too() {
+    let shape = Shape { map_delay: ms(1), checkpoint_time: ms(50), ..Shape::plain(7, 1) };
+    tell(shape, |sim| {
+        let [leader, _, leaves] = cast(sim, ROOM);
+        assert!(sim.change(Change::Dead(leaves)));
+        let learner = |sim: &Sim| sim.host(leader)?.shard_report(ROOM)?.learners.pop();
+        assert!(sim.run_until(ms(1) / 10, secs(10), |sim| learner(sim).is_some()));
+        // Its snapshot arrives, and waits for a checkpoint.
+        let late = learner(sim).unwrap();
+        let hang = sim.inject(Fault::HungDisk(late));
+        sim.run_for(ms(500));
+
+        assert!(sim.change(Change::Dead(late)) && sim.change(Change::Dead(leader)));
+        let holds = |sim: &Sim, node| sim.replicas(ROOM).any(|(holder, _)| holder == node);
+        assert!(sim.run_until(ms(10), secs(10), |sim| !holds(sim, leader)));
+        sim.heal(&hang);
+        assert!(sim.run_until(ms(1) / 10, secs(1), |sim| holds(sim, late)));
+        assert!(sim.run_until(ms(10), secs(10), |sim| !holds(sim, late)));
+    });
+}
+
+#[test]
+fn a_node_that_returns_with_a_short_log_does_not_make_a_voter_upset_an_election() {
+    at_each_moment(40, Shape::plain(3, 1), |sim, moment| {
+        let [home, ..] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(home));
+        append(sim, ROOM, "missed");
+        sim.wait_until_quiet();
+        let [leader, b, c] = cast(sim, ROOM);
+        let voter = if b == home { c } else { b };
+        let term = |sim: &Sim| sim.replicas(ROOM).map(|(_, it)| it.term).max().unwrap();
+        let before = term(sim);
+
+        // The vote is given, and takes a while to sync.
+        let crash = sim.inject(Fault::Kill(leader));
+        let hang = sim.inject(Fault::HungDisk(voter));
+        sim.heal(&crash);
+        let has_voted =
+            |sim: &mut Sim| sim.host(voter).unwrap().pledge(ROOM).unwrap().term > before;
+        assert!(sim.run_until(ms(1), secs(5), has_voted));
+        sim.heal(&absence);
+        sim.run_for(ms(10 * moment));
+        sim.heal(&hang);
+        assert!(sim.run_until(ms(1), secs(5), |sim| sim.leader(ROOM).is_some()));
+        assert_eq!(term(sim), before + 1);
+    });
+}
+
+#[test]
+fn a_shard_is_served_where_it_was_until_one_of_three_new_nodes_has_it() {
+    tell(Shape { map_delay: ms(1), ..Shape::plain(7, 1) }, |sim| {
+        let leaving = cast(sim, ROOM);
+        let others = sim.nodes().into_iter().filter(|node| !leaving.contains(node));
+        others.for_each(|node| drop(sim.inject(Fault::HungDisk(node))));
+        leaving.iter().for_each(|&node| assert!(sim.change(Change::Dead(node))));
+        sim.run_for(ms(100));
+        append(sim, ROOM, "finds the old nodes");
+    });
+}
+
+#[test]
+fn a_follower_catches_up_when_its_leader_forgets_the_terms_that_it_is_scanning_for() {
+    // One segment holds it all, so a scan still finds what the leader has let go of.
+    let log = flotilla_wal::Options { segment_bytes: 2 << 20, cap_bytes: 16 << 20 };
+    let shape = Shape { log, pipe_frames: 1, job_time: ms(200), ..Shape::plain(3, 1) };
+    at_each_moment(60, shape, |sim, moment| {
+        let [.., follower] = cast(sim, ROOM);
+        let pause = sim.inject(Fault::Pause(follower));
+        // About two checkpoints.
+        (0..26 + moment % 10).for_each(|_| append(sim, ROOM, &"x".repeat(2000)));
+        sim.heal(&pause);
+        (0..40).for_each(|_| append(sim, ROOM, &"x".repeat(2000)));
+    });
+}
