@@ -21,7 +21,7 @@ mod token;
 pub use access::{AccessFile, Pass, Role, User};
 pub use authority::Authority;
 pub use dialer::{Channel, Dialer, root_cause};
-pub use files::{ACCESS_FILE, CA_CERT, NODE_CERT, NODE_KEY, SetupError, client_files};
+pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
 pub use policy::Need;
 pub use server::{Port, Security};
 pub use tls::{NODE_NAME, Peer, Stream, into_parts, is_link};

@@ -67,22 +67,7 @@ impl Node {
             host.handle(clock::now(), Input::Map(map));
         }
 
-        let reader = wal.reader();
-        let start_log = || {
-            Log::start(
-                wal,
-                stamps,
-                self.data_dir.disk.clone(),
-                self.host.clone(),
-                self.metrics.clone(),
-            )
-        };
-        let workers = Workers::new(
-            self.log.get_or_init(start_log).clone(),
-            reader,
-            engine,
-            self.host.clone(),
-        );
+        let workers = self.start_workers(wal, stamps, engine);
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),
@@ -97,6 +82,12 @@ impl Node {
             workers,
             crew,
         })
+    }
+
+    fn start_workers(&self, wal: Wal, stamps: StampFiles, engine: Arc<dyn Engine>) -> Workers {
+        let (reader, disk) = (wal.reader(), self.data_dir.disk.clone());
+        let start_log = || Log::start(wal, stamps, disk, self.host.clone(), self.metrics.clone());
+        Workers::new(self.log.get_or_init(start_log).clone(), reader, engine, self.host.clone())
     }
 
     fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {

@@ -1,3 +1,5 @@
+//! Records go once they are too old, and never before.
+
 use std::time::Duration;
 
 use flotilla_types::Mutation;

@@ -1,3 +1,5 @@
+//! What a read needs from the engine, and what it returns.
+
 use flotilla_shard::Read;
 use flotilla_types::limits::VALUE_BYTES;
 use flotilla_types::{Answer, LogRange, Query};

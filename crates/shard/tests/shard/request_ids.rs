@@ -1,3 +1,5 @@
+//! A retry gets its first outcome for as long as its id is remembered, whatever the clocks say.
+
 use std::time::Duration;
 
 use flotilla_shard::{Command, Engine};
