@@ -10,6 +10,7 @@ use flotilla_types::{BatchNo, Moment, NodeId, ShardId, WallTime};
 use crate::entries::LogSpan;
 use crate::health::Health;
 use crate::membership::Member;
+use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::quota::Quota;
 use crate::{Config, Identity, Suspicion};
@@ -40,6 +41,7 @@ pub struct Env<'a> {
     /// Requests that this node serves in a second.
     pub load: u64,
     pub quota: Quota,
+    pub pace: Pace,
     /// Whoever takes this may move its leadership to even out load. One at a time avoids overshoot.
     pub shed_permit: &'a AtomicBool,
     /// Set when peers, health or the map have changed, and every replica must look again.

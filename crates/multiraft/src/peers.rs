@@ -10,6 +10,7 @@ use flotilla_types::{Life, Moment, NodeId};
 use crate::Map;
 use crate::format::frame::{Beat, LiveHeader};
 use crate::membership::Member;
+use crate::pace::Pace;
 use crate::report::PeerReport;
 
 /// How long it takes to read what piled up during a pause or a partition.
@@ -123,6 +124,11 @@ impl Peers {
             }
         }
         soonest
+    }
+
+    /// Of those that are up.
+    pub fn paces(&self) -> impl Iterator<Item = Pace> {
+        self.peers.values().filter(|peer| peer.up_since.is_some()).map(|peer| peer.beat.pace)
     }
 
     pub fn take_changed(&mut self) -> bool {

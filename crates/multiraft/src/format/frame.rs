@@ -3,6 +3,7 @@
 //! ```text
 //! live frame   number, flags, health, wall clock, load, map version, [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
+//! flags        from the lowest bit: 8 flags, yielded lots: 4 bits, commit time: 32 bits
 //! ```
 //!
 //! Every live frame is also a beat. Bulk frames hold lanes' sections and snapshots.
@@ -14,6 +15,7 @@ use super::counter;
 use crate::entries::EntryId;
 use crate::health::Health;
 use crate::membership::{Membership, ReplicaId};
+use crate::pace::Pace;
 use crate::quota::Quota;
 
 /// Section tags of a snapshot: its header, any number of chunks, then an empty end.
@@ -42,6 +44,7 @@ pub struct Beat {
     /// Requests served in a second.
     pub load: u64,
     pub quota: Quota,
+    pub pace: Pace,
     pub map_version: u64,
 }
 
@@ -95,9 +98,10 @@ impl LiveHeader {
         let Quota { too_few, may_shed, may_take, too_many } = beat.quota;
         let (wants, grants) = (self.want.is_some(), self.grant.is_some());
         let flags = [hears_you, resync, wants, grants, too_few, may_shed, may_take, too_many];
+        let Pace { commit_micros, yielded_lots } = beat.pace;
         let fields = [
             self.number,
-            pack(flags),
+            pack(flags) | u64::from(yielded_lots) << 8 | u64::from(commit_micros) << 12,
             beat.health.pack(),
             beat.wall.0,
             beat.load,
@@ -117,13 +121,18 @@ impl LiveHeader {
 
     pub fn decode(input: &mut Decoder) -> Result<LiveHeader, Malformed> {
         let number = counter(input)?;
+        let flags = input.varint()?;
         let [hears_you, resync, wants, grants, too_few, may_shed, may_take, too_many] =
-            unpack(input.varint()?);
+            unpack(flags);
         let beat = Beat {
             health: Health::unpack(input.varint()?),
             wall: WallTime(input.varint()?),
             load: input.varint32()?.into(),
             quota: Quota { too_few, may_shed, may_take, too_many },
+            pace: Pace {
+                yielded_lots: (flags >> 8 & 0xf) as u8,
+                commit_micros: (flags >> 12) as u32,
+            },
             map_version: input.varint()?,
         };
         let want = wants.then(|| Want::decode(input)).transpose()?;

@@ -221,6 +221,7 @@ impl Host {
             entry_window_bytes: self.entry_window.bytes,
             load: self.vitals.traffic.requests_per_s,
             quota: self.vitals.quota,
+            pace: self.vitals.stopwatch.pace,
             shed_permit: &self.shed_permit.available,
             review,
         }

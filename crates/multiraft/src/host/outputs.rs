@@ -124,6 +124,7 @@ impl Host {
             wall: now.wall,
             load: self.vitals.traffic.requests_per_s.min(u32::MAX.into()),
             quota: self.vitals.quota,
+            pace: self.vitals.stopwatch.pace,
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
         };
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);

@@ -31,6 +31,7 @@ impl Host {
         Condition {
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
+            pace: self.vitals.stopwatch.pace,
             catch_up: self.intake.report(),
         }
     }

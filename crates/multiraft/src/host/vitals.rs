@@ -9,6 +9,7 @@ use super::Host;
 use super::traffic::Traffic;
 use crate::checkpoint::Pressure;
 use crate::health::Health;
+use crate::pace::Stopwatch;
 use crate::quota::Quota;
 use crate::report::Counters;
 
@@ -23,6 +24,7 @@ pub struct Vitals {
     pub buffers_full: bool,
     pub traffic: Traffic,
     pub quota: Quota,
+    pub stopwatch: Stopwatch,
     pub fetches: Fetches,
     /// On the awake clock.
     pub disk_slow_until: Moment,
@@ -40,6 +42,7 @@ impl Vitals {
             buffers_full: false,
             traffic: Traffic::default(),
             quota: Quota::default(),
+            stopwatch: Stopwatch::default(),
             fetches: Fetches::default(),
             disk_slow_until: Moment(0),
             stalls: Stalls::default(),

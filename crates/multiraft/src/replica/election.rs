@@ -121,7 +121,7 @@ impl Replica {
         (!willing, place.unwrap_or(usize::MAX), member.id.serial)
     }
 
-    fn await_ballot(&mut self, env: &Env) {
+    pub(super) fn await_ballot(&mut self, env: &Env) {
         self.election.ballot_ends_at = env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env);
         self.election.campaign_at = Some(self.election.ballot_ends_at);
     }

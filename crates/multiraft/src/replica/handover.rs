@@ -18,6 +18,7 @@ use crate::format::message::Body;
 use crate::health::Health;
 use crate::membership::{Member, ReplicaId, Role};
 use crate::outbox::Outbox;
+use crate::peers::Peer;
 
 const HANDOVER_TIME: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
@@ -28,7 +29,7 @@ const BUSY_LOAD: u64 = 5000;
 
 pub struct Handover {
     to: ReplicaId,
-    told: bool,
+    pub told: bool,
     pub abandon_at: Moment,
 }
 
@@ -123,7 +124,9 @@ impl Replica {
         let is_steady = |since: Moment| since + STEADY_TIME <= env.now;
         let peer = |member: &Member| env.peers.holding(member);
         let is_ready = |member: &Member, health: Health| {
-            health.is_willing() && peer(member).and_then(|it| it.up_since).is_some_and(is_steady)
+            let is_fit =
+                |it: &Peer| it.up_since.is_some_and(is_steady) && !it.beat.pace.yields(self.shard);
+            health.is_willing() && peer(member).is_some_and(is_fit)
         };
         let load_with_ours = |member: &Member| peer(member).map_or(0, |it| it.beat.load) + load;
         let quota = |member: &Member| peer(member).map(|it| it.beat.quota).unwrap_or_default();
@@ -146,8 +149,15 @@ impl Replica {
             (is_hot && env.quota.may_shed && env.shed_permit.swap(false, Ordering::Relaxed))
                 .then_some(to)
         };
+        let yielding = || {
+            let is_quicker = |it: &Peer| it.beat.pace.commit_micros < env.pace.commit_micros;
+            env.pace.yields(self.shard).then_some(())?;
+            self.successor(env, |it, health| {
+                is_ready(it, health) && peer(it).is_some_and(is_quicker)
+            })
+        };
         let has_settled = self.lead.as_ref().is_some_and(|lead| is_steady(lead.since));
-        if has_settled && let Some(to) = going_home.or_else(shedding) {
+        if has_settled && let Some(to) = going_home.or_else(yielding).or_else(shedding) {
             self.begin_handover(to, env);
         }
         let home_is_willing = self.others().any(|member| {

@@ -112,6 +112,10 @@ impl Replica {
     }
 
     fn wind_up(&mut self, lead: Leadership, env: &Env, out: &mut Outbox) {
+        // Any answer from the successor may have deposed us, and arrive before its request for our vote.
+        if lead.handover.is_some_and(|it| it.told) {
+            self.await_ballot(env);
+        }
         // These are in our log, and the next leader may or may not commit them.
         lead.proposals.into_iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
         lead.watches.end_all(out);

@@ -53,7 +53,9 @@ impl Pacer {
     pub fn set_neighbours(&mut self, neighbours: usize) {
         let usual = Duration::from_micros(250) * neighbours.clamp(4, 6) as u32;
         self.longest_turn_gap = self.batch_delay.unwrap_or(usual);
-        let affordable = neighbours as f64 / (FRAMES_PER_CORE_S * self.cores as f64);
+        let affordable = neighbours as f64
+            / (std::env::var("X_FPC").map_or(FRAMES_PER_CORE_S, |it| it.parse().unwrap())
+                * self.cores as f64);
         self.longest_frame_gap = Duration::from_secs_f64(affordable)
             .min(self.longest_turn_gap.mul_f64(MOST_TURNS_PER_FRAME));
     }
