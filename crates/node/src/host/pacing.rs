@@ -17,6 +17,9 @@ const MANY: f64 = 64.0;
 const SHORTEST_GAP: Duration = Duration::from_micros(50);
 /// What one core sends cheaply, even on a small virtual machine.
 const FRAMES_PER_CORE_S: f64 = 1000.0;
+/// The gap between a busy node's turns, if it can afford to send to everyone in each, and if not.
+const QUICK_TURN: Duration = Duration::from_millis(1);
+const SLOW_TURN: Duration = Duration::from_micros(1500);
 /// Frames leave in every third turn at least.
 const MOST_TURNS_PER_FRAME: f64 = 2.5;
 
@@ -51,13 +54,11 @@ impl Pacer {
     }
 
     pub fn set_neighbours(&mut self, neighbours: usize) {
-        let usual = Duration::from_micros(250) * neighbours.clamp(4, 6) as u32;
-        self.longest_turn_gap = self.batch_delay.unwrap_or(usual);
-        let affordable = neighbours as f64
-            / (std::env::var("X_FPC").map_or(FRAMES_PER_CORE_S, |it| it.parse().unwrap())
-                * self.cores as f64);
-        self.longest_frame_gap = Duration::from_secs_f64(affordable)
-            .min(self.longest_turn_gap.mul_f64(MOST_TURNS_PER_FRAME));
+        let affordable = neighbours as f64 / (FRAMES_PER_CORE_S * self.cores as f64);
+        let affordable = Duration::from_secs_f64(affordable);
+        self.longest_turn_gap = self.batch_delay.unwrap_or(affordable.clamp(QUICK_TURN, SLOW_TURN));
+        self.longest_frame_gap =
+            affordable.min(self.longest_turn_gap.mul_f64(MOST_TURNS_PER_FRAME));
     }
 
     /// Call it once for each turn.
