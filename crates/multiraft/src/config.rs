@@ -10,6 +10,8 @@ pub struct Config {
     pub suspect_after: Duration,
     /// How long a sync may take before this node gives its leadership away.
     pub disk_stall_after: Duration,
+    /// Whether a node that commits much more slowly than its neighbours gives leadership away.
+    pub yield_when_slow: bool,
     pub request_id_window: Duration,
     /// This much log or buffered state starts a checkpoint. Two and a half times as much stops
     /// writes, and three times stops entries from other leaders. That bounds both memory and
@@ -65,6 +67,7 @@ impl Default for Config {
             beat_interval: Duration::from_millis(125),
             suspect_after: Duration::from_millis(750),
             disk_stall_after: Duration::from_secs(1),
+            yield_when_slow: true,
             request_id_window: Duration::from_secs(600),
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(30),

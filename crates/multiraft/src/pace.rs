@@ -10,21 +10,24 @@ use flotilla_types::{Moment, ShardId};
 
 use crate::report::Counters;
 
-pub const LOTS: u8 = 16;
+const LOTS: u8 = 16;
 /// Leaders look for a better place about this often, so a step shows no sooner.
 const STEP_INTERVAL: Duration = Duration::from_secs(1);
 /// Fewer in a step say too little.
 const LEAST_WRITES: u64 = 32;
-
-fn tun(name: &str, default: f64) -> f64 {
-    std::env::var(name).ok().and_then(|it| it.parse().ok()).unwrap_or(default)
-}
+/// A node this quick is never slow, however quick its neighbours are.
+const HARMLESS_MICROS: f64 = 10_000.0;
+/// Times what is usual. Between the two a node neither yields more nor takes any back.
+const SLOW: f64 = 1.5;
+const RECOVERED: f64 = 1.25;
+/// Of the lots, in one step. A node that takes twice the usual time yields this many.
+const LONGEST_STEP: f64 = 6.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Pace {
     /// The mean time from proposal to reply, or 0 if the node has too few writes to tell.
     pub commit_micros: u32,
-    /// Less than [`LOTS`].
+    /// From 0 to 15.
     pub yielded_lots: u8,
 }
 
@@ -36,50 +39,47 @@ impl Pace {
     }
 }
 
+/// Keeps this node's [`Pace`].
 #[derive(Default)]
 pub struct Stopwatch {
     pub pace: Pace,
     was_slow: bool,
-    writes: u64,
-    commit_micros: u64,
-    sq: u64,
+    sampled: Counters,
     next_step_at: Moment,
 }
 
 impl Stopwatch {
-    pub fn step_if_due(
-        &mut self,
-        now: Moment,
-        counters: &Counters,
-        neighbours: impl Iterator<Item = Pace>,
-    ) {
+    pub fn on_beat(&mut self, now: Moment, counters: Counters, peers: impl Iterator<Item = Pace>) {
         if now < self.next_step_at {
             return;
         }
         self.next_step_at = now + STEP_INTERVAL;
-        let writes = counters.writes - std::mem::replace(&mut self.writes, counters.writes);
-        let micros = counters.commit_micros
-            - std::mem::replace(&mut self.commit_micros, counters.commit_micros);
-        let ours = if writes < LEAST_WRITES { 0 } else { (micros / writes).min(u32::MAX.into()) };
-        let sq = counters.commit_micros_squared
-            - std::mem::replace(&mut self.sq, counters.commit_micros_squared);
-        let ours = if ours > 0 && tun("X_SQ", 0.0) > 0.0 { sq * 10_000 / micros } else { ours };
-        self.pace.commit_micros = ours as u32;
+        let before = std::mem::replace(&mut self.sampled, counters);
+        let writes = counters.writes - before.writes;
+        let micros = counters.commit_micros - before.commit_micros;
+        let mean = if writes < LEAST_WRITES { 0 } else { micros / writes };
+        self.pace.commit_micros = mean.try_into().unwrap_or(u32::MAX);
+        self.step(usual_micros(peers).map_or(0.0, |usual| mean as f64 / usual));
+    }
 
-        let mut theirs: Vec<_> =
-            neighbours.map(|it| it.commit_micros).filter(|&it| it > 0).collect();
-        theirs.sort_unstable();
-        let usual = theirs
-            .get((theirs.len() as f64 * tun("X_Q", 0.5)) as usize)
-            .map_or(f64::INFINITY, |&it| f64::from(it));
-        let ratio = ours as f64 / usual;
-        let is_slow = ratio > tun("X_SLOW", 1.5) && ours as f64 > tun("X_FLOOR", 8000.0);
+    /// It takes two slow steps to begin yielding, so one stall moves nothing.
+    fn step(&mut self, times_usual: f64) {
+        let is_slow = times_usual > SLOW;
         let was_slow = std::mem::replace(&mut self.was_slow, is_slow);
         let lots = &mut self.pace.yielded_lots;
         if is_slow && (was_slow || *lots > 0) {
-            *lots = (*lots + tun("X_STEP", 4.0) as u8).min(LOTS - 1);
-        } else if ratio < tun("X_OK", 1.2) || (ours as f64) < tun("X_FLOOR", 8000.0) * 0.8 {
+            let more = ((times_usual - 1.0).min(1.0) * LONGEST_STEP).ceil() as u8;
+            *lots = (*lots + more).min(LOTS - 1);
+        } else if times_usual < RECOVERED {
             *lots = lots.saturating_sub(1);
         }
     }
+}
+
+/// The median, and of two the slower.
+fn usual_micros(peers: impl Iterator<Item = Pace>) -> Option<f64> {
+    let mut known: Vec<_> = peers.map(|it| it.commit_micros).filter(|&it| it > 0).collect();
+    known.sort_unstable();
+    let median = known.get(known.len() / 2)?;
+    Some(f64::from(*median).max(HARMLESS_MICROS / SLOW))
 }

@@ -4,8 +4,6 @@ use std::time::Duration;
 
 use flotilla_types::{Life, NodeId, ShardId};
 
-use crate::pace::Pace;
-
 macro_rules! counters {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         /// Totals since the start, then gauges from `replicas` on.
@@ -30,8 +28,6 @@ counters! {
     proposed_bytes,
     /// The time from proposal to reply, summed over `writes`.
     commit_micros,
- /// The same, with each time squared.
- commit_micros_squared,
     entries_applied,
     /// Elections won, other than by a handover.
     elections,
@@ -93,7 +89,8 @@ pub struct Report {
 pub struct Condition {
     pub disk_full: bool,
     pub disk_stalled: bool,
-    pub pace: Pace,
+    /// How many sixteenths of its leadership it has given up for being slow.
+    pub yielded_lots: u8,
     pub catch_up: Option<CatchUpReport>,
 }
 

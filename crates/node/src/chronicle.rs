@@ -32,6 +32,7 @@ pub struct Chronicle {
     catch_up: Episode,
     disk_full: Episode,
     disk_stalled: Episode,
+    slow: Episode,
     overload: Episode,
 }
 
@@ -48,6 +49,7 @@ impl Chronicle {
         self.watch_leadership(now, &status.counters);
         self.watch_catch_up(now, status);
         self.watch_disk(now, status);
+        self.watch_pace(now, status.condition.yielded_lots);
         self.watch_admission(now, overloaded);
         if status.counters.scrub_mismatches > self.before.host.scrub_mismatches {
             error!("a scrub found that a shard's replicas differ");
@@ -129,6 +131,16 @@ impl Chronicle {
         match self.disk_stalled.step(now, status.condition.disk_stalled, &self.before) {
             Some(Turn::Began | Turn::Lasting(_)) => warn!("disk stalled: giving leadership away"),
             Some(Turn::Ended(_, seconds)) => info!(seconds, "disk answers again"),
+            None => {}
+        }
+    }
+
+    fn watch_pace(&mut self, now: Instant, sixteenths: u8) {
+        match self.slow.step(now, sixteenths > 0, &self.before) {
+            Some(Turn::Began | Turn::Lasting(_)) => {
+                warn!(sixteenths, "slower than its neighbours: giving leadership away")
+            }
+            Some(Turn::Ended(_, seconds)) => info!(seconds, "as quick as its neighbours again"),
             None => {}
         }
     }

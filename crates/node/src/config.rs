@@ -40,6 +40,7 @@ pub struct Config {
     disk_reserve: Option<ByteSize>,
     strict_rejoin: bool,
     stamp_dir: Option<PathBuf>,
+    yield_when_slow: bool,
     catch_up_budget: bool,
     catch_up_rate: Option<ByteSize>,
     #[serde(with = "humantime_serde")]
@@ -69,6 +70,7 @@ impl Default for Config {
             disk_reserve: None,
             strict_rejoin: false,
             stamp_dir: None,
+            yield_when_slow: host.yield_when_slow,
             catch_up_budget: true,
             catch_up_rate: None,
             checkpoint_interval: host.checkpoint_interval,
@@ -153,6 +155,7 @@ impl Config {
                 .map_or(usual_checkpoint, |c| c.as_u64() as usize),
             checkpoint_interval: self.checkpoint_interval,
             scrub_interval: Some(self.scrub_interval).filter(|interval| !interval.is_zero()),
+            yield_when_slow: self.yield_when_slow,
             unsynced_bytes: self.memory_share(16).max(16 << 20),
             entry_cache_bytes: self.memory_share(64),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),

@@ -22,7 +22,9 @@ impl Host {
         let counters = self.counters();
         let is_catching_up = self.intake.is_active() || self.is_feeding();
         self.vitals.traffic.sample(now, counters, is_catching_up);
-        self.vitals.stopwatch.step_if_due(now, &counters, self.peers.paces());
+        if self.config.yield_when_slow {
+            self.vitals.stopwatch.on_beat(now, counters, self.peers.paces());
+        }
         let strained = self.vitals.traffic.strained;
         self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);

@@ -31,7 +31,7 @@ impl Host {
         Condition {
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
-            pace: self.vitals.stopwatch.pace,
+            yielded_lots: self.vitals.stopwatch.pace.yielded_lots,
             catch_up: self.intake.report(),
         }
     }

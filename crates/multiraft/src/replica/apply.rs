@@ -76,9 +76,7 @@ impl Replica {
         let written = |effects| Reply::Written(Written { effects, shard, term, leader });
         out.replies.push((proposal.ticket, outcome.map_or_else(Reply::Failed, written)));
         out.counters.writes += 1;
-        let micros = (env.now - proposal.proposed_at).as_micros() as u64;
-        out.counters.commit_micros += micros;
-        out.counters.commit_micros_squared += (micros / 100).pow(2);
+        out.counters.commit_micros += (env.now - proposal.proposed_at).as_micros() as u64;
     }
 
     fn adopt(&mut self, next: Membership, env: &Env, out: &mut Outbox) {

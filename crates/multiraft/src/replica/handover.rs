@@ -1,8 +1,8 @@
-//! Moving leadership on purpose: off an unfit node, back to the preferred one, or to even out load.
+//! Moving leadership on purpose: off an unfit or slow node, back home, or to even out load.
 //!
 //! The map deals preferred leaders out evenly, so going home balances by count with no
-//! coordination and nothing to oscillate between. Only a hot shard stays away from a busy home,
-//! and only as far as each node's [quota](crate::quota) allows.
+//! coordination and nothing to oscillate between. A hot shard stays away from a busy home, as far
+//! as each node's [quota](crate::quota) allows, and any shard from a home that [yields](crate::pace) it.
 //!
 //! A handover fails no request. The leader stops proposing, finishes what it has begun, and only
 //! then tells its successor to campaign. Requests that arrive meanwhile wait and are redirected.
@@ -151,7 +151,8 @@ impl Replica {
         };
         let yielding = || {
             let is_quicker = |it: &Peer| it.beat.pace.commit_micros < env.pace.commit_micros;
-            env.pace.yields(self.shard).then_some(())?;
+            // A shard that is much of a node's load would take the slowness with it.
+            (env.pace.yields(self.shard) && load < BUSY_LOAD.max(env.load / 4)).then_some(())?;
             self.successor(env, |it, health| {
                 is_ready(it, health) && peer(it).is_some_and(is_quicker)
             })

@@ -50,10 +50,7 @@ impl Node {
     ) -> Result<HostThread, Failure> {
         let (began, life) = (Instant::now(), self.data_dir.life);
         // With a thread on every core, one is often put aside in mid-lane, and the turn waits for it.
-        let crew = Crew::new(
-            std::env::var("X_CREW")
-                .map_or((process::cores() * 3).div_ceil(4).min(8), |it| it.parse().unwrap()),
-        )?;
+        let crew = Crew::new((process::cores() * 3).div_ceil(4).min(8))?;
         let replicas = map.shards_on(node).count();
         allocator::prepare_for(replicas);
         let config = self.config.beside(replicas);

@@ -8,6 +8,7 @@ mod membership;
 mod regressions;
 mod requests;
 mod seeds;
+mod slow_nodes;
 mod storage;
 
 use flotilla_sim::{Seed, Shape, Sim};
