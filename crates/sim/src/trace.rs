@@ -1,9 +1,11 @@
 //! What a run prints, and the fingerprint that shows whether two runs were the same.
 
 use std::collections::BTreeMap;
+use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::io::Write;
 
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{Moment, NodeId, ShardId};
 
 /// How much a run prints. It never changes what the run does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
@@ -36,10 +38,17 @@ impl Trace {
     }
 }
 
+/// A reader that has seen enough, such as `head`, ends the run. A panic would read as a failed seed.
+pub(crate) fn print(now: Moment, text: Arguments) {
+    if writeln!(std::io::stdout(), "{:10.6} {text}", now.0 as f64 / 1e6).is_err() {
+        std::process::exit(1);
+    }
+}
+
 macro_rules! trace {
     ($sim:expr, $detail:ident, $($text:tt)*) => {
         if $sim.trace.detail >= $crate::Detail::$detail {
-            println!("{:10.6} {}", $sim.agenda.now().0 as f64 / 1e6, format_args!($($text)*));
+            $crate::trace::print($sim.agenda.now(), format_args!($($text)*));
         }
     };
 }
