@@ -1,5 +1,6 @@
 //! Control calls. They are rare, so each has a connection of its own and none is kept.
 
+use std::error::Error;
 use std::time::Duration;
 
 use flotilla_proto::MAX_MESSAGE_BYTES;
@@ -36,7 +37,10 @@ pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Statu
             .map_err(|_| Status::unavailable(format!("{addr} is not HOST:PORT")))?;
         let channel = (dialer.connect(endpoint).await)
             .map_err(|error| Status::unavailable(format!("{addr}: {}", root_cause(&error))))?;
-        call(channel).await.map(Response::into_inner)
+        call(channel).await.map(Response::into_inner).map_err(|status| match status.source() {
+            Some(error) => Status::new(status.code(), format!("{addr}: {}", root_cause(error))),
+            None => status,
+        })
     };
     (tokio::time::timeout(timeout, attempt).await)
         .unwrap_or_else(|_| Err(Status::unavailable(format!("{addr} did not answer in time"))))

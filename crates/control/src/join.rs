@@ -8,6 +8,7 @@ use std::time::Duration;
 use flotilla_placement::ClusterMap;
 use futures::future::select_ok;
 use rand::seq::SliceRandom;
+use tokio::time::Instant;
 use tonic::Status;
 
 use crate::control::Shared;
@@ -19,6 +20,9 @@ const ASK_TIMEOUT: Duration = Duration::from_secs(3);
 const ASK_AT_ONCE: usize = 3;
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(2);
+/// A node that is still without a seat says why: after this long, and then every so often.
+const FIRST_COMPLAINT: Duration = Duration::from_secs(3);
+const COMPLAIN_EVERY: Duration = Duration::from_secs(30);
 /// Further nodes are not remembered, and have to join after `init`.
 const MAX_WAITING: usize = 10_000;
 const MAX_NAME_BYTES: usize = 300;
@@ -26,6 +30,7 @@ const MAX_NAME_BYTES: usize = 300;
 /// Returns once the node has a seat.
 pub(crate) async fn keep_asking<L>(node: &Shared<L>) {
     let mut pause = FIRST_PAUSE;
+    let mut next_complaint = Instant::now() + FIRST_COMPLAINT;
     loop {
         let mut contacts = others_to_join(node);
         contacts.extend(node.invited_by.lock().take());
@@ -34,6 +39,10 @@ pub(crate) async fn keep_asking<L>(node: &Shared<L>) {
         if !contacts.is_empty() {
             match select_ok(contacts.iter().map(|addr| Box::pin(ask(node, addr)))).await {
                 Ok(_) => return,
+                Err(status) if Instant::now() >= next_complaint => {
+                    tracing::warn!(reason = %status.message(), "not yet part of a cluster");
+                    next_complaint = Instant::now() + COMPLAIN_EVERY;
+                }
                 Err(status) => tracing::debug!("no seat yet: {}", status.message()),
             }
         }
@@ -89,7 +98,7 @@ pub(crate) async fn welcome<L: LocalNode>(
         if waiting.len() < MAX_WAITING {
             waiting.insert(newcomer.addr);
         }
-        return Err(Status::unavailable("there is no cluster yet"));
+        return Err(Status::unavailable("there is no cluster yet; has `flotilla init` been run?"));
     };
     if membership.map.node_at(&newcomer.addr).is_none() {
         controller::submit(node, Kind::Join(newcomer)).await?;

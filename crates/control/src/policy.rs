@@ -199,7 +199,7 @@ impl Draft<'_> {
             return Ok(());
         }
         let (shard, absent) = (describe(shard), absent.join(" and "));
-        Err(refusal(format!("{shard} would have no majority, with node {absent} down or drained")))
+        Err(refusal(format!("{shard} would have no majority, with nodes {absent} down or drained")))
     }
 
     fn finish(self) -> Option<(Delta, ClusterMap)> {

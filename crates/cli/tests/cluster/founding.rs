@@ -50,6 +50,14 @@ async fn init_waits_for_every_join_address_and_finds_nodes_that_nobody_names() {
 }
 
 #[tokio::test]
+async fn a_node_that_cannot_join_logs_why() {
+    let mut cluster = Cluster::with_one_seed(2, "");
+    cluster.restart(1);
+    let complaint = format!("not yet part of a cluster reason={}: Connection", cluster.addr(0));
+    eventually("it complains", async || cluster.log_text(1).contains(&complaint)).await;
+}
+
+#[tokio::test]
 async fn racing_inits_make_one_cluster() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.restart_all();
