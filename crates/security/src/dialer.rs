@@ -45,6 +45,7 @@ impl Dialer {
         key: &Path,
     ) -> Result<Dialer, SetupError> {
         let identity = (&File::read(certificate)?, &File::read(key)?);
+        tls::check_not_expired(identity.0)?;
         tls::client_config(&File::read(ca)?, Some(identity)).map(Dialer::new)
     }
 

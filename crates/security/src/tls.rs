@@ -15,7 +15,7 @@ use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
-use x509_parser::prelude::{FromDer, GeneralName, X509Certificate};
+use x509_parser::prelude::{ASN1Time, FromDer, GeneralName, X509Certificate};
 
 use crate::Session;
 use crate::files::{File, SetupError};
@@ -98,6 +98,17 @@ pub fn client_config(
     };
     config.resumption = rustls::client::Resumption::disabled();
     Ok(config)
+}
+
+/// A node refuses an expired certificate only by hanging up, which tells its owner nothing.
+pub fn check_not_expired(file: &File) -> Result<(), SetupError> {
+    let chain = certificates(file)?;
+    let (_, certificate) = X509Certificate::from_der(&chain[0]).map_err(|it| file.error(it))?;
+    let end = certificate.validity().not_after;
+    if end < ASN1Time::now() {
+        return Err(file.error(format!("expired on {end}; renew it with `flotilla cert client`")));
+    }
+    Ok(())
 }
 
 /// Refuses a certificate that other nodes would refuse.

@@ -89,7 +89,7 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Node { host, out, home: Home { dir }, lifetime } => {
             let out = out.as_deref().unwrap_or(&dir);
-            Authority::open(&dir)?.issue_node(out, &host, lifetime)?;
+            open_authority(&dir)?.issue_node(out, &host, lifetime)?;
             if out != dir {
                 AccessFile::load(&dir)?.save(out)?;
             }
@@ -97,19 +97,25 @@ pub fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Client { user, lifetime } => {
             let (dir, name) = (&user.home.dir, &user.name);
-            let authority = Authority::open(dir)?;
+            let authority = open_authority(dir)?;
             user.enrol(|_| ())?;
             authority.issue_client(dir, name, lifetime)?;
             let (certificate, key) = client_files(dir, name);
             eprintln!("use --tls-cert {} --tls-key {}", certificate.display(), key.display());
         }
         Command::Token(user) => println!("{}", user.enrol(User::add_token)?.reveal()),
-        Command::Revoke { name, home } => edit_users(&home.dir, |access| {
+        Command::Revoke { name, home: Home { dir } } => {
             let unknown = || Failure::NotFound("there is no such user".into());
-            Ok(access.users.remove(&name).map(drop).ok_or_else(unknown)?)
-        })?,
+            edit_users(&dir, |access| Ok(access.users.remove(&name).ok_or_else(unknown)?))?;
+            let file = dir.join(ACCESS_FILE);
+            eprintln!("each node shuts {name} out once it has a copy of {}", file.display());
+        }
     }
     Ok(())
+}
+
+fn open_authority(dir: &Path) -> anyhow::Result<Authority> {
+    Authority::open(dir).context("no usable authority (see --dir, and `flotilla cert ca`)")
 }
 
 impl UserArgs {

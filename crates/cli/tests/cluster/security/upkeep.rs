@@ -7,7 +7,7 @@ use futures::StreamExt;
 use rustix::process::Signal;
 
 use super::*;
-use crate::harness::{Load, eventually, flotilla};
+use crate::harness::{Load, eventually, flotilla, run};
 
 #[tokio::test]
 async fn a_revoked_user_loses_its_open_streams_and_others_keep_theirs() {
@@ -91,6 +91,27 @@ async fn the_authority_is_replaced_under_load_without_a_restart() {
     let acknowledged = load.stop().await;
     secured.cluster.await_whole().await;
     acknowledged.verify(&secured.cluster).await;
+}
+
+#[tokio::test]
+async fn a_command_says_that_its_certificate_has_expired() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.secure().await;
+    cluster.cert("client admin --lifetime 0s").await;
+    eventually("it has expired", async || {
+        cluster.run("get lobby topic --timeout 100ms").await.stderr.contains("expired on")
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn cert_says_which_step_is_missing() {
+    let mut cluster = Cluster::stopped(0, "");
+    let dir = format!("--dir {}", cluster.certs().display());
+    run(&format!("cert node --host db1 {dir}")).await.fails(1, "`flotilla cert ca`");
+    cluster.secure().await;
+    let revoked = run(&format!("cert revoke admin {dir}")).await;
+    assert!(revoked.stderr.contains("once it has a copy of"), "{revoked:?}");
 }
 
 #[tokio::test]
