@@ -57,7 +57,7 @@ pub enum Error {
     ShardCount { backup: u32, cluster: u32 },
     #[error("this backup has already been restored into this cluster, whole. Nothing was changed")]
     AlreadyRestored,
-    #[error("cannot use the backup's directory: {0}")]
+    #[error("cannot use the backup's directory")]
     Io(#[from] io::Error),
 }
 

@@ -51,7 +51,7 @@ impl Flags {
 
 impl FromArgMatches for Credentials {
     fn from_arg_matches(matches: &ArgMatches) -> Result<Credentials, clap::Error> {
-        let unusable = |error| clap::Error::raw(ErrorKind::ValueValidation, format!("{error:#}"));
+        let unusable = |error| clap::Error::raw(ErrorKind::ValueValidation, format!("{error:#}\n"));
         Flags::from_arg_matches(matches)?.load().map(Credentials).map_err(unusable)
     }
 

@@ -12,7 +12,7 @@ use crate::credentials::Credentials;
 pub struct ClientOptions {
     /// Any nodes of the cluster
     #[arg(long, env = "FLOTILLA_ADDR", default_value = "127.0.0.1:7400")]
-    #[arg(value_name = "ADDR,...", value_delimiter = ',')]
+    #[arg(value_name = "ADDR,...", value_delimiter = ',', value_parser = parse_addr)]
     pub addr: Vec<String>,
 
     /// How long to keep retrying
@@ -57,4 +57,11 @@ impl ClientOptions {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         Ok(writeln!(std::io::stdout(), "{line}")?)
     }
+}
+
+/// Refuses at once what would otherwise be dialled, in vain, until the timeout.
+pub fn parse_addr(addr: &str) -> Result<String, &'static str> {
+    let (host, port) = addr.rsplit_once(':').unwrap_or_default();
+    let sound = !host.is_empty() && !host.contains(['/', ' ']) && port.parse::<u16>().is_ok();
+    sound.then(|| addr.into()).ok_or("an address is HOST:PORT, such as 127.0.0.1:7400")
 }

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use flotilla_node::{Config, Options};
 
 use crate::exit::Failure;
+use crate::options::parse_addr;
 
 const EXAMPLE: &str = "\
 Example, once for each of three nodes, and then `flotilla init --shards 64`:
@@ -24,10 +25,11 @@ pub struct Args {
     #[arg(long, value_name = "ADDR")]
     listen: String,
     /// The address at which others reach this node [default: --listen]
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "ADDR", value_parser = parse_addr)]
     advertise: Option<String>,
     /// Some nodes of the cluster, which may include this one
     #[arg(long, value_name = "ADDR,...", value_delimiter = ',', required = true)]
+    #[arg(value_parser = parse_addr)]
     join: Vec<String>,
     /// The nodes of a rack may fail together, so a shard's replicas are put in different racks
     #[arg(long)]

@@ -66,7 +66,7 @@ fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
 fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
     let mut text = String::new();
     for node in &recovery.lost {
-        writeln!(text, "node {node} is removed from the cluster, and its disk may never return")?;
+        writeln!(text, "node {node} is removed from the cluster, and its disk must never return")?;
     }
     let (directory, shards): (Vec<&Rescue>, Vec<_>) =
         recovery.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
@@ -85,6 +85,9 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
             )?,
             None => writeln!(text, "shard {shard} has no replica left: ALL its data is lost")?,
         }
+    }
+    if shards.len() > LISTED_SHARDS {
+        writeln!(text, "and {} more, which --json lists", shards.len() - LISTED_SHARDS)?;
     }
     let emptied = shards.iter().filter(|rescue| rescue.survivor.is_none()).count();
     let survived = shards.len() - emptied;

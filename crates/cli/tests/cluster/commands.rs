@@ -20,7 +20,9 @@ async fn keys_are_put_guarded_scanned_and_deleted() {
     let got = cluster.run("get lobby topic --json").await.json();
     assert_eq!((&got["value"], &got["version"]), (&json!("boats"), &put["version"]));
 
-    cluster.run("put lobby topic ships --if-absent").await.fails(3, "guard");
+    let taken = format!("topic exists, at version {}", put["version"]);
+    cluster.run("put lobby topic ships --if-absent").await.fails(3, &taken);
+    cluster.run("delete lobby mood --if-version 1").await.fails(3, "mood does not exist");
     let replace = format!("put lobby topic ships --if-version {}", put["version"]);
     cluster.run(&replace).await.text();
     cluster.run(&replace).await.fails(3, "guard");
@@ -122,6 +124,11 @@ async fn bad_usage_exits_with_2_and_an_unreachable_cluster_with_1() {
     run("put lobby").await.fails(2, "required");
     run("put lobby topic boats --if-absent --if-version 1").await.fails(2, "cannot be used with");
     run("put lobby topic boats --request-id 7").await.fails(2, "UUIDv7");
+    run("status --token secret").await.fails(2, "add --tls-ca\n");
+    for addr in ["localhost", "http://127.0.0.1:7400", "127.0.0.1:7400,"] {
+        run(&format!("status --addr {addr}")).await.fails(2, "HOST:PORT");
+    }
+    run("node --data-dir unused --listen 127.0.0.1:0 --join db1").await.fails(2, "HOST:PORT");
     let nobody = Cluster::stopped(1, "");
     for command in ["get lobby topic", "put lobby topic boats", "status"] {
         nobody.run(&format!("{command} --timeout 200ms")).await.fails(1, &nobody.addr(0));

@@ -72,7 +72,11 @@ async fn shards_with_no_replica_left_begin_again_and_the_others_lose_only_what_t
     let lost = homes[0].clone();
     cluster.kill(lost.iter().map(|id| id - 1));
     let command = format!("recover --lost {},{},{} --accept-data-loss", lost[0], lost[1], lost[2]);
-    assert!(cluster.run(&command).await.text().contains("lose everything"));
+    let report = cluster.run(&command).await.text();
+    assert!(
+        report.contains("which --json lists") && report.contains("lose everything"),
+        "{report}"
+    );
     cluster.await_whole().await;
 
     let client = cluster.client().await;

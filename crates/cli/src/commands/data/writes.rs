@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use flotilla_types::{Condition, Guard, Mutation, RequestId, Write, Written, limits};
+use flotilla_types::{Condition, Error, Guard, Mutation, RequestId, Write, Written, limits};
 use serde_json::{Value, json};
 
 use super::raw;
@@ -124,7 +124,17 @@ impl Target {
         let mutations = mutations.into_iter().collect();
         let write = Write { id, partition: self.partition, guards, mutations };
         write.validate()?;
+        let guards = write.guards.clone();
         match options.connect().await?.write(write).await {
+            Err(error @ Error::GuardFailed { guard, version }) => {
+                // A reused request id is answered for its first write, whose guards may differ.
+                let Some(guard) = guards.get(guard as usize) else { return Err(error.into()) };
+                let key = String::from_utf8_lossy(&guard.key);
+                Err(error).context(match version {
+                    Some(version) => format!("{key} exists, at version {version}"),
+                    None => format!("{key} does not exist"),
+                })
+            }
             Err(error) if error.is_outcome_unknown() => {
                 Err(error).context(format!("the write with --request-id {id}"))
             }
