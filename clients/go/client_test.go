@@ -96,6 +96,18 @@ func TestReadersAreToldOfATrim(t *testing.T) {
 	equal[error](t, told, &flotilla.TrimmedError{Before: position})
 }
 
+func TestACancelledFollowDoesNotBlameTheCluster(t *testing.T) {
+	client := startCluster(t).connect(flotilla.Options{})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	_, err := client.Append(ctx, "room", "messages", []byte("Ahoy"))
+	check(t, err)
+	for _, err = range client.Follow(ctx, "room", "messages", 0) {
+		cancel()
+	}
+	equal(t, errors.Is(err, context.Canceled) && !errors.Is(err, flotilla.ErrUnavailable), true)
+}
+
 func TestEveryWriteTakesEffectOnceAndIsFollowedAcrossAFailover(t *testing.T) {
 	const writers, each = 20, 50
 	for _, signal := range []syscall.Signal{syscall.SIGKILL, syscall.SIGSTOP} {

@@ -33,6 +33,10 @@ func (c *Client) Follow(ctx context.Context, partition, log string, from uint64)
 		for !f.stopped {
 			sleep(ctx, backoff(f.attempts, 5*time.Millisecond, 250*time.Millisecond))
 			f.attempts++
+			if err := ctx.Err(); err != nil {
+				f.fail(fmt.Errorf("flotilla: follow: %w", err))
+				return
+			}
 			// A read that succeeds has found the leader, with all the care that any call takes.
 			if _, err := c.ReadFrom(ctx, partition, log, math.MaxUint64, 1); err != nil {
 				f.fail(err)
