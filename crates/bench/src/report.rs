@@ -187,7 +187,8 @@ impl Report {
         }
         let Conditions { generator_cores: cores, generator_threads: threads, .. } = self.conditions;
         let lag = self.generator_lag_ms;
-        writeln!(f, "generator  {cores:.2} cores on {threads} threads, at most {lag:.1} ms behind")
+        let unit = if threads == 1 { "thread" } else { "threads" };
+        writeln!(f, "generator  {cores:.2} cores on {threads} {unit}, at most {lag:.1} ms behind")
     }
 }
 
