@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, WallTime, limits};
+use flotilla_types::{Error, Moment, ShardId, WallTime, limits};
 use smallvec::SmallVec;
 
 use super::{Replica, free_if_empty};
@@ -134,7 +134,9 @@ impl Replica {
         if self.leading().overdue_index > self.consensus.commit() {
             return;
         }
-        let (time, has_room) = (self.group_time(env), self.has_disk_room(env));
+        let time = self.group_time(env);
+        // The directory is small, and it takes a write there to add the nodes that bring more room.
+        let has_room = self.shard == ShardId::DIRECTORY || self.has_disk_room(env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();

@@ -205,6 +205,19 @@ fn a_full_disk_refuses_growth_and_still_reads_frees_space_and_restarts() {
 }
 
 #[test]
+fn the_directory_takes_writes_on_full_disks_so_that_nodes_can_be_added() {
+    tell(Shape::plain(3, 2), |sim| {
+        sim.nodes().into_iter().for_each(|node| _ = sim.inject(Fault::FullDisk(node)));
+        sim.run_for(secs(2));
+        let growth = sim.new_append(ROOM, "new");
+        assert_eq!(sim.call(growth), Err(Error::DiskFull));
+
+        append(sim, ShardId::DIRECTORY, "a fourth node");
+        assert_eq!(sim.read_log(ShardId::DIRECTORY), ["a fourth node"]);
+    });
+}
+
+#[test]
 fn a_snapshot_survives_a_crash_of_either_side_at_any_moment() {
     let mut shape = Shape::plain(3, 1);
     shape.network = Quality { bulk_delay: ms(40), ..shape.network };
