@@ -145,7 +145,7 @@ async fn only_a_nodes_certificate_opens_a_link() {
     };
     assert!(is_answered(node_from(&certs).unwrap()).await);
 
-    let mut foreign = Cluster::stopped(0, "");
+    let mut foreign = Cluster::stopped(1, "");
     foreign.secure().await;
     secured.cluster.cert(&format!("client {NODE_NAME} --role admin")).await;
     for impostor in [
