@@ -16,6 +16,7 @@ use rocksdb::{
 };
 
 use super::options::{FILE_BYTES, PIECE_BYTES};
+use super::shredder::Shredder;
 use super::throttle::Throttle;
 use super::tiers::{self, DEEPEST, MOST_RUNS, Plan, Shelf, Tiers};
 use super::view::approximate_bytes;
@@ -149,20 +150,35 @@ impl Compactor {
             let bytes = inputs.as_deref().map_or(PIECE_BYTES, tiers::bytes);
             state.threads.push(thread::Builder::new().name("merge".into()).spawn(move || {
                 lower_priority();
-                let result =
-                    inputs.map_or_else(|| this.push_down(None), |i| this.merge(&i, output));
-                this.finish(output, bytes, result);
+                match inputs {
+                    Some(inputs) => this.merge_and_shred(&inputs, output),
+                    None => this.finish(output, bytes, this.push_down(None)),
+                }
             })?);
             state.claims.push(levels);
             state.merging_bytes += bytes;
         }
     }
 
+    fn merge_and_shred(self: &Arc<Self>, shelves: &[Shelf], level: usize) {
+        let names = shelves
+            .iter()
+            .flat_map(|shelf| &shelf.files)
+            .filter(|_| super::options::knob("SHRED", 1) == 1);
+        let shredder =
+            Shredder::hold(names.map(|name| self.db.path().join(name.trim_start_matches('/'))));
+        self.finish(level, tiers::bytes(shelves), self.merge(shelves, level));
+        shredder.run(|| {
+            let state = self.state.lock();
+            state.stopping || state.pushing_down
+        });
+    }
+
     fn merge(&self, shelves: &[Shelf], level: usize) -> Result<(), EngineError> {
         let mut options = CompactionOptions::default();
         options.set_compression(DBCompressionType::None);
         options.set_output_file_size_limit(FILE_BYTES);
-        options.set_max_subcompactions(self.most_threads as u32);
+        options.set_max_subcompactions(super::options::knob("SUB", 1) as u32);
         options.set_canceled(self.cancel.clone());
         let files: Vec<_> = shelves.iter().flat_map(|shelf| shelf.files.clone()).collect();
         match self.db.compact_files(&options, &files, level as i32) {

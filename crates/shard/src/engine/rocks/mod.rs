@@ -14,6 +14,7 @@ mod options;
 mod rows;
 mod sample;
 mod seal;
+mod shredder;
 mod throttle;
 mod tiers;
 mod view;
@@ -133,7 +134,11 @@ impl Engine for RocksEngine {
             options::read_ahead(&incoming, bytes);
         }
 
+        let file = fs::File::open(&*incoming)?;
         self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
+        if !is_read && options::knob("DROP", 1) == 1 {
+            options::evict(&file);
+        }
 
         let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
         self.janitor.record(number, footprint)?;

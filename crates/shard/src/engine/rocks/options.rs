@@ -79,7 +79,9 @@ pub(super) fn database(
     // Whoever drops the last reader of a merged file does not wait for its deletion.
     options.set_avoid_unnecessary_blocking_io(true);
     let files = SstFileManager::new();
-    files.set_delete_rate_bytes_per_second(DELETED_BYTES_PER_S);
+    files.set_delete_rate_bytes_per_second(
+        (knob("DEL", 0 * DELETED_BYTES_PER_S as usize >> 20) << 20) as i64,
+    );
     files.set_max_trash_db_ratio(1.0);
     options.set_sst_file_manager(&files);
 
@@ -90,10 +92,13 @@ pub(super) fn database(
     options.set_max_bytes_for_level_multiplier(1.0);
     options.set_target_file_size_base(FILE_BYTES);
     options.set_max_compaction_bytes(PIECE_BYTES);
-    options.set_bytes_per_sync(BYTES_PER_SYNC);
+    options.set_bytes_per_sync((knob("BPS", 512) << 10) as u64);
     // Each step waits for the last, so a merge goes at the disk's pace and never fills its queue.
     options.set_strict_bytes_per_sync(true);
-    options.set_compaction_readahead_size(MERGE_READ_BYTES);
+    options.set_compaction_readahead_size(knob("RA", MERGE_READ_BYTES >> 10) << 10);
+    options.set_use_direct_io_for_compaction_reads(knob("DR", 0) == 1);
+    options.set_use_direct_io_for_flush_and_compaction(knob("DW", 0) == 1);
+    options.set_writable_file_max_buffer_size((knob("WB", 1024) << 10) as u64);
     options.set_compaction_filter_factory(filters);
     Ok(options)
 }
@@ -103,6 +108,7 @@ pub(super) fn database(
 pub(super) fn checkpoint_file(direct: bool) -> (Options, EnvOptions) {
     let mut writing = EnvOptions::default();
     writing.set_bytes_per_sync(BYTES_PER_SYNC);
+    writing.set_writable_file_max_buffer_size(knob("WB", 1024) << 10);
     writing.set_allow_fallocate(false);
     // The writer would only evict its pages again.
     writing.set_use_direct_writes(direct);
@@ -140,6 +146,13 @@ pub(super) fn read_ahead(path: &Path, bytes: u64) {
     }
 }
 
+/// Ingesting a file sets off the kernel's own reading ahead, and leaves marks in the page cache that
+/// would set it off again. In a merge it grows to megabytes of each input, all read at once.
+pub(super) fn evict(file: &File) {
+    #[cfg(target_os = "linux")]
+    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+}
+
 pub(super) fn ingestion() -> IngestExternalFileOptions {
     let mut options = IngestExternalFileOptions::default();
     options.set_move_files(true);
@@ -175,4 +188,8 @@ fn merged_tables(cache_bytes: usize) -> BlockBasedOptions {
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_unpartitioned_pinning_tier(BlockBasedPinningTier::All);
     tables
+}
+
+pub(super) fn knob(name: &str, usual: usize) -> usize {
+    std::env::var(name).map_or(usual, |value| value.parse().unwrap())
 }

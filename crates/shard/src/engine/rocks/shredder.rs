@@ -1,0 +1,69 @@
+//! Frees the space of merged files a little at a time.
+//!
+//! A file system that discards what is deleted holds up the disk meanwhile: 14 ms for one file of
+//! 64 MiB, as measured. But nothing is freed while a file is open. So we hold a merge's inputs open
+//! while RocksDB deletes them, and then shorten them in steps.
+//!
+//! Only a file that has no name left is ever changed. All of this is optional: after any failure,
+//! or a crash, the space is freed at once.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::thread;
+use std::time::{Duration, Instant};
+
+const STEP_BYTES: u64 = 4 << 20;
+/// Some file systems discard later, so that a step only seems quick.
+const LEAST_REST: Duration = Duration::from_millis(8);
+const REST_PER_WORK: u32 = 3;
+
+pub(super) struct Shredder(Vec<File>);
+
+impl Shredder {
+    pub fn hold(paths: impl Iterator<Item = PathBuf>) -> Shredder {
+        Shredder(paths.flat_map(|path| File::options().write(true).open(path)).collect())
+    }
+
+    /// Frees all that is left as soon as it `must_hurry`.
+    pub fn run(self, must_hurry: impl Fn() -> bool) {
+        for file in self.0 {
+            shred(&file, &must_hurry).ok();
+        }
+    }
+}
+
+fn shred(file: &File, must_hurry: impl Fn() -> bool) -> io::Result<()> {
+    // Reads that began before the merge ended keep its inputs from being deleted.
+    thread::sleep(if must_hurry() { Duration::ZERO } else { LEAST_REST });
+    let metadata = file.metadata()?;
+    if metadata.nlink() > 0 {
+        return Ok(());
+    }
+    for step in (1..metadata.len().div_ceil(STEP_BYTES)).rev().take_while(|_| !must_hurry()) {
+        let began = Instant::now();
+        file.set_len(step * STEP_BYTES)?;
+        thread::sleep(LEAST_REST + began.elapsed() * REST_PER_WORK);
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_file_without_any_name_is_shortened() {
+        let directory = tempfile::tempdir().unwrap();
+        let paths = ["kept", "linked", "deleted"].map(|name| directory.path().join(name));
+        let files = paths.each_ref().map(|path| File::create(path).unwrap());
+        files.iter().for_each(|file| file.set_len(3 * STEP_BYTES).unwrap());
+        let shredder = Shredder::hold(paths.iter().cloned());
+        std::fs::hard_link(&paths[1], directory.path().join("copy")).unwrap();
+        paths[1..].iter().for_each(|path| std::fs::remove_file(path).unwrap());
+
+        shredder.run(|| false);
+        assert_eq!(files.map(|file| file.metadata().unwrap().len() / STEP_BYTES), [3, 3, 1]);
+    }
+}
