@@ -161,10 +161,7 @@ impl Compactor {
     }
 
     fn merge_and_shred(self: &Arc<Self>, shelves: &[Shelf], level: usize) {
-        let names = shelves
-            .iter()
-            .flat_map(|shelf| &shelf.files)
-            .filter(|_| super::options::knob("SHRED", 1) == 1);
+        let names = shelves.iter().flat_map(|shelf| &shelf.files);
         let shredder =
             Shredder::hold(names.map(|name| self.db.path().join(name.trim_start_matches('/'))));
         self.finish(level, tiers::bytes(shelves), self.merge(shelves, level));
@@ -178,7 +175,7 @@ impl Compactor {
         let mut options = CompactionOptions::default();
         options.set_compression(DBCompressionType::None);
         options.set_output_file_size_limit(FILE_BYTES);
-        options.set_max_subcompactions(super::options::knob("SUB", 1) as u32);
+        options.set_max_subcompactions(self.most_threads as u32);
         options.set_canceled(self.cancel.clone());
         let files: Vec<_> = shelves.iter().flat_map(|shelf| shelf.files.clone()).collect();
         match self.db.compact_files(&options, &files, level as i32) {

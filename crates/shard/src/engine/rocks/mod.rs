@@ -136,7 +136,7 @@ impl Engine for RocksEngine {
 
         let file = fs::File::open(&*incoming)?;
         self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
-        if !is_read && options::knob("DROP", 1) == 1 {
+        if !is_read {
             options::evict(&file);
         }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, Env,
-    EnvOptions, IngestExternalFileOptions, LogLevel, Options, SliceTransform, SstFileManager,
+    EnvOptions, IngestExternalFileOptions, LogLevel, Options, SliceTransform,
 };
 
 use super::tiers::LEVELS;
@@ -18,13 +18,9 @@ use crate::{EngineError, keys};
 pub(super) const FILE_BYTES: u64 = 64 << 20;
 /// The most that one step of pushing runs down should read, and so the free disk that it needs.
 pub(super) const PIECE_BYTES: u64 = 256 << 20;
-/// Files are written back in steps this small, so that the shared log's syncs do not queue behind
-/// a whole file.
-const BYTES_PER_SYNC: u64 = 512 << 10;
-/// A merge uses up all its inputs at the same pace, so it reads this much of each at nearly one time.
-const MERGE_READ_BYTES: usize = 256 << 10;
-/// A file system that discards what is deleted holds up the disk meanwhile.
-const DELETED_BYTES_PER_S: i64 = 512 << 20;
+/// Files are read and written in steps this small. A sync of the shared log is up to three requests
+/// to the disk, and each may queue behind a step of every merge and checkpoint.
+const STEP_BYTES: u64 = 256 << 10;
 /// One read from the disk costs about as much CPU as loading this much of a file in bulk.
 const COLD_READ_BYTES: u64 = 32 << 10;
 
@@ -78,12 +74,6 @@ pub(super) fn database(
     options.set_max_manifest_file_size(4 << 20);
     // Whoever drops the last reader of a merged file does not wait for its deletion.
     options.set_avoid_unnecessary_blocking_io(true);
-    let files = SstFileManager::new();
-    files.set_delete_rate_bytes_per_second(
-        (knob("DEL", 0 * DELETED_BYTES_PER_S as usize >> 20) << 20) as i64,
-    );
-    files.set_max_trash_db_ratio(1.0);
-    options.set_sst_file_manager(&files);
 
     options.set_disable_auto_compactions(true);
     options.set_num_levels(LEVELS as i32);
@@ -92,13 +82,11 @@ pub(super) fn database(
     options.set_max_bytes_for_level_multiplier(1.0);
     options.set_target_file_size_base(FILE_BYTES);
     options.set_max_compaction_bytes(PIECE_BYTES);
-    options.set_bytes_per_sync((knob("BPS", 512) << 10) as u64);
+    options.set_writable_file_max_buffer_size(STEP_BYTES);
+    options.set_bytes_per_sync(STEP_BYTES);
     // Each step waits for the last, so a merge goes at the disk's pace and never fills its queue.
     options.set_strict_bytes_per_sync(true);
-    options.set_compaction_readahead_size(knob("RA", MERGE_READ_BYTES >> 10) << 10);
-    options.set_use_direct_io_for_compaction_reads(knob("DR", 0) == 1);
-    options.set_use_direct_io_for_flush_and_compaction(knob("DW", 0) == 1);
-    options.set_writable_file_max_buffer_size((knob("WB", 1024) << 10) as u64);
+    options.set_compaction_readahead_size(STEP_BYTES as usize);
     options.set_compaction_filter_factory(filters);
     Ok(options)
 }
@@ -107,8 +95,8 @@ pub(super) fn database(
 /// these files, and they are small and few enough for the blocks to stay pinned.
 pub(super) fn checkpoint_file(direct: bool) -> (Options, EnvOptions) {
     let mut writing = EnvOptions::default();
-    writing.set_bytes_per_sync(BYTES_PER_SYNC);
-    writing.set_writable_file_max_buffer_size(knob("WB", 1024) << 10);
+    writing.set_writable_file_max_buffer_size(STEP_BYTES as usize);
+    writing.set_bytes_per_sync(STEP_BYTES);
     writing.set_allow_fallocate(false);
     // The writer would only evict its pages again.
     writing.set_use_direct_writes(direct);
@@ -132,12 +120,12 @@ pub(super) fn is_worth_caching(file_bytes: u64, reads: u64) -> bool {
 /// failure does not matter.
 pub(super) fn read_ahead(path: &Path, bytes: u64) {
     let Ok(file) = File::open(path) else { return };
-    for offset in (0..bytes).step_by(BYTES_PER_SYNC as usize) {
+    for offset in (0..bytes).step_by(STEP_BYTES as usize) {
         #[cfg(target_os = "linux")]
         rustix::fs::fadvise(
             &file,
             offset,
-            BYTES_PER_SYNC.try_into().ok(),
+            STEP_BYTES.try_into().ok(),
             rustix::fs::Advice::WillNeed,
         )
         .ok();
@@ -146,8 +134,8 @@ pub(super) fn read_ahead(path: &Path, bytes: u64) {
     }
 }
 
-/// Ingesting a file sets off the kernel's own reading ahead, and leaves marks in the page cache that
-/// would set it off again. In a merge it grows to megabytes of each input, all read at once.
+/// Ingesting a file that is not cached sets off the kernel's own reading ahead. The pages that it
+/// leaves would set it off again in a merge, where it grows to megabytes of every input at once.
 pub(super) fn evict(file: &File) {
     #[cfg(target_os = "linux")]
     rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
@@ -188,8 +176,4 @@ fn merged_tables(cache_bytes: usize) -> BlockBasedOptions {
     tables.set_pin_top_level_index_and_filter(true);
     tables.set_unpartitioned_pinning_tier(BlockBasedPinningTier::All);
     tables
-}
-
-pub(super) fn knob(name: &str, usual: usize) -> usize {
-    std::env::var(name).map_or(usual, |value| value.parse().unwrap())
 }

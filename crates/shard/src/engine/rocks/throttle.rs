@@ -53,7 +53,7 @@ impl Throttle {
     pub fn charge(&self, bytes: usize, now: Instant) -> Duration {
         let mut state = self.0.lock();
         let Some(merges @ 1..) = state.merges else { return Duration::ZERO };
-        let each = (state.intake_bytes_per_s * *HEAD).max(LEAST_BYTES_PER_S);
+        let each = (state.intake_bytes_per_s * HEADROOM).max(LEAST_BYTES_PER_S);
         let price = Duration::from_secs_f64(bytes as f64 / (each * merges as f64));
         // The work itself has taken some of the time, but time left unused is not saved up.
         state.paid_at = (state.paid_at + price).max(now);
@@ -75,6 +75,3 @@ mod tests {
         assert_eq!(throttle.charge(64_000_000, now), Duration::ZERO);
     }
 }
-static HEAD: std::sync::LazyLock<f64> = std::sync::LazyLock::new(|| {
-    super::options::knob("HEAD", (HEADROOM * 100.0) as usize) as f64 / 100.0
-});

@@ -116,7 +116,7 @@ impl Tiers<'_> {
     }
 
     fn first_tier(&self) -> usize {
-        if self.bulk_load { super::options::knob("WIDE", BULK_FIRST_TIER) } else { RUNS_PER_TIER }
+        if self.bulk_load { BULK_FIRST_TIER } else { RUNS_PER_TIER }
     }
 
     /// The level for a merge of `group`: as deep as it can go while leaving one empty below it.
