@@ -17,7 +17,7 @@ use rocksdb::{
 
 use super::options::{FILE_BYTES, PIECE_BYTES};
 use super::shredder::Shredder;
-use super::throttle::Throttle;
+use super::throttle::{RightOfWay, Throttle};
 use super::tiers::{self, DEEPEST, MOST_RUNS, Plan, Shelf, Tiers};
 use super::view::approximate_bytes;
 use crate::EngineError;
@@ -80,19 +80,17 @@ impl Compactor {
     }
 
     /// Waits until there may be one more run. Fails if a merge has.
-    pub fn wait_for_room(self: &Arc<Self>) -> Result<(), EngineError> {
+    pub fn wait_for_room(self: &Arc<Self>) -> Result<RightOfWay<'_>, EngineError> {
         let mut state = self.state.lock();
         while state.failure.is_none() && tiers::runs(&self.shelves()?) >= MOST_RUNS {
             self.start_merges_in(&mut state)?;
             self.merge_ended.wait(&mut state);
         }
-        state.failure.clone().map_or(Ok(()), Err)
+        state.failure.clone().map_or_else(|| Ok(self.throttle.begin_checkpoint()), Err)
     }
 
-    pub fn on_checkpoint(self: &Arc<Self>, bytes: u64, is_read: bool) -> Result<(), EngineError> {
-        // A flood ends with a checkpoint that comes late, so its last files are not left unmerged.
-        let is_flood = self.throttle.on_checkpoint(bytes);
-        self.state.lock().bulk_load = is_flood && !is_read;
+    pub fn on_checkpoint(self: &Arc<Self>, bulk_load: bool) -> Result<(), EngineError> {
+        self.state.lock().bulk_load = bulk_load;
         self.start_merges()
     }
 

@@ -124,11 +124,11 @@ impl Engine for RocksEngine {
 
     fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         let incoming = self.incoming.lock();
+        let right_of_way = self.compactor.wait_for_room()?;
         let before = self.current.lock().clone();
         let number = before.number + 1;
         let mut sample = Sample::default();
         let bytes = write_file(&incoming, self.direct_io, number, &mut checkpoint, &mut sample)?;
-        self.compactor.wait_for_room()?;
         let is_read = options::is_worth_caching(bytes, before.reads());
         if is_read {
             options::read_ahead(&incoming, bytes);
@@ -145,7 +145,9 @@ impl Engine for RocksEngine {
         self.rows.update(number, &checkpoint.shards);
         let view = self.views.create(self.db.clone(), self.rows.clone(), number);
         *self.current.lock() = view.clone();
-        self.compactor.on_checkpoint(bytes, is_read)?;
+        // A flood ends with a checkpoint that comes late, so its last files are not left unmerged.
+        let is_flood = right_of_way.finish(bytes);
+        self.compactor.on_checkpoint(is_flood && !is_read)?;
         Ok(view)
     }
 }

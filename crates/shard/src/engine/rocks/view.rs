@@ -10,7 +10,6 @@ use std::fmt;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
-use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -203,8 +202,7 @@ impl CompactionFilter for GarbageFilter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
         self.stint_bytes += key.len() + value.len();
         if self.stint_bytes >= STINT_BYTES {
-            let bytes = std::mem::take(&mut self.stint_bytes);
-            std::thread::sleep(self.shared.throttle.charge(bytes, Instant::now()));
+            self.shared.throttle.rest(std::mem::take(&mut self.stint_bytes));
         }
         match self.sieve.is_garbage(key, &*self.shared.views) {
             Ok(true) => CompactionDecision::Remove,
