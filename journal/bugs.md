@@ -64,3 +64,4 @@
 | Idle connections with no credentials could take all the room for connections, or all the files to spare, and so shut new clients out of a secured node | Review | `strangers::strangers_who_stay_connected_neither_shut_clients_out_nor_push_them_out`, `strangers::strangers_connections_leave_files_for_a_client_to_connect` |
 | 8,000 calls at once, all refused for lack of credentials, left 6 MiB behind for as long as their connection lasted | Measuring | `strangers::bursts_of_strangers_calls_do_not_pile_up` |
 | The directory refused writes on nearly full disks like any other shard, so no node could join the cluster that most needed one | Following the runbook | `storage::the_directory_takes_writes_on_full_disks_so_that_nodes_can_be_added` |
+| HTTP/2 decoded a stranger's whole burst before any call was counted, and compressed headers swelled a hundredfold: 1.2 GiB, with no credentials | Review | `strangers::a_strangers_headers_cannot_swell_a_hundredfold`, `strangers::a_strangers_tiny_frames_do_not_pile_up` |

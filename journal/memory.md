@@ -52,6 +52,19 @@ We attacked one node from 100 raw connections, and divided the rise in its peak 
 Only the last needs credentials. We had expected the windows to be the worst, but the table of calls is larger, and never shrinks. So a
 guest is charged 1 MiB, and may make only 128 calls without credentials. After 64 it is asked to reconnect, which a prober does unharmed.
 
+That table missed the worst. HTTP/2 decodes all that has arrived before it shows us a call to count, and one byte can stand for a header
+that takes a hundred. So now only 16 KiB is read until credentials are shown, and a health check's headers are dropped. This is the rise
+in peak resident memory, in MiB, from 100 connections that made only health checks, opened four at a time (**measured**, once each):
+
+| Each connection | Before | After |
+|---|---|---|
+| Sends 8,000 calls at once, each with 470 headers of one byte | 1,190 | 6 |
+| Keeps 60 such calls open | 271 | 8 |
+| Never ends one header, over seven frames | 204 | 4 |
+| Sends 8,000 frames of one byte | 165 | 5 |
+
+With credentials the first still takes 1,625 MiB. Reading everyone in small pieces might stop that, at a cost to every batch. It is not built.
+
 The windows stay outside the bound. These were weighed on paper only. `hyper` fixes a window when the connection opens, so it cannot
 be lent as needed. Charging all 4 MiB would leave room for under 100 connections at 2 GiB. The smallest window, of 64 KiB, would hold a client
 2 ms away to 32 MB/s. Reading ahead and ending a stream that does not fit would break the streams of honest clients under overload, which

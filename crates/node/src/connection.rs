@@ -9,7 +9,7 @@ use flotilla_security::{Need, Stream};
 use hyper::body::Incoming;
 use hyper::server::conn::http2;
 use hyper::service::{Service, service_fn};
-use hyper::{Request, Response};
+use hyper::{HeaderMap, Request, Response};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tonic::body::Body;
@@ -18,6 +18,7 @@ use tonic::transport::server::TcpConnectInfo;
 
 use crate::admission::Share;
 use crate::occupancy::Place;
+use crate::ration::Rationed;
 use crate::security::{Caller, until_revoked};
 use crate::transit::{Allowance, Cargo, Leaving};
 use crate::usher::Usher;
@@ -46,7 +47,7 @@ impl Connection {
             .max_concurrent_streams(8192)
             .max_pending_accept_reset_streams(8192)
             .max_send_buf_size(128 << 10)
-            .serve_connection(TokioIo::new(stream), service);
+            .serve_connection(TokioIo::new(Rationed::new(stream, self.usher.clone())), service);
         let mut connection = std::pin::pin!(connection);
         if let Some(ended) = self.usher.closing.run_until_cancelled(connection.as_mut()).await {
             return ended;
@@ -63,6 +64,8 @@ impl Connection {
         let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit(need, &mut request));
         if need == Need::Nothing || pass.is_err() {
             self.usher.note_stranger();
+            // A health check can be kept open, and its headers would take more than it is charged.
+            *request.headers_mut() = HeaderMap::new();
         }
         let call = pass.and_then(|pass| {
             let place = self.usher.admit(request.uri().path())?;

@@ -32,6 +32,7 @@ mod metrics;
 mod node;
 mod occupancy;
 mod process;
+mod ration;
 mod rebirth;
 mod security;
 mod transit;

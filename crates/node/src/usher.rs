@@ -3,7 +3,7 @@
 //! A connection begins as a guest. It gets a place of its own with its first call that needs
 //! credentials and has them, if the node has room. Until then its calls for data are refused.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use flotilla_security::Need;
@@ -16,12 +16,16 @@ use crate::occupancy::{Occupancy, Occupant, Place};
 /// HTTP/2 keeps room for the most calls that a connection has had at once, even refused ones. So a
 /// guest is asked to reconnect after this many without credentials, and hung up on at twice that.
 const STRANGERS_CALLS: usize = 64;
+/// Likewise for what is read from it until it shows credentials: see [`crate::ration`].
+const STRANGERS_BYTES: usize = 8 << 10;
 
 pub struct Usher {
     pub guest: Guest,
     /// Asks the client to finish its calls and go.
     pub closing: CancellationToken,
     strangers_calls: AtomicUsize,
+    strangers_bytes: AtomicUsize,
+    has_credentials: AtomicBool,
     node: Arc<Occupancy>,
     place: OnceLock<Place>,
     /// Has room for the one call that comes with the connection.
@@ -34,10 +38,23 @@ impl Usher {
             guest: node.welcome(),
             closing: node_closing.child_token(),
             strangers_calls: AtomicUsize::new(0),
+            strangers_bytes: AtomicUsize::new(0),
+            has_credentials: AtomicBool::new(false),
             node,
             place: OnceLock::new(),
             own: Arc::new(Occupancy::for_one_call()),
         }
+    }
+
+    /// How many more bytes may be read from the connection, or `None` if there is no limit.
+    pub fn ration(&self) -> Option<usize> {
+        let left = || 2 * STRANGERS_BYTES - self.strangers_bytes.load(Relaxed);
+        (!self.has_credentials.load(Relaxed)).then(left)
+    }
+
+    /// Of the ration.
+    pub fn note_read(&self, bytes: usize) {
+        self.strangers_bytes.fetch_add(bytes, Relaxed);
     }
 
     /// For a call that has no credentials, whether or not it needs them.
@@ -48,7 +65,9 @@ impl Usher {
         let calls = self.strangers_calls.fetch_add(1, Relaxed) + 1;
         if calls > 2 * STRANGERS_CALLS {
             self.guest.push_out();
-        } else if calls > STRANGERS_CALLS {
+        } else if calls > STRANGERS_CALLS
+            || self.ration().is_some_and(|left| left < STRANGERS_BYTES)
+        {
             self.closing.cancel();
         }
     }
@@ -67,8 +86,9 @@ impl Usher {
         place.ok_or(Error::Overloaded)
     }
 
-    /// Whether the connection has a place, or can be given one.
+    /// For a connection that has shown credentials: whether it has a place, or can be given one.
     fn settle(&self) -> bool {
+        self.has_credentials.store(true, Relaxed);
         if self.place.get().is_none()
             && let Some(place) = self.node.enter(Occupant::Connection)
         {

@@ -3,14 +3,20 @@
 use bytes::Bytes;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_types::limits::VALUE_BYTES;
+use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::net::TcpStream;
+use tonic::Code;
+use tonic::metadata::MetadataValue;
 use tonic_health::pb::HealthCheckRequest;
 use tonic_health::pb::health_client::HealthClient;
 
 use crate::greedy::{MEMORY, assert_unharmed, endpoint, follow_from, get};
-use crate::harness::http2::{HEADERS, deliver, frame, headers, opening, try_deliver};
+use crate::harness::http2::{DATA, HEADERS, deliver, frame, headers, opening, try_deliver};
 use crate::harness::{Cluster, eventually};
+
+const HEALTH_CHECK: &str = "/grpc.health.v1.Health/Check";
 
 async fn secured_victim(config: &str) -> Cluster {
     let mut cluster = Cluster::stopped(1, config);
@@ -86,6 +92,7 @@ async fn strangers_connections_leave_files_for_a_client_to_connect() {
     }
     cluster.run("put lobby topic boats").await.text();
 }
+
 #[tokio::test]
 async fn bursts_of_strangers_calls_do_not_pile_up() {
     let cluster = secured_victim(MEMORY).await;
@@ -99,6 +106,58 @@ async fn bursts_of_strangers_calls_do_not_pile_up() {
         sockets.push(socket);
     }
     assert_unharmed(&cluster, 0).await;
+}
+
+/// Sends `frames` on each of many connections at once. The node may hang up on them.
+async fn assert_harmless(frames: &[u8]) {
+    const CONNECTIONS: u64 = 100;
+    let cluster = secured_victim(MEMORY).await;
+    let attack = async |_| {
+        let mut socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+        deliver(&mut socket, &opening()).await;
+        try_deliver(&mut socket, frames).await.ok();
+        socket
+    };
+    let before = cluster.peak_memory_bytes(0);
+    let _sockets = join_all((0..CONNECTIONS).map(attack)).await;
+    let each = (cluster.peak_memory_bytes(0) - before) / CONNECTIONS;
+    assert!(each < 1 << 20, "a guest is charged 1 MiB, but each took {} KiB", each >> 10);
+    assert_unharmed(&cluster, 0).await;
+}
+
+#[tokio::test]
+async fn a_strangers_headers_cannot_swell_a_hundredfold() {
+    // One byte stands for a header that HTTP/2 knows already.
+    let swelling = [headers(HEALTH_CHECK), vec![0x90; 250]].concat();
+    let call = |number: u32| frame(HEADERS, 4, 2 * number + 1, &swelling);
+    assert_harmless(&Vec::from_iter((0..8000).flat_map(call))).await;
+    assert_harmless(&Vec::from_iter((0..100).flat_map(call))).await;
+}
+
+#[tokio::test]
+async fn a_strangers_tiny_frames_do_not_pile_up() {
+    let call = frame(HEADERS, 4, 1, &headers(HEALTH_CHECK));
+    assert_harmless(&[call, frame(DATA, 0, 1, &[0]).repeat(8000)].concat()).await;
+}
+
+#[tokio::test]
+async fn a_stranger_whose_first_call_is_large_is_still_told_what_it_lacks() {
+    let cluster = secured_victim("").await;
+    let mut stranger = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    let put = v1::PutRequest { value: vec![7; VALUE_BYTES].into(), ..Default::default() };
+    assert_eq!(stranger.put(put).await.unwrap_err().code(), Code::Unauthenticated);
+}
+
+#[tokio::test]
+async fn a_prober_whose_calls_have_long_headers_never_fails_a_health_check() {
+    let cluster = secured_victim("").await;
+    let mut health = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    for number in 0..200 {
+        let mut check = tonic::Request::new(HealthCheckRequest::default());
+        let trace = MetadataValue::try_from(format!("{number:01000}")).unwrap();
+        check.metadata_mut().insert("trace", trace);
+        health.check(check).await.unwrap();
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,89 @@
+//! Limits what is read from a connection that has shown no credentials.
+//!
+//! HTTP/2 decodes all that has arrived before it shows us the first call, and one byte can stand
+//! for a header that takes a hundred. So what a stranger costs is bounded only by what is read.
+
+use std::io::{self, IoSlice};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use flotilla_security::Stream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Sleep, sleep};
+
+use crate::usher::Usher;
+
+/// How long a connection lasts once its ration is spent, so that its calls can be answered.
+const GRACE: Duration = Duration::from_secs(1);
+
+pub struct Rationed {
+    stream: Stream,
+    usher: Arc<Usher>,
+    grace: Option<Pin<Box<Sleep>>>,
+}
+
+impl Rationed {
+    pub fn new(stream: Stream, usher: Arc<Usher>) -> Rationed {
+        Rationed { stream, usher, grace: None }
+    }
+}
+
+impl AsyncRead for Rationed {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        match self.usher.ration() {
+            None => Pin::new(&mut self.stream).poll_read(context, buffer),
+            // HTTP/2 now starts the calls that it has, one of which may end the rationing. It
+            // reads again after each.
+            Some(0) => {
+                let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(GRACE)));
+                ready!(grace.as_mut().poll(context));
+                Poll::Ready(Err(io::Error::other("too much was sent without credentials")))
+            }
+            Some(bytes) => {
+                let bytes = bytes.min(buffer.remaining());
+                let mut part = ReadBuf::new(buffer.initialize_unfilled_to(bytes));
+                ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
+                let bytes = part.filled().len();
+                buffer.advance(bytes);
+                self.usher.note_read(bytes);
+                Poll::Ready(Ok(()))
+            }
+        }
+    }
+}
+
+impl AsyncWrite for Rationed {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write(context, bytes)
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        Pin::new(&mut self.stream).poll_write_vectored(context, slices)
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        self.stream.is_write_vectored()
+    }
+
+    fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_flush(context)
+    }
+
+    fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
+        Pin::new(&mut self.stream).poll_shutdown(context)
+    }
+}
