@@ -179,6 +179,7 @@ fall from about 40% to 13%.
 Checkpoints are written directly, since RocksDB's writer evicts them anyway. They are read back, which also verifies
 them, only while the engine is being read. Without reads that took a commit from 1.27 µs to 0.75, and on real nodes under
 `puts` the checkpoint thread fell from 15% of the CPU to 9%. A bad write is then found by the next merge's checksums.
+([Later](smoothing.md) the reading back stopped verifying, too.)
 
 ### Left as it was
 
