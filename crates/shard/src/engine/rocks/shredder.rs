@@ -9,10 +9,13 @@
 
 use std::fs::File;
 use std::io;
+use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, Instant};
+
+use rustix::process::{Resource, getrlimit};
 
 const STEP_BYTES: u64 = 4 << 20;
 /// Some file systems discard later, so that a step only seems quick.
@@ -22,8 +25,12 @@ const REST_PER_WORK: u32 = 3;
 pub(super) struct Shredder(Vec<File>);
 
 impl Shredder {
+    /// Stops at half the limit on open files: a merge that finds none left stops the node. Each new
+    /// file gets the lowest free number.
     pub fn hold(paths: impl Iterator<Item = PathBuf>) -> Shredder {
-        Shredder(paths.flat_map(|path| File::options().write(true).open(path)).collect())
+        let most = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
+        let files = paths.flat_map(|path| File::options().write(true).open(path));
+        Shredder(files.take_while(|file| (file.as_raw_fd() as u64) < most).collect())
     }
 
     /// Frees all that is left as soon as it `must_hurry`.
@@ -51,6 +58,11 @@ fn shred(file: &File, must_hurry: impl Fn() -> bool) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use std::env;
+    use std::process::Command;
+
+    use rustix::process::{Rlimit, setrlimit};
+
     use super::*;
 
     #[test]
@@ -65,5 +77,20 @@ mod tests {
 
         shredder.run(|| false);
         assert_eq!(files.map(|file| file.metadata().unwrap().len() / STEP_BYTES), [3, 3, 1]);
+    }
+
+    /// Runs itself as a child process, since the limit would hold for other tests too.
+    #[test]
+    fn a_wide_merge_is_left_the_files_that_it_needs() {
+        if env::var_os("WITH_FEW_FILES").is_none() {
+            let mut child = Command::new(env::current_exe().unwrap());
+            child.arg(thread::current().name().unwrap()).env("WITH_FEW_FILES", "");
+            return assert!(child.output().unwrap().status.success());
+        }
+        setrlimit(Resource::Nofile, Rlimit { current: Some(100), maximum: Some(100) }).unwrap();
+        let input = tempfile::NamedTempFile::new().unwrap();
+        let shredder = Shredder::hold((0..100).map(|_| input.path().into()));
+        let outputs = (0..40).map(|_| File::open(input.path())).collect::<io::Result<Vec<_>>>();
+        assert!(outputs.is_ok() && !shredder.0.is_empty());
     }
 }
