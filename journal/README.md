@@ -33,6 +33,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
 | [Placement](placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |
 | [Scale](scale.md) | Links rest between frames, and turns stay short | Longer turns: still `batch_delay` |
+| [Slow nodes](slow-nodes.md) | A node that commits much more slowly than its neighbours gives leadership away | Eager rules `ef36592`; none: still `yield_when_slow = false` |
 | [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
 | [Lives](lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
 | [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and any damage refills the node | Always waiting for both peers `46fefd6^` |

@@ -114,7 +114,23 @@ thread allocates next. We built a node that keeps free memory until it is quiet,
 its best run, made when the machine was quietest, had a p99 of 20 ms against the usual 58 and more. But four of its six stalled for about a second, which the usual
 policy never did. It also held 1.25 GB, not 0.8. So it was not kept.
 
-## What is left
+Later the same pauses were traced on one machine, at 30 to 50 ms inside a turn. The allocator's own thread now returns the pages first
+(01576c6), and memory is returned as before.
 
-A node that is merely slow keeps its leadership: it sheds one shard every three seconds at most. One such node in 30 leads over 3% of
-the requests, and so sets the cluster's p99, while a slow follower costs nothing. Shedding by latency is the next thing to try.
+## Shorter turns on large nodes
+
+With 8 cores and 8 neighbours, a node can afford a frame to each in every millisecond, yet it turned only every 1.5 ms. On 12 and 30
+machines, at 50,000 writes/s each:
+
+| Turns every, ms | 1.5 | 1 | 0.5 or 0.4 | 0.2 |
+|---|---|---|---|---|
+| p50, ms | 15 to 18 | 12 | 12 to 17 | 14 |
+| The quickest node's commit, ms | 7.2 to 8.8 | 5.2 | 4.9 to 7.7 | 6.2 |
+| Frames a write | 0.08 to 0.09 | 0.11 | 0.08 to 0.11 | 0.14 |
+| Syncs a write | 0.010 | 0.015 | 0.015 to 0.021 | 0.019 |
+
+The runs differ in much else, and there was one each at 1 and 0.2 ms. We had expected the shortest to win, but a turn's own work takes most
+of a millisecond. So a node turns every millisecond if it can afford the frames (0a35edd). On 56 two-core machines, 1, 1.5 and 2 ms gave a p50
+of 12, 15 and 16 ms and a p99 of 39, 34 and 48, so those stay as they were.
+
+[Slow nodes](slow-nodes.md) continues this.
