@@ -152,7 +152,12 @@ pub(crate) async fn fetch(
         let endpoint = options.endpoint(addr).map_err(unreachable)?;
         let channel = options.dialer.connect(endpoint).await.map_err(unreachable)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        Ok(store.routes(request).await?.into_inner())
+        // A status with a source was made on our side, and says no more than "transport error".
+        let explained = |status: Status| match std::error::Error::source(&status) {
+            Some(source) => Status::new(status.code(), root_cause(source)),
+            None => status,
+        };
+        Ok(store.routes(request).await.map_err(explained)?.into_inner())
     };
     timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
 }
