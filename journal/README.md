@@ -16,6 +16,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | A beat wakes nobody | Waking for each `fd5348c` |
 | | The host's thread takes back lanes that no other has begun | Waiting for every thread `3209801` |
 | [Smoothing](smoothing.md) | Checkpoints, merges and deletions are spread evenly, and reads make short visits | Bursts `1733b35`; other threads, yields and pacing `6043cf5` |
+| [Merge stalls](merge-stalls.md) | Background reads, writes and deletions go in small steps, and merges rest during checkpoints | Direct I/O, one thread and other paces `6cdc2f7` |
 | [The shared log](shared-log.md) | Our own log of opaque batches, in recycled files, with buffered writes | `raft-engine`, appending and direct I/O: all still in [the benchmark](../benchmarks/wal-vs-raft-engine) |
 | [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
 | [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |

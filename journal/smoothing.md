@@ -11,7 +11,7 @@ thread and the disk's counters showed four kinds of burst.
 | Saving for a checkpoint | All 40,000 replicas were saved in a rush. At its end, when the host's thread joined the pieces, turns took up to 19 ms | Saves keep pace with the log, over a third of a checkpoint. The checkpoint's thread joins them |
 | Checkpoints themselves | Each costs two visits and three keys for every shard, however little it changed | 128 MiB, not 64 |
 | Merges | 1,000 MB/s of writes, on a disk that sustains 900-1,400, and syncs of up to 0.8 s | Each goes 1.5 times as fast as checkpoints arrive, and flat out only when runs pile up |
-| Deleting what was merged | The file system discards it at once. Deleting 2 GB held up syncs for 19-26 ms | 512 MiB/s. A pause after each file gave 13-14 ms |
+| Deleting what was merged | The file system discards it at once. Deleting 2 GB held up syncs for 19-26 ms | 512 MiB/s. A pause after each file gave 13-14 ms. [Later](merge-stalls.md), 4 MiB at a time |
 
 A [fixed limit](failure-detection.md#disks-that-stall-together) on merges had lost before, because no number suits every load.
 
@@ -74,7 +74,7 @@ that newer runs may not outgrow the oldest had 2 GB rewritten for the sake of 11
 
 A bad window remains when a wide merge runs, of 42 to 143 ms in two later runs, so six checkpoints to a merge may yet be the
 better choice for the tail. Our first form of the new rule (`fe6b92e`) also stopped a merge that a test of reclaiming space waits for. Why the second merge
-slowed the disk so much, at no higher a rate than the first, we do not know.
+slowed the disk so much, at no higher a rate than the first, we do not know. Both were [taken up later](merge-stalls.md).
 
 ## Wrong guesses
 
