@@ -71,6 +71,16 @@ with the rule and without, half in each order (e48021f, and `yield_when_slow = f
 
 So it helps where there is room to spare, and near the limit it helped three clusters and hurt two.
 
+## When everything is slow
+
+300 nodes on one machine and one disk were offered 8,000 writes/s, four times what they hold. p99 was 696, 148 and 48 ms with the rule, and 111, 66
+and 45 without, though other work shared the machine in the second of each. The worst run had slow syncs, 496 elections and a stall of 2.2 s. We did not catch the cause, and in the other two hardly any node
+yielded. But a handover takes about four commits, and is abandoned after 500 ms. So no node now yields if its median neighbour takes over 50 ms.
+That is a precaution, not a measured gain.
+
+The `hot-shard` drill does not rank the two. The other shards' p99 was 89, 17, 21, 12 and 12 ms with the rule. Without it, it was 17 and 12, and in a
+third run 175,000 requests were refused.
+
 ## A bug that it exposed
 
 The first trials had up to 594 elections, and stalls of 0.4 to 1 s. A successor answers a read's question in its new term at once, but

@@ -17,6 +17,9 @@ const STEP_INTERVAL: Duration = Duration::from_secs(1);
 const LEAST_WRITES: u64 = 32;
 /// A node this quick is never slow, however quick its neighbours are.
 const HARMLESS_MICROS: f64 = 10_000.0;
+/// If what is usual is slower than this, all are in trouble. Handovers would add to it, and outlast
+/// their own time limit.
+const HOPELESS_MICROS: u32 = 50_000;
 /// Times what is usual. Between the two a node neither yields more nor takes any back.
 const SLOW: f64 = 1.5;
 const RECOVERED: f64 = 1.25;
@@ -80,6 +83,6 @@ impl Stopwatch {
 fn usual_micros(peers: impl Iterator<Item = Pace>) -> Option<f64> {
     let mut known: Vec<_> = peers.map(|it| it.commit_micros).filter(|&it| it > 0).collect();
     known.sort_unstable();
-    let median = known.get(known.len() / 2)?;
+    let median = known.get(known.len() / 2).filter(|&&it| it < HOPELESS_MICROS)?;
     Some(f64::from(*median).max(HARMLESS_MICROS / SLOW))
 }

@@ -52,6 +52,19 @@ fn nodes_that_are_all_slow_keep_what_they_lead() {
     sim.finish();
 }
 
+#[test]
+fn no_node_yields_when_even_the_quickest_are_in_trouble() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(5, SHARDS));
+    let transfers = sim.coverage().count(Rare::Transfer);
+    for (node, delay) in (1..=5).zip([400, 100, 100, 100, 100]) {
+        let quality = Quality { live_delay: ms(delay), bulk_delay: ms(delay), loss: 0.0 };
+        sim.inject(Fault::BadNetwork(NodeId(node), quality));
+    }
+    run_under_load(&mut sim, secs(10));
+    assert_eq!(sim.coverage().count(Rare::Transfer), transfers);
+    sim.finish();
+}
+
 /// Its successor's answer to a read deposes it, well before the request for its vote is synced.
 #[test]
 fn a_leader_that_has_handed_over_does_not_campaign_against_its_successor() {
