@@ -1,6 +1,6 @@
 # Scale: what broke on many machines
 
-[docs/scale.md](../docs/scale.md) has the runs, and describes the machines. Every figure here was measured. The tuning used nine
+[docs/scale.md](../docs/scale.md) and [the earlier page](../docs/scale-earlier.md) have the runs, and describe the machines. Every figure here was measured. The tuning used nine
 two-core virtual machines, each with 400 replicas, 8 neighbours and 5,000 `chat` writes/s.
 
 ## Frames, not turns
@@ -69,14 +69,16 @@ the disk for memory in the same step, so there is no figure for this alone.
 ## Neighbours
 
 [placement.md](placement.md) computes the chance of loss and the spread of failover. This is the cost in traffic, from 50 nodes
-on one busy machine at 1,000 writes/s each: `benchmarks/scale/one-machine.py load DIR --nodes 50 --shards 6667 --rates 50000
+on one machine at 1,000 writes/s each (c1583d3): `benchmarks/scale/one-machine.py load DIR --nodes 50 --shards 6667 --rates 50000
 --neighbours N`.
 
 | Limit | 8 | 16 | 32 | none |
 |---|---|---|---|---|
-| Frames a write | 1.8 | 2.5 | 3.7 | 3.7 |
-| CPU a write, µs | 161 | 170 | 197 | 190 |
-| p99, ms: mostly waiting for a core | 184 | 144 | 255 | 207 |
+| Frames a write | 4.4 | 5.0 | 6.0 | 6.7 |
+| CPU a write, µs | 354 | 368 | 397 | 439 |
+| p50 / p99, ms | 12 / 39 | 15 / 39 | 18 / 42 | 17 / 32 |
+
+An earlier set, with compilers taking half the machine, had 1.8 to 3.7 frames and a p99 of 144 to 255 ms: starved nodes batch more.
 
 On 30 eight-core machines at 50,000 writes/s each, 8 and 16 neighbours gave 0.086 and 0.097 frames a write, and p99s of 57 and
 52 ms. So the limit matters on small nodes and hardly on large ones, and 16 stays the default.
