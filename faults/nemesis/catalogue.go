@@ -21,6 +21,8 @@ const (
 	mixes
 	// It destroys or moves data. The promises cover that only if every shard is whole before the next.
 	grave
+	// It is dealt only when named, so that older seeds still deal what they did.
+	extra
 )
 
 // NeedsRoot reports whether the fault can run only in a sandbox.
@@ -42,6 +44,7 @@ var Catalogue = []Fault{
 	{"flap", flap, rigged | mixes},
 	{"delay", delay, rigged | mixes},
 	{"loss", losePackets, rigged | mixes},
+	{"slow-node", slowNode, rigged | extra},
 
 	{"power-loss", cutPower, rigged | mixes},
 	{"power-loss-all", cutAllPower, rigged},
@@ -66,7 +69,7 @@ var Catalogue = []Fault{
 	{"dead-node", abandonNode, grave},
 }
 
-// Select returns the faults named in `only`, or all if that is empty, less those in `except`.
+// Select returns the faults named in `only`, or all but the extra ones if that is empty, less those in `except`.
 func Select(only, except []string) ([]Fault, error) {
 	for _, name := range slices.Concat(only, except) {
 		if !slices.ContainsFunc(Catalogue, func(f Fault) bool { return f.Name == name }) {
@@ -74,6 +77,7 @@ func Select(only, except []string) ([]Fault, error) {
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(Catalogue), func(f Fault) bool {
-		return slices.Contains(except, f.Name) || len(only) > 0 && !slices.Contains(only, f.Name)
+		chosen := slices.Contains(only, f.Name) || len(only) == 0 && f.traits&extra == 0
+		return !chosen || slices.Contains(except, f.Name)
 	}), nil
 }
