@@ -65,6 +65,12 @@ func (c *Crowd) CheckHealth() error {
 	return err
 }
 
+// AskStatus makes an administrative call on a new connection.
+func (c *Crowd) AskStatus() error {
+	_, err := api.NewAdminClient(c.dial()).Status(c.ctx, &api.StatusRequest{})
+	return err
+}
+
 // Fill adds one after another until the node says that it is overloaded, and fails if it never does.
 func Fill(add func() (metadata.MD, error)) error {
 	var lastErr error

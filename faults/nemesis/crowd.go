@@ -26,6 +26,7 @@ func crowd(t *turn) {
 	expect("connections to", client.Fill(mob.Connect))
 	expect("calls to", client.Fill(mob.Call))
 	expect("a health check of", mob.CheckHealth())
+	expect("the status from", mob.AskStatus())
 	t.hold()
 	mob.Leave()
 	t.note(history.Harm{}, "the crowd has left %v", t.victim)
