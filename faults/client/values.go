@@ -8,13 +8,20 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
 
+// Bulky ends the label of a value that is about 1 KiB on average, rather than 200 bytes.
+const Bulky = "+"
+
 func inflate(label string) []byte {
 	noise := rand.New(rand.NewPCG(xxh3.HashString(label), 0))
 	words := noise.IntN(32)
+	if strings.HasSuffix(label, Bulky) {
+		words *= 8
+	}
 	if noise.IntN(500) == 0 {
 		words = noise.IntN(8 << 10)
 	}

@@ -22,6 +22,7 @@ type Options struct {
 	Rooms         int           // Busy at once.
 	Rate          int           // Operations a second, at most.
 	ProbeInterval time.Duration // For each shard.
+	Bulky         bool          // Larger values, so that the nodes have much to merge.
 	// Probes keep a shard busy. With this, seven in eight get none, and so are mostly idle when a fault strikes.
 	LetShardsIdle bool
 }

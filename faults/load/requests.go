@@ -102,4 +102,6 @@ func (r *room) nextGuard(key string) history.Guard {
 }
 
 // newLabel differs between rooms too, so that a value which strays into another room shows.
-func (r *room) newLabel() string { return fmt.Sprintf("v%d.%04x", r.labels.Add(1), rand.IntN(1<<16)) }
+func (r *room) newLabel() string {
+	return fmt.Sprintf("v%d.%04x%s", r.labels.Add(1), rand.IntN(1<<16), r.labelEnd)
+}

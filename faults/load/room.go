@@ -22,6 +22,7 @@ const (
 // A room is one partition while it is busy, and what its clients have seen of it.
 type room struct {
 	name       string
+	labelEnd   string
 	operations atomic.Int64
 	unknowns   atomic.Int64
 	labels     atomic.Int64
@@ -33,6 +34,9 @@ type room struct {
 
 func (l *Load) runRoom(name string) {
 	r := &room{name: name, versions: map[string][]uint64{}, records: map[string][]uint64{}}
+	if l.options.Bulky {
+		r.labelEnd = client.Bulky
+	}
 	busy, retire := context.WithCancel(l.roomsRun)
 	defer retire()
 	l.rooms.Go(func() { l.follow(busy, r) })

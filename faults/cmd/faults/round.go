@@ -79,6 +79,9 @@ func (c *campaign) playRound(ctx context.Context, seed uint64, duration time.Dur
 // node that was away for long needs snapshots.
 func (r *round) chooseShape(dir string) {
 	nodes, shards, logMiB := []int{3, 3, 4, 5}[r.dice.IntN(4)], []int{4, 12, 32, manyShards}[r.dice.IntN(4)], 8<<r.dice.IntN(2)
+	if r.load.Bulky {
+		logMiB *= 8
+	}
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: shards, Rigged: r.network != nil,
 		Config: fmt.Sprintf(nodeConfig, logMiB, idWindow, nemesis.DeadAfter),
