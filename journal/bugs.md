@@ -66,3 +66,4 @@
 | The directory refused writes on nearly full disks like any other shard, so no node could join the cluster that most needed one | Following the runbook | `storage::the_directory_takes_writes_on_full_disks_so_that_nodes_can_be_added` |
 | HTTP/2 decoded a stranger's whole burst before any call was counted, and compressed headers swelled a hundredfold: 1.2 GiB, with no credentials | Review | `strangers::a_strangers_headers_cannot_swell_a_hundredfold`, `strangers::a_strangers_tiny_frames_do_not_pile_up` |
 | A leader that had handed a shard over campaigned against its successor, which stalled the shard for up to a second | A trial on twelve machines | `slow_nodes::a_leader_that_has_handed_over_does_not_campaign_against_its_successor` |
+| A shard whose only other live replica was behind stayed down for over 5 s, because catch-up yielded to live writes | A fault run with bulky records | `intake::tests::a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget` |

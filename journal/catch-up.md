@@ -24,6 +24,11 @@ round C of [resilience.md](../docs/resilience.md). p99 is the mean of each secon
 The budget nearly doubles the time, and keeps p99 within 1.5 times its usual value where it would otherwise double. The two
 runs without it happened to overlap on one disk, so the gap may be overstated.
 
+**The budget once held up shards that were down.** With one node off and another behind, a shard commits nothing until that one has caught up.
+Its need went first, but within a budget that had shrunk to protect live writes. A leader that has just restarted made it worse: it knows no usual
+commit time yet, and so calls every one slow. A fault run with more data than usual measured 85 MB in 13 s, and 100 stalls of over 5 s. Such a need
+now opens the whole budget. The restarted leader is still too cautious for needs that are less urgent.
+
 ## What the drills found
 
 **A snapshot took more memory than was staged.** The receiver allowed itself a checkpoint's worth, 64 MiB, which seemed well

@@ -2,6 +2,7 @@
 //!
 //! The rate climbs steadily while live writes are as quick as usual, and drops by a share when they
 //! are not. It never drops below what it takes to gain on the shards' own growth, so catch-up ends.
+//! A shard that cannot commit until this node has caught up gets the most, whatever the strain.
 
 use flotilla_types::Moment;
 
@@ -26,6 +27,11 @@ impl Budget {
         let rate = if strained { self.bytes_per_s * 2 / 3 } else { self.bytes_per_s + most / 32 };
         let least = LEAST_BYTES_PER_S.min(most) + growth_bytes_per_s * 3 / 2;
         self.bytes_per_s = rate.min(most).max(least);
+    }
+
+    /// Call instead of `adjust` while a shard is down for want of this node.
+    pub fn open_fully(&mut self) {
+        self.bytes_per_s = self.bytes_per_s.max(self.most_bytes_per_s.unwrap_or(0));
     }
 
     /// The bytes earned since the last call. Unused time is not saved up for a burst.

@@ -13,7 +13,7 @@ use flotilla_types::{Moment, NodeId};
 
 use super::budget::Budget;
 use crate::format::frame::{
-    Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Want,
+    Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Urgency, Want,
 };
 use crate::peers::Peers;
 use crate::report::CatchUpReport;
@@ -175,7 +175,9 @@ impl Intake {
             let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
             self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
         }
-        if self.is_active() {
+        if self.wants().any(|want| want.urgency == Urgency::Stalled) {
+            self.budget.open_fully();
+        } else if self.is_active() {
             let growth = self.wants().map(|want| want.growth_bytes_per_s).sum();
             self.budget.adjust(strained || self.wants().any(|want| want.strained), growth);
         }
@@ -269,5 +271,33 @@ impl Intake {
     fn shards(&mut self) -> impl Iterator<Item = &mut Shard> {
         let arriving = self.senders.values_mut().filter_map(|sender| sender.staging.as_mut());
         arriving.chain(&mut self.finished).chain(&mut self.saving).map(|(_, shard)| shard)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::Life;
+
+    use super::*;
+
+    /// What a strained sender that uses all its credit is granted in two seconds.
+    fn granted_bytes(urgency: Urgency) -> u64 {
+        let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 0);
+        for now in (1..=200).map(|step| Moment(0) + GRANT_INTERVAL * step) {
+            intake.on_want(peer, Want { urgency, strained: true, ..Want::default() }, now, now);
+            intake.on_beat(now, GRANT_INTERVAL, false, &Peers::default());
+            intake.grant(now, true, |_, _| {});
+            let sender = intake.senders.get_mut(&peer).unwrap();
+            sender.received_bytes = sender.grant.limit_bytes;
+        }
+        intake.senders[&peer].received_bytes
+    }
+
+    #[test]
+    fn a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget() {
+        assert!(granted_bytes(Urgency::AtRisk) < 16 << 20);
+        assert!(granted_bytes(Urgency::Stalled) > 250 << 20);
     }
 }
