@@ -67,3 +67,4 @@
 | HTTP/2 decoded a stranger's whole burst before any call was counted, and compressed headers swelled a hundredfold: 1.2 GiB, with no credentials | Review | `strangers::a_strangers_headers_cannot_swell_a_hundredfold`, `strangers::a_strangers_tiny_frames_do_not_pile_up` |
 | A leader that had handed a shard over campaigned against its successor, which stalled the shard for up to a second | A trial on twelve machines | `slow_nodes::a_leader_that_has_handed_over_does_not_campaign_against_its_successor` |
 | A shard whose only other live replica was behind stayed down for over 5 s, because catch-up yielded to live writes | A fault run with bulky records | `intake::tests::a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget` |
+| A node whose disk was slow, but never stalled, refused every write for 6 s and kept its leaders, though its followers were sound | A fault run, seed 76585527 | `slow_nodes::a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead` |

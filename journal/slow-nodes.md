@@ -81,6 +81,14 @@ That is a precaution, not a measured gain.
 The `hot-shard` drill does not rank the two. The other shards' p99 was 89, 17, 21, 12 and 12 ms with the rule. Without it, it was 17 and 12, and in a
 third run 175,000 requests were refused.
 
+## A node that refuses has no commits to time
+
+A fault run gave one node 209 ms a flush. Its checkpoints fell behind, so it refused every write for 6 s. No sync took long enough to be a stall,
+and there was no commit to be slow, so it kept its leaders. Now a node that has spent two seconds refusing gives them all away, to followers that are not
+falling behind themselves (`host/vitals.rs`). Under overload there are none, and nothing moves.
+
+We first let each good second cancel a bad one. In the simulator a node then refused 60% of its writes and kept its leaders, so it takes four.
+
 ## A bug that it exposed
 
 The first trials had up to 594 elections, and stalls of 0.4 to 1 s. A successor answers a read's question in its new term at once, but

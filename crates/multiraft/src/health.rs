@@ -20,12 +20,16 @@ pub struct Health {
     pub disk_slow: bool,
     /// It has stalled again and again of late. The node leads if it must, and otherwise waits.
     pub disk_erratic: bool,
+    /// It has been refusing writes for some time, because its checkpoints are behind.
+    pub overwhelmed: bool,
+    /// Set well before `overwhelmed`. Under overload all nodes fall behind, and none can help another.
+    pub falling_behind: bool,
 }
 
 impl Health {
     /// Whether the node should give away what it leads.
     pub fn is_unfit(self) -> bool {
-        self.retiring || self.disk_stalled || self.disk_low
+        self.retiring || self.disk_stalled || self.disk_low || self.overwhelmed
     }
 
     /// Whether the node may be handed leadership.
@@ -43,6 +47,8 @@ impl Health {
             self.catching_up,
             self.disk_slow,
             self.disk_erratic,
+            self.overwhelmed,
+            self.falling_behind,
         ])
     }
 
@@ -56,6 +62,8 @@ impl Health {
             catching_up,
             disk_slow,
             disk_erratic,
+            overwhelmed,
+            falling_behind,
         ] = unpack(bits);
         Health {
             retiring,
@@ -66,6 +74,8 @@ impl Health {
             catching_up,
             disk_slow,
             disk_erratic,
+            overwhelmed,
+            falling_behind,
         }
     }
 }

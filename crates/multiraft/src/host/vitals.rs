@@ -16,6 +16,8 @@ use crate::report::Counters;
 /// A stall this soon after another belongs to the same spell.
 const SPELL_GAP: Duration = Duration::from_secs(60);
 const LONGEST_PROBATION: Duration = Duration::from_secs(30);
+/// How long a node refuses writes before it lets others lead.
+const BACKLOG_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Vitals {
     pub now: Now,
@@ -29,6 +31,7 @@ pub struct Vitals {
     /// On the awake clock.
     pub disk_slow_until: Moment,
     pub stalls: Stalls,
+    backlog: Backlog,
     pub free_bytes: u64,
     pub told_to_retire: bool,
 }
@@ -46,6 +49,7 @@ impl Vitals {
             fetches: Fetches::default(),
             disk_slow_until: Moment(0),
             stalls: Stalls::default(),
+            backlog: Backlog { owed: Duration::ZERO, noted_at: now.moment },
             free_bytes: u64::MAX,
             told_to_retire: false,
         }
@@ -89,6 +93,10 @@ impl Host {
         if disk_stalled {
             self.vitals.stalls.note(awake, !was.disk_stalled);
         }
+        // A stall has moved leadership already, and has its own rule for forgiveness.
+        let owed = self.vitals.backlog.note(awake, self.is_backlogged() && !disk_stalled);
+        let owes =
+            |limit: Duration, owed_before: bool| owed >= limit || (owed_before && !owed.is_zero());
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
         let is_below = |threshold: u64, was_below: bool| {
@@ -108,6 +116,8 @@ impl Host {
             congested: unflushed_bytes >= config.congested_bytes()
                 || self.syncs.unsynced_bytes >= config.unsynced_bytes,
             catching_up: self.intake.is_active(),
+            overwhelmed: owes(BACKLOG_PATIENCE, was.overwhelmed),
+            falling_behind: owes(BACKLOG_PATIENCE / 8, was.falling_behind),
         }
     }
 
@@ -140,6 +150,25 @@ impl Stalls {
 
     fn is_on_probation(&self, awake: Moment) -> bool {
         awake < self.last_seen + self.probation
+    }
+}
+
+/// The time spent refusing writes, less a quarter of the rest. A disk can be too slow without ever
+/// stalling, and each checkpoint may end the backlog for just a moment.
+struct Backlog {
+    owed: Duration,
+    noted_at: Moment,
+}
+
+impl Backlog {
+    fn note(&mut self, awake: Moment, is_backlogged: bool) -> Duration {
+        let elapsed = awake - std::mem::replace(&mut self.noted_at, awake);
+        self.owed = if is_backlogged {
+            BACKLOG_PATIENCE.min(self.owed + elapsed)
+        } else {
+            self.owed.saturating_sub(elapsed / 4)
+        };
+        self.owed
     }
 }
 

@@ -44,8 +44,10 @@ impl Replica {
         }
         let Some(Handover { to, told: false, .. }) = self.leading().handover else { return };
         let last = self.consensus.last().index;
-        // With a stalled disk, what it has begun may never finish.
-        let has_finished = self.consensus.entries().applied() == last || env.health.disk_stalled;
+        // With a stalled disk or full buffers, what it has begun may never finish.
+        let has_finished = self.consensus.entries().applied() == last
+            || env.health.disk_stalled
+            || (env.health.overwhelmed && env.buffers_full);
         if self.membership.get(to).is_some()
             && has_finished
             && self.consensus.follower(to).matched == last
@@ -102,9 +104,11 @@ impl Replica {
                 || !target.contains(&env.me.node)
                 || env.health.disk_stalled
         };
+        let is_only_overwhelmed = !Health { overwhelmed: false, ..env.health }.is_unfit();
+        let would_help = |it: Health| !(is_only_overwhelmed && it.falling_behind);
         if env.health.is_unfit()
             && let Some(to) = self.successor(env, |member, it| {
-                !it.is_unfit() && !it.disk_slow && would_keep_it(member)
+                !it.is_unfit() && !it.disk_slow && would_help(it) && would_keep_it(member)
             })
         {
             Some(to)

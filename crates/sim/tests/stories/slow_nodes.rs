@@ -65,6 +65,21 @@ fn no_node_yields_when_even_the_quickest_are_in_trouble() {
     sim.finish();
 }
 
+#[test]
+fn a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 6));
+    let node = sim.leader(ROOM).unwrap();
+    // Too quick to count as stalled.
+    sim.inject(Fault::SlowDisk(node, ms(400)));
+    for shard in (0..800).map(|step| ShardId(step % 6)) {
+        let write = sim.new_append(shard, "x".repeat(4000));
+        sim.send_to(sim.leader(shard).unwrap_or(node), write);
+        sim.run_for(ms(10));
+    }
+    assert_eq!(leaders_on(&sim, node), 0);
+    sim.finish();
+}
+
 /// Its successor's answer to a read deposes it, well before the request for its vote is synced.
 #[test]
 fn a_leader_that_has_handed_over_does_not_campaign_against_its_successor() {
