@@ -68,3 +68,4 @@
 | A leader that had handed a shard over campaigned against its successor, which stalled the shard for up to a second | A trial on twelve machines | `slow_nodes::a_leader_that_has_handed_over_does_not_campaign_against_its_successor` |
 | A shard whose only other live replica was behind stayed down for over 5 s, because catch-up yielded to live writes | A fault run with bulky records | `intake::tests::a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget` |
 | A node whose disk was slow, but never stalled, refused every write for 6 s and kept its leaders, though its followers were sound | A fault run, seed 76585527 | `slow_nodes::a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead` |
+| A snapshot that began while its sender's wants were being lost was dropped at once as stale, and its shard waited 10 s for another | Simulator seed 38316 | `intake::tests::frames_that_arrive_keep_a_snapshot_although_the_senders_wants_are_lost` |

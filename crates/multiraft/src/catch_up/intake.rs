@@ -52,7 +52,9 @@ struct Sender {
     want: Option<Want>,
     /// On the awake clock.
     wanted_at: Moment,
-    /// When it last had a want, or was not there to say so.
+    /// Credit outlives a want, so a snapshot can begin before we have heard that it is wanted.
+    sent_since_beat: bool,
+    /// When it last had a want or sent something, or was not there to say so.
     excused_at: Moment,
     /// A sender sends one snapshot at a time.
     staging: Option<Staged>,
@@ -112,6 +114,7 @@ impl Intake {
         let is_next = number == sender.grant.received_frames + 1;
         if is_next {
             sender.grant.received_frames = number;
+            sender.sent_since_beat = true;
             sender.received_bytes += input.0.len() as u64;
             self.received.since_beat += input.0.len() as u64;
         }
@@ -166,7 +169,8 @@ impl Intake {
     ) {
         for (&peer, sender) in &mut self.senders {
             // A sender that was paused carries on where it stopped, so its snapshot must be kept.
-            if sender.want.is_some() || peers.up(peer).is_none() {
+            let is_sending = std::mem::take(&mut sender.sent_since_beat);
+            if is_sending || sender.want.is_some() || peers.up(peer).is_none() {
                 sender.excused_at = awake;
             }
             sender
@@ -279,6 +283,7 @@ mod tests {
     use flotilla_types::Life;
 
     use super::*;
+    use crate::format::frame::LiveHeader;
 
     /// What a strained sender that uses all its credit is granted in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {
@@ -299,5 +304,23 @@ mod tests {
     fn a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget() {
         assert!(granted_bytes(Urgency::AtRisk) < 16 << 20);
         assert!(granted_bytes(Urgency::Stalled) > 250 << 20);
+    }
+
+    #[test]
+    fn frames_that_arrive_keep_a_snapshot_although_the_senders_wants_are_lost() {
+        let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 0);
+        let mut peers = Peers::default();
+        peers.on_link_up(peer, Life(2), Moment(0));
+        let beat = LiveHeader { number: 1, hears_you: true, ..LiveHeader::default() };
+        peers.on_beat(peer, &beat, Moment(0), Moment(0));
+
+        let mut first_frame = vec![0; 8];
+        first_frame.push(1);
+        assert_eq!(intake.accept(peer, &mut Decoder(&first_frame)), Ok(true));
+        let later = Moment(0) + 2 * STAGING_LIFETIME;
+        intake.on_beat(later, GRANT_INTERVAL, false, &peers);
+        assert_eq!(intake.senders[&peer].excused_at, later);
     }
 }
