@@ -11,8 +11,8 @@ requests, and so sets the p99.
 
 ## The design
 
-A node knows the mean time that its writes take from proposal to reply, and puts it in its beats. That one figure covers its CPU, its
-network and its queue. If it is over 10 ms, and 1.5 times the median neighbour's, for two seconds running, the node yields some of its
+A node knows the mean time that its writes take from proposal to reply, and puts it in its beats. That one figure covers its turns and its
+links, though not a request's wait before it is proposed. If it is over 10 ms, and 1.5 times the median neighbour's, for two seconds running, the node yields some of its
 sixteen *lots* of shards, and says so in its beats. Its leaders hand those shards to a quicker follower, and nobody hands them back. It
 keeps one lot to measure by, and takes back one each second once it is within 1.25 times (`pace.rs`).
 
@@ -87,7 +87,9 @@ A fault run gave one node 209 ms a flush. Its checkpoints fell behind, so it ref
 and there was no commit to be slow, so it kept its leaders. Now a node that has spent two seconds refusing gives them all away, to followers that are not
 falling behind themselves (`host/vitals.rs`). Under overload there are none, and nothing moves.
 
-We first let each good second cancel a bad one. In the simulator a node then refused 60% of its writes and kept its leaders, so it takes four.
+We first let each good second cancel a bad one. In the simulator a node then refused 60% of its writes and kept its leaders, so it takes four. That in turn kept
+leadership away for too long after one hung disk, so time in a stall does not count. The price is that for up to 8 s such a node is no successor for one
+that is stopping or whose disk hangs.
 
 ## A bug that it exposed
 

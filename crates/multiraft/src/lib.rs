@@ -48,7 +48,6 @@ pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;
 pub use job::{Done, Job, JobError, JobKind};
-
 pub use recovery::{Recovery, RecoveryError};
 pub use report::{CatchUpReport, Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 
