@@ -13,7 +13,8 @@
 //! From the top down: `host` runs turns and owns what is per node (`peers`, `links`, `syncs`,
 //! `checkpoint`, `catch_up`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
 //! of one group, which reads an `env` and writes to an `outbox`; `consensus` is the only module
-//! that knows the `raft` crate. `format` draws every byte that is logged or sent.
+//! that knows the `raft` crate. `format` draws every byte that is logged or sent, and
+//! [`inspect`] reads those bytes for the simulator.
 
 mod api;
 mod catch_up;
@@ -25,6 +26,7 @@ mod env;
 mod format;
 mod health;
 mod host;
+pub mod inspect;
 mod job;
 mod lane;
 mod links;

@@ -1,0 +1,189 @@
+//! Frames and WAL batches in Raft's own terms, for a checker that watches a host from outside.
+//!
+//! This is all that the simulator's invariants know about the formats. When a format changes,
+//! change how it is read here, and leave the rules alone.
+
+use bytes::Bytes;
+use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::{Life, NodeId, ShardId};
+
+pub use crate::entries::EntryId;
+use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
+use crate::format::message::{Ballot, Body, Message};
+use crate::format::record::{Record, Vote, for_each_record};
+use crate::format::run::{EntryKind, Run};
+use crate::format::{LANES, sections};
+use crate::membership::{Membership, Role};
+use crate::{Channel, Frame};
+
+/// A replica's number, which is unique within its group and never used again.
+pub type Serial = u32;
+
+/// One message of a frame.
+#[derive(Clone, Copy, Debug)]
+pub struct Sent {
+    pub shard: ShardId,
+    pub from: Serial,
+    pub term: u64,
+    pub claim: Claim,
+}
+
+/// What a message lets its receiver rely on.
+#[derive(Clone, Copy, Debug)]
+pub enum Claim {
+    /// The sender's vote in this term is this replica's. A candidate's is its own.
+    VotesFor(Serial),
+    /// The sender leads this term, and its log holds this entry.
+    Leads(EntryId),
+    /// The sender's log is that of this term's leader, up to this index.
+    Acknowledges(u64),
+    Nothing,
+}
+
+/// One record of a batch.
+#[derive(Clone, Debug)]
+pub struct Logged {
+    pub shard: ShardId,
+    pub serial: Serial,
+    pub change: Change,
+}
+
+#[derive(Clone, Debug)]
+pub enum Change {
+    /// The replica begins, or begins again, from a snapshot that ends with `after`.
+    Start {
+        after: EntryId,
+        voters: Voters,
+        /// The disk that the group admitted.
+        admitted: Option<Life>,
+        hard_state: HardState,
+        entries: Vec<Entry>,
+    },
+    HardState(HardState),
+    /// These replace any from index `first` on.
+    Entries {
+        first: u64,
+        entries: Vec<Entry>,
+    },
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct HardState {
+    pub term: u64,
+    pub vote: Option<Serial>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Entry {
+    pub term: u64,
+    pub data: Bytes,
+    /// If it changes the membership.
+    pub voters: Option<Box<Voters>>,
+}
+
+/// The two halves are the same unless the configuration is joint.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Voters {
+    pub old: Vec<Serial>,
+    pub new: Vec<Serial>,
+}
+
+pub fn frame(frame: &Frame) -> Result<Vec<Sent>, Malformed> {
+    let payload = Bytes::from(frame.parts.concat());
+    let mut sent = Vec::new();
+    for (tag, section) in sections(after_header(frame.channel, &payload)?)? {
+        if tag == SNAPSHOT_BEGIN {
+            let SnapshotHeader { shard, from, term, applied, .. } =
+                SnapshotHeader::decode(section)?;
+            sent.push(Sent { shard, from: from.serial, term, claim: Claim::Leads(applied) });
+        } else if usize::from(tag) < LANES {
+            let mut input = Decoder(section);
+            while !input.is_empty() {
+                let (shard, message) = Message::decode(&mut input, &payload, NodeId(0), NodeId(0))?;
+                let (from, term) = (message.from.serial, message.term);
+                sent.push(Sent { shard, from, term, claim: claim(&message) });
+            }
+        }
+    }
+    Ok(sent)
+}
+
+fn after_header(channel: Channel, payload: &[u8]) -> Result<&[u8], Malformed> {
+    let mut input = Decoder(payload);
+    if channel == Channel::Bulk {
+        let (_stream, _number) = (input.fixed()?, input.varint()?);
+    } else {
+        let (_stamp, frame) = flotilla_witness::split_frame(payload)?;
+        let Some(frame) = frame else { return Ok(&[]) };
+        input = Decoder(frame);
+        LiveHeader::decode(&mut input)?;
+    }
+    Ok(input.0)
+}
+
+fn claim(message: &Message) -> Claim {
+    match message.body {
+        Body::Vote { ballot: Ballot::Trial, .. } | Body::Voted { ballot: Ballot::Trial, .. } => {
+            Claim::Nothing
+        }
+        Body::Vote { .. } => Claim::VotesFor(message.from.serial),
+        Body::Voted { granted: true, .. } => Claim::VotesFor(message.to.serial),
+        Body::Append { previous, ref entries, .. } => {
+            let ids = entries.as_slice().iter().zip(previous.index + 1..);
+            let last = ids.last().map(|(entry, index)| EntryId { term: entry.term, index });
+            Claim::Leads(last.unwrap_or(previous))
+        }
+        Body::Appended { index, .. } => Claim::Acknowledges(index),
+        _ => Claim::Nothing,
+    }
+}
+
+pub fn batch(payload: &[u8]) -> Result<Vec<Logged>, Malformed> {
+    let mut logged = Vec::new();
+    for_each_record(payload, |shard, serial, record| {
+        logged.push(Logged { shard, serial, change: change(serial, record) });
+    })?;
+    Ok(logged)
+}
+
+fn change(serial: Serial, record: Record) -> Change {
+    match record {
+        Record::Start(image) => {
+            let member = image.membership.members.iter().find(|it| it.id.serial == serial);
+            Change::Start {
+                after: image.entries.applied_id(),
+                voters: voters(&image.membership),
+                admitted: member.map(|member| member.life),
+                hard_state: hard_state(image.vote),
+                entries: entries(image.entries.from(image.entries.applied() + 1)),
+            }
+        }
+        Record::Vote(vote) => Change::HardState(hard_state(vote)),
+        Record::Entries { first, entries: run, .. } => {
+            Change::Entries { first, entries: entries(run) }
+        }
+        Record::Removed => Change::Removed,
+    }
+}
+
+fn hard_state(Vote { term, candidate }: Vote) -> HardState {
+    HardState { term, vote: candidate.map(|id| id.serial) }
+}
+
+fn entries(run: Run<&[u8]>) -> Vec<Entry> {
+    let entries = run.iter().map(|entry| Entry {
+        term: entry.term,
+        data: Bytes::copy_from_slice(entry.data),
+        voters: (entry.kind == EntryKind::Membership)
+            .then(|| Box::new(voters(&Membership::from_entry(entry.data)))),
+    });
+    entries.collect()
+}
+
+fn voters(membership: &Membership) -> Voters {
+    let all_but = |role| {
+        membership.voters().filter(|it| it.role != role).map(|member| member.id.serial).collect()
+    };
+    Voters { old: all_but(Role::Incoming), new: all_but(Role::Outgoing) }
+}
