@@ -43,6 +43,7 @@ impl Sim {
             engine: data.engine.clone(),
             map: data.map.clone(),
             pledges: data.pledges.clone(),
+            wal_model: data.wal_model.clone(),
             ..*data
         });
     }
@@ -90,6 +91,7 @@ impl Sim {
     /// From now on `node` misreads `text` in what it receives, as if its memory were bad.
     pub fn garble(&mut self, node: NodeId, text: &'static str) {
         self.machines[node].garbled = Some(text.as_bytes());
+        self.map.clone().shards().for_each(|shard| self.allow_divergence(shard));
     }
 
     pub(crate) fn as_received(&self, node: NodeId, payload: Bytes) -> Bytes {

@@ -84,6 +84,9 @@ impl Sim {
         if let Input::Frame { payload, .. } = &mut input {
             *payload = self.as_received(node, std::mem::take(payload));
         }
+        if let Input::Rescue(shard) | Input::StartAfresh(shard) = input {
+            self.allow_divergence(shard);
+        }
         let now = self.read_beats(node);
         self.machines[node].running().host.handle(now, input);
         let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
@@ -115,6 +118,7 @@ impl Sim {
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         self.wake(node, self.now() + idle);
         self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
+        self.check_turn(node, &out);
         if let Some(conviction) = out.convicted {
             self.coverage.hit(Rare::Convicted);
             return self.begin_new_life(node, conviction);

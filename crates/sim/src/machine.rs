@@ -14,7 +14,7 @@ use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, WallTime};
 use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
-use crate::check::{Pledges, Tick};
+use crate::check::{Pledges, Tick, WalModel};
 use crate::clients::Attempt;
 use crate::coverage::Rare;
 use crate::dice::{Dice, ms};
@@ -36,6 +36,7 @@ pub(crate) struct DataDirectory {
     pub map: Option<Arc<ClusterMap>>,
     /// What the host was told is durable here.
     pub pledges: Pledges,
+    pub wal_model: WalModel,
     pub last_handed_out: BatchNo,
     pub checkpoints: u64,
     pub starts_since_checkpoint: u64,
@@ -56,6 +57,7 @@ impl DataDirectory {
             engine: MemEngine::default(),
             map: None,
             pledges: Pledges::default(),
+            wal_model: WalModel::default(),
             last_handed_out: BatchNo(0),
             checkpoints: 0,
             starts_since_checkpoint: 0,
@@ -209,6 +211,7 @@ impl Sim {
         };
         trace!(self, Story, "n{node} starts, with its log at batch {}", wal.last());
 
+        self.check_restart(node, &host, wal.last());
         let started = self.now();
         let data = &mut self.machines[node].data;
         let recovered = Pledges::of(&host, wal.last(), &self.map);

@@ -8,7 +8,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_types::{Moment, NodeId, ShardId, WallTime};
 
 use crate::agenda::Agenda;
-use crate::check::History;
+use crate::check::{Groups, History};
 use crate::clients::{ClientEvent, Clients};
 use crate::coverage::Coverage;
 use crate::dice::{Dice, Seed, ms};
@@ -57,6 +57,7 @@ pub struct Sim {
     /// When something last failed or came back. The 5 s promise runs from here.
     pub(crate) disturbed_at: Moment,
     pub(crate) history: History,
+    pub(crate) groups: Groups,
     pub(crate) coverage: Coverage,
     pub(crate) trace: Trace,
 }
@@ -91,6 +92,7 @@ impl Sim {
             faults: Vec::new(),
             disturbed_at: Moment(0),
             history: History::default(),
+            groups: Groups::default(),
             coverage: Coverage::default(),
             trace: Trace::new(detail),
             dice,

@@ -115,7 +115,8 @@ impl Sim {
         );
         machine.running().log.stamps.record(batch).expect("no trap is set here");
         machine.data.pledges = pledges;
-        if machine.disk_has_failed() {
+        self.note_synced(node, batch);
+        if self.machines[node].disk_has_failed() {
             // In the log's housekeeping, after the batch was safe.
             return self.spring_trap(node);
         }

@@ -3,13 +3,18 @@
 #[cfg(test)]
 mod doctored;
 mod durability;
+mod group_model;
 mod history;
+mod invariants;
 mod liveness;
 mod model;
 mod order;
 mod verdict;
+mod wal_model;
 
 pub(crate) use durability::Pledges;
 pub use history::WriteNo;
 pub(crate) use history::{Followed, History, ReadRecord, Stream, Tick, is_decision};
+pub(crate) use invariants::Groups;
 pub(crate) use order::LEDGER;
+pub(crate) use wal_model::WalModel;

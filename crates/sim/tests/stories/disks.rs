@@ -130,6 +130,7 @@ fn a_stamp_file_makes_a_rollback_safe_without_a_witness() {
 #[test]
 fn without_either_a_rollback_that_nobody_in_reach_witnessed_goes_unnoticed() {
     let mut sim = Sim::new(flotilla_sim::Seed(0), Shape::plain(3, 2));
+    sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
     let [a, b, c] = cast(&sim, ROOM);
     let cut = cut_off(&mut sim, c);
     sim.back_up(b);

@@ -1,0 +1,129 @@
+//! What one group has decided, as seen on all of its nodes' disks and wires at once.
+//!
+//! A term has one leader, an index has one committed entry, and a majority has synced that entry.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flotilla_multiraft::inspect::{Change, Entry, EntryId, Logged, Sent, Serial, Voters};
+use flotilla_types::{NodeId, ShardId};
+
+use super::wal_model::ReplicaLog;
+
+/// Every group begins after an imaginary entry at this index.
+const FOUNDING_INDEX: u64 = 1;
+
+#[derive(Default)]
+pub(super) struct GroupModel {
+    leaders: BTreeMap<u64, Serial>,
+    /// By a leader's term and an index: the term of the entry that it said it has there.
+    offered: BTreeMap<(u64, u64), u64>,
+    /// Who has ever synced each entry, by its index and term. An acknowledgement still counts if
+    /// its disk is lost while it is on its way.
+    synced_by: BTreeMap<(u64, u64), BTreeSet<Serial>>,
+    /// From the entry after the founding one.
+    committed: Vec<Entry>,
+    /// The founders, then each committed change.
+    memberships: Vec<Voters>,
+    /// How far each replica's commits have been checked since it last started.
+    checked: BTreeMap<NodeId, u64>,
+}
+
+impl GroupModel {
+    pub fn on_synced(&mut self, Logged { serial, change, .. }: &Logged) {
+        let (first, entries) = match change {
+            Change::Start { after, entries, .. } => (after.index + 1, entries),
+            Change::Entries { first, entries } => (*first, entries),
+            Change::HardState(_) | Change::Removed => return,
+        };
+        for (index, entry) in (first..).zip(entries) {
+            if index > self.commit() {
+                self.synced_by.entry((index, entry.term)).or_default().insert(*serial);
+            }
+        }
+    }
+
+    /// A snapshot ends with a committed entry, and committed entries stay as they are.
+    pub fn check_record(&mut self, node: NodeId, Logged { shard, change, .. }: &Logged) {
+        match change {
+            Change::Start { after, voters, .. } => {
+                if after.index > FOUNDING_INDEX {
+                    assert!(
+                        self.committed(after.index).is_some_and(|it| it.term == after.term),
+                        "node {node} installed an uncommitted snapshot of shard {shard}: {after:?}"
+                    );
+                } else if self.memberships.is_empty() {
+                    self.memberships.push(voters.clone());
+                }
+                self.checked.remove(&node);
+            }
+            Change::Entries { first, .. } => assert!(
+                self.checked.get(&node).is_none_or(|commit| commit < first),
+                "node {node} replaced entry {first} of shard {shard}, which it had committed"
+            ),
+            Change::HardState(_) | Change::Removed => {}
+        }
+    }
+
+    /// A restart may forget how much was committed, and lose entries that others had synced.
+    pub fn on_restart(&mut self, node: NodeId) {
+        self.checked.remove(&node);
+    }
+
+    pub fn check_leader(&mut self, sent: &Sent, holds: EntryId) {
+        let Sent { shard, from, term, .. } = *sent;
+        let first = *self.leaders.entry(term).or_insert(from);
+        assert_eq!(first, from, "shard {shard} has two leaders in term {term}");
+        self.offered.insert((term, holds.index), holds.term);
+    }
+
+    pub fn offered_term(&self, leader_term: u64, index: u64) -> Option<u64> {
+        self.offered.get(&(leader_term, index)).copied()
+    }
+
+    /// `node` takes its `log` to be committed up to `commit`.
+    pub fn check_commit(&mut self, node: NodeId, shard: ShardId, log: &ReplicaLog, commit: u64) {
+        let checked = self.checked.insert(node, commit).unwrap_or(log.start.index);
+        assert!(checked <= commit, "node {node} took back a commit in shard {shard}");
+        for index in checked + 1..=commit {
+            let Some(entry) = log.entry(index) else {
+                panic!("node {node} committed entry {index} of shard {shard} without logging it");
+            };
+            match self.committed(index) {
+                Some(first) => assert!(
+                    first == entry,
+                    "node {node} committed a different entry at {index} of shard {shard}: \
+                     of term {}, where another replica's is of term {}",
+                    entry.term,
+                    first.term
+                ),
+                None => self.commit_next(node, shard, entry),
+            }
+        }
+    }
+
+    fn commit_next(&mut self, node: NodeId, shard: ShardId, entry: &Entry) {
+        let index = self.commit() + 1;
+        let holders = self.synced_by.remove(&(index, entry.term)).unwrap_or_default();
+        let is_majority = |half: &[Serial]| {
+            2 * half.iter().filter(|it| holders.contains(it)).count() > half.len()
+        };
+        // A change takes effect when it is applied, so a leader may be one behind, but never two.
+        let mut in_force = self.memberships.iter().rev().take(2);
+        assert!(
+            in_force.any(|voters| is_majority(&voters.old) && is_majority(&voters.new)),
+            "node {node} committed an entry that no majority had synced: {index} of shard {shard} \
+             is on {holders:?}, and the voters are {:?}",
+            self.memberships.last()
+        );
+        self.memberships.extend(entry.voters.as_deref().cloned());
+        self.committed.push(entry.clone());
+    }
+
+    fn commit(&self) -> u64 {
+        FOUNDING_INDEX + self.committed.len() as u64
+    }
+
+    fn committed(&self, index: u64) -> Option<&Entry> {
+        self.committed.get((index - FOUNDING_INDEX - 1) as usize)
+    }
+}

@@ -1,0 +1,113 @@
+//! Raft's invariants, checked at every frame, batch, sync and restart.
+//!
+//! A host is judged by the bytes that it sends and logs, and by when its disk has synced them. It
+//! is asked only what it takes to be committed and applied, and what it recovered. The formats are
+//! read by [`inspect`]; the rules are in `wal_model` for one node, and `group_model` for a group.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use flotilla_multiraft::inspect::{self, Claim, Sent};
+use flotilla_multiraft::{Host, Output};
+use flotilla_types::{BatchNo, NodeId, ShardId};
+
+use super::group_model::GroupModel;
+use crate::sim::Sim;
+
+#[derive(Default)]
+pub(crate) struct Groups {
+    models: BTreeMap<ShardId, GroupModel>,
+    excused: BTreeSet<ShardId>,
+}
+
+impl Groups {
+    fn get(&mut self, shard: ShardId) -> Option<&mut GroupModel> {
+        (!self.excused.contains(&shard)).then(|| self.models.entry(shard).or_default())
+    }
+}
+
+impl Sim {
+    /// From now on the replicas of `shard` may disagree, as after an operator has forced a new
+    /// quorum. Each is still held to the rules for one node.
+    pub fn allow_divergence(&mut self, shard: ShardId) {
+        self.groups.excused.insert(shard);
+    }
+
+    /// Call before any of `out` is carried out.
+    pub(crate) fn check_turn(&mut self, node: NodeId, out: &Output) {
+        // A commit shows only through a record, a message or an answer.
+        let mut active = BTreeSet::new();
+        if let Some((no, parts)) = &out.batch {
+            let records = inspect::batch(&parts.concat()).expect("the host reads its own batches");
+            for record in &records {
+                active.insert(record.shard);
+                if let Some(group) = self.groups.get(record.shard) {
+                    group.check_record(node, record);
+                }
+            }
+            let data = &mut self.machines[node].data;
+            data.wal_model.write(node, data.life, *no, records);
+        }
+        for frame in &out.frames {
+            for sent in inspect::frame(frame).expect("the host reads its own frames") {
+                active.insert(sent.shard);
+                self.check_message(node, &sent);
+            }
+        }
+        let pending = &self.machines[node].running().pending;
+        let tickets = out.replies.iter().map(|it| it.0).chain(out.lookups.iter().map(|it| it.0));
+        active.extend(tickets.filter_map(|ticket| Some(pending.get(&ticket.tag)?.0.shard)));
+        active.into_iter().for_each(|shard| self.check_commit(node, shard));
+    }
+
+    fn check_message(&mut self, node: NodeId, sent: &Sent) {
+        let (wal, group) = (&mut self.machines[node].data.wal_model, self.groups.get(sent.shard));
+        match sent.claim {
+            Claim::VotesFor(candidate) => wal.check_vote(node, sent, candidate),
+            Claim::Leads(holds) => {
+                wal.check_vote(node, sent, sent.from);
+                if let Some(group) = group {
+                    group.check_leader(sent, holds);
+                }
+            }
+            Claim::Acknowledges(index) => {
+                let term = group.and_then(|group| group.offered_term(sent.term, index));
+                wal.check_ack(node, sent, index, term);
+            }
+            Claim::Nothing => {}
+        }
+    }
+
+    fn check_commit(&mut self, node: NodeId, shard: ShardId) {
+        let Some(report) = self.host(node).and_then(|host| host.shard_report(shard)) else {
+            return;
+        };
+        assert!(
+            report.applied <= report.committed,
+            "node {node} applied an uncommitted entry of shard {shard}"
+        );
+        let Some(log) = self.machines[node].data.wal_model.written(shard) else {
+            panic!("node {node} runs a replica of shard {shard} that it never logged");
+        };
+        if let Some(group) = self.groups.get(shard) {
+            group.check_commit(node, shard, log, report.committed);
+        }
+    }
+
+    /// The WAL's sync has returned. Whether it did its job shows after a power loss.
+    pub(crate) fn note_synced(&mut self, node: NodeId, through: BatchNo) {
+        for record in self.machines[node].data.wal_model.sync(through) {
+            if let Some(group) = self.groups.get(record.shard) {
+                group.on_synced(&record);
+            }
+        }
+    }
+
+    /// `host` has been recovered from a WAL that ends with batch `last`.
+    pub(crate) fn check_restart(&mut self, node: NodeId, host: &Host, last: BatchNo) {
+        self.note_synced(node, last);
+        let wal = &mut self.machines[node].data.wal_model;
+        wal.lose_unsynced();
+        wal.check_recovered(node, |shard| host.pledge(shard));
+        self.groups.models.values_mut().for_each(|group| group.on_restart(node));
+    }
+}

@@ -1,0 +1,186 @@
+//! What one node's WAL says about each of its replicas, worked out from the bytes written to it.
+//!
+//! The rules here need no other node: a replica promises only what is synced, and takes nothing back.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use flotilla_multiraft::Pledge;
+use flotilla_multiraft::inspect::{Change, Entry, EntryId, HardState, Logged, Sent, Serial};
+use flotilla_types::{BatchNo, Life, NodeId, ShardId};
+
+/// It belongs to the disk, so a copy of the disk takes a copy of it.
+#[derive(Clone, Default)]
+pub(crate) struct WalModel {
+    /// With the batches that are not synced yet.
+    written: Replicas,
+    synced: Replicas,
+    unsynced: VecDeque<(BatchNo, Vec<Logged>)>,
+    /// The votes that have left the node, by shard, voter and term.
+    votes_sent: BTreeMap<(ShardId, Serial, u64), Serial>,
+}
+
+type Replicas = BTreeMap<ShardId, ReplicaLog>;
+
+#[derive(Clone)]
+pub(super) struct ReplicaLog {
+    pub serial: Serial,
+    removed: bool,
+    hard_state: HardState,
+    /// The last entry of the snapshot that it began from.
+    pub start: EntryId,
+    entries: Vec<Entry>,
+}
+
+impl ReplicaLog {
+    pub fn entry(&self, index: u64) -> Option<&Entry> {
+        self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
+    }
+
+    fn last(&self) -> EntryId {
+        let term = self.entries.last().map_or(self.start.term, |entry| entry.term);
+        EntryId { term, index: self.start.index + self.entries.len() as u64 }
+    }
+
+    /// A snapshot holds only committed entries, which every later leader has too.
+    fn holds(&self, id: EntryId) -> bool {
+        id.index <= self.start.index || self.entry(id.index).is_some_and(|it| it.term == id.term)
+    }
+}
+
+impl WalModel {
+    /// The host has handed out a batch.
+    pub(super) fn write(&mut self, node: NodeId, life: Life, no: BatchNo, records: Vec<Logged>) {
+        for record in &records {
+            if let Err(why) = check_record(self.written.get(&record.shard), record, life) {
+                panic!("node {node} {why}, in shard {}", record.shard);
+            }
+            apply(&mut self.written, record);
+        }
+        self.unsynced.push_back((no, records));
+    }
+
+    /// Returns the records that have become durable.
+    pub(super) fn sync(&mut self, through: BatchNo) -> Vec<Logged> {
+        let mut durable = Vec::new();
+        while let Some((_, records)) = self.unsynced.pop_front_if(|(no, _)| *no <= through) {
+            durable.extend(records);
+        }
+        durable.iter().for_each(|record| apply(&mut self.synced, record));
+        durable
+    }
+
+    pub(super) fn lose_unsynced(&mut self) {
+        self.unsynced.clear();
+        self.written = self.synced.clone();
+    }
+
+    pub(super) fn written(&self, shard: ShardId) -> Option<&ReplicaLog> {
+        self.written.get(&shard).filter(|log| !log.removed)
+    }
+
+    /// A node that restarts has the terms, votes and logs that it synced.
+    pub(super) fn check_recovered(&self, node: NodeId, pledge: impl Fn(ShardId) -> Option<Pledge>) {
+        for (&shard, log) in &self.synced {
+            let HardState { term, vote } = log.hard_state;
+            let synced = (!log.removed).then_some((log.serial, term, vote.is_some(), log.last()));
+            let recovered = pledge(shard).map(|it| {
+                let last = EntryId { term: it.last_term, index: it.last_index };
+                (it.serial, it.term, it.voted_for.is_some(), last)
+            });
+            assert_eq!(
+                recovered, synced,
+                "node {node} restarted without what it had synced for shard {shard}"
+            );
+        }
+    }
+
+    /// A vote is synced before it is sent, and a replica has one for each term.
+    pub(super) fn check_vote(&mut self, node: NodeId, sent: &Sent, candidate: Serial) {
+        let Sent { shard, from, term, .. } = *sent;
+        assert!(
+            self.has_synced(sent, |log| log.hard_state.vote == Some(candidate)),
+            "node {node} relied on a vote that it had not synced: {sent:?}"
+        );
+        let first = *self.votes_sent.entry((shard, from, term)).or_insert(candidate);
+        assert_eq!(first, candidate, "node {node} voted twice in term {term} of shard {shard}");
+    }
+
+    /// Entries are synced before they are acknowledged. `term` is that of the leader's entry at
+    /// `index`, if known.
+    pub(super) fn check_ack(&self, node: NodeId, sent: &Sent, index: u64, term: Option<u64>) {
+        let holds = |log: &ReplicaLog| match term {
+            Some(term) => log.holds(EntryId { term, index }),
+            None => index <= log.last().index,
+        };
+        assert!(
+            self.has_synced(sent, holds),
+            "node {node} acknowledged entries that it had not synced: {sent:?}"
+        );
+    }
+
+    /// Whether the sender's synced state bears `sent` out. A message waits for a sync, which may
+    /// also make a later term or the replica's end durable. Either keeps it from acting in this
+    /// term again, and the WAL is synced in order, so nothing more is needed.
+    fn has_synced(&self, sent: &Sent, in_its_term: impl Fn(&ReplicaLog) -> bool) -> bool {
+        self.synced.get(&sent.shard).is_some_and(|log| {
+            let (synced, claimed) = ((log.serial, log.hard_state.term), (sent.from, sent.term));
+            synced > claimed
+                || (log.removed && log.serial == sent.from)
+                || (synced == claimed && in_its_term(log))
+        })
+    }
+}
+
+/// Nothing goes back, whether the record follows a restart or installs a snapshot.
+fn check_record(log: Option<&ReplicaLog>, record: &Logged, life: Life) -> Result<(), String> {
+    let same = log.filter(|log| log.serial == record.serial && !log.removed);
+    match (&record.change, same) {
+        (Change::Start { admitted, .. }, _) if *admitted != Some(life) => {
+            Err("started a replica that belongs to another disk".into())
+        }
+        (Change::Start { .. }, None) if log.is_some_and(|log| log.serial >= record.serial) => {
+            Err("brought a removed replica back".into())
+        }
+        (Change::Start { .. }, None) => Ok(()),
+        (_, None) => Err("logged a record for a replica that it does not have".into()),
+        (Change::Start { after, hard_state, entries, .. }, Some(log)) => {
+            if log.holds(*after) && after.index + (entries.len() as u64) < log.last().index {
+                return Err("let a snapshot replace a log that went past it".into());
+            }
+            check_hard_state(log.hard_state, *hard_state)
+        }
+        (Change::HardState(next), Some(log)) => check_hard_state(log.hard_state, *next),
+        (Change::Entries { first, .. }, Some(log))
+            if !(log.start.index + 1..=log.last().index + 1).contains(first) =>
+        {
+            Err("logged entries that do not follow on".into())
+        }
+        (Change::Entries { .. } | Change::Removed, Some(_)) => Ok(()),
+    }
+}
+
+fn check_hard_state(old: HardState, new: HardState) -> Result<(), String> {
+    let keeps_vote = old.vote.is_none() || old.vote == new.vote;
+    if new.term > old.term || (new.term == old.term && keeps_vote) {
+        return Ok(());
+    }
+    Err(format!("took back a term or a vote, from {old:?} to {new:?}"))
+}
+
+fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
+    if let Change::Start { after, hard_state, entries, .. } = change.clone() {
+        let log = ReplicaLog { serial: *serial, removed: false, hard_state, start: after, entries };
+        replicas.insert(*shard, log);
+        return;
+    }
+    let log = replicas.get_mut(shard).expect("checked when it was written");
+    match change {
+        Change::Start { .. } => unreachable!("handled above"),
+        Change::HardState(hard_state) => log.hard_state = *hard_state,
+        Change::Entries { first, entries } => {
+            log.entries.truncate((first - log.start.index - 1) as usize);
+            log.entries.extend_from_slice(entries);
+        }
+        Change::Removed => log.removed = true,
+    }
+}
