@@ -4,7 +4,7 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: drills build test sim planted test-clients stubs test-faults faults faults-tool bench fuzz demo audit tools
+.PHONY: drills build test sim planted test-clients stubs fixtures test-faults faults faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -48,6 +48,11 @@ stubs:
 	go -C clients/go generate ./...
 	go -C faults generate ./...
 	protoc -I proto --python_out=clients/python flotilla/v1/store.proto
+
+# Regenerates the fixtures of the current formats, after a change to one: see docs/formats.md.
+fixtures: build
+	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v2
+	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
 
 # The judge's own tests, and then each fault once.
 test-faults: faults-tool

@@ -69,3 +69,4 @@
 | A shard whose only other live replica was behind stayed down for over 5 s, because catch-up yielded to live writes | A fault run with bulky records | `intake::tests::a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget` |
 | A node whose disk was slow, but never stalled, refused every write for 6 s and kept its leaders, though its followers were sound | A fault run, seed 76585527 | `slow_nodes::a_node_that_refuses_writes_while_its_checkpoints_crawl_lets_others_lead` |
 | A snapshot that began while its sender's wants were being lost was dropped at once as stale, and its shard waited 10 s for another | Simulator seed 38316 | `intake::tests::frames_that_arrive_keep_a_snapshot_although_the_senders_wants_are_lost` |
+| One request id used in two partitions of a shard was acknowledged twice and applied once | Review | `request_ids::one_id_is_applied_once_in_each_partition`, `backup::one_request_id_is_applied_once_in_each_room_even_across_a_restore` |

@@ -1,4 +1,4 @@
-//! A backup's directory (format 1).
+//! A backup's directory (format 2).
 //!
 //! ```text
 //! shard-N    (length: u32, little-endian │ a snapshot's chunk)*
@@ -22,7 +22,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::pace::Meter;
 use crate::{Error, Progress, for_each_shard};
 
-const FORMAT: u8 = 1;
+pub(crate) const FORMAT: u8 = 2;
 const MANIFEST: &str = "manifest";
 
 #[derive(Debug)]

@@ -20,6 +20,8 @@ use flotilla_types::ShardId;
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
 
+use crate::archive::FORMAT;
+
 pub struct Settings<'a> {
     /// Any nodes of the cluster.
     pub addrs: &'a [String],
@@ -51,7 +53,10 @@ pub enum Error {
     Incomplete,
     #[error("the backup is damaged: {0}")]
     Damaged(String),
-    #[error("the backup has format {0}, which only a newer Flotilla can read")]
+    #[error(
+        "the backup has format {0}, and this version reads only format {FORMAT}. Nothing was \
+         changed: restore it with the version of Flotilla that wrote it"
+    )]
     Format(u8),
     #[error("the backup has {backup} shards and the cluster {cluster}. Found one with {backup}")]
     ShardCount { backup: u32, cluster: u32 },

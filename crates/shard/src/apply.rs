@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Effect, Effects, Error, RequestId, WallTime};
+use flotilla_types::{Condition, Effect, Effects, Error, WallTime};
 
 use crate::command::{self, Batch, Body, Change, Stamp};
 use crate::fetch::{Facts, ItemState, Missing};
 use crate::header::LONGEST_JUMP;
 use crate::keys::{self, Key};
 use crate::request_ids::{Outcome, Remembered};
+use crate::scoped_id::ScopedId;
 use crate::values::{LogState, parse_counter};
 use crate::{Fetch, Fetched, Shard, Slot, View};
 
@@ -113,14 +114,14 @@ impl Shard {
     }
 
     #[inline]
-    fn recent_outcome(&self, id: RequestId) -> Option<Outcome> {
+    fn recent_outcome(&self, id: ScopedId) -> Option<Outcome> {
         self.memory.as_ref()?.ids.get(id)
     }
 
     #[inline]
     fn gather(
         &self,
-        id: Option<RequestId>,
+        id: Option<ScopedId>,
         body: &Body,
         command: &[u8],
         view: &Arc<dyn View>,

@@ -23,6 +23,7 @@ use smallvec::SmallVec;
 
 use crate::RestoreStep;
 use crate::keys::decode_name;
+use crate::scoped_id::ScopedId;
 use crate::values::{age_code, decode_age};
 
 const WRITE: u8 = 1;
@@ -213,7 +214,7 @@ pub(crate) enum Body<'a> {
 
 /// A [`Write`] that borrows from its command.
 pub(crate) struct Batch<'a> {
-    pub id: RequestId,
+    pub id: ScopedId,
     pub partition: &'a [u8],
     pub guards: Vec<(&'a [u8], Condition)>,
     /// Each with the name of its key or log.
@@ -269,6 +270,7 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
 fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
     let id = RequestId(decoder.array()?);
     let partition = decode_name(decoder)?;
+    let id = ScopedId::new(id, partition);
     let mut batch = Batch { id, partition, guards: Vec::new(), changes: SmallVec::new() };
     for _ in 0..decode_count(decoder)? {
         let key = decode_name(decoder)?;

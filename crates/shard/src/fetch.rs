@@ -4,12 +4,12 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_types::RequestId;
 use flotilla_types::codec::Malformed;
 use foldhash::fast::FixedState;
 
 use crate::keys::{Key, Space};
 use crate::request_ids::{Outcome, packs};
+use crate::scoped_id::ScopedId;
 use crate::values::{self, LogState};
 use crate::{EngineError, Slot, View};
 
@@ -58,7 +58,7 @@ impl Facts {
 #[derive(Debug, Default)]
 pub(crate) struct Foreseen {
     pub facts: Facts,
-    pub ids: HashMap<RequestId, Option<Outcome>, FixedState>,
+    pub ids: HashMap<ScopedId, Option<Outcome>, FixedState>,
 }
 
 /// Reads that a command is waiting for.
@@ -69,9 +69,9 @@ pub struct Fetch(pub(crate) Box<Missing>);
 pub(crate) struct Missing {
     pub view: Arc<dyn View>,
     pub slot: Slot,
-    pub id: Option<RequestId>,
+    pub id: Option<ScopedId>,
     pub keys: Vec<Key>,
-    pub later_ids: Vec<RequestId>,
+    pub later_ids: Vec<ScopedId>,
     pub later_keys: Vec<Key>,
     /// What the buffers knew. It travels along, since a checkpoint may empty them meanwhile.
     pub known: Fetched,

@@ -6,11 +6,11 @@
 
 use std::collections::VecDeque;
 
-use flotilla_types::RequestId;
 use flotilla_types::codec::{Decoder, Malformed};
 
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
+use crate::scoped_id::ScopedId;
 use crate::values::LogState;
 use crate::{Direction, EngineError, View};
 
@@ -35,7 +35,7 @@ impl Sieve {
                 let decode = |stored: &[u8]| Ok(Header::decode(&mut Decoder(stored))?.id_floor.0);
                 let header = Space::Headers.head(keys::slot_of(key)?);
                 let floor = self.floors.get(&header, Space::Headers, view, decode)?;
-                Ok(RequestId(keys::suffix(key)?).time().0 < floor)
+                Ok(ScopedId(keys::suffix(key)?).time().0 < floor)
             }
             _ => Ok(false),
         }

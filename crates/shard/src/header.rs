@@ -1,6 +1,6 @@
 //! The few numbers of a shard's replicated state that are always in memory.
 //!
-//! Stored as varints, in the order of the fields (format 1). The origin is a backup's id or 0, and
+//! Stored as varints, in the order of the fields (format 2). The origin is a backup's id or 0, and
 //! after an id, `chunks taken << 1 | finished`.
 
 use std::time::Duration;

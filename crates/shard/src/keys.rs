@@ -1,11 +1,11 @@
-//! Where everything lies in the engine's one ordered key space (format 1).
+//! Where everything lies in the engine's one ordered key space (format 2).
 //!
 //! ```text
 //! Engine   0
 //! Host     1 │ number u64
 //! Headers  2 │ slot u32
 //! Logs     3 │ slot u32 │ partition blob │ log blob
-//! Ids      4 │ slot u32 │ period u64     │ newest request id in the pack
+//! Ids      4 │ slot u32 │ period u64     │ newest scoped id in the pack
 //! Items    5 │ slot u32 │ partition blob │ key
 //! Records  6 │ slot u32 │ partition blob │ log blob │ !position u64
 //! ```
@@ -17,8 +17,10 @@
 use std::ops::Range;
 
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{RequestId, WallTime, limits};
+use flotilla_types::{WallTime, limits};
 use smallvec::SmallVec;
+
+use crate::scoped_id::ScopedId;
 
 /// Where one replica's data lies on one node. Never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -113,7 +115,7 @@ pub(crate) fn id_period(time: WallTime) -> u64 {
     time.0 >> PERIOD_BITS
 }
 
-pub(crate) fn id_pack(slot: Slot, period: u64, newest: RequestId) -> Key {
+pub(crate) fn id_pack(slot: Slot, period: u64, newest: ScopedId) -> Key {
     let mut key = Space::Ids.head(slot);
     key.extend_from_slice(&period.to_be_bytes());
     key.extend_from_slice(&newest.0);
@@ -122,7 +124,7 @@ pub(crate) fn id_pack(slot: Slot, period: u64, newest: RequestId) -> Key {
 
 /// Every pack that holds an id made at or after `time` has this key or a later one.
 pub(crate) fn first_id_pack(slot: Slot, time: WallTime) -> Key {
-    id_pack(slot, id_period(time), RequestId((u128::from(time.0) << 80).to_be_bytes()))
+    id_pack(slot, id_period(time), ScopedId::first_at(time))
 }
 
 /// What the keys that are looked up together share: a log's records, or a period's ids. Any other
@@ -131,7 +133,7 @@ pub(crate) fn first_id_pack(slot: Slot, time: WallTime) -> Key {
 pub(crate) fn group(key: &[u8]) -> &[u8] {
     let suffix = match Space::of(key) {
         Some(Space::Records) if key.len() > HEAD + POSITION => POSITION,
-        Some(Space::Ids) if key.len() > HEAD + size_of::<RequestId>() => size_of::<RequestId>(),
+        Some(Space::Ids) if key.len() > HEAD + size_of::<ScopedId>() => size_of::<ScopedId>(),
         _ => 0,
     };
     &key[..key.len() - suffix]

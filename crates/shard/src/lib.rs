@@ -25,6 +25,7 @@ mod keys;
 mod read;
 mod request_ids;
 mod restore;
+mod scoped_id;
 mod shard;
 mod snapshot;
 mod tail;

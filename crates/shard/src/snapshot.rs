@@ -1,9 +1,9 @@
-//! Copies a shard's whole replicated state to another node, in chunks (format 1).
+//! Copies a shard's whole replicated state to another node, in chunks (format 2).
 //!
 //! ```text
 //! chunk   format u8 │ number, from 0 │ header │ entries │ CRC-32 of all before it
 //! entry   space u8 │ key after its slot, blob │ value blob       a log, an item or a record
-//!         space u8 │ request id │ outcome                        a remembered request
+//!         space u8 │ scoped id │ outcome                         a remembered request
 //! ```
 //!
 //! The entries are the logical state: no slot, no trimmed record, no expired id, and nothing that
@@ -13,17 +13,18 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{RequestId, limits};
+use flotilla_types::limits;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::garbage::Sieve;
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::request_ids::{IdSets, Remembered, packs};
+use crate::scoped_id::ScopedId;
 use crate::values::{self, LogState};
 use crate::{Direction, EngineError, Shard, Slot, View};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 const SPACES: [Space; 4] = [Space::Logs, Space::Ids, Space::Items, Space::Records];
 
 /// A shard as it was at one moment. While it exists, the engine keeps what it needs.
@@ -232,10 +233,10 @@ impl SnapshotReader {
 
 enum Entry<'a> {
     Stored(Key, &'a [u8]),
-    Id(RequestId, Remembered<'a>),
+    Id(ScopedId, Remembered<'a>),
 }
 
-fn encode_id<'a>(id: RequestId, outcome: Remembered, entry: &'a mut Vec<u8>) -> &'a [u8] {
+fn encode_id<'a>(id: ScopedId, outcome: Remembered, entry: &'a mut Vec<u8>) -> &'a [u8] {
     entry.clear();
     entry.push(Space::Ids as u8);
     entry.extend_from_slice(&id.0);
@@ -252,7 +253,7 @@ fn decode_entry<'a>(
     const IMPOSSIBLE: Malformed = Malformed("a chunk holds an entry that no command makes");
     let space = Space::of(decoder.take(1)?).ok_or(IMPOSSIBLE)?;
     if space == Space::Ids {
-        let (id, outcome) = (RequestId(decoder.array()?), Remembered::decode(decoder)?);
+        let (id, outcome) = (ScopedId(decoder.array()?), Remembered::decode(decoder)?);
         let possible = outcome.outcome().is_ok() && id.time() < header.id_ceiling;
         return possible.then_some(Entry::Id(id, outcome)).ok_or(IMPOSSIBLE);
     }

@@ -1,4 +1,4 @@
-//! What the engine holds under the keys of items, records and logs (format 1).
+//! What the engine holds under the keys of items, records and logs (format 2).
 //!
 //! ```text
 //! item     version varint   │ value

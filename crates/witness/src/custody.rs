@@ -20,7 +20,7 @@ use crate::stamp_file::{Place, StampFile, StampFiles};
 use crate::tripwires::{self, SEAL, STAMP, Seal};
 
 /// Of the whole directory.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity";
 const CONDEMNED: &str = "identity.condemned";
 pub const SET_ASIDE: &str = "set-aside";
@@ -37,7 +37,8 @@ pub struct Safeguards {
 #[derive(Debug, thiserror::Error)]
 pub enum CustodyError {
     #[error(
-        "it has format {0}, and this version reads only format {FORMAT}. It was left untouched"
+        "it has format {0}, and this version reads only format {FORMAT}. It was left untouched: \
+         run the version of Flotilla that wrote it"
     )]
     Format(u32),
     #[error("it holds data, but its identity file is missing, damaged or condemned")]
@@ -153,10 +154,9 @@ impl Custody {
 impl Identity {
     fn read(disk: &dyn Disk, data: &[&str]) -> Result<Option<Identity>, CustodyError> {
         let names = disk.list("")?;
-        if names.iter().any(|name| name == CONDEMNED) {
-            return Err(CustodyError::Nameless);
-        }
-        let bytes = match read_checked(disk, IDENTITY) {
+        // Another format's files are left alone even if they were condemned.
+        let is_condemned = names.iter().any(|name| name == CONDEMNED);
+        let bytes = match read_checked(disk, if is_condemned { CONDEMNED } else { IDENTITY }) {
             Ok(Some(bytes)) => bytes,
             Ok(None) if !names.iter().any(|name| data.contains(&name.as_str())) => return Ok(None),
             Err(error) if error.kind() != ErrorKind::InvalidData => return Err(error.into()),
@@ -165,6 +165,7 @@ impl Identity {
         let input = &mut Decoder(&bytes);
         match input.array().map(u32::from_le_bytes) {
             Ok(format) if format != FORMAT => Err(CustodyError::Format(format)),
+            _ if is_condemned => Err(CustodyError::Nameless),
             _ => Identity::decode(input).map(Some).or(Err(CustodyError::Nameless)),
         }
     }

@@ -16,6 +16,7 @@
 // once, and each is answered with the outcome of the first, be that success, GUARD_FAILED,
 // NOT_A_COUNTER or COUNTER_OVERFLOW. A shard remembers an id for 10 minutes (by default) from the
 // time inside it. If the field is empty the node makes an id, and a retry is then a new write.
+// An id is scoped to its partition: the same id in another partition names another write.
 //
 // ERRORS. See `Error`. A failed write whose status has no `flotilla-outcome` trailer (a broken
 // connection, a deadline) has an unknown outcome.

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use flotilla_client::Client;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
-use flotilla_types::ShardId;
+use flotilla_types::{RequestId, ShardId};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -112,6 +112,26 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
     assert!(second.wait().await.unwrap().success());
     assert!(read_all(&new.client().await, "large").await == read_all(&client, "large").await);
     new.run(&restore).await.fails(1, "already been restored");
+}
+
+#[tokio::test]
+async fn one_request_id_is_applied_once_in_each_room_even_across_a_restore() {
+    let (old, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let id = RequestId::generate();
+    let greet_both_rooms = async |cluster: &Cluster| {
+        for (room, position) in [("one", 1), ("other", 2)] {
+            let append = format!("append {room} log hello --request-id {id}");
+            assert_eq!(cluster.run(&append).await.text(), format!("position {position}\n"));
+            let records = cluster.run(&format!("read {room} log")).await.text();
+            assert_eq!(records, format!("{position}\thello\n"));
+        }
+    };
+    greet_both_rooms(&old).await;
+    greet_both_rooms(&old).await;
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let new = new_cluster(1, 1).await;
+    new.run(&format!("restore {}", directory.display())).await.text();
+    greet_both_rooms(&new).await;
 }
 
 #[tokio::test]

@@ -1,5 +1,7 @@
-//! What an upgrade relies on: old files stay readable, newer ones are left alone, and nodes can be
-//! restarted one by one unnoticed. See `docs/formats.md` before changing a fixture.
+//! What an upgrade relies on: files of the current format stay readable, others are left alone, and
+//! nodes can be restarted one by one unnoticed.
+//!
+//! See `docs/formats.md` before changing a fixture.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -16,8 +18,9 @@ use flotilla_types::{Item, LogPage, Query, Record};
 
 use crate::harness::{Cluster, eventually, flotilla};
 
-/// Made by `make.sh`, which is there too.
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+/// Made by `make fixtures`.
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v2");
+const OLD_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
 const FIXTURE_ADDR: &str = "127.70.76.1:13000";
 
 /// Reads at `addr` itself, whatever its routes say.
@@ -45,14 +48,15 @@ async fn holds_the_fixtures_data(addr: &str) {
     }
 }
 
+fn copy(from: &str, to: &Path) {
+    assert!(Command::new("cp").arg("-r").arg(from).arg(to).status().unwrap().success());
+}
+
 #[tokio::test]
-async fn a_data_directory_of_format_1_is_opened_and_read() {
+async fn a_data_directory_of_format_2_is_opened_and_read() {
     let cluster = Cluster::stopped(1, "");
     let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
-    let mut copy = Command::new("cp");
-    assert!(
-        copy.arg("-r").arg(format!("{FIXTURES}/node")).arg(&directory).status().unwrap().success()
-    );
+    copy(&format!("{FIXTURES}/node"), &directory);
     let line = format!("node --listen {addr} --advertise {FIXTURE_ADDR} --join {FIXTURE_ADDR}");
     let mut node = flotilla(&line);
     node.arg("--data-dir").arg(&directory).stderr(Stdio::null()).kill_on_drop(true);
@@ -68,7 +72,7 @@ async fn a_data_directory_of_format_1_is_opened_and_read() {
 }
 
 #[tokio::test]
-async fn a_backup_of_format_1_is_restored() {
+async fn a_backup_of_format_2_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
     cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
@@ -76,13 +80,38 @@ async fn a_backup_of_format_1_is_restored() {
 }
 
 /// Every file and directory, with when it last changed and what it holds.
-fn survey(path: &Path, found: &mut BTreeMap<PathBuf, (SystemTime, Vec<u8>)>) {
+fn survey(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
     let modified = path.metadata().unwrap().modified().unwrap();
-    found.insert(path.into(), (modified, fs::read(path).unwrap_or_default()));
-    fs::read_dir(path)
-        .into_iter()
-        .flatten()
-        .for_each(|entry| survey(&entry.unwrap().path(), found));
+    let itself = (path.into(), (modified, fs::read(path).unwrap_or_default()));
+    let entries = fs::read_dir(path).into_iter().flatten();
+    entries.flat_map(|entry| survey(&entry.unwrap().path())).chain([itself]).collect()
+}
+
+#[tokio::test]
+async fn a_directory_of_format_1_is_refused_and_left_untouched() {
+    let cluster = Cluster::stopped(1, "");
+    let directory = cluster.data_dir(0);
+    copy(&format!("{OLD_FIXTURES}/node"), &directory);
+    // The old version may have stopped just before it set its files aside.
+    for identity in ["identity", "identity.condemned"] {
+        fs::rename(directory.join("identity"), directory.join(identity)).unwrap();
+        let before = survey(&directory);
+        let complaint = "it has format 1, and this version reads only format 2";
+        cluster.try_node(0, 0).await.fails(1, complaint);
+        assert!(before == survey(&directory), "the directory was touched");
+    }
+}
+
+#[tokio::test]
+async fn a_backup_of_format_1_is_refused_and_left_untouched() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 2).await;
+    let backup = PathBuf::from(OLD_FIXTURES).join("backup");
+    let before = survey(&backup);
+    let refused = cluster.run(&format!("restore {}", backup.display())).await;
+    refused.fails(1, "the backup has format 1, and this version reads only format 2");
+    assert!(before == survey(&backup), "the backup was touched");
+    cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
 }
 
 #[tokio::test]
@@ -94,13 +123,11 @@ async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
     let identity = read_checked(&disk, "identity").unwrap().unwrap();
     // All that a later version has to keep is the number at the front.
-    write_atomic(&disk, "identity", b"\x02\0\0\0anything").unwrap();
+    write_atomic(&disk, "identity", b"\x03\0\0\0anything").unwrap();
 
-    let (mut before, mut after) = Default::default();
-    survey(disk.root(), &mut before);
-    cluster.try_node(0, 0).await.fails(1, "it has format 2, and this version reads only format 1");
-    survey(disk.root(), &mut after);
-    assert!(before == after, "the directory was touched");
+    let before = survey(disk.root());
+    cluster.try_node(0, 0).await.fails(1, "it has format 3, and this version reads only format 2");
+    assert!(before == survey(disk.root()), "the directory was touched");
 
     write_atomic(&disk, "identity", &identity).unwrap();
     cluster.restart(0);

@@ -1,4 +1,5 @@
-//! Remembers each write's outcome under its request id, so that a retry does not run again.
+//! Remembers each write's outcome under its partition and request id, so that a retry does not run
+//! again.
 //!
 //! Invariant: an id at or above the shard's floor is in memory, or else it is in the engine and
 //! was made before `Shard::stored_ids_before`. An id carries its age, so a fresh one is newer than
@@ -12,11 +13,12 @@ use std::mem;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_types::{RequestId, WallTime};
+use flotilla_types::WallTime;
 use smallvec::SmallVec;
 
 pub(crate) use self::outcome::{Outcome, Remembered};
 pub(crate) use self::set::IdSet;
+use crate::scoped_id::ScopedId;
 
 /// A busy shard keeps checkpointed ids this long. Writes from a client whose clock lags by more
 /// cost a read each.
@@ -77,7 +79,7 @@ impl RecentIds {
     }
 
     #[inline]
-    pub fn get(&self, id: RequestId) -> Option<Outcome> {
+    pub fn get(&self, id: ScopedId) -> Option<Outcome> {
         let time = id.time();
         let closed = if time < self.closed_before { &self.closed[..] } else { &[] };
         let candidates = closed.iter().filter(|g| (g.oldest..=g.newest).contains(&time));
@@ -87,7 +89,7 @@ impl RecentIds {
     }
 
     #[inline]
-    pub fn insert(&mut self, id: RequestId, outcome: Remembered) {
+    pub fn insert(&mut self, id: ScopedId, outcome: Remembered) {
         self.open.insert(id, outcome);
     }
 

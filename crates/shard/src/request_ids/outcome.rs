@@ -1,4 +1,4 @@
-//! A write's outcome, as it is remembered (format 1).
+//! A write's outcome, as it is remembered (format 2).
 //!
 //! ```text
 //! varint 2 × version                  one effect and no counter: nearly every write

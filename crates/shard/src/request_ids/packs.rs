@@ -1,7 +1,7 @@
-//! Request ids as the engine stores them: many to a key (format 1).
+//! Request ids as the engine stores them: many to a key (format 2).
 //!
 //! ```text
-//! (last 12 bytes of the id │ outcome)*     in order; the key supplies the first 4
+//! (last 16 bytes of the scoped id │ outcome)*     in order; the key supplies the first 4
 //! ```
 //!
 //! A pack holds ids of one period from one checkpoint, and is keyed by its newest. An id is in
@@ -9,12 +9,11 @@
 
 use std::sync::Arc;
 
-use flotilla_types::RequestId;
 use flotilla_types::codec::{Decoder, Malformed};
 
-use super::set::rank;
 use super::{IdSet, Outcome, Remembered};
 use crate::keys::{self, Slot};
+use crate::scoped_id::ScopedId;
 use crate::{Direction, EngineError, View};
 
 const IDS_PER_PACK: usize = 256;
@@ -25,12 +24,12 @@ const SHARED: usize = 4;
 pub(crate) fn write<'a>(
     slot: Slot,
     sets: &'a [Arc<IdSet>],
-    (ids, pack): &mut (Vec<(RequestId, Remembered<'a>)>, Vec<u8>),
+    (ids, pack): &mut (Vec<(ScopedId, Remembered<'a>)>, Vec<u8>),
     mut store: impl FnMut(&[u8], &[u8]) -> Result<(), EngineError>,
 ) -> Result<(), EngineError> {
     ids.clear();
     ids.extend(sets.iter().flat_map(|set| set.iter()));
-    ids.sort_by_key(|&(id, _)| rank(id));
+    ids.sort_by_key(|&(id, _)| id.rank());
     ids.dedup_by_key(|(id, _)| *id);
     let periods = ids.chunk_by(|a, b| period(a.0) == period(b.0));
     for ids in periods.flat_map(|ids| ids.chunks(IDS_PER_PACK)) {
@@ -48,12 +47,12 @@ pub(crate) fn write<'a>(
 pub(crate) fn for_each<'a>(
     key: &[u8],
     pack: &'a [u8],
-    mut visit: impl FnMut(RequestId, Remembered<'a>),
+    mut visit: impl FnMut(ScopedId, Remembered<'a>),
 ) -> Result<(), Malformed> {
-    let mut id = RequestId(keys::suffix(key)?);
+    let mut id = ScopedId(keys::suffix(key)?);
     let mut decoder = Decoder(pack);
     while !decoder.is_empty() {
-        id.0[SHARED..].copy_from_slice(decoder.take(size_of::<RequestId>() - SHARED)?);
+        id.0[SHARED..].copy_from_slice(decoder.take(size_of::<ScopedId>() - SHARED)?);
         visit(id, Remembered::decode(&mut decoder)?);
     }
     Ok(())
@@ -62,10 +61,10 @@ pub(crate) fn for_each<'a>(
 pub(crate) fn find(
     view: &dyn View,
     slot: Slot,
-    wanted: RequestId,
+    wanted: ScopedId,
 ) -> Result<Option<Outcome>, EngineError> {
     let pack_key = |newest| keys::id_pack(slot, period(wanted), newest);
-    let range = pack_key(wanted)..pack_key(RequestId([u8::MAX; 16]));
+    let range = pack_key(wanted)..pack_key(ScopedId::MAX);
     let mut outcome = None;
     view.scan(&range, Direction::Forward, &mut |key, pack| {
         for_each(key, pack, |id, remembered| {
@@ -78,6 +77,6 @@ pub(crate) fn find(
     Ok(outcome.transpose()?)
 }
 
-fn period(id: RequestId) -> u64 {
+fn period(id: ScopedId) -> u64 {
     keys::id_period(id.time())
 }

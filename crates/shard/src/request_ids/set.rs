@@ -1,15 +1,16 @@
 //! The request ids applied between two checkpoints, with their outcomes.
 //!
 //! Ids arrive nearly in order, so they are kept in a sorted vector: a fresh one touches only its
-//! end, costs 24 bytes, and needs no sorting at the checkpoint. One that belongs far from the end
+//! end, costs 32 bytes, and needs no sorting at the checkpoint. One that belongs far from the end
 //! goes to a tree instead, so that a lagging clock cannot make inserts slow.
 
 use std::collections::BTreeMap;
 
+use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
-use flotilla_types::{RequestId, WallTime};
 
 use super::outcome::Remembered;
+use crate::scoped_id::ScopedId;
 
 /// How many entries an insert may move.
 const NEAR_THE_END: usize = 64;
@@ -18,9 +19,9 @@ const DETAILED: u64 = 1 << 63;
 
 #[derive(Debug, Default)]
 pub(crate) struct IdSet {
-    sorted: Vec<(RequestId, u64)>,
+    sorted: Vec<(ScopedId, u64)>,
     /// Each is older than the last of `sorted`.
-    stragglers: BTreeMap<RequestId, u64>,
+    stragglers: BTreeMap<ScopedId, u64>,
     details: Vec<u8>,
 }
 
@@ -41,7 +42,7 @@ impl IdSet {
 
     pub fn bytes(&self) -> usize {
         let entries = self.sorted.len() + 2 * self.stragglers.len();
-        entries * size_of::<(RequestId, u64)>() + self.details.len()
+        entries * size_of::<(ScopedId, u64)>() + self.details.len()
     }
 
     #[inline]
@@ -57,20 +58,20 @@ impl IdSet {
     }
 
     #[inline]
-    pub fn get(&self, id: RequestId) -> Option<Remembered<'_>> {
-        if rank(id) > rank(self.sorted.last()?.0) {
+    pub fn get(&self, id: ScopedId) -> Option<Remembered<'_>> {
+        if id.rank() > self.sorted.last()?.0.rank() {
             return None;
         }
         let at = self
             .place_near_the_end(id)
-            .unwrap_or_else(|| self.sorted.partition_point(|&(other, _)| rank(other) < rank(id)));
+            .unwrap_or_else(|| self.sorted.partition_point(|&(other, _)| other.rank() < id.rank()));
         let (found, code) = self.sorted[at];
         let code = if found == id { code } else { *self.stragglers.get(&id)? };
         Some(self.expand(code))
     }
 
     #[inline]
-    pub fn insert(&mut self, id: RequestId, outcome: Remembered) {
+    pub fn insert(&mut self, id: ScopedId, outcome: Remembered) {
         let code = match outcome {
             Remembered::Version(version) => version,
             Remembered::Details(_) => {
@@ -86,16 +87,16 @@ impl IdSet {
     }
 
     /// In no particular order.
-    pub fn iter(&self) -> impl Iterator<Item = (RequestId, Remembered<'_>)> {
+    pub fn iter(&self) -> impl Iterator<Item = (ScopedId, Remembered<'_>)> {
         let stragglers = self.stragglers.iter().map(|(&id, &code)| (id, code));
         self.sorted.iter().copied().chain(stragglers).map(|(id, code)| (id, self.expand(code)))
     }
 
     /// The index of the first entry that is not older than `id`, if it is near the end.
     #[inline]
-    fn place_near_the_end(&self, id: RequestId) -> Option<usize> {
+    fn place_near_the_end(&self, id: ScopedId) -> Option<usize> {
         let from_the_end = self.sorted.iter().rev().take(NEAR_THE_END);
-        let later = from_the_end.take_while(|&&(other, _)| rank(other) >= rank(id)).count();
+        let later = from_the_end.take_while(|&&(other, _)| other.rank() >= id.rank()).count();
         (later < NEAR_THE_END).then_some(self.sorted.len() - later)
     }
 
@@ -107,10 +108,4 @@ impl IdSet {
         let details = &self.details[(code ^ DETAILED) as usize..];
         Remembered::decode(&mut Decoder(details)).expect("insert encoded it")
     }
-}
-
-/// Orders ids as their bytes do, in two instructions.
-#[inline]
-pub(super) fn rank(id: RequestId) -> u128 {
-    u128::from_be_bytes(id.0)
 }

@@ -14,7 +14,7 @@ fn hex(all: &[Bytes]) -> String {
 }
 
 #[test]
-fn commands_and_chunks_of_format_1_are_stable() {
+fn commands_and_chunks_keep_their_bytes() {
     let mut replica = Replica::in_memory();
     let mut write = replica.new_write(START, append(2));
     write.guards.push(Guard { key: "absent".into(), condition: Condition::Absent });
@@ -31,7 +31,7 @@ fn commands_and_chunks_of_format_1_are_stable() {
     let mut commands = Vec::from([&write, &refused, &plain].map(Command::write));
     commands.iter().for_each(|command| _ = replica.propose(command.clone()));
     let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
-    expect_file!["../fixtures/v1/chunks.hex"].assert_eq(&hex(&chunks));
+    expect_file!["../fixtures/v2/chunks.hex"].assert_eq(&hex(&chunks));
 
     replica.now = START + Duration::from_secs(5);
     commands.extend(replica.find_chores());
@@ -40,5 +40,5 @@ fn commands_and_chunks_of_format_1_are_stable() {
     let steps = [RestoreStep::Ask, RestoreStep::Claim, RestoreStep::Chunk(b"chunk"), finish];
     commands.extend(steps.map(|step| Command::restore(7, step)));
     let stamped: Vec<_> = commands.into_iter().map(|it| it.stamp(START, START - WINDOW)).collect();
-    expect_file!["../fixtures/v1/commands.hex"].assert_eq(&hex(&stamped));
+    expect_file!["../fixtures/v2/commands.hex"].assert_eq(&hex(&stamped));
 }

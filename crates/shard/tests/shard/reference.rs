@@ -14,7 +14,7 @@ pub struct Reference {
     pub data: Data,
     pub time: WallTime,
     floor: WallTime,
-    outcomes: BTreeMap<RequestId, Outcome>,
+    outcomes: BTreeMap<(Bytes, RequestId), Outcome>,
 }
 
 #[derive(Clone, Default)]
@@ -42,7 +42,8 @@ impl Reference {
         if write.id.time() < self.floor {
             return (Err(Error::ExpiredRequestId), false);
         }
-        if let Some(outcome) = self.outcomes.get(&write.id) {
+        let id = (write.partition.clone(), write.id);
+        if let Some(outcome) = self.outcomes.get(&id) {
             return (outcome.clone(), false);
         }
         let mut data = self.data.clone();
@@ -50,7 +51,7 @@ impl Reference {
         if outcome.is_ok() {
             self.data = data;
         }
-        self.outcomes.insert(write.id, outcome.clone());
+        self.outcomes.insert(id, outcome.clone());
         (outcome, true)
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_shard::{Command, Engine};
-use flotilla_types::{Condition, Error, Guard, WallTime};
+use flotilla_types::{Condition, Error, Guard, WallTime, Write};
 
 use crate::replica::*;
 
@@ -30,6 +30,37 @@ fn a_retry_gets_the_first_outcome_even_if_that_was_a_failure() {
     assert_eq!(replica.send(&write), failure);
     replica.reload();
     assert_eq!(replica.send(&write), failure);
+}
+
+/// More partitions than a pack holds ids, the last two of which have the same token.
+#[test]
+fn one_id_is_applied_once_in_each_partition() {
+    let twins = ["room-19517", "room-97292"];
+    let [one, other] = twins.map(|name| xxhash_rust::xxh3::xxh3_64(name.as_bytes()) >> 32);
+    assert_eq!(one, other);
+    let partitions = (0..600).map(|room| format!("room-{room}")).chain(twins.map(String::from));
+
+    let mut replica = Replica::in_memory();
+    let write = replica.new_write(START, append(1));
+    let writes: Vec<_> =
+        partitions.map(|name| Write { partition: name.into(), ..write.clone() }).collect();
+    let send_all = |replica: &mut Replica<_>| {
+        for (position, write) in (1..).zip(&writes) {
+            assert_eq!(replica.send(write).unwrap()[0].version, position, "{write:?}");
+        }
+    };
+    send_all(&mut replica);
+    send_all(&mut replica);
+    replica.reload();
+    send_all(&mut replica);
+
+    let mut copy = Replica::in_memory();
+    for chunk in chunks(replica.shard.snapshot(&replica.view), 1000) {
+        copy.shard.install(&chunk).unwrap();
+    }
+    send_all(&mut copy);
+    let [original, copied] = [replica, copy].map(|mut it| it.shard.snapshot(&it.view).digest());
+    assert_eq!(original.unwrap(), copied.unwrap());
 }
 
 #[test]

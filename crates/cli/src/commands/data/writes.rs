@@ -16,7 +16,7 @@ use crate::ClientOptions;
 pub struct Target {
     #[arg(value_parser = raw())]
     partition: Bytes,
-    /// A UUIDv7. Writes with the same id take effect at most once
+    /// A UUIDv7. Writes to one partition with the same id take effect at most once
     #[arg(long, value_name = "UUID")]
     request_id: Option<RequestId>,
 }

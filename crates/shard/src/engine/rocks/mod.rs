@@ -39,7 +39,7 @@ use crate::{Checkpoint, Engine, EngineError, View};
 
 /// Holds the format and the number of the last checkpoint, as two varints.
 const ENGINE_KEY: &[u8] = &[0];
-const FORMAT: u64 = 1;
+const FORMAT: u64 = 2;
 const INCOMING: &str = "incoming";
 
 pub struct RocksEngine {
@@ -201,7 +201,9 @@ fn last_checkpoint(db: &DB) -> Result<u64, EngineError> {
     let mut decoder = Decoder(&stamp);
     match decoder.varint()? {
         FORMAT => Ok(decoder.varint()?),
-        other => Err(EngineError::Io(format!("it is in format {other}; use a newer Flotilla"))),
+        other => {
+            Err(EngineError::Io(format!("it has format {other}, and this version reads {FORMAT}")))
+        }
     }
 }
 

@@ -56,8 +56,13 @@ impl<'a> World<'a> {
                 Step::Write { batch, skew_ms, times } => {
                     (0..times).for_each(|_| self.write_anew(batch.clone(), skew_ms));
                 }
-                Step::Retry(_) if self.sent.is_empty() => {}
+                Step::Retry(_) | Step::Resend(..) if self.sent.is_empty() => {}
                 Step::Retry(index) => self.write(&index.get(&self.sent).clone()),
+                Step::Resend(index, partition) => {
+                    let write = Write { partition, ..index.get(&self.sent).clone() };
+                    self.write(&write);
+                    self.sent.push(write);
+                }
                 Step::Wait { ms } => self.now.0 = self.now.0.strict_add_signed(ms),
                 Step::Chores => self.do_chores(),
                 Step::Jump(count) => {

@@ -18,6 +18,8 @@ pub enum Step {
         times: usize,
     },
     Retry(Index),
+    /// An earlier write, with its id, is sent to what may be another partition.
+    Resend(Index, Bytes),
     /// The leader's clock moves, perhaps backwards.
     Wait {
         ms: i64,
@@ -60,6 +62,7 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
     let step = prop_oneof![
         30 => write.prop_map(|(batch, skew_ms, times)| Step::Write { batch, skew_ms, times }),
         10 => any::<Index>().prop_map(Step::Retry),
+        4 => (any::<Index>(), partition()).prop_map(|(index, to)| Step::Resend(index, to)),
         8 => prop_oneof![0..5i64, -1_000..4_000i64, 0..20_000i64].prop_map(|ms| Step::Wait { ms }),
         3 => Just(Step::Chores),
         1 => (0..20u64).prop_map(Step::Jump),

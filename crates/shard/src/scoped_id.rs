@@ -1,0 +1,58 @@
+//! A request id within its partition, which is what a shard remembers.
+//!
+//! ```text
+//! first 8 bytes of the id │ last 8 bytes of the id + hash, u64 │ token u32      big-endian
+//! ```
+//!
+//! The token is the top 32 bits of the partition's XXH3-64, so the ids of a range of tokens can be
+//! picked out. The hash is another XXH3-64 of the partition, seeded with the id's first 8 bytes.
+//!
+//! Within a partition, different ids stay different. Two partitions share an id only if both hashes
+//! collide, which is one chance in 2^96, and the seed keeps anyone from choosing names that do.
+
+use flotilla_types::{RequestId, WallTime};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// Sorts by age, as a [`RequestId`] does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) struct ScopedId(pub [u8; 20]);
+
+impl ScopedId {
+    pub const MAX: ScopedId = ScopedId([u8::MAX; _]);
+
+    #[inline]
+    pub fn new(id: RequestId, partition: &[u8]) -> ScopedId {
+        let id = u128::from_be_bytes(id.0);
+        let (high, low) = ((id >> 64) as u64, id as u64);
+        // Adding keeps the ids that a client counts out within a millisecond in order.
+        let low = low.wrapping_add(xxh3_64_with_seed(partition, high));
+        ScopedId::from_parts(high, low, (xxh3_64(partition) >> 32) as u32)
+    }
+
+    /// No id made at `time` or later sorts before this.
+    pub fn first_at(time: WallTime) -> ScopedId {
+        ScopedId::from_parts(time.0 << 16, 0, 0)
+    }
+
+    /// When the id was made, by its maker's clock.
+    #[inline]
+    pub fn time(self) -> WallTime {
+        WallTime((self.rank().0 >> 80) as u64)
+    }
+
+    /// Orders ids as their bytes do, in a few instructions.
+    #[inline]
+    pub fn rank(self) -> (u128, u32) {
+        let [id @ .., a, b, c, d] = self.0;
+        (u128::from_be_bytes(id), u32::from_be_bytes([a, b, c, d]))
+    }
+
+    #[inline]
+    fn from_parts(high: u64, low: u64, token: u32) -> ScopedId {
+        let mut bytes = [0; 20];
+        bytes[..8].copy_from_slice(&high.to_be_bytes());
+        bytes[8..16].copy_from_slice(&low.to_be_bytes());
+        bytes[16..].copy_from_slice(&token.to_be_bytes());
+        ScopedId(bytes)
+    }
+}
