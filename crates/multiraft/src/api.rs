@@ -72,11 +72,26 @@ pub enum Input {
     },
     /// Hand all leadership over and take no more, for the node is about to stop.
     Retire,
+    /// A read of the shard's state has failed, so its replica here must apply and answer no more.
+    StopReplica {
+        shard: ShardId,
+        reason: StopReason,
+    },
     /// An operator's order, for a group that has lost its majority for good: the replica here
     /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
     Rescue(ShardId),
     /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
     StartAfresh(ShardId),
+}
+
+/// Why a replica has stopped applying and answering. It keeps its vote and its log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum StopReason {
+    /// Some of its stored state fails a checksum. Its leader sends it a snapshot.
+    Damaged,
+    /// Something passed its checksum and cannot be decoded. That is a bug or a newer version, which
+    /// every replica may meet alike, so nothing is replaced.
+    Malformed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

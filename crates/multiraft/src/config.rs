@@ -55,6 +55,12 @@ impl Config {
         self.shard_backlog_bytes.min(self.checkpoint_bytes)
     }
 
+    /// What all of a node's stopped replicas together may hold unapplied. It is well over what a
+    /// leader leaves uncommitted, so no replica is full before its leader has applied more than it.
+    pub(crate) fn stopped_backlog_bytes(&self) -> usize {
+        4 * self.max_unapplied_bytes()
+    }
+
     /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.checkpoint_bytes / 8).min(256 << 10)

@@ -34,6 +34,8 @@ pub struct Env<'a> {
     pub backlogged: bool,
     /// Nothing is applied until a checkpoint has taken some. A short entry can store a great deal.
     pub buffers_full: bool,
+    /// Stopped replicas hold as many unapplied entries as they may.
+    pub stopped_backlog_full: bool,
     /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
     pub checkpoint_stride: usize,
     /// How many bytes of applied entries each replica may cache.

@@ -42,7 +42,7 @@ mod syncs;
 
 pub use api::{
     Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, OneCore, Operation, Output, Release,
-    Reply, Request, Ticket,
+    Reply, Request, StopReason, Ticket,
 };
 pub use config::Config;
 pub use flotilla_witness::{Conviction, Suspicion};

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use flotilla_shard::Slot;
 use flotilla_types::{Life, NodeId, ShardId};
+
+use crate::StopReason;
 
 macro_rules! counters {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -49,6 +52,9 @@ counters! {
     leaderless,
     /// Replicas here whose strict rejoin is not over.
     rejoining,
+    /// Replicas here that vote but neither apply nor answer, and the entries that they hold for that.
+    stopped,
+    stopped_bytes,
     /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
     unflushed_bytes,
     /// State that the next checkpoint will take.
@@ -75,7 +81,7 @@ pub struct Report {
     pub peers: Vec<PeerReport>,
     /// The shards that this node leads, having committed in its term.
     pub led: Vec<ShardId>,
-    /// Of those, the ones with a voter missing, down or catching up.
+    /// Of those, the ones with a voter missing, down, stopped or catching up.
     pub under_replicated: Vec<ShardId>,
     /// Of those, the ones whose members are not yet what the map asks for.
     pub moving: Vec<ShardId>,
@@ -110,6 +116,9 @@ pub struct ShardReport {
     pub learners: Vec<NodeId>,
     /// It may have been restored from a copy, and waits for its peers before it votes.
     pub rejoining: bool,
+    pub stopped: Option<StopReason>,
+    /// Where its state lies in the engine.
+    pub slot: Slot,
     pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,

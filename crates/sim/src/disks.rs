@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk, write_atomic};
-use flotilla_types::NodeId;
+use flotilla_multiraft::{Input, StopReason};
+use flotilla_types::{NodeId, ShardId};
 use flotilla_witness::{Custody, CustodyError, StampFiles};
 
 use crate::coverage::Rare;
@@ -86,6 +87,13 @@ impl Sim {
             disk.truncate(&path, byte);
         }
         trace!(self, Story, "n{node} is damaged at byte {byte} of {path}");
+    }
+
+    /// As if a read of the shard's state had just failed on `node`.
+    pub fn stop_replica(&mut self, node: NodeId, shard: ShardId, reason: StopReason) {
+        trace!(self, Story, "n{node} s{shard} is stopped: {reason:?}");
+        self.give(node, Input::StopReplica { shard, reason });
+        self.run_for(self.shape.turn_time);
     }
 
     /// From now on `node` misreads `text` in what it receives, as if its memory were bad.

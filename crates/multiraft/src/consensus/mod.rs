@@ -313,6 +313,12 @@ impl Consensus {
         assert!(log.applied <= log.committed, "applied an entry that is not committed");
     }
 
+    /// For a replica that applies no more commands, but has made every committed change of
+    /// membership. Those are all that Raft wants applied before a campaign.
+    pub fn mark_membership_current(&mut self) {
+        self.raft.raft_log.applied = self.commit();
+    }
+
     pub fn evict(&mut self, replicated: u64, window_bytes: usize) {
         let durable = self.durable();
         self.raft.mut_store().entries.evict(replicated, durable, window_bytes);

@@ -13,6 +13,7 @@ use flotilla_types::{NodeId, ShardId};
 
 use super::counter;
 use super::run::Run;
+use crate::StopReason;
 use crate::entries::EntryId;
 use crate::membership::{Membership, ReplicaId};
 
@@ -99,6 +100,18 @@ pub enum Body {
     Diverged {
         replica: ReplicaId,
     },
+    /// The sender applies nothing and must not be made leader. If it is full, it takes no entries.
+    Stopped {
+        reason: StopReason,
+        applied: u64,
+        is_full: bool,
+    },
+}
+
+impl Body {
+    pub fn answers_a_leader(&self) -> bool {
+        matches!(self, Body::Appended { .. } | Body::Rejected { .. } | Body::Pong { .. })
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -158,6 +171,9 @@ impl Message {
                 put(16, &[index, digest as u64, (digest >> 64) as u64])
             }
             Body::Diverged { replica } => put(17, &[replica.node.0.into(), replica.serial.into()]),
+            Body::Stopped { reason, applied, is_full } => {
+                put(18, &[reason as u64, applied, is_full.into()])
+            }
         }
     }
 
@@ -214,6 +230,11 @@ impl Message {
                 digest: u128::from(input.varint()?) | u128::from(input.varint()?) << 64,
             },
             17 => Body::Diverged { replica: ReplicaId::decode(input)? },
+            18 => Body::Stopped {
+                reason: decode_stop_reason(input)?,
+                applied: counter(input)?,
+                is_full: input.byte()? != 0,
+            },
             _ => return Err(Malformed("unknown kind of message")),
         };
         Ok((shard, Message { from, to, term, body }))
@@ -230,6 +251,11 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body
         return Err(Malformed("an append's terms are out of order"));
     }
     Ok(Body::Append { previous, commit, replicated, entries: entries.share(section) })
+}
+
+fn decode_stop_reason(input: &mut Decoder) -> Result<StopReason, Malformed> {
+    let reasons = [StopReason::Damaged, StopReason::Malformed];
+    reasons.get(usize::from(input.byte()?)).copied().ok_or(Malformed("unknown reason to stop"))
 }
 
 impl Ballot {
@@ -273,6 +299,7 @@ mod tests {
             Body::Scrub { index: 8 },
             Body::Digest { index: 8, digest: u128::MAX - 9 },
             Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
+            Body::Stopped { reason: StopReason::Malformed, applied: 9, is_full: true },
         ];
         let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
         let mut hex = String::new();

@@ -42,6 +42,7 @@ impl Host {
             }
             Input::Done(done) => self.on_done(done.0),
             Input::Map(map) => self.on_map(map),
+            Input::StopReplica { shard, reason } => self.push(shard, Event::Stop(reason)),
             Input::Rescue(shard) => self.push(shard, Event::Rescue),
             Input::StartAfresh(shard) => {
                 let state = Shard::new(self.checkpointer.new_slot());

@@ -217,6 +217,7 @@ impl Host {
             health: self.vitals.health,
             backlogged: self.is_backlogged(),
             buffers_full: self.vitals.buffers_full,
+            stopped_backlog_full: self.vitals.stopped_backlog_full,
             checkpoint_stride: self.checkpointer.stride(&self.config),
             entry_window_bytes: self.entry_window.bytes,
             load: self.vitals.traffic.requests_per_s,

@@ -62,7 +62,8 @@ impl Host {
 
     /// This node's own copy as it is now. It is as recent as any read that was answered here.
     pub fn snapshot(&mut self, shard: ShardId) -> Option<SnapshotReader> {
-        Some(self.lanes[lane_of(shard)].replica_mut(shard)?.state().snapshot(&self.view))
+        let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
+        replica.stop_reason().is_none().then(|| replica.state().snapshot(&self.view))
     }
 
     /// Reads this node's own copy, however stale. It is for comparing replicas, never for clients.

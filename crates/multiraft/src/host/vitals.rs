@@ -24,6 +24,7 @@ pub struct Vitals {
     pub awake: AwakeClock,
     pub health: Health,
     pub buffers_full: bool,
+    pub stopped_backlog_full: bool,
     pub traffic: Traffic,
     pub quota: Quota,
     pub stopwatch: Stopwatch,
@@ -43,6 +44,7 @@ impl Vitals {
             awake: AwakeClock::new(now.moment, beat_interval),
             health: Health::default(),
             buffers_full: false,
+            stopped_backlog_full: false,
             traffic: Traffic::default(),
             quota: Quota::default(),
             stopwatch: Stopwatch::default(),
@@ -65,6 +67,8 @@ impl Host {
         let buffered_bytes = total(|it| it.buffered_bytes);
         let cached_bytes = total(|it| it.cached_bytes);
         self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
+        self.vitals.stopped_backlog_full =
+            total(|it| it.stopped_bytes) >= self.config.stopped_backlog_bytes();
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
         let are_full = buffered_bytes >= self.config.congested_bytes();

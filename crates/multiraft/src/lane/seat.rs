@@ -53,6 +53,8 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.leaders, old.leads.into(), new.leads.into());
     change(&mut gauges.leaderless, old.leaderless.into(), new.leaderless.into());
     change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
+    change(&mut gauges.stopped, old.stopped.into(), new.stopped.into());
+    change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
     change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
 }

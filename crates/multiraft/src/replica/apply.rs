@@ -19,6 +19,7 @@ impl Replica {
         self.consensus.entries().applied() < self.consensus.commit()
             && !self.fetching
             && !self.removed
+            && self.stopped.is_none()
             && !env.buffers_full
     }
 
@@ -79,7 +80,7 @@ impl Replica {
         out.counters.commit_micros += (env.now - proposal.proposed_at).as_micros() as u64;
     }
 
-    fn adopt(&mut self, next: Membership, env: &Env, out: &mut Outbox) {
+    pub(super) fn adopt(&mut self, next: Membership, env: &Env, out: &mut Outbox) {
         out.membership_changed = true;
         if self.lead.is_some() {
             let leaving: Vec<_> =

@@ -10,6 +10,8 @@ use flotilla_types::{BatchNo, Error, ShardId};
 use smallvec::SmallVec;
 
 use super::Replica;
+use crate::StopReason;
+use crate::consensus::Consensus;
 use crate::entries::{Entries, EntryId};
 use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
@@ -63,7 +65,7 @@ impl Replica {
     }
 
     /// A replica made from a snapshot whose `state` is already durable. It takes the place of
-    /// `earlier`, and keeps that one's promise if it is the same member.
+    /// `earlier`, and keeps that one's vote and later entries if it is the same member.
     pub fn from_snapshot(
         header: &SnapshotHeader,
         state: Shard,
@@ -71,22 +73,30 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> Self {
-        let promised = earlier.filter(|it| it.id == header.to).map(|it| it.consensus.vote());
-        let vote = promised.filter(|vote| vote.term >= header.term);
-        let image = Image {
+        let earlier = earlier.filter(|it| it.id == header.to).map(|it| &it.consensus);
+        let vote = earlier.map(Consensus::vote).filter(|vote| vote.term >= header.term);
+        let mut image = Image {
             slot: state.slot(),
             vote: vote.unwrap_or(Vote { term: header.term, candidate: None }),
             commit: header.applied.index,
             membership: header.membership.clone(),
             entries: Entries::new(header.applied),
         };
+        if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
+            let later = earlier.entries().from(header.applied.index + 1);
+            later.iter().for_each(|entry| image.entries.push(entry));
+            image.commit = image.commit.max(earlier.commit());
+        }
         Replica::start(header.shard, header.to, image, state, env, out)
     }
 
-    /// A log that reaches the snapshot must be kept: what follows may have been acknowledged.
+    /// A replica whose log reaches the snapshot has no need of it, unless its state is damaged.
     pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
         if header.to != self.id {
             return header.to.serial > self.id.serial;
+        }
+        if self.stop_reason() == Some(StopReason::Damaged) {
+            return header.applied.index >= self.consensus.entries().applied();
         }
         header.applied.index > self.consensus.commit() && !self.consensus.holds(header.applied)
     }
@@ -148,7 +158,7 @@ impl Replica {
             slot: self.state.slot(),
             vote: self.disk.vote,
             commit: self.consensus.commit(),
-            membership: &self.membership,
+            membership: self.stopped.as_ref().map_or(&self.membership, |it| &it.applied_membership),
             entries: self.consensus.entries(),
         }
     }
@@ -186,11 +196,16 @@ impl Replica {
 
     pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
         let (vote_synced, all_synced) = (self.has_synced_vote(env), self.has_synced_all(env));
+        let (is_stopped, mut answered) = (self.stopped.is_some(), Vec::new());
         self.consensus.take_messages(self.replicated, |message, entries| {
+            if is_stopped && message.body.answers_a_leader() && !answered.contains(&message.to) {
+                answered.push(message.to);
+            }
             let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
             let may_go = all_synced || (is_append && vote_synced);
             let route = if may_go { Route::Now } else { Route::AfterSync };
             out.send_with(route, self.shard, message, entries);
         });
+        answered.into_iter().for_each(|leader| self.tell_stopped(leader, env, out));
     }
 }

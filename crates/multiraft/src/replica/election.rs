@@ -108,6 +108,9 @@ impl Replica {
     /// How many voters in reach should campaign before this one.
     fn rank(&self, env: &Env) -> u32 {
         let Some(me) = self.membership.get(self.id) else { return 0 };
+        if self.stopped.is_some() {
+            return self.membership.voters().count() as u32;
+        }
         let mine = self.precedence(me, env);
         let rivals = self.membership.voters().filter(|voter| env.is_up(voter));
         rivals.filter(|voter| self.precedence(voter, env) < mine).count() as u32
@@ -157,7 +160,10 @@ impl Replica {
     fn make_way_for(&mut self, candidate: ReplicaId, has_better_log: bool, env: &Env) {
         let precedence = |id| self.membership.get(id).map(|member| self.precedence(member, env));
         if self.consensus.standing() == Standing::Sounding {
-            if !has_better_log && precedence(self.id) < precedence(candidate) {
+            if !has_better_log
+                && self.stopped.is_none()
+                && precedence(self.id) < precedence(candidate)
+            {
                 return;
             }
             self.consensus.stand_down();
@@ -183,7 +189,8 @@ impl Replica {
         self.record_changes(env, out);
         self.apply_committed(env, out);
         // If the request is stale, the leader gave up waiting long ago and has carried on.
-        if !self.may_lead() || env.peers.may_be_stale(message.from.node, env.now) {
+        let is_stale = env.peers.may_be_stale(message.from.node, env.now);
+        if !self.may_lead() || self.stopped.is_some() || is_stale {
             return;
         }
         self.consensus.step(message);

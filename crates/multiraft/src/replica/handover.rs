@@ -44,8 +44,9 @@ impl Replica {
         }
         let Some(Handover { to, told: false, .. }) = self.leading().handover else { return };
         let last = self.consensus.last().index;
-        // With a stalled disk or full buffers, what it has begun may never finish.
+        // If it is stopped, or has a stalled disk or full buffers, what it has begun may never finish.
         let has_finished = self.consensus.entries().applied() == last
+            || self.stopped.is_some()
             || env.health.disk_stalled
             || (env.health.overwhelmed && env.buffers_full);
         if self.membership.get(to).is_some()
@@ -86,13 +87,18 @@ impl Replica {
     ) -> Option<ReplicaId> {
         self.others()
             .filter(|member| matches!(member.role, Role::Voter | Role::Incoming))
-            .filter(|member| self.is_sound(member, env))
+            .filter(|member| self.is_complete(member, env))
             .filter(|member| env.health_of(member).is_some_and(|it| acceptable(member, it)))
             .min_by_key(|member| self.precedence(member, env))
             .map(|member| member.id)
     }
 
     fn forced_successor(&self, env: &Env) -> Option<ReplicaId> {
+        if self.stopped.is_some() {
+            // Even a voter on its way out can serve, and can repair the others.
+            let able = self.others().filter(|it| it.votes() && self.is_complete(it, env));
+            return able.min_by_key(|member| self.precedence(member, env)).map(|member| member.id);
+        }
         let misplaced = self.lead.as_ref().is_some_and(|lead| lead.misplaced);
         if !misplaced && !env.health.is_unfit() {
             return None;

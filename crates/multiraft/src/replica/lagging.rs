@@ -86,7 +86,18 @@ impl Replica {
         }
     }
 
+    /// Sends a snapshot to a follower whose state is damaged, however much of the log it has.
+    pub(super) fn repair(&mut self, id: ReplicaId, env: &Env, out: &mut Outbox) {
+        if self.lag(id).is_none_or(|lag| lag.from_log) {
+            self.end_lag(id, out);
+            self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out);
+        }
+    }
+
     fn begin_lag(&mut self, lag: Lag, env: &Env, out: &mut Outbox) {
+        if !lag.from_log && self.stopped.is_some() {
+            return self.consensus.pause(lag.to);
+        }
         self.consensus.suspend(lag.to);
         out.needs.push((self.shard, lag.to, Some(self.need(&lag, env))));
         self.leading().lags.push(lag);

@@ -14,6 +14,7 @@ use super::handover::Handover;
 use super::lagging::Lag;
 use super::reads::Reads;
 use super::requests::Proposal;
+use super::stopped::StoppedFollower;
 use super::watches::Watches;
 use crate::consensus::Standing;
 use crate::env::Env;
@@ -33,6 +34,7 @@ pub struct Leadership {
     pub reads: Reads,
     pub watches: Watches,
     pub lags: Vec<Lag>,
+    pub stopped_followers: Vec<StoppedFollower>,
     pub handover: Option<Handover>,
     /// A handover that failed is not tried again before this.
     pub next_handover_at: Moment,
@@ -58,6 +60,7 @@ impl Leadership {
             reads: Reads::default(),
             watches: Watches::default(),
             lags: Vec::new(),
+            stopped_followers: Vec::new(),
             handover: None,
             next_handover_at: now,
             misplaced: true,
@@ -153,7 +156,7 @@ impl Replica {
         self.tend_followers(env, out);
         self.serve_reads(env, out);
         self.hand_over(env, out);
-        if self.leading().handover.is_none() {
+        if self.leading().handover.is_none() && self.stopped.is_none() {
             self.propose_waiting(env, out);
             self.reconfigure(env);
         }
@@ -181,6 +184,7 @@ impl Replica {
             self.nudge_lagging(env, out),
             self.balance(load, env),
             self.leading().misplaced,
+            self.stopped.is_some(),
         ];
         if unfinished.contains(&true) {
             self.leading().tick_by(env.now + TICK);

@@ -10,7 +10,7 @@
 //! | A read | `reads`, or `watches` for a follow |
 //! | A change of leader | `election`, `leadership`, `handover` |
 //! | A replica that is behind, or must move | `lagging`, `reconfigure` |
-//! | A disk that cannot be trusted, or is gone | `rejoin`, `scrub`, `rescue` |
+//! | A disk that cannot be trusted, or is gone | `rejoin`, `scrub`, `stopped`, `rescue` |
 
 mod apply;
 mod durability;
@@ -26,6 +26,7 @@ mod requests;
 mod rescue;
 mod scrub;
 mod status;
+mod stopped;
 mod watches;
 
 use std::collections::VecDeque;
@@ -45,6 +46,7 @@ use self::requests::Waiting;
 pub use self::scrub::Digested;
 use self::scrub::Scrub;
 pub use self::status::Footprint;
+use self::stopped::{Stopped, StoppedFollower};
 use crate::consensus::{Consensus, Scratch};
 use crate::env::Env;
 use crate::format::message::{Body, Message};
@@ -52,13 +54,13 @@ use crate::format::record::Image;
 use crate::format::run::Run;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
-use crate::{Channel, Operation, Request, Ticket};
+use crate::{Channel, Operation, Request, StopReason, Ticket};
 
 pub struct Replica {
     shard: ShardId,
     id: ReplicaId,
     consensus: Consensus,
-    /// As of the last applied entry.
+    /// As of the last applied entry, or the last committed one once the replica is stopped.
     membership: Membership,
     state: Shard,
     /// The next entry cannot be applied until a read of the engine returns.
@@ -74,6 +76,7 @@ pub struct Replica {
     waiting: Waiting,
     rejoin: Option<Box<Rejoin>>,
     scrub: Option<Box<Scrub>>,
+    stopped: Option<Box<Stopped>>,
 }
 
 pub enum Event {
@@ -81,6 +84,7 @@ pub enum Event {
     Request(Request),
     Unwatch(Ticket),
     Rescue,
+    Stop(StopReason),
     Fetched(Slot, Fetched),
     Chores(Vec<Command>),
     /// It is this shard's turn.
@@ -136,6 +140,7 @@ impl Replica {
             waiting: Waiting::default(),
             rejoin: None,
             scrub: None,
+            stopped: None,
         }
     }
 
@@ -182,6 +187,7 @@ impl Replica {
                 }
             }
             Event::Rescue => self.rescue(env, out),
+            Event::Stop(reason) => self.stop(reason, env, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),
             Event::Scrub => self.begin_scrub(env, out),
@@ -200,6 +206,7 @@ impl Replica {
         self.seek_leader(env, out);
         self.record_changes(env, out);
         self.apply_committed(env, out);
+        self.obey_membership_changes(env, out);
         self.continue_scrub(env, out);
         if self.lead.is_some() {
             self.lead_on(env, out);
@@ -257,6 +264,14 @@ impl Replica {
             Body::Scrub { index } => self.on_scrub(message.from, index, env),
             Body::Digest { index, digest } => self.on_digest(message.from, index, digest, env, out),
             Body::Diverged { replica } => self.on_diverged(replica, env, out),
+            Body::Stopped { reason, applied, is_full } => {
+                self.on_follower_stopped(StoppedFollower {
+                    id: message.from,
+                    reason,
+                    applied,
+                    is_full,
+                })
+            }
             Body::Removed => unreachable!("handled above"),
         }
         self.track_leadership(env, out);
@@ -319,9 +334,7 @@ fn free_if_empty<T>(queue: &mut VecDeque<T>) {
 /// Tells a leader that it must send a snapshot, or a follower that its leader is no more.
 pub fn answer_absent(shard: ShardId, message: &Message, out: &mut Outbox) {
     let leads = matches!(message.body, Body::Append { .. } | Body::Ping { .. });
-    let follows =
-        matches!(message.body, Body::Appended { .. } | Body::Rejected { .. } | Body::Pong { .. });
-    let asks = leads || follows || message.body == Body::NotLeading;
+    let asks = leads || message.body.answers_a_leader() || message.body == Body::NotLeading;
     if asks && message.to.serial != 0 {
         out.send(Route::Now, shard, &message.reply(message.term, Body::Absent));
     }

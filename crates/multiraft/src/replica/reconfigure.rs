@@ -77,10 +77,10 @@ impl Replica {
     /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
     fn next_swap(&self, env: &Env) -> Option<Membership> {
         let current = &self.membership;
-        let promote = current.learners().find(|it| self.is_sound(it, env)).map(|it| it.id);
+        let promote = current.learners().find(|it| self.is_complete(it, env)).map(|it| it.id);
         let voters = current.voters().count() + usize::from(promote.is_some());
         let unwanted = self.others().filter(|it| it.votes() && !self.is_wanted(it, env));
-        let least_useful = unwanted.min_by_key(|it| self.is_sound(it, env)).map(|it| it.id);
+        let least_useful = unwanted.min_by_key(|it| self.is_complete(it, env)).map(|it| it.id);
         let demote = least_useful.filter(|_| voters > env.target(self.shard).len());
         promote.or(demote)?;
         let joint = current.entering_joint(promote, demote);

@@ -22,6 +22,9 @@ impl Replica {
             Body::Ping { replicated, .. } => (*replicated, false),
             _ => return,
         };
+        if has_entries && self.refuses_entries(env) {
+            return self.tell_stopped(message.from, env, out);
+        }
         // The host resyncs when the congestion ends. Bulk frames are bounded by our own grants.
         if has_entries && env.health.congested && channel == Channel::Live {
             return;
@@ -39,6 +42,7 @@ impl Replica {
     /// An answer to an append or a ping.
     pub(super) fn on_follower(&mut self, message: Message, out: &mut Outbox) {
         let (from, term) = (message.from, message.term);
+        self.forget_follower_stopped(from);
         let is_rejection = matches!(message.body, Body::Rejected { .. });
         if is_rejection && term == self.consensus.term() && self.is_lagging(from) {
             // It answers an append from before the catch-up, or a nudge that overtook it.
@@ -88,7 +92,13 @@ impl Replica {
                 self.consensus.pause(member.id);
                 continue;
             };
-            if self.is_lagging(member.id) || self.takes_entries(health, env) {
+            let stopped = self.stopped_follower(member.id).copied();
+            if stopped.is_some_and(|it| self.can_repair(&it)) {
+                self.repair(member.id, env, out);
+            } else if stopped.is_some_and(|it| it.is_full) {
+                self.end_lag(member.id, out);
+                self.consensus.pause(member.id);
+            } else if self.is_lagging(member.id) || self.takes_entries(health, env) {
                 self.feed(member.id, env, out);
             } else {
                 self.consensus.pause(member.id);
@@ -122,7 +132,8 @@ impl Replica {
         let mut unsettled = false;
         for member in self.others().filter(|member| !self.is_lagging(member.id)) {
             let follower = self.consensus.follower(member.id);
-            let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env));
+            let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env))
+                && self.stopped_follower(member.id).is_none_or(|it| !it.is_full);
             if listens && (follower.matched < last || follower.commit < commit) {
                 unsettled = true;
                 if !was_busy || follower.paused || !follower.streaming {

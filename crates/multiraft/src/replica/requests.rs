@@ -102,6 +102,9 @@ impl Replica {
             return out.fail(ticket, Error::DeadlinePassed);
         }
         let Some(lead) = &mut self.lead else { return self.waiting.push(request, env.now, out) };
+        if self.stopped.is_some() {
+            return out.fail(ticket, Error::NotLeader { leader: None });
+        }
         lead.requests += 1;
         match request.operation {
             Operation::Write(_) => self.waiting.push(request, env.now, out),
@@ -244,7 +247,7 @@ impl Replica {
     /// Has aged records and expired request ids looked for. Returns how soon to ask again.
     pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
         let (due, time) = (self.state.chores_due()?, self.group_time(env).passed - DATING_ERROR);
-        if due <= time && !self.leading().doing_chores {
+        if due <= time && self.stopped.is_none() && !self.leading().doing_chores {
             self.leading().doing_chores = true;
             out.jobs.push(Job::chores(self.shard, self.state.chores(time, env.view)));
         }
@@ -255,7 +258,7 @@ impl Replica {
     pub(super) fn on_chores(&mut self, commands: Vec<Command>, env: &Env) {
         let Some(lead) = &mut self.lead else { return };
         lead.doing_chores = false;
-        let is_free = lead.handover.is_none() && !env.backlogged;
+        let is_free = lead.handover.is_none() && self.stopped.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
         if is_free && !commands.is_empty() && backlog < env.config.max_unapplied_bytes() {
             let passed = self.group_time(env).passed;

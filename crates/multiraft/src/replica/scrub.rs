@@ -60,7 +60,7 @@ impl Replica {
     pub(super) fn begin_scrub(&mut self, env: &Env, out: &mut Outbox) {
         if self.lead.is_some()
             && self.is_placed(env)
-            && self.others().all(|it| self.is_sound(it, env))
+            && self.membership.members.iter().all(|it| self.is_complete(it, env))
         {
             let index = self.consensus.last().index;
             self.others().for_each(|member| self.tell(member.id, Body::Scrub { index }, out));

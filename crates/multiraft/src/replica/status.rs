@@ -16,6 +16,9 @@ pub struct Footprint {
     pub leads: bool,
     pub leaderless: bool,
     pub rejoining: bool,
+    pub stopped: bool,
+    /// Entries that wait in memory because the replica is stopped.
+    pub stopped_bytes: usize,
     pub buffered_bytes: usize,
     pub cached_bytes: usize,
 }
@@ -27,24 +30,25 @@ impl Replica {
             leads: self.lead.is_some(),
             leaderless: self.consensus.leader().is_none(),
             rejoining: self.rejoin.is_some(),
+            stopped: self.stopped.is_some(),
+            stopped_bytes: (self.stopped.as_ref())
+                .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
             buffered_bytes: self.state.buffered_bytes(),
             cached_bytes: self.consensus.entries().applied_bytes(),
         }
     }
 
     pub fn add_to_report(&self, env: &Env, report: &mut Report) {
-        let Some(lead) = self.lead.as_ref().filter(|_| self.consensus.has_committed_in_term())
-        else {
-            return;
-        };
+        let serves = self.consensus.has_committed_in_term() && self.stopped.is_none();
+        let Some(lead) = self.lead.as_ref().filter(|_| serves) else { return };
         report.led.push(self.shard);
         if let load @ 1.. = lead.load(env.now) {
             report.loads.push((self.shard, load));
         }
         // Until a group that is growing has left its joint configuration, it needs all its old voters.
         let seated = self.membership.voters().filter(|voter| voter.role != Role::Incoming).count();
-        let all_sound = self.membership.voters().all(|voter| self.is_sound(voter, env));
-        if !all_sound || seated < env.target(self.shard).len() {
+        let all_complete = self.membership.voters().all(|voter| self.is_complete(voter, env));
+        if !all_complete || seated < env.target(self.shard).len() {
             report.under_replicated.push(self.shard);
         }
         if !self.is_placed(env) {
@@ -74,6 +78,8 @@ impl Replica {
             voters: self.membership.voters().map(|member| member.id.node).collect(),
             learners: self.membership.learners().map(|member| member.id.node).collect(),
             rejoining: self.rejoin.is_some(),
+            stopped: self.stop_reason(),
+            slot: self.state.slot(),
             last_term: self.consensus.last().term,
             last_index: self.consensus.last().index,
             committed: self.consensus.commit(),

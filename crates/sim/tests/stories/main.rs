@@ -9,6 +9,7 @@ mod regressions;
 mod requests;
 mod seeds;
 mod slow_nodes;
+mod stopped;
 mod storage;
 
 use flotilla_sim::{Seed, Shape, Sim};
