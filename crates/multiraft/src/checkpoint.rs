@@ -9,16 +9,21 @@
 //!
 //! A saved replica includes its vote, membership and whole unapplied tail. So afterwards no group,
 //! however idle or stuck, needs anything older from the log.
+//!
+//! The log in turn relies on the engine, which alone holds what came by snapshot. So each names how
+//! far the other must reach, and a restart notices if either is missing or an old copy.
 
 use std::time::Duration;
 
 use flotilla_shard::{Checkpoint, Frozen, Slot};
-use flotilla_types::{BatchNo, Moment, ShardId};
+use flotilla_types::codec::Encode;
+use flotilla_types::{BatchNo, Life, Moment, ShardId};
 use flotilla_witness::Testimony;
 
 use crate::catch_up::Intake;
 use crate::entries::LogSpan;
-use crate::format::record::{SavedNode, TESTIMONY_KEY};
+use crate::format::put_section;
+use crate::format::record::{CHECKPOINTED, SavedNode, TESTIMONY_KEY};
 use crate::lane::Lane;
 use crate::syncs::Syncs;
 use crate::{Config, Job, Output, Release};
@@ -81,6 +86,10 @@ impl LaneChanges {
 
 pub struct Checkpointer {
     stage: Stage,
+    life: Life,
+    /// The number of the last checkpoint written, and of the last that this boot has logged.
+    written: u64,
+    logged: u64,
     /// Where the checkpoint under way, or else the last one, began.
     began: BatchNo,
     retained: Release,
@@ -113,6 +122,9 @@ impl Checkpointer {
     pub fn new(saved: SavedNode, replayed_bytes: usize) -> Checkpointer {
         Checkpointer {
             stage: Stage::Idle,
+            life: saved.life,
+            written: saved.number,
+            logged: 0,
             began: saved.replay_from,
             retained: Release { needed: saved.replay_from, wanted: saved.replay_from },
             next_slot: saved.next_slot,
@@ -133,6 +145,15 @@ impl Checkpointer {
 
     pub fn log_span(&self, current: BatchNo) -> LogSpan {
         LogSpan { oldest: self.retained.wanted, checkpoint: self.began, current }
+    }
+
+    /// Call with every batch, since any may hold a record that relies on the last checkpoint.
+    pub fn log_if_written(&mut self, batch: &mut Vec<u8>) {
+        if std::mem::replace(&mut self.logged, self.written) < self.written {
+            let mut number = Vec::new();
+            number.varint(self.written);
+            put_section(batch, CHECKPOINTED, &number);
+        }
     }
 
     pub fn on_batch(&mut self, payload_bytes: usize) {
@@ -211,15 +232,20 @@ impl Checkpointer {
     ) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
-                let (replay_from, must_reach) = (self.began, syncs.issued);
-                let node = SavedNode { replay_from, must_reach, next_slot: self.next_slot };
+                let node = SavedNode {
+                    life: self.life,
+                    number: self.written + 1,
+                    replay_from: self.began,
+                    must_reach: syncs.issued,
+                    next_slot: self.next_slot,
+                };
                 let records = vec![
                     (SavedNode::KEY, Some(node.encode())),
                     (TESTIMONY_KEY, Some(testimony.encode())),
                 ];
                 let mut parts = vec![Checkpoint { shards: intake.freeze(), records, dropped }];
                 parts.extend(lanes.iter_mut().map(|lane| std::mem::take(&mut lane.changes.saved)));
-                Stage::Syncing { through: must_reach, parts }
+                Stage::Syncing { through: node.must_reach, parts }
             }
             stage => stage,
         };
@@ -244,6 +270,7 @@ impl Checkpointer {
             lane.changes.to_release = std::mem::take(&mut lane.changes.in_flight);
         }
         self.stage = Stage::Idle;
+        self.written += 1;
         self.old_log_bytes = 0;
         self.finished_at = now;
         // One more checkpoint's worth always stays, for a follower whose absence is not yet known.

@@ -13,7 +13,7 @@ use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 
 use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
-use crate::format::record::{Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
+use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
 use crate::format::{LANES, lane_of, sections};
 use crate::host::Recovered;
 use crate::lane::{Grave, Lane};
@@ -28,6 +28,13 @@ pub enum RecoveryError {
     Engine(#[from] EngineError),
     #[error("the checkpoint and the shared log do not fit together: {0}")]
     Malformed(#[from] Malformed),
+    #[error(
+        "state/ is missing or an old copy: it holds checkpoint {found}, \
+         but the WAL relies on checkpoint {needed}"
+    )]
+    OldEngine { found: u64, needed: u64 },
+    #[error("state/ belongs to another data directory")]
+    ForeignEngine,
 }
 
 pub struct Recovery {
@@ -36,6 +43,8 @@ pub struct Recovery {
     seed: u64,
     view: Arc<dyn View>,
     node: SavedNode,
+    /// The latest checkpoint that the log mentions.
+    needed_checkpoint: u64,
     testimony: Testimony,
     suspicion: Option<Suspicion>,
     states: Map<Slot, Shard>,
@@ -64,7 +73,7 @@ impl Recovery {
     ) -> Result<Recovery, RecoveryError> {
         let stored = flotilla_shard::load(&view)?;
         let mut lanes: Vec<_> = (0..LANES).map(|_| LaneReplay::default()).collect();
-        let mut node = SavedNode::NEW;
+        let mut node = SavedNode::new(me.life);
         let mut testimony = Testimony::default();
         for (key, bytes) in stored.records {
             if let Ok(shard) = u32::try_from(key).map(ShardId) {
@@ -75,6 +84,9 @@ impl Recovery {
                 testimony.merge(&bytes)?;
             }
         }
+        if node.life != me.life {
+            return Err(RecoveryError::ForeignEngine);
+        }
         let states = stored.shards.into_iter().map(|state| (state.slot(), state)).collect();
         Ok(Recovery {
             config,
@@ -82,6 +94,7 @@ impl Recovery {
             seed,
             view,
             node,
+            needed_checkpoint: 0,
             testimony,
             suspicion: None,
             states,
@@ -109,18 +122,22 @@ impl Recovery {
     /// Call with every batch from [`Self::replay_from`] on, in order.
     pub fn replay(&mut self, number: BatchNo, payload: Bytes) {
         self.replayed_bytes += flotilla_wal::footprint(payload.len()) as usize;
-        match sections(&payload) {
-            Ok(sections) => {
-                for (tag, section) in sections {
-                    if let Some(lane) = self.lanes.get_mut(usize::from(tag)) {
-                        lane.sections.push((number, payload.slice_ref(section)));
-                    } else if tag == TESTIMONY {
-                        self.error = self.testimony.merge(section).err().or(self.error);
-                    }
+        self.error = self.sort_sections(number, &payload).err().or(self.error);
+    }
+
+    fn sort_sections(&mut self, number: BatchNo, payload: &Bytes) -> Result<(), Malformed> {
+        for (tag, section) in sections(payload)? {
+            match tag {
+                TESTIMONY => self.testimony.merge(section)?,
+                CHECKPOINTED => self.needed_checkpoint = Decoder(section).varint()?,
+                lane => {
+                    let lane = self.lanes.get_mut(usize::from(lane));
+                    let lane = lane.ok_or(Malformed("unknown kind of section"))?;
+                    lane.sections.push((number, payload.slice_ref(section)));
                 }
             }
-            Err(error) => self.error = Some(error),
         }
+        Ok(())
     }
 
     /// `last` is the last batch in the log, all of which must be durable by now.
@@ -130,6 +147,10 @@ impl Recovery {
         now: Now,
         cores: &impl Cores,
     ) -> Result<Host, RecoveryError> {
+        let (found, needed) = (self.node.number, self.needed_checkpoint);
+        if found < needed {
+            return Err(RecoveryError::OldEngine { found, needed });
+        }
         let replay_from = self.node.replay_from;
         cores.for_each(&mut self.lanes, LANES, |lane| lane.error = lane.replay(replay_from).err());
         if let Some(error) = self.error.or(self.lanes.iter().find_map(|lane| lane.error)) {

@@ -69,7 +69,11 @@ impl Failure {
             Failure::Convicted(_)
             | Failure::Control(ControlError::Damaged(_))
             | Failure::OpenLog(OpenError::Damaged(_))
-            | Failure::Recovery(RecoveryError::Malformed(_))
+            | Failure::Recovery(
+                RecoveryError::Malformed(_)
+                | RecoveryError::OldEngine { .. }
+                | RecoveryError::ForeignEngine,
+            )
             | Failure::Job(JobError::Malformed(_) | JobError::Log(ReadError::Damaged(_))) => true,
             _ => false,
         }

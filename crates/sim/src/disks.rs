@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk, write_atomic};
 use flotilla_multiraft::{Input, StopReason};
+use flotilla_shard::MemEngine;
 use flotilla_types::{NodeId, ShardId};
 use flotilla_witness::{Custody, CustodyError, StampFiles};
 
@@ -23,6 +24,16 @@ pub enum Restore {
     Files,
     /// As from a snapshot of the volume, which leaves no mark.
     Blocks,
+}
+
+/// What stands in place of a node's engine.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EngineLoss {
+    Deleted,
+    /// The one in the copy that [`Sim::back_up`] took.
+    Restored,
+    /// A copy of another node's.
+    MixedUp(NodeId),
 }
 
 /// What a snapshot of the volume would hold.
@@ -59,6 +70,18 @@ impl Sim {
             self.fire_tripwire(node);
         }
         self.send_map(node, self.shape.map_delay);
+    }
+
+    pub(crate) fn lose_engine(&mut self, node: NodeId, how: EngineLoss) {
+        let backup = self.machines[node].backup.as_ref();
+        let engine = match how {
+            EngineLoss::Deleted => MemEngine::default(),
+            EngineLoss::Restored => backup.expect("the node was backed up").engine.clone(),
+            EngineLoss::MixedUp(other) => self.machines[other].data.engine.clone(),
+        };
+        let data = &mut self.machines[node].data;
+        data.engine = engine;
+        data.tainted = true;
     }
 
     pub(crate) fn fire_tripwire(&mut self, node: NodeId) {

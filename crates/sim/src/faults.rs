@@ -10,7 +10,7 @@ use flotilla_types::NodeId;
 
 use crate::coverage::Rare;
 use crate::dice::secs;
-use crate::disks::Restore;
+use crate::disks::{EngineLoss, Restore};
 use crate::machine::{DataDirectory, Ending};
 use crate::network::Quality;
 use crate::sim::Sim;
@@ -34,6 +34,8 @@ pub enum Fault {
     Move(NodeId),
     /// The node is killed, and one of its files is damaged.
     Damage(NodeId),
+    /// The node is killed, and comes back with its WAL but without the engine that goes with it.
+    LoseEngine(NodeId, EngineLoss),
     /// The node will crash at a chosen point, and be restarted at once.
     Trap(NodeId, Trap),
     /// Nothing arrives in these directions, each (from, to).
@@ -105,6 +107,10 @@ impl Sim {
                 self.stop(node, Ending::Exit);
                 self.damage(node);
             }
+            Fault::LoseEngine(node, how) => {
+                self.stop(node, Ending::Exit);
+                self.lose_engine(node, how);
+            }
             Fault::Trap(node, trap) => self.arm(node, trap),
             Fault::Cut(ref directions) => self.network.cuts.extend(directions),
             Fault::Reset(node, peer) => self.reset(node, peer),
@@ -128,6 +134,7 @@ impl Sim {
             | Fault::Restore(node, _)
             | Fault::Move(node)
             | Fault::Damage(node)
+            | Fault::LoseEngine(node, _)
             | Fault::Wipe(node) => {
                 self.machines[node].wanted = true;
                 self.boot(node);

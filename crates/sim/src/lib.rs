@@ -29,7 +29,7 @@ pub use check::WriteNo;
 pub use control::Change;
 pub use coverage::{Coverage, Rare};
 pub use dice::{Seed, ms, secs};
-pub use disks::Restore;
+pub use disks::{EngineLoss, Restore};
 pub use faults::{Fault, Trap};
 pub use network::Quality;
 pub use scenario::{Summary, run_seed};

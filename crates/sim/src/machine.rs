@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::SimDisk;
-use flotilla_multiraft::{Counters, Host, Identity, Input, OneCore, Recovery};
+use flotilla_multiraft::{Counters, Host, Identity, Input, OneCore, Recovery, RecoveryError};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Engine, MemEngine};
 use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, WallTime};
@@ -251,8 +251,7 @@ impl Sim {
         let (custody, mut stamps) = self.take_custody(node)?;
         let data = &self.machines[node].data;
         let (config, identity) = (self.shape.config.clone(), Identity { node, life: data.life });
-        let mut recovery = Recovery::begin(config, identity, self.dice.bits(), data.engine.view())
-            .expect("an undamaged checkpoint loads");
+        let mut recovery = Recovery::begin(config, identity, self.dice.bits(), data.engine.view())?;
         if let Some(suspicion) = custody.suspicion() {
             recovery.rejoin_strictly(suspicion);
         }
@@ -265,8 +264,9 @@ impl Sim {
             opened => opened.expect("a healthy disk can be read"),
         };
         stamps.record(wal.last()).expect("no trap is set here");
-        let host = recovery.finish(wal.last(), now, &OneCore).expect("an undamaged log replays");
-        Ok((host, wal, custody, stamps))
+        let host = recovery.finish(wal.last(), now, &OneCore);
+        assert!(!matches!(host, Err(RecoveryError::Malformed(_))), "an undamaged log replays");
+        Ok((host?, wal, custody, stamps))
     }
 
     /// Ends the process at once, in the middle of whatever it was doing.

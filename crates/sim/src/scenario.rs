@@ -11,7 +11,7 @@ use flotilla_types::{NodeId, ShardId};
 use crate::control::Change;
 use crate::coverage::Coverage;
 use crate::dice::{Dice, Seed, ms, secs, us};
-use crate::disks::Restore;
+use crate::disks::{EngineLoss, Restore};
 use crate::faults::{Fault, Trap};
 use crate::network::Quality;
 use crate::shape::Shape;
@@ -95,6 +95,7 @@ const STRIKES: &[Strike] = &[
     Sim::restore_the_only_other_copy,
     Sim::move_directories,
     Sim::damage_disk,
+    Sim::lose_only_the_engine,
     Sim::change_map,
     Sim::change_map,
 ];
@@ -398,6 +399,24 @@ impl Sim {
         if self.can_lose_a_disk() && self.is_healthy(node) && !self.is_armed(node) {
             let damage = self.inject(Fault::Damage(node));
             self.heal(&damage);
+        }
+    }
+
+    /// The WAL can stand in for a lost engine, except for what came by snapshot.
+    fn lose_only_the_engine(&mut self, node: NodeId) {
+        self.back_up(node);
+        match self.dice.index(3) {
+            0 => self.outrun(node),
+            1 => self.change_map(node),
+            _ => self.stir(),
+        }
+        self.run_up_to(secs(4));
+        if self.can_lose_a_disk() && self.is_healthy(node) && !self.is_armed(node) {
+            let other = self.dice.pick(&self.nodes());
+            let losses = [EngineLoss::Deleted, EngineLoss::Restored, EngineLoss::MixedUp(other)];
+            let how = self.dice.pick(&losses);
+            let loss = self.inject(Fault::LoseEngine(node, how));
+            self.heal(&loss);
         }
     }
 

@@ -256,6 +256,39 @@ async fn the_scrub_finds_a_flipped_bit_that_no_client_reads() {
     acknowledged.verify(&cluster).await;
 }
 
+/// B receives every replica by snapshot, so only its engine holds what was written before.
+async fn heals_after_losing_only_its_engine(lose: &str) {
+    let mut cluster = Cluster::start().await;
+    let load = Load::start(&cluster, 200).await;
+    load.progress(10).await;
+    let acknowledged = load.stop().await;
+    cluster.kill([B]);
+    cluster.wipe(B);
+    cluster.signal(A, Signal::STOP);
+    cluster.restart(B);
+    eventually("B has an engine", async || cluster.log_text(B).matches("recovered").count() > 1)
+        .await;
+    copy_b(&mut cluster).await;
+    cluster.signal(A, Signal::CONT);
+    cluster.await_whole().await;
+
+    cluster.stop(B).await;
+    shell(&cluster, lose).await;
+    cluster.restart(B);
+    eventually("it is noticed", async || cluster.log_text(B).contains("state/ ")).await;
+    await_healed(&cluster).await;
+    cluster.kill([A]);
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_missing_or_old_engine_beside_an_intact_wal_heals_unaided() {
+    tokio::join!(
+        heals_after_losing_only_its_engine("rm -r node-1/state"),
+        heals_after_losing_only_its_engine("rm -r node-1/state; cp -a copy/state node-1"),
+    );
+}
+
 #[tokio::test]
 async fn a_lone_node_keeps_a_damaged_directory_as_it_is() {
     let mut cluster = Cluster::stopped(1, "");

@@ -10,22 +10,24 @@
 //! saved    serial, as_of, then nothing for a removed replica, or
 //!          slot, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
-//! node     replay_from, must_reach, next_slot
+//! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
 //! ```
 //!
 //! The witness's testimony is one more section of a batch, and one more record of a checkpoint.
+//! The first batch after a checkpoint has a section with that checkpoint's number.
 
 use bytes::Bytes;
 use flotilla_shard::Slot;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{BatchNo, NodeId, ShardId};
+use flotilla_types::{BatchNo, Life, NodeId, ShardId};
 
 use super::run::Run;
-use super::{counter, sections};
+use super::{LANES, counter, sections};
 use crate::entries::{Entries, EntryId};
 use crate::membership::{Membership, ReplicaId};
 
 pub const TESTIMONY: u8 = 0x80;
+pub const CHECKPOINTED: u8 = 0x81;
 pub const TESTIMONY_KEY: u64 = SavedNode::KEY + 1;
 
 /// A promise that must outlive a crash: the latest term seen, and who got the vote in it.
@@ -69,6 +71,10 @@ pub struct Saved {
 /// The node's own record in a checkpoint.
 #[derive(Clone, Copy, Debug)]
 pub struct SavedNode {
+    /// The data directory that the engine belongs to.
+    pub life: Life,
+    /// Checkpoints count from 1 in each life.
+    pub number: u64,
     pub replay_from: BatchNo,
     /// Synced before the checkpoint was published, so a log that ends sooner is damaged.
     pub must_reach: BatchNo,
@@ -200,11 +206,17 @@ impl Saved {
 impl SavedNode {
     /// Shards' records go by their ids, which all lie below this.
     pub const KEY: u64 = 1 << 32;
-    pub const NEW: SavedNode =
-        SavedNode { replay_from: BatchNo(1), must_reach: BatchNo(0), next_slot: Slot(0) };
+
+    /// What stands for the checkpoint of an empty engine.
+    pub fn new(life: Life) -> SavedNode {
+        let (replay_from, must_reach) = (BatchNo(1), BatchNo(0));
+        SavedNode { life, number: 0, replay_from, must_reach, next_slot: Slot(0) }
+    }
 
     pub fn encode(self) -> Vec<u8> {
         let mut out = Vec::new();
+        out.fixed(self.life.0);
+        out.varint(self.number);
         out.varint(self.replay_from.0);
         out.varint(self.must_reach.0);
         out.varint(self.next_slot.0.into());
@@ -213,8 +225,13 @@ impl SavedNode {
 
     pub fn decode(bytes: &[u8]) -> Result<SavedNode, Malformed> {
         let input = &mut Decoder(bytes);
-        let (replay_from, must_reach) = (BatchNo(input.varint()?), BatchNo(input.varint()?));
-        Ok(SavedNode { replay_from, must_reach, next_slot: Slot(input.varint32()?) })
+        Ok(SavedNode {
+            life: Life(input.fixed()?),
+            number: counter(input)?,
+            replay_from: BatchNo(input.varint()?),
+            must_reach: BatchNo(input.varint()?),
+            next_slot: Slot(input.varint32()?),
+        })
     }
 }
 
@@ -223,7 +240,7 @@ pub fn for_each_record<'a>(
     batch: &'a [u8],
     mut visit: impl FnMut(ShardId, u32, Record<'a>),
 ) -> Result<(), Malformed> {
-    for (_lane, section) in sections(batch)?.into_iter().filter(|(tag, _)| *tag != TESTIMONY) {
+    for (_, section) in sections(batch)?.into_iter().filter(|&(tag, _)| usize::from(tag) < LANES) {
         let mut input = Decoder(section);
         while !input.is_empty() {
             let (shard, serial, record) = Record::decode(&mut input)?;

@@ -61,7 +61,8 @@ impl Host {
             return;
         }
         let testimony_bytes = testimony.as_ref().map_or(0, Vec::len);
-        let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (self.lanes.len() + 1));
+        let mut batch = Vec::with_capacity(bytes + testimony_bytes + 6 * (self.lanes.len() + 3));
+        self.checkpointer.log_if_written(&mut batch);
         if let Some(testimony) = &testimony {
             put_section(&mut batch, TESTIMONY, testimony);
         }

@@ -1,6 +1,6 @@
 //! Disks that come back old, moved or damaged.
 
-use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, append, cast, tell};
@@ -232,6 +232,26 @@ fn damage_to_any_file_of_one_node_heals_unaided() {
             sim.burst(100, ms(500));
             sim.run_for(ms(300 + attempt));
             bounce(sim, Fault::Damage(NodeId(2)));
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_came_by_snapshot_is_not_made_empty_when_its_engine_is_lost() {
+    for how in [EngineLoss::Deleted, EngineLoss::Restored, EngineLoss::MixedUp(NodeId(1))] {
+        tell(Shape::plain(3, 1), |sim| {
+            append(sim, ROOM, "before the move");
+            let newcomer = NodeId(4);
+            assert!(sim.change(Change::Join));
+            sim.back_up(newcomer);
+            assert!(sim.change(Change::Leave(NodeId(2))));
+            sim.wait_until_settled();
+
+            bounce(sim, Fault::LoseEngine(newcomer, how));
+            sim.wait_until_settled();
+            sim.inject(Fault::Kill(NodeId(1)));
+            assert_eq!(sim.read_log(ROOM), ["before the move"]);
+            assert_eq!(sim.coverage().count(Rare::DamageFound), 1);
         });
     }
 }
