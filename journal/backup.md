@@ -32,6 +32,21 @@ by the state machine and so alike on every replica.
 
 The old cluster went on handing out versions after the backup. The counter therefore leaps by 2^40, as it does in `recover`.
 
+## A backup that could not be restored
+
+A review took a backup after 200 batches of 4,096 decrements. It exited 0, and `restore` called it damaged. A pack of request ids held
+up to 256 outcomes of 57 KB each, a chunk ended only with a whole pack, and only the reader had the limit of 4 MiB.
+
+| Option | Why not |
+|---|---|
+| Raise the limit | A pack could reach 20 MB (projected), and a chunk becomes one Raft entry |
+| Let a chunk end inside a pack | The reader needs a second cursor, and each search for an id still reads packs of that size |
+| **End a pack at 5 KiB** | Chosen. A pack of plain writes is as large as before, and a chunk is at most 256 KiB and one value |
+
+The cause was two sets of checks. There is now one, in `shard/src/restore.rs`, and `backup` reads its files back through the code
+that `restore` uses before it writes the manifest. Looking for other such backups found three: a counter past the last version that
+a restore accepts (only after thousands of recoveries), a file removed during the copy, and two backups started into one directory.
+
 ## Measured
 
 Once, on one heavily loaded 32-core machine, after 20 s of `flotilla bench --workload chat --rate 30000 --save-sample` on three local

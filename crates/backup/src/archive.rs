@@ -5,16 +5,18 @@
 //! manifest   format u8 │ id u64 │ cluster u64 │ began │ shards │ (bytes │ chunks │ XXH3-64 u64)*
 //! ```
 //!
-//! The manifest is a checksummed small file, and is written once all else is durable. So a
-//! directory that has one is complete, and it vouches for every byte.
+//! The manifest is a checksummed small file, and is written once all else is durable and has
+//! been read back as a restore would read it. So a directory that has one is complete and can be
+//! restored, and it vouches for every byte.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
+use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, ShardId, WallTime, limits};
+use flotilla_types::{ClusterId, ShardId, WallTime};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::Xxh3;
@@ -98,7 +100,15 @@ impl Manifest {
 
 impl Archive {
     pub async fn verify(directory: &Path, progress: &dyn Fn(Progress)) -> Result<Archive, Error> {
-        let archive = Archive { directory: directory.into(), manifest: Manifest::read(directory)? };
+        Archive::verify_against(Manifest::read(directory)?, directory, progress).await
+    }
+
+    pub(crate) async fn verify_against(
+        manifest: Manifest,
+        directory: &Path,
+        progress: &dyn Fn(Progress),
+    ) -> Result<Archive, Error> {
+        let archive = Archive { directory: directory.into(), manifest };
         let shards = archive.manifest.shard_count();
         let meter = Meter::new("verifying", shards, u64::MAX, progress);
         for_each_shard(shards, 4, async |shard| {
@@ -143,7 +153,7 @@ struct Tally {
 
 impl Tally {
     fn add(&mut self, shard: ShardId, chunk: &[u8]) -> Result<(), Error> {
-        flotilla_shard::check_chunk(chunk, self.summary.chunks)
+        check_chunk(chunk, self.summary.chunks)
             .map_err(|malformed| damage(shard, &format!("holds {malformed}")))?;
         self.hasher.update(chunk);
         self.summary.bytes += (size_of::<u32>() + chunk.len()) as u64;
@@ -199,7 +209,7 @@ impl ShardReader {
         let wrong = || damage(self.shard, "does not match the manifest");
         let left = left.checked_sub(size_of::<u32>() as u64).ok_or_else(wrong)?;
         let length = self.file.read_u32_le().await? as usize;
-        if length as u64 > left || length > limits::BATCH_BYTES {
+        if length as u64 > left || length > MAX_CHUNK_BYTES {
             return Err(wrong());
         }
         let mut chunk = vec![0; length];

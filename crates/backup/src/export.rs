@@ -1,5 +1,6 @@
 //! Takes a backup. A shard whose copy is interrupted is copied again, from a later moment.
 
+use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use flotilla_disk::{Disk, RealDisk};
@@ -10,7 +11,7 @@ use tonic::Status;
 use crate::archive::{Manifest, ShardWriter, Summary};
 use crate::leaders::{Leaders, Setback, promptly};
 use crate::pace::Meter;
-use crate::{Error, Settings, for_each_shard};
+use crate::{Archive, Error, Settings, for_each_shard};
 
 const SHARDS_AT_ONCE: usize = 8;
 
@@ -18,6 +19,7 @@ const SHARDS_AT_ONCE: usize = 8;
 pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manifest, Error> {
     let leaders = Leaders::connect(settings).await?;
     let disk = RealDisk::new(directory)?;
+    let _lock = lock(directory)?;
     if !disk.list("")?.is_empty() {
         return Err(Error::NotEmpty(directory.into()));
     }
@@ -27,8 +29,19 @@ pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manife
     let shards = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
     let id = rand::random_range(1..=u64::MAX);
     let manifest = Manifest { id, cluster: leaders.cluster(), began, shards };
+    let manifest = Archive::verify_against(manifest, directory, settings.progress).await?.manifest;
     manifest.write(&disk)?;
     Ok(manifest)
+}
+
+/// Two backups that both found the directory empty would overwrite each other's files.
+fn lock(directory: &Path) -> Result<File, Error> {
+    let file = File::open(directory)?;
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(Error::InUse(directory.into())),
+        // Some network file systems cannot lock a directory, and are still good places for a backup.
+        Ok(()) | Err(TryLockError::Error(_)) => Ok(file),
+    }
 }
 
 async fn copy_shard(

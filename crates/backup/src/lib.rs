@@ -49,6 +49,8 @@ pub enum Error {
     Shard(ShardId, String),
     #[error("{} is not empty. Give each backup a new directory", .0.display())]
     NotEmpty(PathBuf),
+    #[error("another backup is writing to {}. Give each backup a new directory", .0.display())]
+    InUse(PathBuf),
     #[error("the backup is incomplete: it has no manifest, which is written last")]
     Incomplete,
     #[error("the backup is damaged: {0}")]

@@ -42,6 +42,6 @@ pub use engine::{Direction, Engine, EngineError, View, Visitor};
 pub use fetch::{Fetch, Fetched};
 pub use keys::Slot;
 pub use read::{Lookup, Read};
-pub use restore::{RestoreProgress, RestoreStep};
+pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use shard::Shard;
-pub use snapshot::{SnapshotReader, check_chunk};
+pub use snapshot::SnapshotReader;

@@ -5,7 +5,7 @@
 //! arrive late, and the outcome of each says how far the restore has come.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Error, WallTime};
+use flotilla_types::{Effect, Effects, Error, WallTime, limits};
 
 use crate::Shard;
 use crate::header::{Header, LONGEST_JUMP};
@@ -13,6 +13,11 @@ use crate::snapshot::Chunk;
 
 /// The cluster that was backed up carried on, so this many versions and positions are skipped.
 const LEAP: u64 = 1 << 40;
+
+const OUT_OF_ORDER: Malformed = Malformed("a chunk is out of order");
+
+/// A chunk is restored as one command, which may be no larger than a batch.
+pub const MAX_CHUNK_BYTES: usize = limits::BATCH_BYTES;
 
 #[derive(Clone, Copy, Debug)]
 pub enum RestoreStep<'a> {
@@ -110,13 +115,13 @@ impl Shard {
     }
 
     fn take_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
-        let (chunk, ours) = (Chunk::open(chunk)?, self.header);
+        let (chunk, ours) = (open_chunk(chunk)?, self.header);
         let (theirs, mut origin) = (chunk.header, ours.origin);
         if chunk.number < origin.progress.chunks {
             return Ok(());
         }
-        if chunk.number > origin.progress.chunks || theirs.counter > LONGEST_JUMP {
-            return Err(Malformed("a chunk is out of order, or leaves no versions to use"));
+        if chunk.number > origin.progress.chunks {
+            return Err(OUT_OF_ORDER);
         }
         origin.progress.chunks = chunk.number.saturating_add(1);
         let header = Header {
@@ -129,6 +134,27 @@ impl Shard {
         };
         self.absorb(chunk, header)
     }
+}
+
+/// Checks, without a shard to put it in, that a restore would take `chunk` as its `number`th.
+pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
+    let chunk = open_chunk(chunk)?;
+    if chunk.number != number {
+        return Err(OUT_OF_ORDER);
+    }
+    chunk.check_entries()
+}
+
+/// Whatever else a restore requires of a chunk belongs here, so that a backup requires it too.
+fn open_chunk(bytes: &[u8]) -> Result<Chunk<'_>, Malformed> {
+    if bytes.len() > MAX_CHUNK_BYTES {
+        return Err(Malformed("a chunk is too large to restore"));
+    }
+    let chunk = Chunk::open(bytes)?;
+    if chunk.header.counter > LONGEST_JUMP {
+        return Err(Malformed("a chunk leaves no versions to use"));
+    }
+    Ok(chunk)
 }
 
 fn invalid(why: &str) -> Error {

@@ -118,20 +118,19 @@ impl Chunk<'_> {
         let (number, header) = (decoder.varint32()?, Header::decode(&mut decoder)?);
         Ok(Chunk { number, header, entries: decoder })
     }
-}
 
-/// Checks, without a shard to put it in, that `chunk` is sound and is a snapshot's `number`th.
-pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
-    let mut chunk = Chunk::open(chunk)?;
-    while !chunk.entries.is_empty() {
-        decode_entry(&mut chunk.entries, Slot(0), &chunk.header)?;
+    /// Checks each entry, as [`Shard::absorb`] does.
+    pub fn check_entries(mut self) -> Result<(), Malformed> {
+        while !self.entries.is_empty() {
+            decode_entry(&mut self.entries, Slot(0), &self.header)?;
+        }
+        Ok(())
     }
-    (chunk.number == number).then_some(()).ok_or(Malformed("a chunk is out of order"))
 }
 
 impl SnapshotReader {
     /// May wait for the disk. A chunk ends with the entry, or pack of ids, that takes it past
-    /// `max_bytes`. There is always at least one.
+    /// `max_bytes`, so it is longer by little more than the largest value. There is always one.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, EngineError> {
         let mut chunk = vec![FORMAT];
         chunk.varint(self.chunks_read);

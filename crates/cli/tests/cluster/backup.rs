@@ -7,7 +7,7 @@ use std::process::Stdio;
 use flotilla_client::Client;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
-use flotilla_types::{RequestId, ShardId};
+use flotilla_types::{Mutation, RequestId, ShardId, WallTime, Write, limits};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -36,7 +36,7 @@ async fn add_large_room(client: &Client) {
 
 fn begin(cluster: &Cluster, line: &str) -> tokio::process::Child {
     let line = format!("{line} --addr {} --timeout {PATIENCE:?}", cluster.addrs().join(","));
-    flotilla(&line).stdout(Stdio::null()).kill_on_drop(true).spawn().unwrap()
+    flotilla(&line).stdout(Stdio::null()).stderr(Stdio::null()).kill_on_drop(true).spawn().unwrap()
 }
 
 fn bytes_in(directory: &Path) -> u64 {
@@ -132,6 +132,50 @@ async fn one_request_id_is_applied_once_in_each_room_even_across_a_restore() {
     let new = new_cluster(1, 1).await;
     new.run(&format!("restore {}", directory.display())).await.text();
     greet_both_rooms(&new).await;
+}
+
+/// The shard remembers over 4 MiB of outcomes, under ids of one moment.
+#[tokio::test]
+async fn a_backup_taken_after_a_bulk_load_is_restored() {
+    let (_parent, directory) = new_directory();
+    let mut old = Cluster::stopped(1, "checkpoint_interval = '3s'");
+    old.found(1, 1).await;
+    let (client, now) = (old.client().await, WallTime::now());
+    let decrement = Mutation::Increment { key: "stock".into(), delta: -1 };
+    for serial in 0..100 {
+        let id = RequestId::from_parts(now, &[serial; 10]);
+        let mutations = vec![decrement.clone(); limits::BATCH_OPERATIONS].into();
+        let write = Write { id, partition: "room".into(), guards: Vec::new(), mutations };
+        client.write(write).await.unwrap();
+    }
+    let is_stored = async || old.metric(0, "flotilla_unflushed_bytes").await == 0;
+    eventually("a checkpoint has packed the ids", is_stored).await;
+
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let new = new_cluster(1, 1).await;
+    new.run(&format!("restore {}", directory.display())).await.text();
+    assert_eq!(new.run("get room stock").await.text(), "-409600\n");
+}
+
+#[tokio::test]
+async fn a_backup_fails_if_one_of_its_files_is_removed_meanwhile() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    add_large_room(&cluster.client().await).await;
+    let mut backup = begin(&cluster, &format!("backup {} --rate 500KiB", directory.display()));
+    eventually("the copy has begun", async || bytes_in(&directory) > 100 << 10).await;
+    fs::remove_file(directory.join("shard-0")).unwrap();
+
+    assert!(!backup.wait().await.unwrap().success());
+    run(&format!("restore {} --verify-only", directory.display())).await.fails(1, "incomplete");
+}
+
+#[tokio::test]
+async fn two_backups_do_not_share_a_directory() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    fs::create_dir(&directory).unwrap();
+    let other_backup = fs::File::open(&directory).unwrap();
+    other_backup.lock().unwrap();
+    cluster.run(&format!("backup {}", directory.display())).await.fails(1, "another backup");
 }
 
 #[tokio::test]

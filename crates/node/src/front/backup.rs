@@ -9,7 +9,7 @@ use flotilla_proto::v1::backup_server::Backup;
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ExportReply, ExportRequest, ImportReply, ImportRequest};
 use flotilla_proto::{self as proto, status_from_error};
-use flotilla_shard::{Command, RestoreProgress, RestoreStep, SnapshotReader};
+use flotilla_shard::{Command, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader};
 use flotilla_types::{Error, Query, ShardId, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
@@ -20,6 +20,8 @@ use crate::failure::{self, Failure};
 use crate::host::Call;
 
 const CHUNK_BYTES: usize = 256 << 10;
+// A chunk's last entry holds at most a value and two names.
+const _: () = assert!(CHUNK_BYTES + 2 * limits::VALUE_BYTES <= MAX_CHUNK_BYTES);
 /// Beyond this many at once, exports are refused as overloaded.
 const MAX_EXPORTS: usize = 8;
 /// An export keeps the engine from reclaiming space, so one that nobody reads is given up.
@@ -59,7 +61,7 @@ impl BackupService {
         let step = match step {
             None | Some(Step::Claim(false)) => RestoreStep::Ask,
             Some(Step::Claim(true)) => RestoreStep::Claim,
-            Some(Step::Chunk(chunk)) if chunk.len() > limits::BATCH_BYTES => {
+            Some(Step::Chunk(chunk)) if chunk.len() > MAX_CHUNK_BYTES => {
                 return Err(Error::Invalid("the chunk is too large".into()));
             }
             Some(Step::Chunk(chunk)) => RestoreStep::Chunk(chunk),

@@ -16,7 +16,9 @@ use crate::keys::{self, Slot};
 use crate::scoped_id::ScopedId;
 use crate::{Direction, EngineError, View};
 
-const IDS_PER_PACK: usize = 256;
+/// A pack ends with the id that takes it past this size, which is about the 250th of plain writes.
+/// The outcome of a batch can take 80 KiB, so a count of ids would bound neither a pack nor a chunk.
+const PACK_BYTES: usize = 5 << 10;
 /// The leading bytes that all the ids of a period share.
 const SHARED: usize = 4;
 
@@ -31,15 +33,15 @@ pub(crate) fn write<'a>(
     ids.extend(sets.iter().flat_map(|set| set.iter()));
     ids.sort_by_key(|&(id, _)| id.rank());
     ids.dedup_by_key(|(id, _)| *id);
-    let periods = ids.chunk_by(|a, b| period(a.0) == period(b.0));
-    for ids in periods.flat_map(|ids| ids.chunks(IDS_PER_PACK)) {
-        pack.clear();
-        for (id, outcome) in ids {
+    for ids in ids.chunk_by(|a, b| period(a.0) == period(b.0)) {
+        for (count, &(id, outcome)) in (1..).zip(ids) {
             pack.extend_from_slice(&id.0[SHARED..]);
             outcome.encode(pack);
+            if pack.len() >= PACK_BYTES || count == ids.len() {
+                store(&keys::id_pack(slot, period(id), id), pack)?;
+                pack.clear();
+            }
         }
-        let (newest, _) = ids[ids.len() - 1];
-        store(&keys::id_pack(slot, period(newest), newest), pack)?;
     }
     Ok(())
 }

@@ -1,8 +1,8 @@
 //! A restore by commands: exact, repeatable, and never over anything else.
 
 use bytes::Bytes;
-use flotilla_shard::{Command, MemEngine, RestoreProgress, RestoreStep};
-use flotilla_types::{Error, LogRange, Mutation, Query, Write};
+use flotilla_shard::{Command, MemEngine, RestoreProgress, RestoreStep, check_chunk};
+use flotilla_types::{Error, LogRange, Mutation, Query, Write, limits};
 
 use crate::replica::*;
 
@@ -66,4 +66,43 @@ fn a_restore_needs_a_blank_shard_and_its_chunks_in_order() {
     step(&mut copy, RestoreStep::Claim).unwrap();
     assert!(step(&mut copy, RestoreStep::Chunk(&chunks[1])).is_err());
     assert!(copy.propose(Command::restore(BACKUP + 1, RestoreStep::Claim)).is_err());
+}
+
+/// Restores `chunks` into a new shard, and checks that `check_chunk` foresees each verdict.
+fn is_restorable(chunks: &[Bytes]) -> bool {
+    let mut copy = Replica::in_memory();
+    step(&mut copy, RestoreStep::Claim).unwrap();
+    (0..).zip(chunks).all(|(number, chunk)| {
+        let is_taken = step(&mut copy, RestoreStep::Chunk(chunk)).is_ok();
+        assert_eq!(check_chunk(chunk, number).is_ok(), is_taken, "chunk {number}");
+        is_taken
+    })
+}
+
+#[test]
+fn a_chunk_stays_small_however_large_the_remembered_outcomes_are() {
+    let mut replica = Replica::in_memory();
+    for _ in 0..100 {
+        let mut write = replica.new_write(START, Mutation::Increment { key: LOG, delta: -1 });
+        write.mutations = vec![write.mutations[0].clone(); limits::BATCH_OPERATIONS].into();
+        replica.send(&write).unwrap();
+    }
+    replica.checkpoint();
+    let chunks = chunks(replica.shard.snapshot(&replica.view), 256 << 10);
+    let largest = chunks.iter().map(Bytes::len).max().unwrap();
+    assert!(largest < 512 << 10, "a chunk has {largest} bytes");
+    assert!(is_restorable(&chunks));
+}
+
+#[test]
+fn the_check_of_a_backup_refuses_whatever_a_restore_would() {
+    let mut large = Replica::in_memory();
+    (0..5).for_each(|_| _ = large.write(append(limits::VALUE_BYTES)));
+    assert!(is_restorable(&chunks(large.shard.snapshot(&large.view), 256 << 10)));
+    assert!(!is_restorable(&chunks(large.shard.snapshot(&large.view), usize::MAX)));
+
+    let mut exhausted = Replica::in_memory();
+    exhausted.propose(Command::jump_counter(u64::MAX)).unwrap();
+    exhausted.write(append(1));
+    assert!(!is_restorable(&chunks(exhausted.shard.snapshot(&exhausted.view), 100)));
 }
