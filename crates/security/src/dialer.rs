@@ -3,7 +3,7 @@
 //! A dialer checks that it has reached *a node of the cluster*, by [`NODE_NAME`], and not which
 //! one. Nodes trust each other fully, so the host's name would add nothing but a way to fail.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -21,7 +21,7 @@ use tonic::codegen::{BoxFuture, Service, StdError};
 use tonic::transport::{self, Endpoint};
 
 use crate::files::{File, SetupError};
-use crate::{NODE_NAME, Stream, Token, tls};
+use crate::{NODE_NAME, Stream, Token, source, tls};
 
 /// By default it speaks plaintext and proves nothing. A token only ever travels under TLS.
 #[derive(Clone, Default)]
@@ -62,7 +62,7 @@ impl Dialer {
         *self.tls.as_ref().expect("only TLS is reloaded").write() = config.into();
     }
 
-    /// Makes its channels come from `source`.
+    /// Makes its connections come from `source`, so that a firewall can tell nodes apart.
     pub fn bound_to(self, source: Option<IpAddr>) -> Dialer {
         Dialer { source, ..self }
     }
@@ -76,6 +76,11 @@ impl Dialer {
     pub fn connect_lazy(&self, endpoint: Endpoint) -> Channel {
         let inner = endpoint.connect_with_connector_lazy(Connector(self.clone()));
         Channel { inner, authorization: self.authorization.clone() }
+    }
+
+    /// A bare connection, for [`open_link`](Dialer::open_link).
+    pub async fn connect_tcp(&self, target: SocketAddr) -> io::Result<TcpStream> {
+        source::connect(self.source, target).await
     }
 
     /// Starts a link from one node to another.
@@ -120,11 +125,16 @@ impl Service<Uri> for Connector {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let (dialer, mut tcp) = (self.0.clone(), HttpConnector::new());
-        tcp.set_nodelay(true);
-        tcp.set_local_address(dialer.source);
+        let dialer = self.0.clone();
         Box::pin(async move {
-            let socket = tcp.call(uri).await?.into_inner();
+            let socket = match dialer.source.zip(uri.authority()) {
+                Some((source, target)) => source::connect_by_name(source, target.as_str()).await?,
+                None => {
+                    let mut tcp = HttpConnector::new();
+                    tcp.set_nodelay(true);
+                    tcp.call(uri).await?.into_inner()
+                }
+            };
             Ok(TokioIo::new(dialer.open(socket, tls::GRPC).await?))
         })
     }

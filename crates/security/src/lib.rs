@@ -15,6 +15,7 @@ mod dialer;
 mod files;
 mod policy;
 mod server;
+mod source;
 mod tls;
 mod token;
 

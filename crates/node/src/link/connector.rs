@@ -2,7 +2,7 @@
 //! sockets that have passed the handshake.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,13 +12,12 @@ use flotilla_security::{Dialer, Stream};
 use flotilla_types::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::Handle;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::handshake::{self, Greeting, HandshakeError, Member};
-use super::socket_options;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// About the longest that a restarted or healed peer waits for the next attempt.
@@ -46,8 +45,6 @@ pub type Dial = AbortOnDropHandle<()>;
 
 pub struct Connector {
     pub us: Member,
-    /// Where outgoing connections come from, so that a firewall can tell nodes apart.
-    pub source: Option<IpAddr>,
     pub dialer: Dialer,
     pub runtime: Handle,
     /// Looks a node up in the newest map.
@@ -116,7 +113,7 @@ impl Connector {
         let mut attempts = FuturesUnordered::new();
         let mut refusals = 0;
         for &target in targets.iter().cycle() {
-            attempts.push(timeout(PATIENCE, self.connect_to(target)));
+            attempts.push(timeout(PATIENCE, self.dialer.connect_tcp(target)));
             match timeout(LONGEST_PAUSE, attempts.next()).await {
                 Ok(Some(Ok(Ok(stream)))) => return Ok(stream),
                 Ok(Some(Ok(Err(error)))) if refusals + 1 >= targets.len() => return Err(error),
@@ -126,17 +123,5 @@ impl Connector {
             }
         }
         Err(io::ErrorKind::TimedOut.into())
-    }
-
-    async fn connect_to(&self, target: SocketAddr) -> io::Result<TcpStream> {
-        let socket = if target.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        if let Some(source) = self.source.filter(|source| source.is_ipv4() == target.is_ipv4()) {
-            // The port that this takes may be one that a restarting node wants to listen on.
-            socket.set_reuseaddr(true)?;
-            socket_options::bind_without_port(&socket)?;
-            socket.bind(SocketAddr::new(source, 0))?;
-        }
-        socket.set_nodelay(true)?;
-        socket.connect(target).await
     }
 }

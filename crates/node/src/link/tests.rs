@@ -53,7 +53,6 @@ impl Side {
                 life: Life(node.into()),
                 process: 0,
             },
-            source: Some(peer_address.ip()),
             dialer: security.as_deref().map_or_else(Dialer::default, Security::dialer),
             runtime: runtime.handle().clone(),
             seat_of: Box::new(move |id| {

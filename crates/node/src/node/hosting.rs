@@ -139,7 +139,6 @@ impl Node {
         let (membership, host) = (self.membership.clone(), self.host.clone());
         let connector = Connector {
             us,
-            source: self.source,
             dialer: self.dialer.clone(),
             runtime,
             seat_of: Box::new(move |peer| membership.borrow().as_ref()?.map.node(peer).cloned()),

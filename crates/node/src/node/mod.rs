@@ -6,7 +6,6 @@
 mod addresses;
 mod hosting;
 
-use std::net::IpAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -61,8 +60,7 @@ pub struct Options {
 struct Node {
     config: Config,
     data_dir: DataDir,
-    /// The address that outgoing connections come from.
-    source: Option<IpAddr>,
+    /// Makes every outgoing connection.
     dialer: Dialer,
     membership: watch::Receiver<Option<Membership>>,
     host: Arc<HostHandle>,
@@ -99,8 +97,9 @@ async fn serve(options: Options) -> Result<(), Failure> {
     let mut interrupt = signal(SignalKind::interrupt())?;
 
     let security = options.certs.as_deref().map(security::start).transpose()?;
-    let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let addresses = Addresses::resolve(&options)?;
+    let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
+    let dialer = dialer.bound_to(addresses.source());
     let Options { data_dir: path, join, rack, config, .. } = options;
     let safeguards = config.safeguards(&addresses.advertise).map_err(Failure::Stamp)?;
     let (data_dir, stamps) =
@@ -125,7 +124,6 @@ async fn serve(options: Options) -> Result<(), Failure> {
         log: OnceLock::new(),
         config,
         data_dir,
-        source: addresses.source(),
         dialer,
         host,
     });
@@ -157,7 +155,7 @@ impl Node {
             self.host.clone(),
             control.clone(),
             self.metrics.clone(),
-            self.dialer.clone().bound_to(self.source),
+            self.dialer.clone(),
             self.occupancy.clone(),
             self.config.tail_bytes(),
         ));
