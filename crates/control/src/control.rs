@@ -18,6 +18,8 @@ use tonic::service::Routes;
 
 use crate::controller::Inbox;
 use crate::seat::{Seat, SeatError};
+use crate::survey::Snapshot;
+use crate::throttle::{Coalescer, RateLimiter};
 use crate::wire::control_server::ControlServer;
 use crate::{LocalNode, Membership, blocking, controller, join, routes, spread, upkeep, wire};
 
@@ -68,6 +70,10 @@ pub(crate) struct Shared<L> {
     pub waiting: Mutex<BTreeSet<String>>,
     /// The last member to say that this address has a seat.
     pub invited_by: Mutex<Option<String>>,
+    /// The surveys that clients and the console ask for.
+    pub surveys: Coalescer<Snapshot>,
+    pub locate_limiter: RateLimiter,
+    pub routes_limiter: RateLimiter,
 }
 
 impl<L> Clone for Control<L> {
@@ -96,6 +102,9 @@ impl<L: LocalNode> Control<L> {
             inbox: Default::default(),
             waiting: Default::default(),
             invited_by: Default::default(),
+            surveys: Default::default(),
+            locate_limiter: Default::default(),
+            routes_limiter: Default::default(),
         })))
     }
 
@@ -105,9 +114,13 @@ impl<L: LocalNode> Control<L> {
     }
 
     /// What a client that has version `since` of the routes needs. `None` without a membership.
-    pub fn routes(&self, since: u64) -> Option<v1::RoutesReply> {
+    pub async fn routes(&self, since: u64) -> Option<v1::RoutesReply> {
         let map = self.0.in_good_standing()?.map;
-        Some(routes::reply(&map, self.0.seat.deltas(since, map.version())))
+        let deltas = self.0.seat.deltas(since, map.version());
+        if let Some(cost) = routes::cost(&map, deltas.as_deref()) {
+            self.0.routes_limiter.acquire(cost).await;
+        }
+        Some(routes::reply(&map, deltas))
     }
 
     /// Adds the public `Admin` service, and the internal one.

@@ -22,6 +22,7 @@ mod seat;
 mod service;
 mod spread;
 mod survey;
+mod throttle;
 mod upkeep;
 
 pub use admin::{Admin, AdminError};
@@ -31,13 +32,18 @@ pub use local::LocalNode;
 pub use overview::{Overview, ShardSummary};
 pub use recover::{RecoverError, Recovery, Rescue, Survivor};
 pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};
+pub use throttle::Coalescer;
 
 use flotilla_proto::internal::v1 as wire;
 
 /// Runs work that computes for long, or waits for the disk, off the async threads. It finishes even
 /// if its caller goes away.
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    finish(tokio::task::spawn_blocking(work)).await
+}
+
+async fn finish<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await {
         Ok(value) => value,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop the caller too.

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use flotilla_proto::v1;
 use flotilla_types::{NodeId, ShardId};
 
-use crate::survey::Survey;
-use crate::{Control, LocalNode, Membership, wire};
+use crate::survey::{self, Snapshot};
+use crate::{Control, LocalNode, wire};
 
 /// The most shards in each list. The status has the full counts.
 const LISTED: usize = 8;
@@ -35,16 +35,16 @@ pub struct ShardSummary {
 impl<L: LocalNode> Control<L> {
     /// Asks every node, as `flotilla status` does. `None` until this one is part of a cluster.
     pub async fn overview(&self) -> Option<Overview> {
-        let Membership { node, map, .. } = self.0.in_good_standing()?;
-        let survey = Survey::take(&self.0.settings.dialer, &map).await;
-        let (status, leaders) = (survey.status(&map), survey.leaders());
+        let node = self.0.in_good_standing()?.node;
+        let Snapshot { map, survey, status } = &*survey::shared(&self.0).await;
+        let leaders = survey.leaders();
         let summarise = |shard: ShardId| ShardSummary {
             shard: shard.0,
             leader: leaders.get(&shard).map(|node| node.0),
             replicas: map.replicas(shard).iter().map(|node| node.0).collect(),
         };
 
-        let mut at_risk = survey.at_risk(&map, &leaders);
+        let mut at_risk = survey.at_risk(map, &leaders);
         at_risk.sort_by_key(|shard| leaders.contains_key(shard));
         let loads: BTreeMap<_, _> = (survey.reports.values().flat_map(|report| &report.hottest))
             .filter(|load| load.shard < map.shard_count())
@@ -55,10 +55,10 @@ impl<L: LocalNode> Control<L> {
             surveyor: node,
             at_risk: at_risk.into_iter().take(LISTED).map(summarise).collect(),
             hottest: hottest.map(|it| (summarise(ShardId(it.shard)), it.requests_per_s)).collect(),
-            activity: (survey.reports.into_iter())
-                .filter_map(|(node, report)| Some((node, report.activity?)))
+            activity: (survey.reports.iter())
+                .filter_map(|(&node, report)| Some((node, report.activity.clone()?)))
                 .collect(),
-            status,
+            status: status.clone(),
             leaders,
         })
     }

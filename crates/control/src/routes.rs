@@ -2,10 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeState};
 use flotilla_proto::{ROUTE_WIDTH, v1};
 use flotilla_types::ShardId;
+
+/// A reply with no more routes than this costs little more than any other call.
+const CHEAP_ROUTES: usize = 1000;
+/// Several times what it takes to list and encode one, which leaves the threads to other calls.
+const COST_PER_ROUTE: Duration = Duration::from_nanos(200);
+
+/// What to charge for a [`reply`], unless it is cheap.
+pub(crate) fn cost(map: &ClusterMap, deltas: Option<&[Arc<Delta>]>) -> Option<Duration> {
+    let changed = |deltas: &[Arc<Delta>]| deltas.iter().map(|delta| delta.targets.len()).sum();
+    let routes = deltas.map_or(map.shard_count() as usize, changed);
+    (routes > CHEAP_ROUTES).then(|| COST_PER_ROUTE * routes as u32)
+}
 
 /// The routes that `deltas` changed on the way to `map`, or without them every route.
 pub(crate) fn reply(map: &ClusterMap, deltas: Option<Vec<Arc<Delta>>>) -> v1::RoutesReply {

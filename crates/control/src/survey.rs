@@ -2,6 +2,7 @@
 //! not answer promptly counts as down.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_multiraft::Report;
@@ -13,12 +14,35 @@ use flotilla_types::{NodeId, ShardId};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
+use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
 use crate::{LocalNode, overview, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Answers queue behind each other at the node that asks.
 const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
+/// Between the surveys that clients ask a node for, so that it makes at most 250 calls a second.
+const INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
+const SHORTEST_INTERVAL: Duration = Duration::from_millis(50);
+
+/// A survey, with the map that it followed.
+pub(crate) struct Snapshot {
+    pub map: Arc<ClusterMap>,
+    pub survey: Survey,
+    pub status: v1::ClusterStatus,
+}
+
+/// A survey that began after this call, and that other callers may share.
+pub(crate) async fn shared<L>(node: &Shared<L>) -> Arc<Snapshot> {
+    let nodes = present(&node.member().map).count() as u32;
+    let (dialer, seat) = (node.settings.dialer.clone(), node.seat.clone());
+    let take = async move {
+        let map = seat.membership().expect("a member stays a member").map;
+        let survey = Survey::take(&dialer, &map).await;
+        Snapshot { status: survey.status(&map), map, survey }
+    };
+    node.surveys.run((INTERVAL_PER_NODE * nodes).max(SHORTEST_INTERVAL), take).await
+}
 
 #[derive(Default)]
 pub(crate) struct Survey {

@@ -1,13 +1,15 @@
 //! The `--http` port: metrics, health checks and the console.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Router;
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::serve::Listener;
-use flotilla_control::Control;
+use bytes::Bytes;
+use flotilla_control::{Coalescer, Control};
 use flotilla_security::Security;
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -21,15 +23,17 @@ use crate::local::Local;
 use crate::security;
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+/// Each page has the host's thread walk every replica, and takes one of the few blocking threads.
+const METRICS_INTERVAL: Duration = Duration::from_millis(25);
 
 pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) -> Router {
-    let registry = Arc::new(registry);
+    let (registry, pages) = (Arc::new(registry), Arc::default());
     let survey = move || {
         let control = control.clone();
         async move { control.overview().await }
     };
     flotilla_console::router(survey)
-        .route("/metrics", get(move || metrics(registry)))
+        .route("/metrics", get(move || metrics(registry, pages)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))
 }
@@ -59,12 +63,16 @@ pub fn server() -> http1::Builder {
     server
 }
 
-async fn metrics(registry: Arc<Registry>) -> impl IntoResponse {
+async fn metrics(
+    registry: Arc<Registry>,
+    pages: Arc<Coalescer<Option<Bytes>>>,
+) -> impl IntoResponse {
     let encode = move || {
         let mut page = String::new();
-        prometheus_client::encoding::text::encode(&mut page, &registry).map(|()| page).ok()
+        prometheus_client::encoding::text::encode(&mut page, &registry).map(|()| page.into()).ok()
     };
-    let page = tokio::task::spawn_blocking(encode).await.ok().flatten();
+    let encode = async { tokio::task::spawn_blocking(encode).await.ok().flatten() };
+    let page = Option::clone(&*pages.run(METRICS_INTERVAL, encode).await);
     page.map(|page| ([(header::CONTENT_TYPE, OPEN_METRICS)], page))
         .ok_or(StatusCode::INTERNAL_SERVER_ERROR)
 }

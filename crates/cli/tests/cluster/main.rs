@@ -7,6 +7,7 @@ mod bad_input;
 mod bench;
 mod commands;
 mod console;
+mod control_calls;
 mod disks;
 mod failures;
 mod founding;

@@ -177,9 +177,10 @@ impl Store for StoreService {
     }
 
     async fn routes(&self, request: Request<v1::RoutesRequest>) -> Outcome<v1::RoutesReply> {
-        let routes = self.0.control.routes(request.get_ref().since_version).ok_or_else(|| {
-            Status::unavailable("this node is not part of a cluster yet; run `flotilla init`")
-        })?;
+        let routes =
+            self.0.control.routes(request.get_ref().since_version).await.ok_or_else(|| {
+                Status::unavailable("this node is not part of a cluster yet; run `flotilla init`")
+            })?;
         self.0.context(&request).map_err(status_from_error)?;
         Ok(Response::new(routes))
     }

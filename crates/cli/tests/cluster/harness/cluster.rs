@@ -1,5 +1,6 @@
 //! Node processes that a test can kill and restart.
 
+use std::collections::BTreeMap;
 use std::fs::{self, OpenOptions};
 use std::net::Ipv4Addr;
 use std::path::PathBuf;
@@ -26,6 +27,8 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     /// Every node names the first so many in `--join`.
     seeds: usize,
+    /// Added to these nodes' command lines.
+    flags: BTreeMap<usize, String>,
     secured: bool,
     env: Vec<(&'static str, &'static str)>,
 }
@@ -55,6 +58,7 @@ impl Cluster {
             host: Ipv4Addr::from_bits(127 << 24 | unique),
             processes,
             seeds: 3,
+            flags: BTreeMap::new(),
             secured: false,
             env: Vec::new(),
         };
@@ -99,6 +103,11 @@ impl Cluster {
     /// Takes effect as nodes restart.
     pub fn set_env(&mut self, name: &'static str, value: &'static str) {
         self.env.push((name, value));
+    }
+
+    /// Takes effect as the node restarts. `flags` is split at spaces.
+    pub fn set_flags(&mut self, node: usize, flags: &str) {
+        self.flags.insert(node, flags.into());
     }
 
     pub fn with_one_seed(nodes: usize, config: &str) -> Cluster {
@@ -157,6 +166,7 @@ impl Cluster {
             .envs(self.env.iter().copied())
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
+        command.args(self.flags.get(&node).into_iter().flat_map(|flags| flags.split(' ')));
         command.args(["--config", "config.toml", "--data-dir"]).arg(self.data_dir(data_dir_of));
         if self.secured {
             command.arg("--certs").arg(self.certs()).env("FLOTILLA_LOG", "debug");
