@@ -10,7 +10,7 @@ use flotilla_placement::NodeState;
 use flotilla_proto::v1::admin_server::AdminServer;
 use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
 use flotilla_security::Dialer;
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{ClusterId, Life, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::Status;
@@ -51,6 +51,13 @@ pub enum ControlError {
          empty data directory"
     )]
     Removed(NodeId),
+    #[error(
+        "--join names nodes of two clusters: {} is in {}, and {} is in {}. Name those of only one",
+        .0.0, .0.1, .1.0, .1.1
+    )]
+    TwoClusters((String, ClusterId), (String, ClusterId)),
+    #[error("the cluster refused this node: {0}")]
+    JoinRefused(String),
     #[error("the membership file is damaged: {0}")]
     Damaged(String),
     #[error("the membership file cannot be read: {0}")]
@@ -144,7 +151,9 @@ impl<L: LocalNode> Control<L> {
         tokio::select! {
             biased;
             _ = membership.wait_for(Option::is_some) => {}
-            () = join::keep_asking(node) => {}
+            joined = join::keep_asking(node) => if let Err(error) = joined {
+                return error;
+            }
         }
         *node.waiting.lock() = BTreeSet::new();
         let work =

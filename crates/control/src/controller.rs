@@ -46,7 +46,11 @@ impl Default for Inbox {
 }
 
 /// Has the controller, wherever it is, make a change, and fetches the map that results.
-pub(crate) async fn submit<L>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
+pub(crate) async fn submit<L: LocalNode>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
+    // The directory's leader may be a node that cannot be dialled, and must be able to say so.
+    if matches!(change, Kind::Undialable(_)) && applied_as_leader(node).await.is_some() {
+        return accept(node, change).await;
+    }
     let (version, leader) =
         submit_to(&node.settings.dialer, &node.member().map, None, change).await?;
     if version > node.member().map.version() {

@@ -1,8 +1,8 @@
 //! The control plane: how a cluster is founded, how its map changes, and how nodes learn of it.
 //!
 //! Every node runs a [`Control`]. The one on the directory's leader also decides changes to the
-//! map. Nothing here is on the path of a read, a write, a failover or a restart, and a cluster in
-//! which nothing changes makes no calls and no writes.
+//! map. Nothing here is on the path of a read, a write, a failover or a restart. A cluster in which
+//! nothing changes makes no writes, and its nodes only check, once a minute, that they can be dialled.
 //!
 //! [`init`], [`Admin`] and [`Recovery`] are the operator's side, for the command line.
 
@@ -10,6 +10,7 @@ mod admin;
 mod control;
 mod controller;
 mod dial;
+mod dial_back;
 mod directory;
 mod init;
 mod join;

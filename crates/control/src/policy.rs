@@ -32,7 +32,9 @@ pub(crate) struct Decision {
 pub(crate) fn needs_survey(map: &ClusterMap, change: &Kind) -> bool {
     match change {
         Kind::Operator(request) => request.action() != Action::Resume,
-        Kind::Silent(id) => map.node(NodeId(*id)).is_some_and(|node| node.state.holds_replicas()),
+        Kind::Silent(id) | Kind::Undialable(id) => {
+            map.node(NodeId(*id)).is_some_and(|node| node.state.holds_replicas())
+        }
         Kind::Lost(_) => true,
         Kind::Join(_) | Kind::Returned(_) | Kind::Settled(_) => false,
     }
@@ -63,7 +65,8 @@ impl Draft<'_> {
                     return Err(refusal);
                 }
             }
-            Kind::Silent(id) => return self.give_up_on(NodeId(id)),
+            Kind::Silent(id) => return self.on_silence(NodeId(id)),
+            Kind::Undialable(id) => return self.give_up_on(NodeId(id)),
             Kind::Lost(lost) => return self.remove(&lost.nodes),
             Kind::Returned(id) => {
                 let node = self.node(NodeId(id))?;
@@ -99,12 +102,17 @@ impl Draft<'_> {
         }
     }
 
+    fn on_silence(&mut self, id: NodeId) -> Verdict {
+        let is_alive = self.survey.is_up(id) || self.survey.is_heard_by_a_neighbour(id);
+        if is_alive && self.node(id)?.state.holds_replicas() {
+            return Err(refusal(format!("node {id} is alive")));
+        }
+        self.give_up_on(id)
+    }
+
     fn give_up_on(&mut self, id: NodeId) -> Verdict {
         if !self.node(id)?.state.holds_replicas() {
             return Ok(());
-        }
-        if self.survey.is_up(id) || self.survey.is_heard_by_a_neighbour(id) {
-            return Err(refusal(format!("node {id} is alive")));
         }
         let holders = || self.map.nodes().iter().filter(|node| node.state.holds_replicas());
         let down = holders().filter(|node| !self.survey.is_up(node.id)).count();

@@ -1,5 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
-//! moves that have finished, neighbours that seem gone for good, and its own return.
+//! moves that have finished, neighbours that seem gone for good, that it cannot be dialled, and its
+//! own return.
 //!
 //! Each is worked out afresh from the present state, so anything lost is simply said again.
 
@@ -12,25 +13,24 @@ use tokio::time::{Instant, sleep};
 
 use crate::control::Shared;
 use crate::dial::call;
+use crate::dial_back::{self, Reachability};
 use crate::wire::change::Kind;
 use crate::{LocalNode, Membership, controller, spread, wire};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
 const SILENCE_EVERY: Duration = Duration::from_secs(2);
+/// How often, within `dead_after`, a node has others dial it.
+const DIAL_BACKS: u32 = 5;
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
-    tokio::join!(report_progress(node), report_silence(node));
+    tokio::join!(report_progress(node), report_silence(node), report_reachability(node));
 }
 
 async fn report_progress<L: LocalNode>(node: &Shared<L>) {
     loop {
         sleep(LOOK_EVERY).await;
-        let membership = node.member();
-        if membership.state() == NodeState::Dead {
-            tell(node, Kind::Returned(membership.node.0)).await;
-        }
-        if let Some(settled) = finished_moves(node, &membership).await {
+        if let Some(settled) = finished_moves(node, &node.member()).await {
             tell(node, Kind::Settled(settled)).await;
         }
     }
@@ -52,6 +52,39 @@ async fn finished_moves<L: LocalNode>(
         report.led.iter().filter(|shard| ours.contains(shard) && !unfinished.contains(shard));
     let shards: Vec<_> = finished.map(|shard| shard.0).collect();
     (!shards.is_empty()).then_some(wire::Settled { map_version: report.map_version, shards })
+}
+
+/// A node that others cannot dial counts as dead, and only one that they can dial has returned.
+async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
+    let dead_after = node.settings.dead_after;
+    let (mut checked_at, mut undialable_since) = (Instant::now(), None);
+    loop {
+        sleep(LOOK_EVERY).await;
+        let membership = node.member();
+        let (me, state) = (membership.node.0, membership.state());
+        if state != NodeState::Dead && checked_at.elapsed() < dead_after / DIAL_BACKS {
+            continue;
+        }
+        checked_at = Instant::now();
+        match dial_back::check_self(node).await {
+            Reachability::Undialable(reason) => {
+                if undialable_since.is_none() {
+                    tracing::warn!("{reason}");
+                }
+                let since = *undialable_since.get_or_insert(checked_at);
+                if state.holds_replicas() && checked_at - since >= dead_after {
+                    tell(node, Kind::Undialable(me)).await;
+                }
+            }
+            Reachability::Dialable => {
+                undialable_since = None;
+                if state == NodeState::Dead {
+                    tell(node, Kind::Returned(me)).await;
+                }
+            }
+            Reachability::Unknown => {}
+        }
+    }
 }
 
 async fn report_silence<L: LocalNode>(node: &Shared<L>) {

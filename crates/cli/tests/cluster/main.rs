@@ -14,6 +14,7 @@ mod founding;
 mod front_end;
 mod greedy;
 mod harness;
+mod joining;
 mod local;
 mod membership;
 mod monitoring;

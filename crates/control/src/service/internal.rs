@@ -9,7 +9,9 @@ use tonic::{Request, Response, Status};
 use super::Reply;
 use crate::wire::introduction::Allegiance;
 use crate::wire::{self, Empty};
-use crate::{Control, LocalNode, Membership, blocking, controller, join, spread, survey};
+use crate::{
+    Control, LocalNode, Membership, blocking, controller, dial_back, join, spread, survey,
+};
 
 #[tonic::async_trait]
 impl<L: LocalNode> wire::control_server::Control for Control<L> {
@@ -42,8 +44,18 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
         Ok(Response::new(Empty {}))
     }
 
+    async fn identify(&self, request: Request<wire::IdentifyRequest>) -> Reply<wire::Identity> {
+        Ok(Response::new(join::identify(&self.0, request.into_inner())))
+    }
+
     async fn join(&self, request: Request<wire::Newcomer>) -> Reply<wire::MapUpdate> {
+        self.admit(&request)?;
         join::welcome(&self.0, request.into_inner()).await.map(Response::new)
+    }
+
+    async fn dial_back(&self, request: Request<wire::Newcomer>) -> Reply<Empty> {
+        self.admit(&request)?;
+        dial_back::dial(&self.0, request.get_ref()).await.map(|()| Response::new(Empty {}))
     }
 
     async fn invite(&self, request: Request<wire::Invitation>) -> Reply<Empty> {
