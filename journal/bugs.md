@@ -73,3 +73,4 @@
 | A node whose `state/` was deleted or old, with its WAL intact, replayed each replica that had come by snapshot as empty, led it, and spread it. Only the engine named how far the WAL must reach, and not the reverse. The first batch after a checkpoint now names it | A review | `disks::a_replica_that_came_by_snapshot_is_not_made_empty_when_its_engine_is_lost`, and with real processes `disks::a_missing_or_old_engine_beside_an_intact_wal_heals_unaided` |
 | A backup taken after a bulk load exited 0 and could never be restored, because a pack of request ids made a chunk of over 4 MiB | Review | `backup::a_backup_taken_after_a_bulk_load_is_restored`, `restore::the_check_of_a_backup_refuses_whatever_a_restore_would` |
 | A backup exited 0 although one of its files had been removed, or another backup was writing to the same directory | Looking for more of the last | `backup::a_backup_fails_if_one_of_its_files_is_removed_meanwhile`, `backup::two_backups_do_not_share_a_directory` |
+| A batch of 20 KB that guarded one large key 4,095 times made every replica read 4 GB in one job. Nodes took that for a stalled disk, and other shards waited for seconds | Review | `fetches::a_key_is_read_once_however_often_a_batch_names_it`, and the other tests there |

@@ -10,13 +10,16 @@ use crate::command::{self, Batch, Body, Change, Stamp};
 use crate::fetch::{Facts, ItemState, Missing};
 use crate::header::LONGEST_JUMP;
 use crate::keys::{self, Key};
-use crate::request_ids::{Outcome, Remembered};
+use crate::request_ids::packs::Search;
+use crate::request_ids::{Outcome, Remembered, reads_too_much};
 use crate::scoped_id::ScopedId;
 use crate::values::{LogState, parse_counter};
 use crate::{Fetch, Fetched, Shard, Slot, View};
 
-/// The commands, and the keys, that one fetch reads ahead for. It must not look like a stalled disk.
+/// The commands, and the keys, that one fetch reads ahead for.
 const READ_AHEAD: usize = 64;
+/// Looking through those commands takes the host's thread, so it ends at this many operations.
+const READ_AHEAD_OPERATIONS: usize = 1024;
 
 /// Told of each new record: its partition, log, position and value.
 type Appended<'a> = dyn FnMut(&[u8], &[u8], u64, &[u8]) + 'a;
@@ -26,7 +29,7 @@ pub enum Applied {
     /// A chore has no effects.
     Done(Result<Effects, Error>),
     /// Nothing has changed. Run the fetch, [supply](Shard::supply) its result, and apply the same
-    /// command again before any other.
+    /// command again before any other. It may need several fetches.
     Needs(Fetch),
 }
 
@@ -56,7 +59,8 @@ impl Shard {
             return Applied::Done(Err(Error::ExpiredRequestId));
         }
         let mut facts = match supplied {
-            Some(fetched) => fetched.facts,
+            Some(fetched) if fetched.is_complete() => fetched.facts,
+            Some(fetched) => return Applied::Needs(Fetch::new(*fetched, self.slot, view)),
             None => match self.gather(id, &body, command, view) {
                 Ok(facts) => facts,
                 Err(fetch) => return Applied::Needs(fetch),
@@ -83,7 +87,12 @@ impl Shard {
     /// wait for a fetch of its own, and a burst would stall the shard for as many round trips.
     pub fn read_ahead<'a>(&self, fetch: &mut Fetch, later: impl Iterator<Item = &'a [u8]>) {
         let Missing { later_ids, later_keys, .. } = &mut *fetch.0;
+        let mut operations = 0;
         for (_, body) in later.take(READ_AHEAD).flat_map(command::decode) {
+            operations += body.operations();
+            if operations > READ_AHEAD_OPERATIONS {
+                break;
+            }
             if let Body::Write(Batch { id, .. }) = body
                 && id.time() < self.stored_ids_before
                 && self.recent_outcome(id).is_none()
@@ -127,7 +136,7 @@ impl Shard {
         view: &Arc<dyn View>,
     ) -> Result<Facts, Fetch> {
         let first_outcome = id.and_then(|id| self.recent_outcome(id));
-        let mut facts = Facts { first_outcome, ..Facts::default() };
+        let mut facts = Facts::new(first_outcome);
         if facts.first_outcome.is_some() {
             return Ok(facts);
         }
@@ -150,16 +159,11 @@ impl Shard {
         if id.is_none() && keys.is_empty() {
             return Ok(facts);
         }
-        let known = Fetched { command: Bytes::copy_from_slice(command), facts, foreseen: None };
-        Err(Fetch(Box::new(Missing {
-            view: view.clone(),
-            slot: self.slot,
-            id,
-            keys,
-            later_ids: Vec::new(),
-            later_keys: Vec::new(),
-            known,
-        })))
+        keys.sort_unstable();
+        keys.dedup();
+        let id = id.map(|id| Box::new(Search::new(self.slot, id)));
+        let command = Bytes::copy_from_slice(command);
+        Err(Fetch::new(Fetched { command, facts, id, keys, foreseen: None }, self.slot, view))
     }
 
     #[inline]
@@ -203,7 +207,7 @@ impl Shard {
                 Change::Append(_) => {}
                 Change::Put(_) | Change::Delete if facts.items.is_empty() => {}
                 Change::Put(value) => {
-                    let state = ItemState { version: last, counter: parse_counter(value) };
+                    let state = ItemState::written(last, parse_counter(value));
                     facts.items.insert(item_key(), Some(state));
                 }
                 Change::Delete => _ = facts.items.insert(item_key(), None),
@@ -212,7 +216,7 @@ impl Shard {
                     let old =
                         item.map_or(Some(0), |item| item.counter).ok_or(Error::NotACounter)?;
                     effect.counter = Some(old.checked_add(delta).ok_or(Error::CounterOverflow)?);
-                    *item = Some(ItemState { version: last, counter: effect.counter });
+                    *item = Some(ItemState::written(last, effect.counter));
                 }
                 Change::Trim(before) => {
                     let log = facts.logs.get_mut(&log_key()).expect("it was gathered");
@@ -314,6 +318,9 @@ fn for_each_dependency(slot: Slot, body: &Body, mut need: impl FnMut(Key)) {
 
 #[inline]
 fn check_guards(slot: Slot, batch: &Batch, facts: &Facts) -> Result<(), Error> {
+    if facts.is_over_limit() {
+        return Err(reads_too_much());
+    }
     for (guard, &(name, condition)) in (0..).zip(&batch.guards) {
         let version = facts.items[&keys::item(slot, batch.partition, name)].map(|i| i.version);
         if version.map_or(Condition::Absent, Condition::Version) != condition {

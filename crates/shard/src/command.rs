@@ -212,6 +212,16 @@ pub(crate) enum Body<'a> {
     Restore(u64, RestoreStep<'a>),
 }
 
+impl Body<'_> {
+    pub fn operations(&self) -> usize {
+        match self {
+            Body::Write(batch) => batch.guards.len() + batch.changes.len(),
+            Body::Sweep(sweep) => sweep.trims.len(),
+            Body::Jump(_) | Body::Restore(..) => 1,
+        }
+    }
+}
+
 /// A [`Write`] that borrows from its command.
 pub(crate) struct Batch<'a> {
     pub id: ScopedId,

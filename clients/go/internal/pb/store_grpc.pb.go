@@ -23,7 +23,7 @@
 //
 // LIMITS. A partition, key or log name: 1 KiB. A value or record: 1 MiB. A batch: 4 MiB and 4,096
 // guards and mutations. A page: 1,000 items, and it ends with the item that takes it past 1 MiB.
-// A gRPC message, either way: 16 MiB.
+// A gRPC message, either way: 16 MiB. The values that one batch guards or increments: 16 MiB.
 //
 // METADATA, optional on any call:
 //     flotilla-cluster-id: 16 hex digits   A node of any other cluster refuses the call as INVALID.

@@ -16,7 +16,7 @@ use std::time::Duration;
 use flotilla_types::WallTime;
 use smallvec::SmallVec;
 
-pub(crate) use self::outcome::{Outcome, Remembered};
+pub(crate) use self::outcome::{Outcome, Remembered, reads_too_much};
 pub(crate) use self::set::IdSet;
 use crate::scoped_id::ScopedId;
 

@@ -8,10 +8,11 @@
 //!           1 │ guard │ version, or 0 if absent    a guard failed
 //!           2                                      not a counter
 //!           3                                      the counter would overflow
+//!           4                                      it would read too much
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Error};
+use flotilla_types::{Effect, Effects, Error, limits};
 
 pub(crate) type Outcome = Result<Effects, Error>;
 
@@ -44,6 +45,7 @@ impl<'a> Remembered<'a> {
             }
             Err(Error::NotACounter) => scratch.push(2),
             Err(Error::CounterOverflow) => scratch.push(3),
+            Err(error) if *error == reads_too_much() => scratch.push(4),
             Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
         }
         Remembered::Details(scratch)
@@ -64,6 +66,7 @@ impl<'a> Remembered<'a> {
             }),
             2 => Err(Error::NotACounter),
             3 => Err(Error::CounterOverflow),
+            4 => Err(reads_too_much()),
             _ => return Err(Malformed("unknown kind of outcome")),
         })
     }
@@ -87,6 +90,11 @@ impl<'a> Remembered<'a> {
             _ => Remembered::Details(decoder.take((code >> 1) as usize)?),
         })
     }
+}
+
+pub(crate) fn reads_too_much() -> Error {
+    let limit = limits::BATCH_READ_BYTES;
+    Error::Invalid(format!("the keys that the batch guards or increments hold over {limit} bytes"))
 }
 
 fn decode_effects(mut decoder: Decoder) -> Result<Effects, Malformed> {

@@ -7,12 +7,14 @@
 //! A pack holds ids of one period from one checkpoint, and is keyed by its newest. An id is in
 //! exactly one pack, so keys never collide, and a search reads only the rest of one period.
 
+use std::ops::Range;
 use std::sync::Arc;
+use std::task::Poll;
 
 use flotilla_types::codec::{Decoder, Malformed};
 
 use super::{IdSet, Outcome, Remembered};
-use crate::keys::{self, Slot};
+use crate::keys::{self, Key, Slot};
 use crate::scoped_id::ScopedId;
 use crate::{Direction, EngineError, View};
 
@@ -60,23 +62,46 @@ pub(crate) fn for_each<'a>(
     Ok(())
 }
 
-pub(crate) fn find(
-    view: &dyn View,
-    slot: Slot,
+/// A search for one id. A client chooses its ids' times, so one period may hold very many.
+#[derive(Debug)]
+pub(crate) struct Search {
     wanted: ScopedId,
-) -> Result<Option<Outcome>, EngineError> {
-    let pack_key = |newest| keys::id_pack(slot, period(wanted), newest);
-    let range = pack_key(wanted)..pack_key(ScopedId::MAX);
-    let mut outcome = None;
-    view.scan(&range, Direction::Forward, &mut |key, pack| {
-        for_each(key, pack, |id, remembered| {
-            if id == wanted {
-                outcome = Some(remembered.outcome());
+    /// The packs that may hold it, and have not been read.
+    unread: Range<Key>,
+}
+
+impl Search {
+    pub fn new(slot: Slot, wanted: ScopedId) -> Search {
+        let pack_key = |newest| keys::id_pack(slot, period(wanted), newest);
+        Search { wanted, unread: pack_key(wanted)..pack_key(ScopedId::MAX) }
+    }
+
+    /// Reads until it knows the id's outcome or that it has none, or has read `max_bytes`. Also
+    /// returns the bytes that it read.
+    pub fn advance(
+        &mut self,
+        view: &dyn View,
+        max_bytes: usize,
+    ) -> Result<(Poll<Option<Outcome>>, usize), EngineError> {
+        let (mut outcome, mut bytes, mut next_key) = (None, 0, None);
+        view.scan(&self.unread, Direction::Forward, &mut |key, pack| {
+            for_each(key, pack, |id, remembered| {
+                if id == self.wanted {
+                    outcome = Some(remembered.outcome());
+                }
+            })?;
+            bytes += key.len() + pack.len();
+            if outcome.is_none() && bytes >= max_bytes {
+                next_key = Some(keys::successor(key));
             }
+            Ok(outcome.is_none() && next_key.is_none())
         })?;
-        Ok(outcome.is_none())
-    })?;
-    Ok(outcome.transpose()?)
+        let Some(next_key) = next_key else {
+            return Ok((Poll::Ready(outcome.transpose()?), bytes));
+        };
+        self.unread.start = next_key;
+        Ok((Poll::Pending, bytes))
+    }
 }
 
 fn period(id: ScopedId) -> u64 {

@@ -57,7 +57,12 @@ impl<E: Engine> Replica<E> {
     }
 
     pub fn propose(&mut self, command: Command) -> Outcome {
-        self.apply(&command.stamp(self.now, self.now - WINDOW))
+        let stamped = self.stamp(command);
+        self.apply(&stamped)
+    }
+
+    pub fn stamp(&mut self, command: Command) -> Bytes {
+        command.stamp(self.now, self.now - WINDOW)
     }
 
     pub fn new_write(&mut self, made: WallTime, mutation: Mutation) -> Write {
