@@ -21,6 +21,7 @@ mod inspect;
 mod pool;
 mod reader;
 mod recovery;
+mod salvage;
 mod segment;
 mod writer;
 
@@ -28,6 +29,7 @@ pub use error::{Damage, OpenError, ReadError, WriteError};
 pub use format::footprint;
 pub use inspect::{Inspection, SegmentSummary, inspect};
 pub use reader::Reader;
+pub use salvage::salvage;
 pub use writer::Wal;
 
 /// Where the log lives within the data directory.

@@ -1,0 +1,51 @@
+//! Reads what can still be read of a log that is about to be given up. It changes nothing.
+
+use std::io::{self, ErrorKind};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::Disk;
+use flotilla_types::BatchNo;
+
+use crate::cursor::Scan;
+use crate::format::PAGE;
+use crate::segment::{self, Segment};
+use crate::{DIRECTORY, OpenError};
+
+/// Visits the batches from `from` on, up to the first that is missing or unreadable. Returns whether
+/// that was all: if not, the files may hold later batches.
+pub fn salvage(
+    disk: &dyn Disk,
+    from: BatchNo,
+    mut visit: impl FnMut(BatchNo, Bytes),
+) -> io::Result<bool> {
+    let names = match disk.list(DIRECTORY) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(true),
+        names => names?,
+    };
+    let (mut expected, mut is_all) = (from, true);
+    for sequence in names.iter().filter_map(|name| segment::sequence_of(name)) {
+        let mut scan = match Segment::open(disk, sequence) {
+            Ok((segment, _)) => Scan::new(Arc::new(segment), PAGE)?,
+            Err(OpenError::Io(error)) => return Err(error),
+            Err(OpenError::Damaged(_) | OpenError::Version { .. }) => {
+                is_all = false;
+                continue;
+            }
+        };
+        while let Some(group) = scan.next_group()? {
+            if group.header.first > expected {
+                return Ok(false);
+            }
+            is_all &= group.batches.is_some() || group.header.first < expected;
+            for (number, batch) in (group.header.first.0..).zip(group.batches.into_iter().flatten())
+            {
+                if BatchNo(number) == expected {
+                    visit(expected, batch);
+                    expected = expected.next();
+                }
+            }
+        }
+    }
+    Ok(is_all)
+}
