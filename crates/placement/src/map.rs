@@ -204,6 +204,13 @@ impl ClusterMap {
         Delta { version: self.version + 1, ..Delta::default() }
     }
 
+    /// Moves the version past any that a node out of reach may hold, for a directory that carries on
+    /// from this map after losing its majority. No delta crosses the gap, so all take the map whole.
+    pub fn leap(&mut self) {
+        self.version += 1_000_000;
+        self.moves_version = self.version;
+    }
+
     /// Advances to the next version. After an error nothing has changed.
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
         self.check(delta)?;
