@@ -31,7 +31,7 @@ pub use control::{Control, ControlError, Settings};
 pub use init::{Founded, InitError, InitOptions, init};
 pub use local::LocalNode;
 pub use overview::{Overview, ShardSummary};
-pub use recover::{RecoverError, Recovery, Rescue, Survivor};
+pub use recover::{RecoverError, Recovery, Rescue};
 pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};
 pub use throttle::Coalescer;
 

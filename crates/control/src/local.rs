@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_multiraft::{PeerReport, Report, ShardReport};
+use flotilla_multiraft::{HighWater, PeerReport, Report, ShardReport};
 use flotilla_proto::internal::v1::Activity;
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
 
@@ -35,7 +35,7 @@ pub trait LocalNode: Send + Sync + 'static {
     ) -> impl Future<Output = Option<Vec<(ShardId, ShardReport)>>> + Send;
 
     /// Has the replica of `shard` carry on alone: [`Input::Rescue`](flotilla_multiraft::Input::Rescue).
-    fn rescue(&self, shard: ShardId);
+    fn rescue(&self, shard: ShardId, high_water: HighWater);
 
     /// Begins `shard` again, empty: [`Input::StartAfresh`](flotilla_multiraft::Input::StartAfresh).
     fn start_afresh(&self, shard: ShardId);

@@ -8,9 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_multiraft::{Membership, Remains, Remnant, Survivor};
 use flotilla_placement::ClusterMap;
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
+use flotilla_types::codec::Decoder;
 use flotilla_types::{NodeId, ShardId};
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -35,6 +37,9 @@ pub struct Recovery {
     pub rescues: Vec<Rescue>,
     /// Shards that are left alone, because they wait for these nodes, which are not declared lost.
     pub waiting: Vec<(ShardId, Vec<NodeId>)>,
+    /// Nodes that have set aside files that they could not read. No rescue can use those, so the
+    /// nodes are told to keep them.
+    pub unreadable: BTreeSet<NodeId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,13 +49,6 @@ pub struct Rescue {
     pub node: NodeId,
     /// `None` if no replica is left, so that the shard begins again empty.
     pub survivor: Option<Survivor>,
-}
-
-/// The end of the best log that is left. Whatever came after it is lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Survivor {
-    pub last_term: u64,
-    pub last_index: u64,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -71,12 +69,9 @@ impl From<Status> for RecoverError {
     }
 }
 
-/// What the nodes that answered hold of one shard.
-type Replicas = BTreeMap<NodeId, wire::ShardReport>;
-
 impl Recovery {
     /// Works out which shards cannot go on without the `lost` nodes, or without disks that have
-    /// been replaced by empty ones.
+    /// come back empty, old or damaged.
     pub async fn plan(
         dialer: &Dialer,
         addrs: &[String],
@@ -91,15 +86,16 @@ impl Recovery {
         }
         let leaders = survey.leaders();
         let leaderless = map.shards().filter(|shard| !leaders.contains_key(shard)).collect();
-        let replicas = find_replicas(dialer, &map, &survey, leaderless).await?;
+        let (remains, unreadable) = find_replicas(dialer, &map, &survey, leaderless).await?;
         let mut recovery = Recovery {
             dialer: dialer.clone(),
             map,
             lost,
             rescues: Vec::new(),
             waiting: Vec::new(),
+            unreadable,
         };
-        replicas.iter().for_each(|(&shard, replicas)| recovery.judge(shard, replicas, &survey));
+        remains.iter().for_each(|(&shard, remains)| recovery.judge(shard, remains, &survey));
         match recovery.waiting.last() {
             Some((ShardId::DIRECTORY, nodes)) => {
                 Err(RecoverError::DirectoryWaits(nodes.iter().map(|n| n.0).collect()))
@@ -108,20 +104,12 @@ impl Recovery {
         }
     }
 
-    fn judge(&mut self, shard: ShardId, replicas: &Replicas, survey: &Survey) {
-        let end =
-            |r: &wire::ShardReport| Survivor { last_term: r.last_term, last_index: r.last_index };
-        let best = replicas.iter().max_by_key(|(_, report)| end(report));
-        let voters = best.map_or(&[][..], |(_, report)| &report.voters);
-        // A learner at a voter's seat is a new disk there. It has no vote, and nor has a restored copy.
-        let votes = |id: &&u32| {
-            replicas.get(&NodeId(**id)).is_some_and(|r| !r.learners.contains(id) && !r.rejoining)
-        };
-        if voters.iter().filter(votes).count() * 2 > voters.len() {
+    fn judge(&mut self, shard: ShardId, remains: &Remains, survey: &Survey) {
+        if remains.can_elect() {
             return;
         }
         let mut absent: BTreeSet<_> =
-            self.map.possible_holders(shard).chain(voters.iter().copied().map(NodeId)).collect();
+            self.map.possible_holders(shard).chain(remains.voters()).collect();
         absent.retain(|&n| {
             !survey.is_up(n) && !self.lost.contains(&n) && !spread::is_removed(&self.map, n)
         });
@@ -130,18 +118,20 @@ impl Recovery {
         }
         let anywhere =
             || survey.reports.keys().cycle().nth(shard.0 as usize % survey.reports.len());
-        let node = best.map(|(node, _)| node).or_else(anywhere).expect("some node answered");
-        self.rescues.push(Rescue {
-            shard,
-            node: *node,
-            survivor: best.map(|(_, report)| end(report)),
-        });
+        let survivor = remains.survivor();
+        let node = survivor.map(|it| it.node).or_else(|| anywhere().copied());
+        let node = node.expect("some node answered");
+        self.rescues.push(Rescue { shard, node, survivor });
     }
 
     /// Returns once every rescued shard has a leader, giving each step `patience`.
     pub async fn carry_out(&self, patience: Duration) -> Result<(), RecoverError> {
         let (directory, shards): (Vec<_>, Vec<_>) =
             self.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
+        if !self.rescues.is_empty() {
+            let keepers = self.unreadable.iter().map(|&node| (node, order_with(&self.map)));
+            self.send(&self.map, keepers.collect()).await?;
+        }
         self.rescue(&directory, patience).await?;
         let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
         let rescuer = directory.first().map(|rescue| rescue.node);
@@ -164,22 +154,23 @@ impl Recovery {
         // The survivors are handed the newest map, so that they have shut the lost nodes out.
         let addrs: Vec<_> =
             rescues.iter().take(3).map(|rescue| addr(&self.map, rescue.node).into()).collect();
-        let (map, _) = newest_map(&self.dialer, &addrs).await?;
-        let blank = wire::RescueOrder { map: Bytes::from(map.encode()), ..Default::default() };
-        let mut orders = BTreeMap::new();
-        for rescue in rescues {
-            let order = orders.entry(rescue.node).or_insert_with(|| blank.clone());
-            let list =
-                if rescue.survivor.is_some() { &mut order.survivors } else { &mut order.afresh };
-            list.push(rescue.shard.0);
+        let (mut map, _) = newest_map(&self.dialer, &addrs).await?;
+        if rescues[0].shard == ShardId::DIRECTORY {
+            map.leap();
         }
-        let sent = stream::iter(orders).map(|(node, order)| {
-            let order = pinned(order, map.cluster());
-            call(&self.dialer, addr(&map, node), CALL_TIMEOUT, |mut node| async move {
-                node.rescue(order).await
-            })
-        });
-        sent.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await?;
+        let (blank, mut orders) = (order_with(&map), BTreeMap::new());
+        for &&Rescue { shard, node, survivor } in rescues {
+            let order = orders.entry(node).or_insert_with(|| blank.clone());
+            match survivor {
+                Some(Survivor { high_water, .. }) => order.survivors.push(wire::Survivor {
+                    shard: shard.0,
+                    highest_term: high_water.term,
+                    highest_serial: high_water.serial,
+                }),
+                None => order.afresh.push(shard.0),
+            }
+        }
+        self.send(&map, orders).await?;
 
         let deadline = Instant::now() + patience;
         loop {
@@ -196,6 +187,24 @@ impl Recovery {
             }
         }
     }
+
+    async fn send(
+        &self,
+        map: &ClusterMap,
+        orders: BTreeMap<NodeId, wire::RescueOrder>,
+    ) -> Result<(), Status> {
+        let sent = stream::iter(orders).map(|(node, order)| {
+            let order = pinned(order, map.cluster());
+            call(&self.dialer, addr(map, node), CALL_TIMEOUT, |mut node| async move {
+                node.rescue(order).await
+            })
+        });
+        sent.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await.map(drop)
+    }
+}
+
+fn order_with(map: &ClusterMap) -> wire::RescueOrder {
+    wire::RescueOrder { map: Bytes::from(map.encode()), ..Default::default() }
 }
 
 fn addr(map: &ClusterMap, node: NodeId) -> &str {
@@ -223,32 +232,56 @@ async fn newest_map(dialer: &Dialer, addrs: &[String]) -> Result<(ClusterMap, Su
 }
 
 /// Asks every node that is up, since an interrupted recovery may have left a replica anywhere.
+/// Also returns those that have set files aside.
 async fn find_replicas(
     dialer: &Dialer,
     map: &ClusterMap,
     survey: &Survey,
     shards: Vec<ShardId>,
-) -> Result<BTreeMap<ShardId, Replicas>, Status> {
+) -> Result<(BTreeMap<ShardId, Remains>, BTreeSet<NodeId>), Status> {
     let ids: Vec<_> = shards.iter().map(|shard| shard.0).collect();
     let asks = stream::iter(survey.reports.keys()).map(|&node| {
         let request = pinned(wire::Shards { ids: ids.clone() }, map.cluster());
         let ask = call(dialer, addr(map, node), CALL_TIMEOUT, |mut n| async move {
             n.report_shards(request).await
         });
-        async move { Ok::<_, Status>((node, ask.await?.reports)) }
+        async move { Ok::<_, Status>((node, ask.await?)) }
     });
+    let mut answers: Vec<_> = asks.buffer_unordered(FAN_OUT).try_collect().await?;
+    // So that a dry run and the real one break ties alike.
+    answers.sort_by_key(|(node, _)| *node);
     let mut found: BTreeMap<_, _> =
-        shards.into_iter().map(|shard| (shard, Replicas::new())).collect();
-    for (node, reports) in asks.buffer_unordered(FAN_OUT).try_collect::<Vec<_>>().await? {
+        shards.into_iter().map(|shard| (shard, Remains::default())).collect();
+    let mut unreadable = BTreeSet::new();
+    for (node, wire::ShardReports { reports, has_set_aside }) in answers {
+        unreadable.extend(has_set_aside.then_some(node));
         for report in reports {
-            found.entry(ShardId(report.shard)).or_default().insert(node, report);
+            found.entry(ShardId(report.shard)).or_default().0.push(remnant(node, report)?);
         }
     }
-    Ok(found)
+    Ok((found, unreadable))
+}
+
+fn remnant(node: NodeId, report: wire::ShardReport) -> Result<Remnant, Status> {
+    let membership = Membership::decode(&mut Decoder(&report.membership));
+    Ok(Remnant {
+        node,
+        serial: report.serial,
+        membership: membership.map_err(|error| Status::internal(error.to_string()))?,
+        term: report.term,
+        last_term: report.last_term,
+        last_index: report.last_index,
+        committed: report.committed,
+        rejoining: report.rejoining,
+        quarantined: report.quarantined,
+        stopped: report.stopped,
+    })
 }
 
 #[cfg(test)]
 mod tests {
+    use flotilla_types::Life;
+
     use super::*;
     use crate::fixtures::map;
 
@@ -257,11 +290,16 @@ mod tests {
         let survey =
             Survey { reports: up.iter().map(|&id| (NodeId(id), Default::default())).collect() };
         let report = |&(node, last_term, last_index)| {
-            let voters = vec![1, 2, 3];
-            (
-                NodeId(node),
-                wire::ShardReport { voters, last_term, last_index, ..Default::default() },
-            )
+            let founders = (1..=3).map(|node| (NodeId(node), Life(0)));
+            let membership = Membership::founding(founders).to_entry().into();
+            let report = wire::ShardReport {
+                serial: node,
+                membership,
+                last_term,
+                last_index,
+                ..Default::default()
+            };
+            remnant(NodeId(node), report).unwrap()
         };
         let lost = lost.iter().copied().map(NodeId).collect();
         let mut recovery = Recovery {
@@ -270,8 +308,9 @@ mod tests {
             lost,
             rescues: vec![],
             waiting: vec![],
+            unreadable: BTreeSet::new(),
         };
-        recovery.judge(ShardId(0), &replicas.iter().map(report).collect(), &survey);
+        recovery.judge(ShardId(0), &Remains(replicas.iter().map(report).collect()), &survey);
         recovery
     }
 
@@ -292,9 +331,8 @@ mod tests {
 
     #[test]
     fn an_emptied_disk_counts_as_lost() {
-        let survivor = Some(Survivor { last_term: 2, last_index: 9 });
-        let rescue = Rescue { shard: ShardId(0), node: NodeId(2), survivor };
-        assert_eq!(judge(&[1, 2], &[3], &[(2, 2, 9)]).rescues, [rescue]);
+        let [rescue] = judge(&[1, 2], &[3], &[(2, 2, 9)]).rescues[..] else { panic!("one rescue") };
+        assert_eq!((rescue.node, rescue.survivor.unwrap().last_index), (NodeId(2), 9));
         assert_eq!(judge(&[1, 2], &[3], &[]).rescues[0].survivor, None);
     }
 }

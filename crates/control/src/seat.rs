@@ -111,6 +111,10 @@ impl Seat {
         })
     }
 
+    pub fn disk(&self) -> Arc<dyn Disk> {
+        self.disk.clone()
+    }
+
     pub fn membership(&self) -> Option<Membership> {
         self.membership.borrow().clone()
     }

@@ -184,7 +184,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
 pub(crate) async fn own_shard_reports(
     local: &impl LocalNode,
     shards: &[u32],
-) -> Option<wire::ShardReports> {
+) -> Option<Vec<wire::ShardReport>> {
     let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0).collect();
     let reports = local.shard_reports(shards.iter().copied().map(ShardId).collect()).await?;
     let reports = reports.into_iter().map(|(shard, report)| wire::ShardReport {
@@ -193,11 +193,16 @@ pub(crate) async fn own_shard_reports(
         term: report.term,
         voters: ids(&report.voters),
         learners: ids(&report.learners),
+        serial: report.serial,
+        membership: report.membership.to_entry().into(),
         rejoining: report.rejoining,
+        quarantined: report.quarantined,
+        committed: report.committed,
+        stopped: report.stopped.is_some(),
         last_term: report.last_term,
         last_index: report.last_index,
     });
-    Some(wire::ShardReports { reports: reports.collect() })
+    Some(reports.collect())
 }
 
 /// Asks the nodes that may hold `shard` who leads it. A deposed leader may not know yet, so the

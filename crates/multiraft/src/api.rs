@@ -9,7 +9,7 @@ use flotilla_types::{
     Answer, BatchNo, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
 };
 
-use crate::{Done, Job};
+use crate::{Done, HighWater, Job};
 
 /// No frame is larger. Most are a few kilobytes.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -79,7 +79,7 @@ pub enum Input {
     },
     /// An operator's order, for a group that has lost its majority for good: the replica here
     /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
-    Rescue(ShardId),
+    Rescue(ShardId, HighWater),
     /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
     StartAfresh(ShardId),
 }
@@ -151,7 +151,7 @@ pub struct Output {
     /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
-    /// set its files aside and begin a new life.
+    /// begin a new life.
     pub convicted: Option<crate::Conviction>,
     /// Said once in each boot: the node is durably a full member of all its groups. A strict rejoin
     /// is then over, and the files of an earlier life are no longer needed.

@@ -81,4 +81,19 @@ impl Env<'_> {
         let known = |map: &&ClusterMap| shard.0 < map.shard_count() || shard == ShardId::DIRECTORY;
         self.map.filter(known).map_or(&[], |map| map.replicas(shard))
     }
+
+    /// Clients know only where a shard is going. Until it arrives, they must be told where it was.
+    pub fn likely_holder(&self, shard: ShardId) -> Option<NodeId> {
+        let (target, is_other) = (self.target(shard), |node: &NodeId| *node != self.me.node);
+        if let Some(map) = self.map.filter(|_| target.contains(&self.me.node)) {
+            let is_up = |node: &NodeId| self.peers.up(*node).is_some();
+            let earlier = map.previous_replicas(shard).iter().copied();
+            let earlier: Vec<NodeId> = earlier.filter(is_other).filter(is_up).collect();
+            if !earlier.is_empty() {
+                // In turns, since some may have given up their replica already.
+                return Some(earlier[self.now.0 as usize % earlier.len()]);
+            }
+        }
+        target.iter().copied().find(is_other)
+    }
 }

@@ -38,7 +38,9 @@ mod quota;
 mod recovery;
 mod replica;
 mod report;
+mod salvage;
 mod syncs;
+mod unsafe_recovery;
 
 pub use api::{
     Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, OneCore, Operation, Output, Release,
@@ -50,8 +52,11 @@ pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;
 pub use job::{Done, Job, JobError, JobKind};
+pub use membership::Membership;
 pub use recovery::{Recovery, RecoveryError};
 pub use report::{CatchUpReport, Condition, Counters, PeerReport, Pledge, Report, ShardReport};
+pub use salvage::{SalvageError, salvage};
+pub use unsafe_recovery::{HighWater, Remains, Remnant, Survivor};
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -66,6 +66,10 @@ impl Membership {
         self.members.iter().find(|member| member.id == id)
     }
 
+    pub fn next_serial(&self) -> u32 {
+        self.next_serial
+    }
+
     pub fn voters(&self) -> impl Iterator<Item = &Member> {
         self.members.iter().filter(|member| member.votes())
     }
@@ -129,21 +133,29 @@ impl Membership {
         })
     }
 
-    /// The ordinary steps that leave `survivor` the only member, with the next `skipped` ids spent.
-    pub fn steps_to_only(&self, survivor: ReplicaId, skipped: u32) -> Vec<Membership> {
+    /// The ordinary steps that leave `survivor` the only member, and a part of `life`. Every serial
+    /// below `next_serial` is spent.
+    pub fn steps_to_only(
+        &self,
+        survivor: ReplicaId,
+        life: Life,
+        next_serial: u32,
+    ) -> Vec<Membership> {
         let step = |last: &Membership| {
             let other = last.members.iter().find(|member| member.id != survivor);
             Some(if last.is_joint() {
                 last.leaving_joint()
             } else if !last.get(survivor)?.votes() {
                 last.entering_joint(Some(survivor), None)
+            } else if other.is_none() && last.get(survivor)?.life != life {
+                Membership { members: Membership::sole(survivor, life).members, ..last.clone() }
             } else if other?.votes() {
                 last.entering_joint(None, Some(other?.id))
             } else {
                 last.without_learner(other?.id)
             })
         };
-        let start = Membership { next_serial: self.next_serial + skipped, ..self.clone() };
+        let start = Membership { next_serial, ..self.clone() };
         std::iter::successors(step(&start), step).collect()
     }
 
@@ -215,8 +227,8 @@ mod tests {
         let grown = old.with_learner(NodeId(4), Life(0));
         let survivor = grown.members[2];
         let joint = grown.entering_joint(Some(grown.members[3].id), Some(survivor.id));
-        let alone = joint.steps_to_only(survivor.id, 100).pop().unwrap();
-        assert_eq!(alone.members[..], [survivor]);
+        let alone = joint.steps_to_only(survivor.id, Life(1), 105).pop().unwrap();
+        assert_eq!(alone.members[..], [Member { life: Life(1), ..survivor }]);
         assert!(alone.has_removed(ReplicaId { node: NodeId(5), serial: 104 }));
     }
 

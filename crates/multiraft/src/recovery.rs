@@ -54,9 +54,9 @@ pub struct Recovery {
 }
 
 #[derive(Default)]
-struct LaneReplay {
+pub(crate) struct LaneReplay {
     /// With whether replay has changed it.
-    shards: Map<ShardId, (Saved, bool)>,
+    pub shards: Map<ShardId, (Saved, bool)>,
     sections: Vec<(BatchNo, Bytes)>,
     /// One past the highest slot that the log mentions.
     next_slot: u32,
@@ -170,7 +170,8 @@ impl Recovery {
                     self.states.remove(&image.slot).unwrap_or_else(|| Shard::new(image.slot));
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
-                if self.suspicion.is_some() {
+                replica.check_life(self.me.life);
+                if self.suspicion.is_some() && !replica.is_quarantined() {
                     replica.rejoin_strictly();
                 }
                 lane.seat(shard, replica, changed);
@@ -194,6 +195,10 @@ impl Recovery {
 }
 
 impl LaneReplay {
+    pub fn next_slot(&self) -> Slot {
+        Slot(self.next_slot)
+    }
+
     fn replay(&mut self, from: BatchNo) -> Result<(), Malformed> {
         let saved_as_of: Map<_, _> = self.shards.iter().map(|(&id, it)| (id, it.0.as_of)).collect();
         for (batch, section) in std::mem::take(&mut self.sections) {
@@ -209,7 +214,7 @@ impl LaneReplay {
         Ok(())
     }
 
-    fn replay_record(
+    pub fn replay_record(
         &mut self,
         shard: ShardId,
         serial: u32,

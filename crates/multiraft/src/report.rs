@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_shard::Slot;
 use flotilla_types::{Life, NodeId, ShardId};
 
-use crate::StopReason;
+use crate::{Membership, StopReason};
 
 macro_rules! counters {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -55,6 +55,8 @@ counters! {
     /// Replicas here that vote but neither apply nor answer, and the entries that they hold for that.
     stopped,
     stopped_bytes,
+    /// Replicas here that an earlier life left, and that nothing has replaced yet.
+    quarantined,
     /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
     unflushed_bytes,
     /// State that the next checkpoint will take.
@@ -114,11 +116,16 @@ pub struct ShardReport {
     pub term: u64,
     pub voters: Vec<NodeId>,
     pub learners: Vec<NodeId>,
+    pub serial: u32,
+    /// The newest that it knows to be committed.
+    pub membership: Membership,
     /// It may have been restored from a copy, and waits for its peers before it votes.
     pub rejoining: bool,
     pub stopped: Option<StopReason>,
     /// Where its state lies in the engine.
     pub slot: Slot,
+    /// An earlier life of its node left it. It never votes, and only a rescue can use its data.
+    pub quarantined: bool,
     pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,

@@ -6,7 +6,7 @@
 //! membership              the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine
-//! set-aside/              the files of earlier lives, until the node is whole again
+//! set-aside/              files that could not be read, until the node is whole again
 //! ```
 
 use std::fs::{File, TryLockError};
@@ -16,12 +16,16 @@ use std::sync::Arc;
 
 use flotilla_control::{ControlError, FOUNDING_FILE, MEMBERSHIP_FILE, stored_map};
 use flotilla_disk::{Disk, RealDisk};
+use flotilla_multiraft::SalvageError;
+use flotilla_shard::{EngineError, RocksEngine, RocksOptions};
 use flotilla_types::{BatchNo, Life, ShardId};
-use flotilla_witness::{Custody, CustodyError, SET_ASIDE, Safeguards, StampFiles, Suspicion};
+use flotilla_witness::set_aside::{self, Cleared};
+use flotilla_witness::{Custody, CustodyError, Safeguards, StampFiles, Suspicion};
 use parking_lot::Mutex;
 
 const ENGINE: &str = "state";
-/// What belongs to one life. The seat outlasts it.
+/// Marks an engine that the next life must not take over.
+const ENGINE_CONDEMNED: &str = "state/CONDEMNED";
 const DATA: [&str; 2] = [flotilla_wal::DIRECTORY, ENGINE];
 
 #[derive(Debug, thiserror::Error)]
@@ -35,8 +39,19 @@ pub enum DataDirError {
     Irreplaceable,
     #[error(transparent)]
     Custody(#[from] CustodyError),
+    #[error("cannot take over the files of its last life: {0}")]
+    Salvage(#[from] SalvageError),
     #[error(transparent)]
     Io(#[from] io::Error),
+}
+
+/// What is wrong with a directory that is condemned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// It may have forgotten entries or votes. What it does hold is still a copy of its shards.
+    Log,
+    /// The engine is of no use either, though it may open.
+    Engine,
 }
 
 /// Locked for as long as this value lives.
@@ -63,11 +78,11 @@ impl DataDir {
             TryLockError::WouldBlock => DataDirError::InUse,
             TryLockError::Error(error) => error.into(),
         })?;
+        if path.join(ENGINE_CONDEMNED).try_exists()? {
+            condemn(&disk, Doubt::Engine)?;
+        }
         let (custody, stamps) = match Custody::open(disk.clone(), &DATA, safeguards) {
-            Err(CustodyError::Nameless) => {
-                set_aside(&disk)?;
-                Custody::open(disk.clone(), &DATA, safeguards)?
-            }
+            Err(CustodyError::Nameless) => reincarnate(&disk, safeguards)?,
             opened => opened?,
         };
         let life = custody.life();
@@ -89,38 +104,75 @@ impl DataDir {
             tracing::info!("every group has been rejoined");
         }
         if refilled {
-            match self.disk.remove(SET_ASIDE) {
-                Ok(()) => {
+            match set_aside::clear(&*self.disk)? {
+                Cleared::Nothing => {}
+                Cleared::Deleted => {
                     tracing::info!("every shard is whole again, so the old files are deleted")
                 }
-                Err(error) if error.kind() == ErrorKind::NotFound => {}
-                Err(error) => return Err(error),
+                Cleared::Kept => tracing::warn!(
+                    "a recovery went on without the files in set-aside/, so they are kept until you delete them"
+                ),
             }
         }
         Ok(())
     }
 }
 
-/// Ends the directory's life, so that the next start sets its files aside.
-pub fn condemn(disk: &RealDisk) -> Result<(), DataDirError> {
-    match stored_map(disk) {
-        Ok(Some(map)) if map.replicas(ShardId::DIRECTORY).len() < 3 => {
-            Err(DataDirError::Irreplaceable)
-        }
-        _ => Ok(flotilla_witness::condemn(disk)?),
+/// Ends the directory's life, so that the next start begins another.
+pub fn condemn(disk: &RealDisk, doubt: Doubt) -> Result<(), DataDirError> {
+    if let Ok(Some(map)) = stored_map(disk)
+        && map.replicas(ShardId::DIRECTORY).len() < 3
+    {
+        return Err(DataDirError::Irreplaceable);
     }
+    if doubt == Doubt::Engine {
+        disk.create_dir(ENGINE)?;
+        disk.create(ENGINE_CONDEMNED)?;
+        disk.sync_dir(ENGINE)?;
+    }
+    Ok(flotilla_witness::condemn(disk)?)
 }
 
-fn set_aside(disk: &RealDisk) -> Result<(), DataDirError> {
-    condemn(disk)?;
-    // A new life founds nothing.
-    let mut names = [&DATA[..], &[FOUNDING_FILE]].concat();
-    if let Err(ControlError::Damaged(_)) = stored_map(disk) {
-        names.push(MEMBERSHIP_FILE);
+/// Begins a new life, which keeps every replica that can be read, in quarantine.
+fn reincarnate(
+    disk: &Arc<RealDisk>,
+    safeguards: &Safeguards,
+) -> Result<(Custody, StampFiles), DataDirError> {
+    condemn(disk, Doubt::Log)?;
+    let map = stored_map(&**disk);
+    if let Ok(None) = map {
+        // Nothing says which cluster this data belongs to.
+        DATA.into_iter().try_for_each(|name| set_aside::put(&**disk, name))?;
+    } else if disk.root().join(ENGINE_CONDEMNED).try_exists()? {
+        set_aside::put(&**disk, ENGINE)?;
     }
-    let kept_in = disk.root().join(flotilla_witness::set_aside(disk, &names)?);
-    tracing::warn!(kept_in = %kept_in.display(), "the old files cannot be trusted, so peers will refill this node");
-    Ok(())
+    // A new life founds nothing.
+    match disk.remove(FOUNDING_FILE) {
+        Err(error) if error.kind() == ErrorKind::NotFound => {}
+        removed => removed?,
+    }
+    let opened =
+        Custody::reincarnate(disk.clone(), safeguards, |life| match salvage(disk, life) {
+            Err(SalvageError::Engine(damage @ EngineError::Damaged(_))) => {
+                tracing::warn!("{damage}");
+                set_aside::put(&**disk, ENGINE)?;
+                Ok(salvage(disk, life)?)
+            }
+            salvaged => salvaged.map_err(DataDirError::from),
+        })?;
+    if let Err(ControlError::Damaged(_)) = map {
+        set_aside::put(&**disk, MEMBERSHIP_FILE)?;
+    }
+    tracing::warn!(
+        set_aside = set_aside::exists(&**disk)?,
+        "the old files cannot be trusted, so their replicas are quarantined until peers refill this node"
+    );
+    Ok(opened)
+}
+
+fn salvage(disk: &RealDisk, life: Life) -> Result<(), SalvageError> {
+    let engine = RocksEngine::open(disk.root().join(ENGINE), RocksOptions::default())?;
+    flotilla_multiraft::salvage(disk, &engine, life)
 }
 
 #[cfg(test)]
@@ -142,13 +194,13 @@ mod tests {
     }
 
     #[test]
-    fn data_without_an_identity_is_kept_until_it_has_been_refilled() {
+    fn data_of_no_known_cluster_is_kept_until_it_has_been_refilled() {
         let path = tempfile::tempdir().unwrap();
-        std::fs::create_dir(path.path().join(ENGINE)).unwrap();
+        std::fs::create_dir(path.path().join(flotilla_wal::DIRECTORY)).unwrap();
         let data_dir = open(path.path()).unwrap();
-        let kept = path.path().join("set-aside/1/state");
+        let kept = path.path().join("set-aside/1-wal");
         data_dir.on_healed(false).unwrap();
-        assert!(kept.exists() && !data_dir.engine_path().exists());
+        assert!(kept.exists());
         data_dir.on_healed(true).unwrap();
         assert!(!kept.exists());
     }

@@ -13,7 +13,7 @@ use flotilla_multiraft::{Conviction, JobError, RecoveryError};
 use flotilla_shard::EngineError;
 use flotilla_wal::{OpenError, ReadError};
 
-use crate::data_dir::DataDirError;
+use crate::data_dir::{DataDirError, Doubt};
 use crate::{process, rebirth};
 
 #[derive(Debug, thiserror::Error)]
@@ -58,24 +58,28 @@ pub enum Failure {
 }
 
 impl Failure {
-    /// Whether the disk has lost or altered what it once held. An I/O error or a full disk may
+    /// `None` unless the disk has lost or altered what it once held. An I/O error or a full disk may
     /// pass with the data intact, so neither counts.
-    fn discredits_disk(&self) -> bool {
+    fn doubt(&self) -> Option<Doubt> {
         match self {
-            Failure::OpenEngine(error)
-            | Failure::Lookup(error)
-            | Failure::Recovery(RecoveryError::Engine(error))
-            | Failure::Job(JobError::Engine(error)) => matches!(error, EngineError::Damaged(_)),
-            Failure::Convicted(_)
+            // The next life would meet these again and again, if it took the engine over.
+            Failure::Lookup(EngineError::Damaged(_))
+            | Failure::Job(JobError::Engine(EngineError::Damaged(_)))
+            | Failure::Recovery(RecoveryError::ForeignEngine) => Some(Doubt::Engine),
+            // It finds out for itself whether the engine loads.
+            Failure::OpenEngine(EngineError::Damaged(_))
+            | Failure::Recovery(
+                RecoveryError::Engine(EngineError::Damaged(_))
+                | RecoveryError::Malformed(_)
+                | RecoveryError::OldEngine { .. },
+            )
+            | Failure::Convicted(_)
             | Failure::Control(ControlError::Damaged(_))
             | Failure::OpenLog(OpenError::Damaged(_))
-            | Failure::Recovery(
-                RecoveryError::Malformed(_)
-                | RecoveryError::OldEngine { .. }
-                | RecoveryError::ForeignEngine,
-            )
-            | Failure::Job(JobError::Malformed(_) | JobError::Log(ReadError::Damaged(_))) => true,
-            _ => false,
+            | Failure::Job(JobError::Malformed(_) | JobError::Log(ReadError::Damaged(_))) => {
+                Some(Doubt::Log)
+            }
+            _ => None,
         }
     }
 }
@@ -84,8 +88,8 @@ impl Failure {
 pub fn stop(failure: impl Into<Failure>) -> ! {
     let failure = failure.into();
     process::log_last_words(&failure);
-    if failure.discredits_disk() {
-        let Err(obstacle) = rebirth::begin();
+    if let Some(doubt) = failure.doubt() {
+        let Err(obstacle) = rebirth::begin(doubt);
         stop(obstacle);
     }
     process::exit(1)

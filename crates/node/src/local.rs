@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_control::LocalNode;
-use flotilla_multiraft::{Host, Input, Operation, PeerReport, Reply, Report, ShardReport};
+use flotilla_multiraft::{
+    HighWater, Host, Input, Operation, PeerReport, Reply, Report, ShardReport,
+};
 use flotilla_proto::internal::v1::Activity;
 use flotilla_shard::Command;
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
@@ -57,8 +59,8 @@ impl LocalNode for Local {
         self.0.inspect(move |host| shards.iter().filter_map(|&it| report(host, it)).collect()).await
     }
 
-    fn rescue(&self, shard: ShardId) {
-        self.0.input(Input::Rescue(shard));
+    fn rescue(&self, shard: ShardId, high_water: HighWater) {
+        self.0.input(Input::Rescue(shard, high_water));
     }
 
     fn start_afresh(&self, shard: ShardId) {

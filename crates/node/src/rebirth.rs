@@ -1,7 +1,7 @@
 //! How a node whose disk cannot be trusted starts a new life, with no operator and no supervisor.
 //!
 //! It condemns the directory and executes its own command line again. That stops every thread and
-//! closes every file and socket, but keeps the process id. The fresh start sets the files aside.
+//! closes every file and socket, but keeps the process id. The fresh start salvages the files.
 
 use std::convert::Infallible;
 use std::os::unix::process::CommandExt;
@@ -11,7 +11,7 @@ use std::sync::{Arc, OnceLock};
 use flotilla_disk::RealDisk;
 use tokio::sync::Notify;
 
-use crate::data_dir;
+use crate::data_dir::{self, Doubt};
 use crate::failure::{self, Failure};
 
 static DISK: OnceLock<Arc<RealDisk>> = OnceLock::new();
@@ -23,9 +23,9 @@ pub fn prepare(disk: Arc<RealDisk>) {
 }
 
 /// May be called on any thread. Returns only if there can be no new life.
-pub fn begin() -> Result<Infallible, Failure> {
+pub fn begin(doubt: Doubt) -> Result<Infallible, Failure> {
     let disk = DISK.get().expect("only an open directory is found wanting");
-    data_dir::condemn(disk).map_err(|error| Failure::DataDir(disk.root().into(), error))?;
+    data_dir::condemn(disk, doubt).map_err(|error| Failure::DataDir(disk.root().into(), error))?;
     if std::thread::current().name() == Some("main") {
         return start_again();
     }

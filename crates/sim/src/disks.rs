@@ -1,18 +1,20 @@
 //! Disks that come back old, moved or damaged, and what a node does about them.
 //!
-//! The witness's own code judges each directory. Where a real node would set its files aside and
-//! execute itself again, a simulated one is given an empty directory.
+//! The witness's own code judges each directory. As a real node does, a simulated one condemns a
+//! directory that it cannot trust, and salvages it at the next start.
 
+use std::error::Error;
 use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk, write_atomic};
-use flotilla_multiraft::{Input, StopReason};
+use flotilla_multiraft::{Input, SalvageError, StopReason, salvage};
 use flotilla_shard::MemEngine;
-use flotilla_types::{NodeId, ShardId};
-use flotilla_witness::{Custody, CustodyError, StampFiles};
+use flotilla_types::{BatchNo, NodeId, ShardId};
+use flotilla_witness::{Custody, Safeguards, StampFiles, set_aside};
 
+use crate::check::Pledges;
 use crate::coverage::Rare;
 use crate::machine::{DataDirectory, Ending, Machine};
 use crate::sim::Sim;
@@ -136,9 +138,12 @@ impl Sim {
     pub(crate) fn take_custody(
         &mut self,
         node: NodeId,
-    ) -> Result<(Custody, StampFiles), CustodyError> {
+    ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
         let Machine { data, safeguards, .. } = &mut self.machines[node];
-        let (custody, stamps) = Custody::open(data.papers.clone(), &[], safeguards)?;
+        let (custody, stamps) = match data.condemned {
+            true => data.reincarnate(safeguards)?,
+            false => Custody::open(data.papers.clone(), &[], safeguards)?,
+        };
         let may_be_suspected = data.suspected || data.tainted || safeguards.strict_rejoin;
         data.suspected = custody.suspicion().is_some();
         assert!(may_be_suspected || !data.suspected, "node {node} suspects an honest disk");
@@ -158,11 +163,34 @@ impl Sim {
         trace!(self, Story, "n{node} begins a new life: {why}");
         assert!(self.machines[node].data.tainted, "node {node} gave up an honest disk: {why}");
         self.end(node, Ending::Exit);
+        self.condemn(node);
+    }
+
+    pub(crate) fn condemn(&mut self, node: NodeId) {
         let machine = &mut self.machines[node];
-        let map = machine.data.map.take();
-        machine.data =
-            DataDirectory { map, ..DataDirectory::empty(&mut self.dice, &machine.safeguards) };
+        flotilla_witness::condemn(&*machine.data.papers).expect("no trap is set here");
+        machine.data.condemned = true;
         machine.rebuilding = true;
-        self.disarm(node);
+    }
+}
+
+impl DataDirectory {
+    /// Fails only if a trap makes the disk fail.
+    fn reincarnate(
+        &mut self,
+        safeguards: &Safeguards,
+    ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
+        let salvage = |life| match salvage(&*self.disk, &self.engine, life) {
+            Err(SalvageError::Engine(error)) => panic!("an undamaged checkpoint loads: {error}"),
+            salvaged => salvaged.map_err(Box::<dyn Error>::from),
+        };
+        let (custody, stamps) = Custody::reincarnate(self.papers.clone(), safeguards, salvage)?;
+        // Nothing here reads them again, and they would count toward the WAL's cap.
+        set_aside::clear(&*self.disk)?;
+        self.life = custody.life();
+        self.wal_model.begin_new_life();
+        (self.pledges, self.last_handed_out) = (Pledges::default(), BatchNo(0));
+        (self.condemned, self.tainted, self.suspected) = (false, false, false);
+        Ok((custody, stamps))
     }
 }

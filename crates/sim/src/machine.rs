@@ -42,6 +42,8 @@ pub(crate) struct DataDirectory {
     pub starts_since_checkpoint: u64,
     /// It has been restored or damaged, so the node may give it up at any time.
     pub tainted: bool,
+    /// The next start begins a new life.
+    pub condemned: bool,
     /// A strict rejoin is due or under way.
     pub suspected: bool,
 }
@@ -62,6 +64,7 @@ impl DataDirectory {
             checkpoints: 0,
             starts_since_checkpoint: 0,
             tainted: false,
+            condemned: false,
             suspected: false,
         }
     }
@@ -206,11 +209,15 @@ impl Sim {
             }
             Err(damage) => {
                 self.coverage.hit(Rare::DamageFound);
+                if let Some(RecoveryError::ForeignEngine) = damage.downcast_ref() {
+                    self.machines[node].data.engine = MemEngine::default();
+                }
                 return self.begin_new_life(node, damage);
             }
         };
         trace!(self, Story, "n{node} starts, with its log at batch {}", wal.last());
 
+        self.coverage.hit_if(host.counters().quarantined > 0, Rare::Salvaged);
         self.check_restart(node, &host, wal.last());
         let started = self.now();
         let data = &mut self.machines[node].data;

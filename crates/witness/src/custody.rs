@@ -1,12 +1,11 @@
 //! Whose a data directory is, whether it can be trusted, and what becomes of it if not.
 //!
-//! A directory that holds data but no legible identity is never used. So condemning it takes one
-//! rename, and setting its files aside can be interrupted anywhere and done again.
+//! A directory that holds data but no legible identity must begin a new life. So condemning it
+//! takes one rename, and beginning that life can be interrupted anywhere and done again.
 //!
 //! ```text
 //! identity      | format: 4 | life: 8 | tripwires' fingerprint: 8 | rejoining: 1 |, checksummed
 //! seal, stamp   the tripwires
-//! set-aside/N/  the files of an earlier life
 //! ```
 
 use std::io::{self, ErrorKind};
@@ -17,13 +16,12 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, Life};
 
 use crate::stamp_file::{Place, StampFile, StampFiles};
-use crate::tripwires::{self, SEAL, STAMP, Seal};
+use crate::tripwires::{self, STAMP, Seal};
 
 /// Of the whole directory.
 const FORMAT: u32 = 2;
 const IDENTITY: &str = "identity";
 const CONDEMNED: &str = "identity.condemned";
-pub const SET_ASIDE: &str = "set-aside";
 
 /// What the operator can add to the defences that are always on.
 #[derive(Clone, Debug, Default)]
@@ -85,6 +83,28 @@ impl Custody {
         safeguards: &Safeguards,
     ) -> Result<(Custody, StampFiles), CustodyError> {
         let recorded = Identity::read(&*disk, data)?;
+        Custody::take(disk, recorded, safeguards)
+    }
+
+    /// Begins a new life in a directory that is [`Nameless`](CustodyError::Nameless). `salvage` hands
+    /// the old files over to that life. Until it has succeeded, the directory stays condemned.
+    pub fn reincarnate<E: From<CustodyError>>(
+        disk: Arc<dyn Disk>,
+        safeguards: &Safeguards,
+        salvage: impl FnOnce(Life) -> Result<(), E>,
+    ) -> Result<(Custody, StampFiles), E> {
+        condemn(&*disk).map_err(CustodyError::Io)?;
+        let (custody, stamps) = Custody::take(disk.clone(), None, safeguards)?;
+        salvage(custody.life())?;
+        disk.remove(CONDEMNED).and_then(|()| disk.sync_dir("")).map_err(CustodyError::Io)?;
+        Ok((custody, stamps))
+    }
+
+    fn take(
+        disk: Arc<dyn Disk>,
+        recorded: Option<Identity>,
+        safeguards: &Safeguards,
+    ) -> Result<(Custody, StampFiles), CustodyError> {
         let life = recorded.map_or_else(|| Life(disk.salt()), |identity| identity.life);
         let fingerprint = tripwires::fingerprint(&*disk)?;
         let armed = recorded.is_some_and(|identity| identity.fingerprint == fingerprint);
@@ -195,31 +215,4 @@ pub fn condemn(disk: &dyn Disk) -> io::Result<()> {
         renamed => renamed?,
     }
     disk.sync_dir("")
-}
-
-/// Moves `data` and our own files out of the way of a new life, and returns where they went.
-/// Nothing is deleted, and whatever else is in the directory stays.
-pub fn set_aside(disk: &dyn Disk, data: &[&str]) -> io::Result<String> {
-    condemn(disk)?;
-    disk.create_dir(SET_ASIDE)?;
-    disk.sync_dir("")?;
-    // The files gather in a draft, which an interrupted attempt leaves for the next to fill.
-    let draft = format!("{SET_ASIDE}/draft");
-    disk.create_dir(&draft)?;
-    disk.sync_dir(SET_ASIDE)?;
-    let present = disk.list("")?;
-    for &name in data.iter().chain(&[SEAL, STAMP]) {
-        if present.iter().any(|present| present == name) {
-            disk.rename(name, &format!("{draft}/{name}"))?;
-        }
-    }
-    disk.sync_dir(&draft)?;
-    disk.sync_dir("")?;
-    let numbers = disk.list(SET_ASIDE)?.into_iter().filter_map(|name| name.parse::<u32>().ok());
-    let folder = format!("{SET_ASIDE}/{}", numbers.max().unwrap_or(0) + 1);
-    disk.rename(&draft, &folder)?;
-    disk.sync_dir(SET_ASIDE)?;
-    disk.rename(CONDEMNED, &format!("{folder}/{CONDEMNED}"))?;
-    disk.sync_dir("")?;
-    Ok(folder)
 }

@@ -8,20 +8,21 @@
 //! - **The file system.** A restore by `cp`, `tar` or `rsync` leaves marks that fire a tripwire.
 //! - **A stamp file**, if the operator puts one on another disk.
 //!
-//! A stamp is proof, and convicts: [`Custody`] sets the files aside and begins a new life. A
+//! A stamp is proof, and convicts: [`Custody`] begins a new life, in which no old replica votes. A
 //! tripwire is only a suspicion, since moving a healthy directory fires it too, so the node keeps
-//! its data and rejoins each group strictly. `docs/disks.md` tells the whole story, and
+//! its life and rejoins each group strictly. `docs/disks.md` tells the whole story, and
 //! `tests/model` checks it.
 
 mod boots;
 mod custody;
 mod gate;
+pub mod set_aside;
 mod stamp_file;
 mod testimony;
 mod tripwires;
 
 pub use boots::{BootId, Boots, Stamp};
-pub use custody::{Custody, CustodyError, SET_ASIDE, Safeguards, Suspicion, condemn, set_aside};
+pub use custody::{Custody, CustodyError, Safeguards, Suspicion, condemn};
 pub use gate::{Conviction, Gate, split_frame};
 pub use stamp_file::{Place, StampFiles};
 pub use testimony::Testimony;

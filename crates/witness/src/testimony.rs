@@ -57,6 +57,11 @@ impl Testimony {
         Ok(())
     }
 
+    /// For a new life, whose log counts from 1 again. What it knows of its peers still holds.
+    pub fn forget_own_boots(&mut self) {
+        self.boots = Boots::default();
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         let stamps = self
             .stamps

@@ -6,9 +6,11 @@ use std::process::Command;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use flotilla_disk::{Disk, RealDisk, SimDisk, write_atomic};
+use flotilla_disk::{Disk, RealDisk, SimDisk, read_checked, write_atomic};
 use flotilla_types::BatchNo;
-use flotilla_witness::{Custody, CustodyError, Place, Safeguards, StampFiles, Suspicion};
+use flotilla_witness::{
+    Custody, CustodyError, Place, Safeguards, StampFiles, Suspicion, set_aside,
+};
 
 const DATA: &[&str] = &["log", "state"];
 
@@ -112,28 +114,32 @@ fn a_stamp_file_exposes_a_block_level_rollback_and_its_loss_is_suspicious() {
 }
 
 #[test]
-fn a_new_life_never_inherits_old_files_and_none_is_lost_whenever_the_power_is_cut() {
-    for (seed, step) in (0..30).flat_map(|seed| (0..30).map(move |step| (seed, step))) {
+fn a_new_life_begins_only_once_the_old_files_are_salvaged_whenever_the_power_is_cut() {
+    for (seed, step) in (0..30).flat_map(|seed| (0..40).map(move |step| (seed, step))) {
         let disk = Arc::new(SimDisk::new(seed));
         let old = open(&disk).unwrap().0.life();
-        for name in ["log", "state", "notes"] {
+        for name in ["log", "state"] {
             write_atomic(&*disk, name, b"precious").unwrap();
         }
+        let reincarnate = || {
+            Custody::reincarnate(disk.clone(), &Safeguards::default(), |life| {
+                set_aside::put(&*disk, "log")?;
+                Ok::<_, CustodyError>(write_atomic(&*disk, "owner", &life.0.to_le_bytes())?)
+            })
+        };
         flotilla_witness::condemn(&*disk).unwrap();
         disk.cut_power_after(step);
-        flotilla_witness::set_aside(&*disk, DATA)
-            .and_then(|_| open(&disk).map_err(std::io::Error::other))
-            .ok();
+        reincarnate().ok();
         disk.power_loss();
         if let Err(CustodyError::Nameless) = open(&disk) {
-            flotilla_witness::set_aside(&*disk, DATA).unwrap();
+            reincarnate().unwrap();
         }
 
         let (custody, _) = open(&disk).unwrap();
         assert!(custody.life() != old && custody.suspicion().is_none(), "seed {seed}, step {step}");
+        assert_eq!(read_checked(&*disk, "owner").unwrap().unwrap(), custody.life().0.to_le_bytes());
         let exists = |path: &str| disk.open(path).is_ok();
-        assert!(exists("notes") && !exists("log") && !exists("state"));
-        assert!(exists("set-aside/1/log") && exists("set-aside/1/state"));
+        assert!(exists("state") && !exists("log") && exists("set-aside/1-log"));
     }
 }
 

@@ -14,7 +14,7 @@ const LISTED_SHARDS: usize = 20;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Ids of nodes that are gone for good. Not needed for a node that is back with an empty disk
+    /// Ids of nodes that are gone for good. Not needed for a node that is back with an empty, old or damaged disk
     #[arg(long, value_name = "NODE,...", value_delimiter = ',')]
     lost: Vec<u32>,
 
@@ -49,6 +49,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "removed": recovery.lost,
         "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
         "waiting": waiting.collect::<Vec<_>>(),
+        "unreadable": recovery.unreadable,
     });
     args.client.print(&value, describe(&recovery)? + outcome)
 }
@@ -60,6 +61,8 @@ fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
         "empty": survivor.is_none(),
         "last_term": survivor.map(|end| end.last_term),
         "last_index": survivor.map(|end| end.last_index),
+        "quarantined": survivor.map(|it| it.quarantined),
+        "passed_over": survivor.and_then(|it| it.passed_over),
     })
 }
 
@@ -89,6 +92,7 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
     if shards.len() > LISTED_SHARDS {
         writeln!(text, "and {} more, which --json lists", shards.len() - LISTED_SHARDS)?;
     }
+    describe_doubts(recovery, &mut text)?;
     let emptied = shards.iter().filter(|rescue| rescue.survivor.is_none()).count();
     let survived = shards.len() - emptied;
     writeln!(
@@ -103,4 +107,34 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
         )?;
     }
     Ok(text)
+}
+
+/// What the operator may want to copy away first.
+fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
+    for Rescue { shard, survivor, .. } in &recovery.rescues {
+        if let Some(other) = survivor.and_then(|it| it.passed_over) {
+            writeln!(
+                text,
+                "shard {shard} has a later log on node {other}, which is damaged or lacks committed \
+                 entries: what only that one holds is lost"
+            )?;
+        }
+    }
+    let survivors = recovery.rescues.iter().filter_map(|rescue| rescue.survivor);
+    let quarantined = survivors.filter(|it| it.quarantined).count();
+    if quarantined > 0 {
+        writeln!(
+            text,
+            "{quarantined} of these replicas are on disks that are old or damaged. If such a node served \
+             clients before it was found out, a replica that is passed over may hold other writes, \
+             which are lost"
+        )?;
+    }
+    for node in recovery.unreadable.iter().filter(|_| !recovery.rescues.is_empty()) {
+        writeln!(
+            text,
+            "node {node} has files that could not be read: they are not used, and stay in its set-aside/"
+        )?;
+    }
+    Ok(())
 }

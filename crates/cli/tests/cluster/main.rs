@@ -15,6 +15,7 @@ mod front_end;
 mod greedy;
 mod harness;
 mod joining;
+mod last_copy;
 mod local;
 mod membership;
 mod monitoring;

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use flotilla_multiraft::HighWater;
 use flotilla_placement::ClusterMap;
 use flotilla_types::{ClusterId, ShardId};
+use flotilla_witness::set_aside;
 use tonic::{Request, Response, Status};
 
 use super::Reply;
@@ -76,7 +78,9 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
     async fn report_shards(&self, request: Request<wire::Shards>) -> Reply<wire::ShardReports> {
         self.admit(&request)?;
         let reports = survey::own_shard_reports(&self.0.local, &request.get_ref().ids).await;
-        reports.map(Response::new).ok_or_else(still_starting)
+        let (reports, disk) = (reports.ok_or_else(still_starting)?, self.0.seat.disk());
+        let has_set_aside = blocking(move || set_aside::exists(&*disk)).await?;
+        Ok(Response::new(wire::ShardReports { reports, has_set_aside }))
     }
 
     async fn rescue(&self, request: Request<wire::RescueOrder>) -> Reply<Empty> {
@@ -85,11 +89,16 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
         self.0
             .change_seat(move |seat| seat.advance(Some(ClusterMap::decode(&map)?), Vec::new()))
             .await?;
-        let shards =
-            |ids: Vec<u32>| ids.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        // They may hold what the cluster is about to go on without.
+        let disk = self.0.seat.disk();
+        blocking(move || set_aside::keep(&*disk)).await?;
         tracing::warn!("rescuing {} shards, and starting {} afresh", survivors.len(), afresh.len());
-        shards(survivors).for_each(|shard| self.0.local.rescue(shard));
-        shards(afresh).for_each(|shard| self.0.local.start_afresh(shard));
+        for survivor in survivors.iter().filter(|it| known.contains(&ShardId(it.shard))) {
+            let (term, serial) = (survivor.highest_term, survivor.highest_serial);
+            self.0.local.rescue(ShardId(survivor.shard), HighWater { term, serial });
+        }
+        let afresh = afresh.into_iter().map(ShardId).filter(|shard| known.contains(shard));
+        afresh.for_each(|shard| self.0.local.start_afresh(shard));
         Ok(Response::new(Empty {}))
     }
 

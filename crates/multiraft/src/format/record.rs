@@ -172,6 +172,11 @@ impl ImageRef<'_> {
 }
 
 impl Image {
+    pub fn as_ref(&self) -> ImageRef<'_> {
+        let Image { slot, vote, commit, ref membership, ref entries } = *self;
+        ImageRef { slot, vote, commit, membership, entries }
+    }
+
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
         let (slot, vote, commit) = (Slot(input.varint32()?), Vote::decode(input)?, counter(input)?);
         let mut entries = Entries::new(EntryId::decode(input)?);

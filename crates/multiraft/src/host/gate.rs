@@ -92,6 +92,7 @@ impl Host {
             |shard| self.lanes[lane_of(shard)].replica(shard).is_some_and(|it| it.is_seated());
         self.peers().iter().all(|peer| peer.map_version <= map.version())
             && self.counters().rejoining == 0
+            && self.counters().quarantined == 0
             && map.shards_on(me).all(is_seated)
             && map
                 .moving()

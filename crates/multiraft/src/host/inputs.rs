@@ -43,7 +43,7 @@ impl Host {
             Input::Done(done) => self.on_done(done.0),
             Input::Map(map) => self.on_map(map),
             Input::StopReplica { shard, reason } => self.push(shard, Event::Stop(reason)),
-            Input::Rescue(shard) => self.push(shard, Event::Rescue),
+            Input::Rescue(shard, high_water) => self.push(shard, Event::Rescue(high_water)),
             Input::StartAfresh(shard) => {
                 let state = Shard::new(self.checkpointer.new_slot());
                 self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, state));

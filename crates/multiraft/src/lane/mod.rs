@@ -267,23 +267,8 @@ fn turn_away(shard: ShardId, event: Event, env: &Env, out: &mut Outbox) {
     match event {
         Event::Message(message, _) => answer_absent(shard, &message, out),
         Event::Request(request) => {
-            out.fail(request.ticket, Error::NotLeader { leader: likely_holder(shard, env) });
+            out.fail(request.ticket, Error::NotLeader { leader: env.likely_holder(shard) });
         }
         _ => {}
     }
-}
-
-/// Clients know only where a shard is going. Until it arrives, they must be told where it was.
-fn likely_holder(shard: ShardId, env: &Env) -> Option<NodeId> {
-    let (target, is_other) = (env.target(shard), |node: &NodeId| *node != env.me.node);
-    if let Some(map) = env.map.filter(|_| target.contains(&env.me.node)) {
-        let is_up = |node: &NodeId| env.peers.up(*node).is_some();
-        let earlier: Vec<NodeId> =
-            map.previous_replicas(shard).iter().copied().filter(is_other).filter(is_up).collect();
-        if !earlier.is_empty() {
-            // In turns, since some may have given up their replica already.
-            return Some(earlier[env.now.0 as usize % earlier.len()]);
-        }
-    }
-    target.iter().copied().find(is_other)
 }

@@ -55,6 +55,7 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
     change(&mut gauges.stopped, old.stopped.into(), new.stopped.into());
     change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
+    change(&mut gauges.quarantined, old.quarantined.into(), new.quarantined.into());
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
     change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
 }

@@ -92,6 +92,7 @@ impl Replica {
         }
         self.consensus.change_membership(&self.membership, &next);
         self.membership = next;
+        self.check_life(env.me.life);
         self.removed |= self.membership.has_removed(self.id);
         if self.lead.is_some() && !self.is_voter() {
             // Raft would carry on leading, and panic at its own removal.

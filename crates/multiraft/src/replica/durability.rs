@@ -92,6 +92,9 @@ impl Replica {
 
     /// A replica whose log reaches the snapshot has no need of it, unless its state is damaged.
     pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
+        if self.quarantined {
+            return true;
+        }
         if header.to != self.id {
             return header.to.serial > self.id.serial;
         }

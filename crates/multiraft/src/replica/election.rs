@@ -59,6 +59,10 @@ impl Replica {
         if self.lead.is_some() {
             return;
         }
+        if self.quarantined {
+            self.election.campaign_at = None;
+            return self.ask_if_removed(env, out);
+        }
         if let Some(review) = env.review {
             for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
                 self.tell(member.id, Body::NotLeading, out);
@@ -206,8 +210,8 @@ impl Replica {
         }
     }
 
-    /// A replica that was away while its group moved may know none of the present members. Any
-    /// message from a removed replica is answered with `Removed`.
+    /// A replica that was away while its group moved may know none of the present members. They
+    /// answer a removed replica with `Removed`.
     pub(super) fn ask_if_removed(&mut self, env: &Env, out: &mut Outbox) {
         let target = env.target(self.shard);
         if target.is_empty() || target.contains(&env.me.node) {

@@ -10,7 +10,7 @@
 //! | A read | `reads`, or `watches` for a follow |
 //! | A change of leader | `election`, `leadership`, `handover` |
 //! | A replica that is behind, or must move | `lagging`, `reconfigure` |
-//! | A disk that cannot be trusted, or is gone | `rejoin`, `scrub`, `stopped`, `rescue` |
+//! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
 
 mod apply;
 mod durability;
@@ -18,6 +18,7 @@ mod election;
 mod handover;
 mod lagging;
 mod leadership;
+mod quarantine;
 mod reads;
 mod reconfigure;
 mod rejoin;
@@ -54,7 +55,7 @@ use crate::format::record::Image;
 use crate::format::run::Run;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
-use crate::{Channel, Operation, Request, StopReason, Ticket};
+use crate::{Channel, HighWater, Operation, Request, StopReason, Ticket};
 
 pub struct Replica {
     shard: ShardId,
@@ -75,6 +76,8 @@ pub struct Replica {
     lead: Option<Box<Leadership>>,
     waiting: Waiting,
     rejoin: Option<Box<Rejoin>>,
+    /// It belongs to an earlier life of this node, and takes no part in its group.
+    quarantined: bool,
     scrub: Option<Box<Scrub>>,
     stopped: Option<Box<Stopped>>,
 }
@@ -83,8 +86,8 @@ pub enum Event {
     Message(Message, Channel),
     Request(Request),
     Unwatch(Ticket),
-    Rescue,
     Stop(StopReason),
+    Rescue(HighWater),
     Fetched(Slot, Fetched),
     Chores(Vec<Command>),
     /// It is this shard's turn.
@@ -139,6 +142,7 @@ impl Replica {
             lead: None,
             waiting: Waiting::default(),
             rejoin: None,
+            quarantined: false,
             scrub: None,
             stopped: None,
         }
@@ -186,8 +190,8 @@ impl Replica {
                     self.waiting.forget_watch(ticket);
                 }
             }
-            Event::Rescue => self.rescue(env, out),
             Event::Stop(reason) => self.stop(reason, env, out),
+            Event::Rescue(high_water) => self.rescue(high_water, env, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),
             Event::Scrub => self.begin_scrub(env, out),
@@ -233,13 +237,18 @@ impl Replica {
     }
 
     fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
+        if self.quarantined {
+            return self.on_message_in_quarantine(message, env, out);
+        }
         if message.body == Body::Removed {
             // After a rescue, the lost replicas' idea of the group counts for nothing.
             self.removed |= message.to == self.id && !self.membership.has_removed(message.from);
             return;
         }
-        if self.membership.has_removed(message.from) {
-            return self.tell(message.from, Body::Removed, out);
+        // After a rescue, a replica that was passed over may take its own successor's leader for removed.
+        let is_for_successor = message.to.serial >= self.membership.next_serial();
+        if self.membership.has_removed(message.from) && !is_for_successor {
+            return self.on_message_from_removed(&message, env, out);
         }
         if message.to != self.id {
             return answer_absent(self.shard, &message, out);

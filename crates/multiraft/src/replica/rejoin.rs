@@ -180,7 +180,7 @@ impl Replica {
         }
     }
 
-    fn committed_membership(&self) -> Membership {
+    pub(super) fn committed_membership(&self) -> Membership {
         let entries = self.consensus.entries();
         let committed = entries.range(entries.applied() + 1..self.consensus.commit() + 1).iter();
         match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {

@@ -101,6 +101,9 @@ impl Replica {
         if deadline <= env.now {
             return out.fail(ticket, Error::DeadlinePassed);
         }
+        if self.quarantined {
+            return out.fail(ticket, Error::NotLeader { leader: env.likely_holder(self.shard) });
+        }
         let Some(lead) = &mut self.lead else { return self.waiting.push(request, env.now, out) };
         if self.stopped.is_some() {
             return out.fail(ticket, Error::NotLeader { leader: None });

@@ -1,8 +1,8 @@
 //! An operator's rescue of a group that has lost its majority for good. It may lose writes.
 //!
 //! The survivor commits its whole log by decree, followed by ordinary changes of membership that
-//! leave it the only member. That is one record of the shared log, so a crash leaves all of it or
-//! none. It then elects itself and refills the group as any leader would.
+//! leave it the only member, and end its quarantine if it is in one. That is one record of the shared
+//! log, so a crash leaves all of it or none. It then elects itself and refills the group as any leader would.
 //!
 //! The lost replicas may have gone further than the survivor knows. So terms, replica ids, versions
 //! and positions all leap past anything that they can have used, and any of them that is heard from
@@ -12,6 +12,7 @@ use flotilla_shard::{Command, Shard};
 use flotilla_types::{ShardId, WallTime};
 
 use super::Replica;
+use crate::HighWater;
 use crate::env::Env;
 use crate::format::run::EntryKind;
 use crate::membership::{Membership, ReplicaId};
@@ -30,11 +31,11 @@ const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24, positions: 1
 
 impl Replica {
     /// Does nothing to a group that has a leader.
-    pub(super) fn rescue(&mut self, env: &Env, out: &mut Outbox) {
+    pub(super) fn rescue(&mut self, high_water: HighWater, env: &Env, out: &mut Outbox) {
         if self.consensus.leader().is_none() {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
-            self.go_on_alone(&PAST_A_SURVIVOR);
+            self.go_on_alone(&PAST_A_SURVIVOR, high_water, env);
             self.track_leadership(env, out);
         }
     }
@@ -49,12 +50,12 @@ impl Replica {
     ) -> Self {
         let id = ReplicaId { node: env.me.node, serial: last_serial + FROM_NOTHING.serials };
         let mut replica = Replica::found(shard, Membership::sole(id, env.me.life), state, env, out);
-        replica.go_on_alone(&FROM_NOTHING);
+        replica.go_on_alone(&FROM_NOTHING, HighWater::default(), env);
         replica.record_changes(env, out);
         replica
     }
 
-    fn go_on_alone(&mut self, leap: &Leap) {
+    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, env: &Env) {
         // An entry that is not known to be committed may still have been acknowledged, so all are
         // kept, short of one that would remove this very replica.
         let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
@@ -71,11 +72,16 @@ impl Replica {
         if kept < self.consensus.commit() {
             return;
         }
-        let steps = latest.steps_to_only(self.id, leap.serials);
+        let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
+        let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
         let jump = Command::jump_counter(leap.positions).stamp(WallTime(0), WallTime(0));
         let entries: Vec<_> =
             [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
-        self.consensus.decree(self.consensus.term() + leap.terms, kept, &entries);
+        self.consensus.decree(
+            self.consensus.term().max(high_water.term) + leap.terms,
+            kept,
+            &entries,
+        );
     }
 }

@@ -19,6 +19,7 @@ pub struct Footprint {
     pub stopped: bool,
     /// Entries that wait in memory because the replica is stopped.
     pub stopped_bytes: usize,
+    pub quarantined: bool,
     pub buffered_bytes: usize,
     pub cached_bytes: usize,
 }
@@ -33,6 +34,7 @@ impl Replica {
             stopped: self.stopped.is_some(),
             stopped_bytes: (self.stopped.as_ref())
                 .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
+            quarantined: self.quarantined,
             buffered_bytes: self.state.buffered_bytes(),
             cached_bytes: self.consensus.entries().applied_bytes(),
         }
@@ -77,9 +79,12 @@ impl Replica {
             term: self.consensus.term(),
             voters: self.membership.voters().map(|member| member.id.node).collect(),
             learners: self.membership.learners().map(|member| member.id.node).collect(),
+            serial: self.id.serial,
+            membership: self.committed_membership(),
             rejoining: self.rejoin.is_some(),
             stopped: self.stop_reason(),
             slot: self.state.slot(),
+            quarantined: self.quarantined,
             last_term: self.consensus.last().term,
             last_index: self.consensus.last().index,
             committed: self.consensus.commit(),

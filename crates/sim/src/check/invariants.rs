@@ -60,6 +60,11 @@ impl Sim {
     }
 
     fn check_message(&mut self, node: NodeId, sent: &Sent) {
+        if !matches!(sent.claim, Claim::Nothing) {
+            let report = self.host(node).and_then(|host| host.shard_report(sent.shard));
+            let is_quarantined = report.is_some_and(|it| it.quarantined);
+            assert!(!is_quarantined, "node {node} spoke for a quarantined replica: {sent:?}");
+        }
         let (wal, group) = (&mut self.machines[node].data.wal_model, self.groups.get(sent.shard));
         match sent.claim {
             Claim::VotesFor(candidate) => wal.check_vote(node, sent, candidate),
@@ -88,7 +93,8 @@ impl Sim {
         let Some(log) = self.machines[node].data.wal_model.written(shard) else {
             panic!("node {node} runs a replica of shard {shard} that it never logged");
         };
-        if let Some(group) = self.groups.get(shard) {
+        // What an earlier life committed was checked then, and its WAL is gone.
+        if let Some(group) = self.groups.get(shard).filter(|_| !report.quarantined) {
             group.check_commit(node, shard, log, report.committed);
         }
     }
@@ -107,6 +113,7 @@ impl Sim {
         self.note_synced(node, last);
         let wal = &mut self.machines[node].data.wal_model;
         wal.lose_unsynced();
+        wal.take_over_salvaged(self.map.shards(), host);
         wal.check_recovered(node, |shard| host.pledge(shard));
         self.groups.models.values_mut().for_each(|group| group.on_restart(node));
     }

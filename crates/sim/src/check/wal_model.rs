@@ -4,8 +4,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use flotilla_multiraft::Pledge;
 use flotilla_multiraft::inspect::{Change, Entry, EntryId, HardState, Logged, Sent, Serial};
+use flotilla_multiraft::{Host, Pledge};
 use flotilla_types::{BatchNo, Life, NodeId, ShardId};
 
 /// It belongs to the disk, so a copy of the disk takes a copy of it.
@@ -17,6 +17,8 @@ pub(crate) struct WalModel {
     unsynced: VecDeque<(BatchNo, Vec<Logged>)>,
     /// The votes that have left the node, by shard, voter and term.
     votes_sent: BTreeMap<(ShardId, Serial, u64), Serial>,
+    /// No host has run since the WAL was emptied for a new life.
+    is_new_life: bool,
 }
 
 type Replicas = BTreeMap<ShardId, ReplicaLog>;
@@ -71,6 +73,38 @@ impl WalModel {
 
     pub(super) fn lose_unsynced(&mut self) {
         self.unsynced.clear();
+        self.written = self.synced.clone();
+    }
+
+    pub fn begin_new_life(&mut self) {
+        *self = WalModel { is_new_life: true, ..WalModel::default() };
+    }
+
+    /// A new life's WAL follows on from the replicas that were salvaged, all of them quarantined.
+    pub(super) fn take_over_salvaged(
+        &mut self,
+        shards: impl Iterator<Item = ShardId>,
+        host: &Host,
+    ) {
+        if !std::mem::take(&mut self.is_new_life) {
+            return;
+        }
+        for shard in shards {
+            let Some((report, pledge)) = host.shard_report(shard).zip(host.pledge(shard)) else {
+                continue;
+            };
+            assert!(report.quarantined, "a replica of shard {shard} passed into a new life");
+            let (serial, term) = (report.serial, report.last_term);
+            let unknown = Entry { term, data: Default::default(), voters: None };
+            let log = ReplicaLog {
+                serial,
+                removed: false,
+                hard_state: HardState { term: pledge.term, vote: pledge.voted_for.map(|_| serial) },
+                start: EntryId { term, index: report.applied },
+                entries: vec![unknown; (report.last_index - report.applied) as usize],
+            };
+            self.synced.insert(shard, log);
+        }
         self.written = self.synced.clone();
     }
 

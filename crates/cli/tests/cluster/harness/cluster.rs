@@ -233,6 +233,13 @@ impl Cluster {
         self.admin().status().await.unwrap()
     }
 
+    /// Runs `script` beside the data directories.
+    pub async fn shell(&self, script: &str) {
+        let mut command = tokio::process::Command::new("sh");
+        let status = command.args(["-ec", script]).current_dir(&self.dir).status().await.unwrap();
+        assert!(status.success(), "`{script}` failed");
+    }
+
     pub fn wipe(&self, node: usize) {
         fs::remove_dir_all(self.data_dir(node)).unwrap();
     }

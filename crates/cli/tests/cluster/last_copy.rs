@@ -1,0 +1,156 @@
+//! When several disks are in doubt at once, whatever they hold survives, and `recover` uses it.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use flotilla_control::stored_map;
+use flotilla_disk::RealDisk;
+use flotilla_types::ShardId;
+use rustix::process::Signal;
+
+use crate::harness::{Cluster, Load, eventually, read_all};
+
+async fn await_leaderless(cluster: &Cluster, shards: u32) {
+    eventually("all are up, and none leads", async || {
+        let status = cluster.status().await;
+        status.leaderless == shards && status.nodes.iter().all(|node| node.up)
+    })
+    .await;
+}
+
+async fn await_new_life(cluster: &Cluster, node: usize) {
+    eventually("the node has a new life", async || {
+        let log = cluster.log_text(node);
+        log.rsplit_once("cannot be trusted").is_some_and(|(_, since)| since.contains("recovered"))
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_held() {
+    let mut cluster = Cluster::stopped(9, "log_cap = '64 MiB'\ncheckpoint_bytes = '256 KiB'");
+    cluster.found(9, 64).await;
+    let load = Load::start(&cluster, 200).await;
+    load.progress(20).await;
+    let before = load.stop().await;
+
+    let load = Load::start(&cluster, 200).await;
+    for node in cluster.nodes() {
+        load.progress(3).await;
+        cluster.signal(node, Signal::STOP);
+        cluster.shell(&format!("cp -a node-{node} copy-{node}")).await;
+        cluster.signal(node, Signal::CONT);
+    }
+    let later = load.stop().await;
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in 0 1 2 3 4 5 6 7 8; do rm -r node-$n; mv copy-$n node-$n; done").await;
+    cluster.restart_all();
+    // Each of the first two is older than its neighbours, whichever those are.
+    await_new_life(&cluster, 0).await;
+    await_new_life(&cluster, 1).await;
+    eventually("every node has met its neighbours", async || {
+        let plan = cluster.run("recover --dry-run --json").await;
+        plan.status == Some(0) && plan.json()["rescued"].as_array().unwrap().len() == 64 + 1
+    })
+    .await;
+    cluster.run("get room-0 key --timeout 1s").await.fails(1, "");
+
+    // A node may still be starting its new life, and it is safe to try again.
+    eventually("every shard is recovered", async || {
+        let outcome = cluster.run("recover --accept-data-loss --timeout 10s").await;
+        let has_run = outcome.status == Some(0);
+        assert!(!has_run || outcome.stdout.contains(" 0 lose everything"), "{outcome:?}");
+        has_run && cluster.status().await.leaderless == 0
+    })
+    .await;
+    cluster.await_whole().await;
+    let client = cluster.client().await;
+    for (room, (before, later)) in before.0.iter().zip(&later.0).enumerate() {
+        let found = read_all(&client, &format!("room-{room}")).await;
+        // The newest of three snapshots is at least the third taken.
+        assert!(found.len() >= before.len() + 9, "room-{room} has {} records", found.len());
+        assert!([&before[..], later].concat().starts_with(&found), "room-{room} has other records");
+    }
+}
+
+#[tokio::test]
+async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
+    let mut cluster = Cluster::start().await;
+    let load = Load::start(&cluster, 200).await;
+    load.progress(10).await;
+    cluster.kill([1]);
+    load.progress(2).await;
+    let before = load.stop().await;
+    cluster.run("put lobby topic where-the-damage-is").await.text();
+    cluster.run("put lobby topic after-the-damage").await.text();
+    cluster.kill([0, 2]);
+
+    for segment in fs::read_dir(cluster.data_dir(0).join("wal")).unwrap() {
+        let path = segment.unwrap().path();
+        let at = fs::read(&path).unwrap().windows(19).position(|it| it == b"where-the-damage-is");
+        if let Some(at) = at {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(b"?", at as u64).unwrap();
+        }
+    }
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.restart_all();
+    await_new_life(&cluster, 0).await;
+    // A second loss of its identity costs it nothing more.
+    cluster.kill([0]);
+    cluster.shell("rm node-0/identity").await;
+    cluster.restart(0);
+    await_leaderless(&cluster, 8).await;
+
+    let report = cluster.run("recover --accept-data-loss").await.text();
+    assert!(report.contains(" 0 lose everything"), "{report}");
+    assert!(report.contains("node 1 has files that could not be read"), "{report}");
+    cluster.await_whole().await;
+    before.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn files_that_cannot_be_read_are_kept_once_recover_has_gone_on_without_them() {
+    let mut cluster = Cluster::with_config("checkpoint_bytes = '256 KiB'").await;
+    let load = Load::start(&cluster, 2000).await;
+    load.progress(20).await;
+    load.stop().await;
+    cluster.kill(cluster.nodes());
+    cluster.shell("rm node-0/state/CURRENT; rm -r node-1 node-2").await;
+    cluster.restart_all();
+    await_leaderless(&cluster, 8).await;
+
+    cluster.run("recover --accept-data-loss").await.text();
+    cluster.await_whole().await;
+    let is_kept = async || cluster.log_text(0).contains("are kept until you delete them");
+    eventually("the node is whole, and keeps its files", is_kept).await;
+    cluster.shell("ls node-0/set-aside/*/*.sst > /dev/null").await;
+}
+
+#[tokio::test]
+async fn a_node_that_alone_had_a_newer_map_takes_up_that_of_the_recovered_directory() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.found(5, 8).await;
+    let map_of = |cluster: &Cluster, node| {
+        stored_map(&RealDisk::new(cluster.data_dir(node)).unwrap()).unwrap().unwrap()
+    };
+    let directory = map_of(&cluster, 0).replicas(ShardId::DIRECTORY).to_vec();
+    let (holders, others): (Vec<_>, Vec<_>) =
+        (0..5).partition(|&node| directory.iter().any(|id| id.0 as usize == node + 1));
+    let ([a, b, survivor], [absent, other]) =
+        (holders.try_into().unwrap(), others.try_into().unwrap());
+
+    cluster.kill([survivor, other]);
+    cluster.restart(5);
+    eventually("a join is heard of", async || map_of(&cluster, absent).nodes().len() == 6).await;
+    cluster.kill([a, b, absent, 5]);
+    cluster.restart(survivor);
+    cluster.restart(other);
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    eventually("it is recovered", async || cluster.run(&recover).await.status == Some(0)).await;
+
+    cluster.restart(absent);
+    eventually("there is one map", async || map_of(&cluster, absent) == map_of(&cluster, survivor))
+        .await;
+}

@@ -1,0 +1,142 @@
+//! Hands what is left of a condemned data directory over to its next life.
+//!
+//! The last checkpoint and as much of the WAL as still follows on from it make a consistent copy of
+//! each replica, however old. Those copies are saved as one more checkpoint, and the new life begins
+//! with an empty WAL. They are all in quarantine, so what they lack harms nobody.
+//!
+//! It may be interrupted anywhere and done again, as long as no host has run in between.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use flotilla_disk::Disk;
+use flotilla_shard::{Checkpoint, Engine, EngineError};
+use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::{BatchNo, Life, ShardId};
+use flotilla_wal::DIRECTORY as WAL;
+use flotilla_witness::{Testimony, set_aside};
+
+use crate::entries::LogSpan;
+use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
+use crate::format::sections;
+use crate::recovery::LaneReplay;
+
+/// Where replay starts while the checkpoint holds all that the old WAL can give.
+const NOWHERE: BatchNo = BatchNo(i64::MAX as u64 >> 2);
+
+#[derive(Debug, thiserror::Error)]
+pub enum SalvageError {
+    /// If it is damaged, set it aside and try again with an empty one.
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+/// The old WAL is deleted if all of it could be used, and otherwise set aside.
+pub fn salvage(disk: &dyn Disk, engine: &dyn Engine, life: Life) -> Result<(), SalvageError> {
+    let mut salvage = Salvage::load(engine, life)?;
+    let (from, mut is_malformed) = (salvage.node.replay_from, false);
+    let is_readable = flotilla_wal::salvage(disk, from, |number, batch| {
+        is_malformed = is_malformed || salvage.replay(number, &batch).is_err();
+    })?;
+    let is_all_used = is_readable && !is_malformed && salvage.stopped.is_empty() && from != NOWHERE;
+
+    let next_slot = salvage.node.next_slot.max(salvage.replicas.next_slot());
+    let node =
+        SavedNode { life, replay_from: NOWHERE, must_reach: BatchNo(0), next_slot, ..salvage.node };
+    engine.commit(checkpoint(node, salvage.into_records()))?;
+    if !is_all_used {
+        set_aside::put(disk, WAL)?;
+    } else if disk.list("")?.iter().any(|name| name == WAL) {
+        disk.remove(WAL)?;
+    }
+    disk.sync_dir("")?;
+    engine.commit(checkpoint(SavedNode { replay_from: BatchNo(1), ..node }, Vec::new()))?;
+    Ok(())
+}
+
+fn checkpoint(node: SavedNode, mut records: Vec<(u64, Option<Vec<u8>>)>) -> Checkpoint {
+    records.push((SavedNode::KEY, Some(node.encode())));
+    Checkpoint { records, ..Checkpoint::default() }
+}
+
+struct Salvage {
+    node: SavedNode,
+    testimony: Testimony,
+    replicas: LaneReplay,
+    /// The WAL has come to rely on a checkpoint that the engine does not hold.
+    is_engine_behind: bool,
+    /// Shards whose further records cannot be used.
+    stopped: BTreeSet<ShardId>,
+    /// The last batch that the checkpoint reflects, for each shard.
+    saved_as_of: crate::Map<ShardId, BatchNo>,
+}
+
+impl Salvage {
+    fn load(engine: &dyn Engine, life: Life) -> Result<Salvage, EngineError> {
+        let mut salvage = Salvage {
+            node: SavedNode::new(life),
+            testimony: Testimony::default(),
+            replicas: LaneReplay::default(),
+            is_engine_behind: false,
+            stopped: BTreeSet::new(),
+            saved_as_of: crate::Map::default(),
+        };
+        for (key, bytes) in flotilla_shard::load(&engine.view())?.records {
+            if let Ok(shard) = u32::try_from(key).map(ShardId) {
+                let saved = Saved::decode(&bytes)?;
+                salvage.saved_as_of.insert(shard, saved.as_of);
+                salvage.replicas.shards.insert(shard, (saved, false));
+            } else if key == SavedNode::KEY {
+                salvage.node = SavedNode::decode(&bytes)?;
+            } else if key == TESTIMONY_KEY {
+                salvage.testimony.merge(&bytes)?;
+            }
+        }
+        Ok(salvage)
+    }
+
+    fn replay(&mut self, number: BatchNo, batch: &[u8]) -> Result<(), Malformed> {
+        for (tag, section) in sections(batch)? {
+            let mut input = Decoder(section);
+            match tag {
+                TESTIMONY => self.testimony.merge(section)?,
+                CHECKPOINTED => self.is_engine_behind |= input.varint()? > self.node.number,
+                _ => {
+                    while !input.is_empty() {
+                        let (shard, serial, record) = Record::decode(&mut input)?;
+                        self.replay_record(number, shard, serial, record);
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn replay_record(&mut self, batch: BatchNo, shard: ShardId, serial: u32, record: Record) {
+        let is_saved = self.saved_as_of.get(&shard).is_some_and(|&as_of| batch <= as_of);
+        if is_saved || self.stopped.contains(&shard) {
+            return;
+        }
+        // A snapshot's data is in the engine alone. A founder starts after index 1, with none.
+        let is_snapshot = matches!(&record, Record::Start(image) if image.entries.applied() > 1);
+        let log = LogSpan { oldest: batch, checkpoint: batch, current: batch };
+        if (is_snapshot && self.is_engine_behind)
+            || self.replicas.replay_record(shard, serial, record, log).is_err()
+        {
+            self.stopped.insert(shard);
+        }
+    }
+
+    /// As of before the first batch of the new WAL.
+    fn into_records(mut self) -> Vec<(u64, Option<Vec<u8>>)> {
+        self.testimony.forget_own_boots();
+        let encode = |(shard, (saved, _)): (&ShardId, &(Saved, bool))| {
+            let image = saved.image.as_ref().map(|image| image.as_ref());
+            (shard.0.into(), Some(Saved::encode(saved.serial, BatchNo(0), image)))
+        };
+        let replicas = self.replicas.shards.iter().map(encode);
+        replicas.chain([(TESTIMONY_KEY, Some(self.testimony.encode()))]).collect()
+    }
+}

@@ -1,0 +1,167 @@
+//! Decides what `flotilla recover` does with a shard that has no leader, from the replicas that
+//! are left. Quarantined and rejoining ones cannot vote, but their data is as good as any.
+
+use flotilla_types::NodeId;
+
+use crate::ShardReport;
+use crate::membership::{Member, Membership, ReplicaId};
+
+/// The highest term and replica serial that any replica of a shard knows of. A rescue leaps from
+/// here, so that the replicas that it leaves behind can never outrank it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct HighWater {
+    pub term: u64,
+    pub serial: u32,
+}
+
+/// The replica to carry on from. Whatever came after the end of its log is lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Survivor {
+    pub node: NodeId,
+    pub last_term: u64,
+    pub last_index: u64,
+    pub quarantined: bool,
+    /// A node whose log ends later, but which lacks committed entries or is stopped. Whatever only
+    /// that one holds is lost.
+    pub passed_over: Option<NodeId>,
+    pub high_water: HighWater,
+}
+
+/// One replica that is left.
+#[derive(Clone, Debug)]
+pub struct Remnant {
+    pub node: NodeId,
+    pub serial: u32,
+    pub membership: Membership,
+    pub term: u64,
+    pub last_term: u64,
+    pub last_index: u64,
+    pub committed: u64,
+    pub rejoining: bool,
+    pub quarantined: bool,
+    /// Its state cannot be read or applied to.
+    pub stopped: bool,
+}
+
+impl Remnant {
+    pub fn new(node: NodeId, report: ShardReport) -> Remnant {
+        Remnant {
+            node,
+            serial: report.serial,
+            membership: report.membership,
+            term: report.term,
+            last_term: report.last_term,
+            last_index: report.last_index,
+            committed: report.committed,
+            rejoining: report.rejoining,
+            quarantined: report.quarantined,
+            stopped: report.stopped.is_some(),
+        }
+    }
+
+    fn id(&self) -> ReplicaId {
+        ReplicaId { node: self.node, serial: self.serial }
+    }
+
+    fn last(&self) -> (u64, u64) {
+        (self.last_term, self.last_index)
+    }
+}
+
+/// What the nodes that are up hold of one shard.
+#[derive(Clone, Debug, Default)]
+pub struct Remains(pub Vec<Remnant>);
+
+impl Remains {
+    /// Whether some replica could win an election, so that the group needs no help.
+    pub fn can_elect(&self) -> bool {
+        let trusted = || self.0.iter().filter(|it| !it.rejoining && !it.quarantined);
+        trusted().any(|candidate| {
+            let would_grant = |voter: &Member| {
+                trusted().any(|it| it.id() == voter.id && it.last() <= candidate.last())
+            };
+            candidate.membership.get(candidate.id()).is_some_and(Member::votes)
+                && candidate.membership.has_quorum(would_grant)
+        })
+    }
+
+    /// The nodes that any of these replicas takes for voters.
+    pub fn voters(&self) -> impl Iterator<Item = NodeId> {
+        self.0.iter().flat_map(|it| it.membership.voters().map(|voter| voter.id.node))
+    }
+
+    /// The log that would win an election, among those that reach every index known to be committed.
+    /// That passes over a replica that an earlier recovery began afresh, for all its high term.
+    /// A stopped replica could serve nobody, so it is the last resort.
+    pub fn survivor(&self) -> Option<Survivor> {
+        let are_all_stopped = self.0.iter().all(|it| it.stopped);
+        let usable = || self.0.iter().filter(|it| !it.stopped || are_all_stopped);
+        let committed = usable().map(|it| it.committed).max()?;
+        let complete = usable().filter(|it| it.last_index >= committed);
+        let best = complete.max_by_key(|it| (it.last(), !it.quarantined))?;
+        Some(Survivor {
+            node: best.node,
+            last_term: best.last_term,
+            last_index: best.last_index,
+            quarantined: best.quarantined,
+            passed_over: self.0.iter().find(|it| it.last() > best.last()).map(|it| it.node),
+            high_water: HighWater {
+                term: self.0.iter().map(|it| it.term).max()?,
+                serial: self.0.iter().map(|it| it.membership.next_serial()).max()?,
+            },
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::Life;
+
+    use super::*;
+
+    fn founded() -> Membership {
+        Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))))
+    }
+
+    /// One of the founders, with all of its log committed.
+    fn replica(node: u32, last_term: u64, last_index: u64) -> Remnant {
+        Remnant {
+            node: NodeId(node),
+            serial: node,
+            membership: founded(),
+            term: last_term,
+            last_term,
+            last_index,
+            committed: last_index,
+            rejoining: false,
+            quarantined: false,
+            stopped: false,
+        }
+    }
+
+    #[test]
+    fn a_quarantined_replica_makes_no_majority_but_may_be_the_best() {
+        let mut remains = Remains(vec![replica(1, 2, 8), replica(2, 2, 9)]);
+        assert!(remains.can_elect());
+        remains.0[1].quarantined = true;
+        assert!(!remains.can_elect());
+        assert_eq!(remains.survivor().unwrap().node, NodeId(2));
+    }
+
+    #[test]
+    fn a_refilled_node_does_not_vote_for_its_earlier_life_in_a_joint_group() {
+        let grown = founded().with_learner(NodeId(2), Life(1));
+        let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
+        let mut remains = Remains(vec![replica(1, 2, 9), replica(2, 2, 9)]);
+        remains.0[1].serial = 4;
+        remains.0.iter_mut().for_each(|it| it.membership = joint.clone());
+        assert!(!remains.can_elect());
+    }
+
+    #[test]
+    fn an_old_replica_is_preferred_to_one_that_was_begun_afresh() {
+        let survivor = Remains(vec![replica(1, 2, 90), replica(2, 1 << 28, 3)]).survivor().unwrap();
+        assert_eq!((survivor.node, survivor.passed_over), (NodeId(1), Some(NodeId(2))));
+        assert_eq!(survivor.high_water.term, 1 << 28);
+    }
+}
