@@ -56,6 +56,9 @@ pub fn run_seed(seed: Seed, detail: Detail) -> Summary {
         sim.play_round(&strikes);
     }
     sim.finish();
+    if sim.shape.nodes >= 3 && sim.dice.chance(0.15) {
+        sim.suffer_a_random_disaster();
+    }
     Summary {
         fingerprint: sim.trace.fingerprint(),
         virtual_time: us(sim.now().0),

@@ -71,6 +71,11 @@ impl History {
         Tick { at, number: self.ticks }
     }
 
+    /// Once every disk has gone back in time, terms may be used again.
+    pub fn forget_leaders(&mut self) {
+        self.acknowledgers.clear();
+    }
+
     pub fn add_write(&mut self, write: Write) -> WriteNo {
         self.writes.push(WriteRecord { write, attempts: Vec::new(), outcome: None });
         WriteNo(self.writes.len() - 1)
