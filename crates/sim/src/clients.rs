@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_shard::Command;
-use flotilla_types::{Answer, Effects, Error, Moment, NodeId, Query, ShardId};
+use flotilla_types::{Answer, Effects, Error, Moment, NodeId, Query, ShardId, limits};
 
 use crate::check::{ReadRecord, Tick, WriteNo, is_decision};
 use crate::coverage::Rare;
@@ -268,6 +268,10 @@ impl Sim {
                 self.history.failed(write, error, began, ended);
             }
             (Ask::Read(query), Reply::Answer(answer)) => {
+                if let Answer::Log(page) = answer {
+                    let bytes: usize = page.records.iter().map(|it| it.value.len()).sum();
+                    self.coverage.hit_if(bytes > limits::PAGE_BYTES, Rare::PageFull);
+                }
                 self.history.reads.push(ReadRecord { query, answer: answer.clone(), began, ended });
             }
             (Ask::Read(_), Reply::Failed(error)) if error.is_retryable() => {}

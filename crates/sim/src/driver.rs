@@ -112,6 +112,7 @@ impl Sim {
         let now = self.read_beats(node);
         let mut out = Output::default();
         let process = self.machines[node].running();
+        process.host.space_frames(self.shape.frame_gap);
         process.host.turn(now, &OneCore, &mut out);
         process.turns += 1;
         process.turn_at = Moment::NEVER;
@@ -149,7 +150,8 @@ impl Sim {
         for (ticket, lookup) in out.lookups {
             self.coverage.hit(Rare::ColdRead);
             let confirmed = self.history.tick(self.now());
-            let delay = self.dice.span(us(10), self.shape.job_time);
+            let longest = self.slow_read_time(node).unwrap_or(self.shape.job_time);
+            let delay = self.dice.span(us(10), longest);
             self.plan(node, delay, ProcessEvent::Lookup { ticket, lookup, confirmed });
         }
         for (ticket, reply) in out.replies {
@@ -182,11 +184,8 @@ impl Sim {
     }
 
     fn keep_house(&mut self, node: NodeId) {
-        let now = self.now();
-        let machine = &mut self.machines[node];
-        let reserve = self.shape.config.disk_reserve_bytes;
-        let bytes = if machine.full_disk { reserve / 2 } else { reserve * 1000 };
-        let process = machine.running();
+        let (now, bytes) = (self.now(), self.free_bytes(node));
+        let process = self.machines[node].running();
         if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
             return self.end(node, Ending::Exit);
         }

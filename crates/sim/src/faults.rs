@@ -43,11 +43,19 @@ pub enum Fault {
     /// The first node's connection to the second breaks.
     Reset(NodeId, NodeId),
     BadNetwork(NodeId, Quality),
+    /// Its link to each peer carries this many bytes a second, each way.
+    SlowLink(NodeId, u64),
+    /// A read of the engine takes up to this long, while syncs are as quick as ever.
+    SlowReads(NodeId, Duration),
     /// A sync takes up to this long.
     SlowDisk(NodeId, Duration),
     HungDisk(NodeId),
     /// Free space is below the reserve.
     FullDisk(NodeId),
+    /// Free space is below a quarter of the reserve.
+    CriticalDisk(NodeId),
+    /// Checkpoints, and writes that would grow the WAL's files, fail with `ENOSPC`.
+    NoSpace(NodeId),
     /// The wall clock steps, to be off by this many milliseconds from now on.
     Clock(NodeId, i64),
 }
@@ -117,7 +125,14 @@ impl Sim {
             Fault::BadNetwork(node, quality) => drop(self.network.degraded.insert(node, quality)),
             Fault::SlowDisk(node, sync_time) => self.machines[node].slow_disk = Some(sync_time),
             Fault::HungDisk(node) => self.machines[node].hung_disk = true,
-            Fault::FullDisk(node) => self.machines[node].full_disk = true,
+            Fault::SlowLink(node, bytes_per_s) => {
+                self.network.bandwidth.insert(node, bytes_per_s);
+            }
+            // `resources.rs` looks for these among the faults in force.
+            Fault::SlowReads(..)
+            | Fault::FullDisk(_)
+            | Fault::CriticalDisk(_)
+            | Fault::NoSpace(_) => {}
             Fault::Clock(node, error_ms) => self.machines[node].clock_error_ms = error_ms,
         }
         fault
@@ -159,7 +174,9 @@ impl Sim {
                 self.release_held(node);
                 self.boot(node);
             }
-            Fault::FullDisk(node) => self.machines[node].full_disk = false,
+            Fault::SlowLink(node, _) => self.network.lift_bandwidth_limit(node, self.agenda.now()),
+            Fault::NoSpace(node) => self.boot(node),
+            Fault::SlowReads(..) | Fault::FullDisk(_) | Fault::CriticalDisk(_) => {}
             Fault::Reset(..) | Fault::Clock(..) => {}
         }
         self.flush_pipes();

@@ -19,6 +19,7 @@ mod follow;
 mod links;
 mod machine;
 mod network;
+mod resources;
 mod scenario;
 mod shape;
 mod sim;

@@ -21,6 +21,7 @@ use crate::dice::{Dice, ms};
 use crate::driver::ProcessEvent;
 use crate::faults::Trap;
 use crate::network::Session;
+use crate::resources::is_out_of_space;
 use crate::shape::Shape;
 use crate::sim::{Event, Sim};
 use crate::storage::LogWriter;
@@ -88,7 +89,6 @@ pub(crate) struct Machine {
     pub paused: bool,
     pub slow_disk: Option<Duration>,
     pub hung_disk: bool,
-    pub full_disk: bool,
     pub trap: Option<Trap>,
     /// The disk operation that the trap makes fail.
     pub trap_at: Option<u64>,
@@ -117,7 +117,6 @@ impl Machine {
             paused: false,
             slow_disk: None,
             hung_disk: false,
-            full_disk: false,
             trap: None,
             trap_at: None,
             clock_error_ms: dice.within(0..=2 * skew_ms) as i64 - skew_ms as i64,
@@ -201,12 +200,14 @@ impl Sim {
         machine.boots += 1;
         machine.data.starts_since_checkpoint += 1;
         self.disturbed_at = self.now();
+        self.limit_space(node);
         let (host, wal, custody, stamps) = match self.recover(node) {
             Ok(recovered) => recovered,
             Err(_) if self.machines[node].disk_has_failed() => {
                 self.coverage.hit(Rare::CrashDuringRecovery);
                 return self.spring_trap(node);
             }
+            Err(error) if is_out_of_space(&*error) => return self.run_out_of_space(node),
             Err(damage) => {
                 self.coverage.hit(Rare::DamageFound);
                 if let Some(RecoveryError::ForeignEngine) = damage.downcast_ref() {
@@ -249,7 +250,7 @@ impl Sim {
         self.plan(node, Duration::ZERO, ProcessEvent::Housekeeping);
     }
 
-    /// An error means damage, unless a trap has made the disk fail.
+    /// An error means damage, unless the disk is full or a trap has made it fail.
     fn recover(
         &mut self,
         node: NodeId,
@@ -268,6 +269,7 @@ impl Sim {
         let wal = match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),
             Err(OpenError::Damaged(damage)) => return Err(damage.into()),
+            Err(OpenError::Io(error)) if is_out_of_space(&error) => return Err(error.into()),
             opened => opened.expect("a healthy disk can be read"),
         };
         stamps.record(wal.last()).expect("no trap is set here");

@@ -10,7 +10,10 @@ use bytes::Bytes;
 use flotilla_multiraft::Channel;
 use flotilla_types::{Life, Moment, NodeId};
 
-use crate::dice::Dice;
+use crate::dice::{Dice, secs, us};
+
+/// A slow link drops a frame that would wait for longer than this, as a full send queue does.
+const LONGEST_QUEUE: Duration = secs(4);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Session(pub u64);
@@ -73,6 +76,10 @@ pub(crate) struct Network {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// Nodes whose pipes, in and out, are worse than usual.
     pub degraded: BTreeMap<NodeId, Quality>,
+    /// Nodes whose links are limited, in bytes a second. Both channels share a link.
+    pub bandwidth: BTreeMap<NodeId, u64>,
+    /// When each limited direction will have carried what it has been given.
+    busy_until: BTreeMap<(NodeId, NodeId), Moment>,
 }
 
 impl Network {
@@ -84,6 +91,8 @@ impl Network {
             sessions: 0,
             cuts: Default::default(),
             degraded: Default::default(),
+            bandwidth: Default::default(),
+            busy_until: Default::default(),
         }
     }
 
@@ -113,9 +122,33 @@ impl Network {
         }
         let longest = if route.bulk { quality.bulk_delay } else { quality.live_delay };
         let earliest = pipe.back().map_or(now, |(due, _)| *due);
-        let due = earliest.max(now + dice.span(longest / 16, longest));
-        pipe.push_back((due, packet));
+        let sent = self.transmit(now, route, &packet)?;
+        let due = earliest.max(sent + dice.span(longest / 16, longest));
+        self.pipes.entry(route).or_default().push_back((due, packet));
         Some(due)
+    }
+
+    /// When the packet's last byte leaves the sender, unless it is dropped.
+    fn transmit(&mut self, now: Moment, route: Route, packet: &Packet) -> Option<Moment> {
+        let limit = self.bandwidth.get(&route.from).or(self.bandwidth.get(&route.to));
+        let (Some(bytes_per_s), Packet::Frame { payload, .. }) = (limit, packet) else {
+            return Some(now);
+        };
+        let busy_until = self.busy_until.entry((route.from, route.to)).or_default();
+        if *busy_until > now + LONGEST_QUEUE {
+            return None;
+        }
+        *busy_until = now.max(*busy_until) + us(payload.len() as u64 * 1_000_000 / bytes_per_s);
+        Some(*busy_until)
+    }
+
+    /// What was queued behind the limit is due at once.
+    pub fn lift_bandwidth_limit(&mut self, node: NodeId, now: Moment) {
+        self.bandwidth.remove(&node);
+        self.busy_until.retain(|&(from, to), _| from != node && to != node);
+        for (_, pipe) in self.pipes.iter_mut().filter(|(it, _)| [it.from, it.to].contains(&node)) {
+            pipe.iter_mut().for_each(|(due, _)| *due = now.min(*due));
+        }
     }
 
     pub fn receive(&mut self, now: Moment, route: Route) -> Option<Packet> {

@@ -3,6 +3,9 @@
 //! Each seed uses only some kinds of strike. That gives each kind long runs to itself, and pairs of
 //! kinds a chance to meet often, which drawing from all of them every time would not.
 
+mod aimed;
+mod resources;
+
 use std::time::Duration;
 
 use flotilla_placement::NodeState;
@@ -79,7 +82,15 @@ const STRIKES: &[Strike] = &[
     |sim, node| drop(sim.inject(Fault::FullDisk(node))),
     |sim, node| drop(sim.inject(sim.isolation(node))),
     |sim, _| sim.cut_power_everywhere(),
+    Sim::fill_disk,
     Sim::slow_disk,
+    Sim::slow_reads,
+    Sim::slow_voter,
+    Sim::slow_link,
+    Sim::disrupt_move,
+    Sim::disrupt_move,
+    Sim::disrupt_snapshot,
+    Sim::disrupt_election,
     Sim::set_trap,
     Sim::crash_again_in_recovery,
     Sim::lose_rack,

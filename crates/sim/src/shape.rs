@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::Config;
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, limits};
 
 use crate::dice::{Dice, ms, secs, us};
 use crate::network::Quality;
@@ -34,6 +34,8 @@ pub struct Shape {
     pub checkpoint_time: Duration,
     /// The longest that an input waits for a turn.
     pub turn_time: Duration,
+    /// The least time between two small frames to one peer.
+    pub frame_gap: Duration,
     /// The longest that a new map takes to reach a node.
     pub map_delay: Duration,
     /// The most that an ordinary wall clock is off.
@@ -69,6 +71,7 @@ impl Shape {
             job_time: ms(5),
             checkpoint_time: ms(5),
             turn_time: us(200),
+            frame_gap: Duration::ZERO,
             map_delay: ms(200),
             clock_skew: ms(100),
             wild_clock: None,
@@ -79,7 +82,38 @@ impl Shape {
         }
     }
 
+    /// A large shape costs as much as dozens of small ones, so few seeds have one.
     pub(crate) fn random(dice: &mut Dice) -> Shape {
+        let shape = Shape::small(dice);
+        match dice.index(100) {
+            0 => shape.with_many_shards(dice),
+            1 => shape.with_large_values(dice),
+            _ => shape,
+        }
+    }
+
+    fn with_many_shards(mut self, dice: &mut Dice) -> Shape {
+        self.shards = dice.pick(&[100, 200, 400]);
+        self.rooms = dice.within(1..=24) as u32;
+        // Each shard's scrub would come round too often for the cluster ever to be quiet.
+        self.config.scrub_interval = None;
+        self.with_checkpoints_of(1024 * KIB)
+    }
+
+    fn with_large_values(mut self, dice: &mut Dice) -> Shape {
+        self.largest_value_bytes = dice.pick(&[64 * KIB, limits::VALUE_BYTES, limits::VALUE_BYTES]);
+        self.config.shard_backlog_bytes = 2048 * KIB;
+        self.config.catch_up_bytes_per_s = Some(128 << 20);
+        self.with_checkpoints_of(8192 * KIB)
+    }
+
+    fn with_checkpoints_of(mut self, bytes: usize) -> Shape {
+        self.config.checkpoint_bytes = bytes;
+        (_, self.log) = settings(bytes);
+        self
+    }
+
+    fn small(dice: &mut Dice) -> Shape {
         let nodes = dice.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 5, 5, 5, 6, 7]);
         let (mut config, log) = settings(dice.pick(&[32, 32, 64, 64, 128, 512]) * KIB);
         config.request_id_window = dice.pick(&[secs(4), secs(12), secs(600), secs(600)]);
@@ -107,6 +141,7 @@ impl Shape {
             job_time: dice.span(us(100), ms(60)),
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
+            frame_gap: if dice.chance(0.4) { dice.span(us(100), ms(4)) } else { Duration::ZERO },
             map_delay: dice.span(ms(1), secs(2)),
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),
             wild_clock: (nodes >= 3).then(|| NodeId(dice.within(1..=nodes.into()) as u32)),

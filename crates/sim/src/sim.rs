@@ -10,7 +10,7 @@ use flotilla_types::{Moment, NodeId, ShardId, WallTime};
 use crate::agenda::Agenda;
 use crate::check::{Groups, History};
 use crate::clients::{ClientEvent, Clients};
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Rare};
 use crate::dice::{Dice, Seed, ms};
 use crate::driver::ProcessEvent;
 use crate::faults::Fault;
@@ -99,6 +99,7 @@ impl Sim {
             shape,
         };
         trace!(sim, Story, "{:?}", sim.shape);
+        sim.coverage.hit_if(sim.shape.shards >= 100, Rare::ManyShards);
         sim.spread_map(ms(50));
         sim.confirm_moves();
         sim
@@ -128,9 +129,31 @@ impl Sim {
         true
     }
 
+    /// Runs until some turn changes what `view` shows of its host, and returns whose it was.
+    pub fn run_to_change<T: PartialEq>(
+        &mut self,
+        limit: Duration,
+        view: impl Fn(&Host) -> T,
+    ) -> Option<NodeId> {
+        let end = self.now() + limit;
+        while let Some(event) = self.agenda.advance(end) {
+            let Event::Process { node, event: ProcessEvent::Turn, .. } = event else {
+                self.dispatch(event);
+                continue;
+            };
+            let before = self.host(node).map(&view);
+            self.dispatch(event);
+            if self.host(node).map(&view) != before {
+                return Some(node);
+            }
+        }
+        None
+    }
+
     fn dispatch(&mut self, event: Event) {
         match event {
             Event::Process { node, boot, event } => self.on_process_event(node, boot, event),
+            Event::Restart(node) if self.waits_for_space(node) => {}
             Event::Restart(node) => self.boot(node),
             Event::Arrival(route) => self.on_arrival(route),
             Event::Map(node, map) => self.on_map(node, map),

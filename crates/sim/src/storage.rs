@@ -15,6 +15,7 @@ use crate::dice::{Dice, us};
 use crate::driver::ProcessEvent;
 use crate::faults::Trap;
 use crate::machine::Ending;
+use crate::resources::is_out_of_space;
 use crate::sim::Sim;
 use crate::trace::{Detail, trace};
 
@@ -88,6 +89,7 @@ impl Sim {
     }
 
     pub(crate) fn sync(&mut self, node: NodeId) {
+        self.limit_space(node);
         let machine = &mut self.machines[node];
         if machine.running().log.release.is_some() {
             machine.data.starts_since_checkpoint = 0;
@@ -104,6 +106,9 @@ impl Sim {
         let batch = match outcome {
             Ok(batch) => batch,
             Err(_) if machine.disk_has_failed() => return self.spring_trap(node),
+            Err(error) if is_out_of_space(&error.0) => {
+                return self.run_out_of_space(node);
+            }
             Err(error) => panic!("node {node} cannot write to a healthy disk: {error}"),
         };
         let (used, cap) = (machine.data.disk.used_bytes(), self.shape.log.cap_bytes);
@@ -126,13 +131,14 @@ impl Sim {
     }
 
     pub(crate) fn start_job(&mut self, node: NodeId, job: Job) {
+        let slow_read = self.slow_read_time(node);
         let machine = &mut self.machines[node];
         let is_checkpoint = job.kind() == JobKind::Checkpoint;
         self.coverage.hit_if(job.kind() == JobKind::Fetch, Rare::ColdApply);
         machine.running().checkpointing |= is_checkpoint;
         let (shortest, longest) = match self.shape.checkpoint_time {
             longest if is_checkpoint => (longest / 4, longest),
-            _ => (us(10), self.shape.job_time),
+            _ => slow_read.map_or((us(10), self.shape.job_time), |it| (it / 4, it)),
         };
         let delay = self.dice.span(shortest, machine.slow_disk.unwrap_or(longest));
         self.plan(node, delay, ProcessEvent::Job(job));
@@ -140,6 +146,9 @@ impl Sim {
 
     pub(crate) fn run_job(&mut self, node: NodeId, job: Job) {
         trace!(self, Everything, "n{node} runs a {:?} job", job.kind());
+        if job.kind() == JobKind::Checkpoint && self.free_bytes(node) == 0 {
+            return self.run_out_of_space(node);
+        }
         let machine = &mut self.machines[node];
         let mut cut_power_after = false;
         if matches!(job.kind(), JobKind::Checkpoint) {

@@ -268,7 +268,8 @@ impl Sim {
     fn random_value(&mut self) -> Bytes {
         let mut value = format!("v{:x}", self.dice.bits() >> 24).into_bytes();
         let largest = if self.dice.chance(0.15) { self.shape.largest_value_bytes } else { 16 };
-        value.resize(value.len().max(self.dice.index(largest)), b'.');
+        let len = if self.dice.chance(0.1) { largest } else { self.dice.index(largest) };
+        value.resize(value.len().max(len), b'.');
         value.into()
     }
 }

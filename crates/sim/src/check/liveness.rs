@@ -101,6 +101,8 @@ impl Sim {
                 || machine.data.suspected
                 || machine.hung_disk)
             && machine.slow_disk.is_none()
+            && !self.may_stall_its_shards(node)
+            && self.free_bytes(node) > 0
             && !self.network.degraded.contains_key(&node)
     }
 
@@ -117,9 +119,11 @@ impl Sim {
             let rest = || members.iter().copied().filter(move |node| Some(*node) != spare);
             rest().all(|a| self.is_healthy(a) && rest().all(|b| self.network.connects(a, b)))
         };
-        let has_room = members.iter().all(|node| !self.machines[*node].full_disk);
+        let reserve = self.shape.config.disk_reserve_bytes;
+        let has_room = members.iter().all(|node| self.free_bytes(*node) >= reserve);
         let can_spare_one = self.shape.nodes >= 3;
         has_room
+            && !members.iter().any(|node| self.may_stall_its_shards(*node))
             && !self.has_lossy_leader(shard)
             && (works_without(None)
                 || can_spare_one && members.iter().any(|node| works_without(Some(*node))))

@@ -108,7 +108,8 @@ impl Model {
     ) -> bool {
         let keys = self.keys.keys().filter(|key| *key >= start && end.is_none_or(|end| *key < end));
         let mut items = keys.filter_map(|key| self.get(state, key));
-        if !items.by_ref().take(page_items(limit)).eq(&page.items) {
+        let count = page_len(limit, items.clone().map(|it| it.key.len() + it.value.len()));
+        if !items.by_ref().take(count).eq(&page.items) {
             return false;
         }
         let advances = |next: &Bytes| page.items.last().is_some_and(|last| last.key < *next);
@@ -136,7 +137,11 @@ impl Model {
             LogRange::From(position) => &records[first.max(find(position))..],
             LogRange::Before(position) => &records[first..first.max(find(position))],
         };
-        let count = in_range.len().min(page_items(limit));
+        let sizes = in_range.iter().map(|(_, record)| record.value.len());
+        let count = match range {
+            LogRange::From(_) => page_len(limit, sizes),
+            LogRange::Before(_) => page_len(limit, sizes.rev()),
+        };
         let expected = match range {
             LogRange::From(_) => &in_range[..count],
             LogRange::Before(_) => &in_range[in_range.len() - count..],
@@ -160,6 +165,12 @@ pub(super) fn ignores_trim(page: &LogPage, mark: u64) -> bool {
 fn up_to<T>(state: usize, changes: Option<&Vec<(usize, T)>>) -> &[(usize, T)] {
     let changes = changes.map_or(&[][..], Vec::as_slice);
     &changes[..changes.partition_point(|(since, _)| *since <= state)]
+}
+
+/// A page ends at its limit of items, or with the item that takes it past its limit of bytes.
+fn page_len(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
+    let bytes_before = sizes.scan(0, |total, size| Some(std::mem::replace(total, *total + size)));
+    bytes_before.take(page_items(limit)).take_while(|bytes| *bytes <= limits::PAGE_BYTES).count()
 }
 
 fn page_items(limit: u32) -> usize {

@@ -64,13 +64,15 @@ impl Sim {
             self.history.writes.iter().map(|record| record.write.partition.clone()).collect();
         for partition in partitions {
             for node in self.map.replicas(self.shard_of(&partition)).to_vec() {
-                let scan = Query::Scan {
-                    partition: partition.clone(),
-                    start: Bytes::new(),
-                    end: None,
-                    limit: 0,
-                };
-                self.peek(node, scan);
+                let mut from = Some(Bytes::new());
+                while let Some(start) = from {
+                    let scan =
+                        Query::Scan { partition: partition.clone(), start, end: None, limit: 0 };
+                    let Answer::Scan(page) = self.peek(node, scan) else {
+                        unreachable!("it scanned")
+                    };
+                    from = page.next;
+                }
                 for log in [LOGS[1].into(), LOGS[2].into(), LEDGER] {
                     let mut from = Some(0);
                     while let Some(position) = from {
@@ -106,5 +108,5 @@ impl Sim {
     }
 }
 
-/// So few records that the limit in bytes never ends a page.
+/// Records in each read of a replica.
 const PAGE: u32 = 100;
