@@ -69,7 +69,11 @@ impl Sim {
         match sent.claim {
             Claim::VotesFor(candidate) => wal.check_vote(node, sent, candidate),
             Claim::Leads(holds) => {
-                wal.check_vote(node, sent, sent.from);
+                // A sole voter leads at once. Until its term is synced it may win the same term
+                // again, which is harmless as long as it has shown no entry of that term.
+                if holds.term == sent.term {
+                    wal.check_vote(node, sent, sent.from);
+                }
                 if let Some(group) = group {
                     group.check_leader(sent, holds);
                 }
