@@ -102,7 +102,7 @@ pub enum Channel {
 }
 
 /// Says where a reply goes. The host never looks inside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket {
     pub caller: u64,
     pub tag: u64,

@@ -54,9 +54,19 @@ impl Replica {
                     }
                 }
             }
+            self.end_watches_if_restoring(out);
             self.consensus.mark_next_applied();
             self.capture_for_scrub(env);
             out.counters.entries_applied += 1;
+        }
+    }
+
+    /// A restore adds records without appending them, so a watch that outlived it would have a gap.
+    fn end_watches_if_restoring(&mut self, out: &mut Outbox) {
+        if let Some(lead) = &mut self.lead
+            && let Err(error) = self.state.check_serving()
+        {
+            std::mem::take(&mut lead.watches).end_all(error, out);
         }
     }
 

@@ -121,7 +121,7 @@ impl Replica {
         }
         // These are in our log, and the next leader may or may not commit them.
         lead.proposals.into_iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
-        lead.watches.end_all(out);
+        lead.watches.end_all(Error::NotLeader { leader: None }, out);
         out.needs.extend(lead.lags.iter().map(|lag| (self.shard, lag.to, None)));
         self.waiting.restart_clock(env.now);
         for request in lead.reads.into_requests(self.shard) {

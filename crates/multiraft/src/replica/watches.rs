@@ -8,25 +8,36 @@ use flotilla_types::{Error, Record};
 use crate::outbox::Outbox;
 use crate::{Reply, Ticket};
 
+/// Indexed both ways, since thousands of watches may end in one turn.
 #[derive(Default)]
 pub struct Watches {
-    /// Each partition's watched logs.
-    by_partition: BTreeMap<Bytes, Vec<(Bytes, Ticket)>>,
+    /// By partition, and then by log.
+    watchers: BTreeMap<Bytes, BTreeMap<Bytes, Vec<Ticket>>>,
+    /// The partition and log that each ticket watches.
+    names: BTreeMap<Ticket, [Bytes; 2]>,
 }
 
 impl Watches {
     pub fn add(&mut self, ticket: Ticket, partition: Bytes, log: Bytes, out: &mut Outbox) {
         // Copied, so that a long watch does not pin the message that it came in.
         let [partition, log] = [partition, log].map(|name| Bytes::copy_from_slice(&name));
-        self.by_partition.entry(partition).or_default().push((log, ticket));
+        self.names.insert(ticket, [partition.clone(), log.clone()]);
+        self.watchers.entry(partition).or_default().entry(log).or_default().push(ticket);
         out.replies.push((ticket, Reply::Watching));
     }
 
     pub fn remove(&mut self, ticket: Ticket) {
-        self.by_partition.retain(|_, logs| {
-            logs.retain(|(_, watcher)| *watcher != ticket);
-            !logs.is_empty()
-        });
+        let Some([partition, log]) = self.names.remove(&ticket) else { return };
+        let logs = self.watchers.get_mut(&partition).expect("a watch is in both indexes");
+        let tickets = logs.get_mut(&log).expect("a watch is in both indexes");
+        // Short, because the front end shares one watch among a log's subscribers.
+        tickets.retain(|watcher| *watcher != ticket);
+        if tickets.is_empty() {
+            logs.remove(&log);
+        }
+        if logs.is_empty() {
+            self.watchers.remove(&partition);
+        }
     }
 
     pub fn notify(
@@ -37,16 +48,16 @@ impl Watches {
         value: &[u8],
         out: &mut Outbox,
     ) {
-        let Some(logs) = self.by_partition.get(partition) else { return };
-        for (_, ticket) in logs.iter().filter(|(watched, _)| watched == log) {
+        let Some(tickets) = self.watchers.get(partition).and_then(|logs| logs.get(log)) else {
+            return;
+        };
+        for ticket in tickets {
             let record = Record { position, value: Bytes::copy_from_slice(value) };
             out.replies.push((*ticket, Reply::Appended(record)));
         }
     }
 
-    pub fn end_all(self, out: &mut Outbox) {
-        for (_, ticket) in self.by_partition.into_values().flatten() {
-            out.replies.push((ticket, Reply::Failed(Error::NotLeader { leader: None })));
-        }
+    pub fn end_all(self, error: Error, out: &mut Outbox) {
+        self.names.into_keys().for_each(|ticket| out.fail(ticket, error.clone()));
     }
 }
