@@ -24,6 +24,7 @@ const COMMAND_QUEUE: usize = 1024;
 #[derive(Clone, Debug)]
 pub struct Client {
     cluster: ClusterId,
+    timeout: Duration,
     commands: mpsc::Sender<Command>,
 }
 
@@ -45,10 +46,10 @@ impl Client {
 
     /// Starts from routes that are already known. Use it within a Tokio runtime.
     pub fn new(routes: Routes, options: Options) -> Client {
-        let cluster = routes.cluster();
+        let (cluster, timeout) = (routes.cluster(), options.timeout);
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
         tokio::spawn(serve(Pipeline::new(routes, options), queue));
-        Client { cluster, commands }
+        Client { cluster, timeout, commands }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -218,6 +219,10 @@ impl Client {
             Response::Written(written) => Ok(written),
             Response::Answer(_) => Err(Error::Interrupted),
         }
+    }
+
+    pub(crate) fn timeout(&self) -> Duration {
+        self.timeout
     }
 
     pub(crate) async fn attach(&self, partition: Bytes) -> Option<Attachment> {

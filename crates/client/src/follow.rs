@@ -1,9 +1,9 @@
 //! Following a log across failovers.
 //!
 //! The only state that matters is the next position wanted. Whenever a stream ends, for any reason,
-//! a new one starts from there, so nothing is missed or repeated.
+//! a new one starts from there, so nothing is missed or repeated. Only a reply on a stream shows that
+//! the log is being followed: if none can be had for the client's timeout, the caller is told.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,8 +11,9 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{FollowReply, FollowRequest};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_types::{Error, LogRange, Record};
+use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::watch;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 use tonic::{Status, Streaming};
 
 use crate::Client;
@@ -23,6 +24,9 @@ const MIN_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// After this many, the leader is taken to be out of our reach, and another replica may relay.
 const DIRECT_ATTEMPTS: u32 = 8;
+/// Ends a stream. A leader sends a sign of life every second.
+const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+const NO_LEADER: Error = Error::NotLeader { leader: None };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -35,91 +39,113 @@ pub enum Followed {
 
 /// Made by [`Client::follow`].
 pub struct Follower {
-    client: Client,
-    /// `from` is one past everything that has been received.
-    request: FollowRequest,
-    received: VecDeque<Followed>,
-    stream: Option<(Streaming<FollowReply>, watch::Receiver<()>)>,
-    /// Streams opened since one last said anything.
-    attempts: u32,
+    /// It keeps the attempt under way, and its timers, when a call of `next` is cancelled.
+    followed: BoxStream<'static, Result<Followed, Error>>,
 }
 
 impl Follower {
     pub(crate) fn new(client: Client, partition: Bytes, log: Bytes, from: u64) -> Follower {
         let request = FollowRequest { partition, log, from };
-        Follower { client, request, received: VecDeque::new(), stream: None, attempts: 0 }
+        let subscription = Subscription { client, request, stream: None, attempts: 0 };
+        let batches = stream::unfold(subscription, |mut subscription| async {
+            let batch = match subscription.next_reply().await {
+                Ok(reply) => subscription.accept(reply).map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            };
+            Some((stream::iter(batch), subscription))
+        });
+        Follower { followed: batches.flatten().boxed() }
     }
 
-    /// Waits for the next record, for as long as it takes.
+    /// Waits for the next record, for as long as a node is serving the log.
     ///
-    /// Fails if the shard has had no leader for the client's timeout; calling again carries on from
-    /// the same place. Cancel safe.
+    /// Fails if it is refused for good, or if no node has served it for the client's timeout, as when
+    /// the shard has no leader or the leader has no room. Calling again carries on from the same
+    /// place. Cancel safe.
     pub async fn next(&mut self) -> Result<Followed, Error> {
+        self.followed.next().await.expect("a subscription never ends")
+    }
+}
+
+struct Subscription {
+    client: Client,
+    /// `from` is one past everything that has been received.
+    request: FollowRequest,
+    /// With the signal that its node is lost.
+    stream: Option<(Streaming<FollowReply>, watch::Receiver<()>)>,
+    /// Streams opened since one last said anything.
+    attempts: u32,
+}
+
+impl Subscription {
+    async fn next_reply(&mut self) -> Result<FollowReply, Error> {
+        let mut give_up_at = self.stream.is_none().then(|| Instant::now() + self.client.timeout());
         loop {
-            if let Some(followed) = self.received.pop_front() {
-                return Ok(followed);
-            }
-            let Some((stream, alive)) = &mut self.stream else {
-                self.resume().await?;
-                continue;
+            let error = match self.receive().await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => error,
             };
-            let message = tokio::select! {
-                message = stream.message() => message,
-                _ = alive.changed() => Ok(None),
-            };
-            match message {
-                Ok(Some(reply)) => self.accept(reply),
-                ended => {
-                    self.stream = None;
-                    ended.err().map_or(Ok(()), unless_final)?;
-                }
+            let now = Instant::now();
+            let deadline = *give_up_at.get_or_insert(now + self.client.timeout());
+            if !error.is_retryable() || now >= deadline {
+                return Err(error);
             }
         }
     }
 
-    fn accept(&mut self, reply: FollowReply) {
-        self.attempts = 0;
-        let from = &mut self.request.from;
-        if reply.trimmed_before > *from {
-            *from = reply.trimmed_before;
-            self.received.push_back(Followed::Trimmed { before: *from });
-        }
-        for record in reply.records {
-            *from = record.position.saturating_add(1);
-            self.received.push_back(Followed::Record(record.into()));
-        }
+    /// Takes a reply from the stream, or from a new one. A failure leaves no stream.
+    async fn receive(&mut self) -> Result<FollowReply, Error> {
+        let (mut stream, mut alive) = match self.stream.take() {
+            Some(stream) => stream,
+            // Boxed, so that a quiet subscription does not keep room for it.
+            None => Box::pin(self.open()).await?,
+        };
+        let reply = from_node(stream.message(), &mut alive).await?.ok_or(NO_LEADER)?;
+        (self.stream, self.attempts) = (Some((stream, alive)), 0);
+        Ok(reply)
     }
 
-    /// Makes one attempt to open a stream.
-    async fn resume(&mut self) -> Result<(), Error> {
+    async fn open(&mut self) -> Result<(Streaming<FollowReply>, watch::Receiver<()>), Error> {
         if self.attempts > 0 {
             sleep(backoff(self.attempts, MIN_PAUSE, MAX_PAUSE)).await;
         }
-        self.attempts += 1;
+        self.attempts = self.attempts.saturating_add(1);
 
         // A read that succeeds has found the leader, with all the care that any call takes.
         let FollowRequest { partition, log, .. } = self.request.clone();
         self.client.read(partition.clone(), log, LogRange::From(u64::MAX), 1).await?;
-        let Some(Attachment { channel, mut alive }) = self.client.attach(partition).await else {
-            return Ok(());
-        };
+        let Attachment { channel, mut alive } =
+            self.client.attach(partition).await.ok_or(NO_LEADER)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = metadata::pinned(self.request.clone(), self.client.cluster());
         // Through a relay, we would be watching the wrong node for silence.
         if self.attempts <= DIRECT_ATTEMPTS {
             request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
         }
-        tokio::select! {
-            opened = store.follow(request) => match opened {
-                Ok(stream) => self.stream = Some((stream.into_inner(), alive)),
-                Err(status) => unless_final(status)?,
-            },
-            _ = alive.changed() => {}
-        }
-        Ok(())
+        let stream = from_node(store.follow(request), &mut alive).await?;
+        Ok((stream.into_inner(), alive))
+    }
+
+    fn accept(&mut self, reply: FollowReply) -> impl Iterator<Item = Followed> + use<> {
+        let (from, before) = (&mut self.request.from, reply.trimmed_before);
+        let trimmed = (before > *from).then_some(Followed::Trimmed { before });
+        let past_last = reply.records.last().map_or(0, |last| last.position.saturating_add(1));
+        *from = past_last.max(before).max(*from);
+        let records = reply.records.into_iter().map(|record| Followed::Record(record.into()));
+        trimmed.into_iter().chain(records)
     }
 }
 
-fn unless_final(status: Status) -> Result<(), Error> {
-    error_from_status(&status).filter(|error| !error.is_retryable()).map_or(Ok(()), Err)
+/// Waits for `answer`, unless the node is lost or stays silent.
+async fn from_node<T>(
+    answer: impl Future<Output = Result<T, Status>>,
+    alive: &mut watch::Receiver<()>,
+) -> Result<T, Error> {
+    let answer = tokio::select! {
+        answer = timeout(SILENCE_LIMIT, answer) => answer.or(Err(Error::DeadlinePassed))?,
+        _ = alive.changed() => return Err(NO_LEADER),
+    };
+    // A follow has no outcome that could be unknown.
+    let definite = |error: &Error| !error.is_outcome_unknown();
+    answer.map_err(|status| error_from_status(&status).filter(definite).unwrap_or(NO_LEADER))
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed};
 use futures::future::join_all;
+use tokio::time::timeout;
 
 const PATIENT: Duration = Duration::from_secs(30);
 const HASTY: Duration = Duration::from_secs(1);
@@ -186,4 +187,29 @@ async fn a_follower_misses_and_repeats_nothing_across_failovers() {
             assert_eq!(record.position, position);
         }
     }
+}
+
+#[tokio::test]
+async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancelled() {
+    let run = async |(step, expected)| {
+        let cluster = Cluster::start();
+        let client = cluster.client(HASTY).await;
+        append(&client).await.unwrap();
+        cluster.state().on_follow = Some(step);
+        let mut follower = client.follow("room", "log", 0);
+        let mut next = async || {
+            for _ in 0..300 {
+                if let Ok(followed) = timeout(PATIENT / 300, follower.next()).await {
+                    return followed;
+                }
+            }
+            panic!("the follower says nothing");
+        };
+        assert_eq!(next().await, Err(expected));
+
+        cluster.state().on_follow = None;
+        assert!(matches!(next().await, Ok(Followed::Record(record)) if record.position == 10));
+    };
+    let refused = (Step::Fail(Error::Overloaded), Error::Overloaded);
+    join_all([refused, (Step::Ignore, Error::DeadlinePassed)].map(run)).await;
 }

@@ -29,6 +29,8 @@ pub struct State {
     pub script: VecDeque<Step>,
     /// What the leader answers once the script is over, instead of serving.
     pub refusal: Option<Error>,
+    /// What every node does with a follow, instead of serving it.
+    pub on_follow: Option<Step>,
     pub replicas: Vec<u32>,
     pub routes_version: u64,
     pub log: Vec<Record>,
@@ -211,8 +213,11 @@ async fn next_record(
     loop {
         tokio::time::sleep(Duration::from_millis(1)).await;
         let state = cluster.state();
-        if state.silent == id {
+        if state.silent == id || matches!(state.on_follow, Some(Step::Ignore)) {
             continue;
+        }
+        if let Some(Step::Fail(error)) = &state.on_follow {
+            return Err(status_from_error(error.clone()));
         }
         if state.leader != id {
             return Err(status_from_error(Error::NotLeader { leader: None }));
