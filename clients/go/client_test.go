@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +43,9 @@ func TestKeysAreGuardedCountedAndScannedAcrossPages(t *testing.T) {
 	_, err = client.Increment(ctx, "room", "topic", 1)
 	refused(t, err, flotilla.ErrNotACounter)
 	_, err = client.Put(ctx, "room", "topic", make([]byte, 20<<20))
+	refused(t, err, flotilla.ErrInvalid)
+	deletes := slices.Repeat([]flotilla.Mutation{flotilla.Delete("topic")}, 260_000)
+	_, err = client.Write(ctx, "room", flotilla.Batch{Mutations: deletes})
 	refused(t, err, flotilla.ErrInvalid)
 	item, err := client.Get(ctx, "room", "topic")
 	check(t, err)
@@ -106,6 +111,43 @@ func TestACancelledFollowDoesNotBlameTheCluster(t *testing.T) {
 		cancel()
 	}
 	equal(t, errors.Is(err, context.Canceled) && !errors.Is(err, flotilla.ErrUnavailable), true)
+}
+
+// followRooms follows so many rooms, and sends the errors that end any of them.
+func followRooms(ctx context.Context, client *flotilla.Client, rooms int) <-chan error {
+	outcomes := make(chan error, rooms)
+	for room := range rooms {
+		go func() {
+			for _, err := range client.Follow(ctx, fmt.Sprint(room), "messages", 0) {
+				if err != nil {
+					outcomes <- err
+				}
+			}
+		}()
+	}
+	return outcomes
+}
+
+func TestFollowersThatAFullNodeKeepsRefusingAreTold(t *testing.T) {
+	config := filepath.Join(t.TempDir(), "config.toml")
+	check(t, os.WriteFile(config, []byte("memory = '128 MiB'"), 0o600))
+	cluster := startCluster(t, "--nodes", "1", "--config", config)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	client := cluster.connect(flotilla.Options{Timeout: 3 * time.Second})
+	refused(t, <-followRooms(ctx, client, 2000), flotilla.ErrOverloaded)
+	check(t, ctx.Err())
+}
+
+func TestAWriteInDoubtStaysInDoubtWhenTheClientIsClosed(t *testing.T) {
+	cluster := startCluster(t)
+	client, ctx := cluster.connect(flotilla.Options{Timeout: time.Minute}), t.Context()
+	_, err := client.Increment(ctx, "room", "count", 1)
+	check(t, err)
+	cluster.signal("room", false, syscall.SIGSTOP)
+	time.AfterFunc(3*time.Second, func() { client.Close() })
+	_, err = client.Increment(ctx, "room", "count", 1)
+	equal(t, errors.Is(err, flotilla.ErrOutcomeUnknown) && errors.Is(err, flotilla.ErrClosed), true)
 }
 
 func TestEveryWriteTakesEffectOnceAndIsFollowedAcrossAFailover(t *testing.T) {

@@ -2,6 +2,7 @@ package flotilla
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"iter"
 	"math"
@@ -25,23 +26,24 @@ func (e *TrimmedError) Error() string {
 // waits for more. It carries on by itself after a failover.
 //
 // The sequence goes on after a [TrimmedError]. Any other error ends it: the end of ctx, a refusal,
-// or a shard that has had no leader for the client's timeout. To resume, follow from one past the
-// last position received.
+// or the client's timeout passing with no node serving the log, as when the shard has no leader
+// ([ErrUnavailable]) or the leader has no room ([ErrOverloaded]). To resume, follow from one past
+// the last position received.
 func (c *Client) Follow(ctx context.Context, partition, log string, from uint64) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		f := follower{Client: c, partition: partition, log: log, from: from, yield: yield}
-		for !f.stopped {
+		for giveUp := time.Now().Add(c.options.Timeout); !f.stopped; {
 			sleep(ctx, backoff(f.attempts, 5*time.Millisecond, 250*time.Millisecond))
 			f.attempts++
-			if err := ctx.Err(); err != nil {
-				f.fail(fmt.Errorf("flotilla: follow: %w", err))
-				return
+			err := f.attempt(ctx)
+			if f.attempts == 0 {
+				giveUp = time.Now().Add(c.options.Timeout)
 			}
-			// A read that succeeds has found the leader, with all the care that any call takes.
-			if _, err := c.ReadFrom(ctx, partition, log, math.MaxUint64, 1); err != nil {
+			mayPass := errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable)
+			if ctx.Err() != nil {
+				f.fail(fmt.Errorf("flotilla: follow: %w", ctx.Err()))
+			} else if !mayPass || time.Now().After(giveUp) {
 				f.fail(err)
-			} else if leader := c.linkTo(c.leaderOf(c.shardOf(partition))); leader != nil && leader.isReady() {
-				f.stream(ctx, leader)
 			}
 		}
 	}
@@ -63,24 +65,39 @@ func (f *follower) fail(err error) {
 	f.stopped = true
 }
 
-// stream follows one leader for as long as that works.
-func (f *follower) stream(ctx context.Context, leader *link) {
+// attempt follows one leader for as long as that works, and returns why it no longer does.
+func (f *follower) attempt(ctx context.Context) error {
+	// A read that succeeds has found the leader, with all the care that any call takes.
+	if _, err := f.ReadFrom(ctx, f.partition, f.log, math.MaxUint64, 1); err != nil {
+		return err
+	}
+	failure := unsent(errConnecting)
+	if leader := f.linkTo(f.leaderOf(f.shardOf(f.partition))); leader != nil && leader.isReady() {
+		failure = f.stream(ctx, leader)
+	}
+	return fmt.Errorf("flotilla: follow: %w", toError(failure))
+}
+
+func (f *follower) stream(ctx context.Context, leader *link) *pb.Error {
 	ctx, cancel := context.WithCancel(f.withHeaders(ctx))
 	defer cancel()
 	silence := time.AfterFunc(followSilence, cancel)
 	defer silence.Stop()
 	request := &pb.FollowRequest{Partition: []byte(f.partition), Log: []byte(f.log), From: f.from}
 	stream, err := leader.store.Follow(ctx, request)
-	for err == nil && !f.stopped {
-		var reply *pb.FollowReply
-		if reply, err = stream.Recv(); err == nil {
-			silence.Stop() // The consumer's time is not the leader's.
-			f.accept(reply)
-			silence.Reset(followSilence)
-		} else if failure := failureOf(err, stream.Trailer()); isFinal(failure) {
-			f.fail(fmt.Errorf("flotilla: follow: %w", toError(failure)))
-		}
+	if err != nil {
+		return unsent(err)
 	}
+	for !f.stopped {
+		reply, err := stream.Recv()
+		if err != nil {
+			return failureOf(err, stream.Trailer())
+		}
+		silence.Stop() // The consumer's time is not the leader's.
+		f.accept(reply)
+		silence.Reset(followSilence)
+	}
+	return unanswered(context.Canceled)
 }
 
 func (f *follower) accept(reply *pb.FollowReply) {

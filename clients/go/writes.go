@@ -14,6 +14,8 @@ import (
 // Absent is the version of a key that does not exist.
 const Absent = 0
 
+const maxBatchOperations = 4096
+
 // A Batch changes one partition, all or nothing. Its guards are checked first, and then its
 // mutations are applied in order.
 type Batch struct {
@@ -77,6 +79,11 @@ func SetMaxAge(log string, age time.Duration) Mutation {
 func (c *Client) Write(ctx context.Context, partition string, batch Batch) ([]Effect, error) {
 	if batch.ID == uuid.Nil {
 		batch.ID = uuid.Must(uuid.NewV7())
+	}
+	// A node would refuse a far larger batch by breaking the stream that other calls share.
+	if count := len(batch.Guards) + len(batch.Mutations); count > maxBatchOperations {
+		err := fmt.Errorf("%w: %d guards and mutations, over the limit of %d", ErrInvalid, count, maxBatchOperations)
+		return nil, &WriteError{ID: batch.ID, Err: err}
 	}
 	request := &pb.BatchRequest{Partition: []byte(partition), RequestId: batch.ID[:]}
 	for _, guard := range batch.Guards {
