@@ -151,9 +151,9 @@ class Client:
     ) -> Iterator[Record | Trimmed | None]:
         """A log's records from `start` on, with no gap or repeat, for ever.
 
-        It carries on by itself after a failover, and raises only if it is refused or has found no
-        leader for the client's timeout. With `heartbeats`, it yields None once it has begun and
-        after each second of quiet, which gives the caller a chance to stop.
+        It carries on by itself after a failover, and raises only if it is refused for good, or if
+        no node has served it for the client's timeout. With `heartbeats`, it yields None once it has
+        begun and after each second of quiet, which gives the caller a chance to stop.
         """
         request = pb.FollowRequest(partition=to_bytes(partition), log=to_bytes(log))
         setattr(request, "from", start)

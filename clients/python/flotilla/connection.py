@@ -13,7 +13,7 @@ from uuid import UUID
 
 import grpc
 
-from .errors import RECORDED, RETRYABLE, Error, exception_for, failure_of
+from .errors import RECORDED, RETRYABLE, Error, OutcomeUnknown, exception_for, failure_of
 from .v1 import store_pb2 as pb
 
 ATTEMPT_LIMIT_S = 2
@@ -67,10 +67,13 @@ class Connection:
             for channel in self.channels.values():
                 channel.close()
 
+    def check_open(self):
+        if self.closed:
+            raise Error("CLOSED", "the client is closed")
+
     def channel(self, addr):
         with self.lock:
-            if self.closed:
-                raise Error("CLOSED", "the client is closed")
+            self.check_open()
             if addr not in self.channels:
                 self.channels[addr] = (
                     grpc.secure_channel(addr, self.credentials, [*CHANNEL_OPTIONS, NODE_NAME])
@@ -78,6 +81,15 @@ class Connection:
                     else grpc.insecure_channel(addr, CHANNEL_OPTIONS)
                 )
             return self.channels[addr]
+
+    def start(self, addr, kind, method, encoded, **options):
+        """Makes a gRPC call. If it raises our own `Error`, the client is closed and nothing was sent."""
+        try:
+            stub = getattr(self.channel(addr), kind)(f"/flotilla.v1.Store/{method}")
+            return stub(encoded, metadata=self.metadata, **options)
+        except ValueError:
+            self.check_open()  # Another thread may have closed the channel since we got it.
+            raise
 
     def leave(self, addr):
         """Moves on by one node, however many threads the last one failed."""
@@ -93,11 +105,15 @@ class Connection:
         deadline, unknown = time.monotonic() + self.timeout, False
         for retries in itertools.count():
             addr, limit = self.addr, min(ATTEMPT_LIMIT_S, deadline - time.monotonic())
-            stub = self.channel(addr).unary_unary(f"/flotilla.v1.Store/{method}")
             try:
-                return reply_type.FromString(stub(encoded, timeout=limit, metadata=self.metadata))
+                reply = self.start(addr, "unary_unary", method, encoded, timeout=limit)
+                return reply_type.FromString(reply)
             except grpc.RpcError as error:
                 failure = failure_of(error)
+            except Error as closed:
+                if unknown and request_id:
+                    raise OutcomeUnknown(closed.reason, UUID(bytes=request_id)) from closed
+                raise
             # "Not applied" speaks for one attempt. An earlier one may still take effect.
             unknown |= failure.outcome != pb.Error.NOT_APPLIED
             unknown &= failure.reason not in RECORDED
@@ -113,8 +129,7 @@ class Connection:
         retries, deadline = 0, time.monotonic() + self.timeout
         while True:
             addr = self.addr
-            stub = self.channel(addr).unary_stream("/flotilla.v1.Store/Follow")
-            stream = stub(request.SerializeToString(), metadata=self.metadata)
+            stream = self.start(addr, "unary_stream", "Follow", request.SerializeToString())
             failure = pb.Error(message="the stream ended")
             try:
                 while (reply := next_or_cancel(stream)) is not None:

@@ -1,5 +1,6 @@
 import os
 import signal
+import tempfile
 import threading
 import time
 import unittest
@@ -107,6 +108,45 @@ class ClientTest(unittest.TestCase):
         for _ in range(2):
             (effect,) = client.write("room", Batch().increment("count"), caught.exception.request_id)
             self.assertEqual(effect.counter, 2)
+
+    def test_a_write_in_doubt_stays_in_doubt_when_the_client_is_closed(self):
+        cluster = self.start()
+        client = self.connect(cluster.addrs, timeout=60)
+        for node in cluster.nodes:
+            os.kill(node["pid"], signal.SIGSTOP)
+        connection = client._connection
+        channel = connection.channel
+
+        def close_after_first_attempt(addr):
+            connection.channel = lambda addr: connection.close() or channel(addr)
+            return channel(addr)
+
+        connection.channel = close_after_first_attempt
+        with self.assertRaises(flotilla.OutcomeUnknown):
+            client.increment("room", "count")
+        self.assert_refused("CLOSED", client.increment, "room", "count")
+
+    def test_a_call_that_races_with_closing_raises_our_own_error(self):
+        client = self.connect(self.start().addrs)
+        connection = client._connection
+        channel = connection.channel(connection.addr)
+        client.close()
+        connection.channel = lambda addr: channel
+        self.assert_refused("CLOSED", client.increment, "room", "count")
+        self.assert_refused("CLOSED", next, client.follow("room", "messages"))
+
+    def test_a_follower_that_a_full_node_keeps_refusing_is_told(self):
+        with tempfile.NamedTemporaryFile("w") as config:
+            print("memory = '128 MiB'", file=config, flush=True)
+            cluster = self.start("--nodes", "1", "--config", config.name)
+        client, followers = self.connect(cluster.addrs, timeout=2), []
+
+        def fill():
+            for _ in range(2000):
+                followers.append(client.follow("room", "messages", heartbeats=True))
+                next(followers[-1])
+
+        self.assert_refused("OVERLOADED", fill)
 
     def test_a_secured_cluster_serves_only_what_the_credentials_allow(self):
         cluster = self.start("--secure")
