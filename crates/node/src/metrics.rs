@@ -29,6 +29,7 @@ pub struct Metrics {
     pub log_written_bytes: Counter,
     pub frames_dropped: Counter,
     pub overloaded: Counter,
+    pub follows_refused: Counter,
     pub forwarded: Counter,
     pub log_bytes: Gauge,
     pub disk_free_bytes: Gauge,
@@ -44,6 +45,7 @@ impl Default for Metrics {
             log_written_bytes: Counter::default(),
             frames_dropped: Counter::default(),
             overloaded: Counter::default(),
+            follows_refused: Counter::default(),
             forwarded: Counter::default(),
             log_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
@@ -89,6 +91,7 @@ impl Exporter {
         out.add("flotilla_log_written_bytes", "Bytes appended to the shared log", &own.log_written_bytes)?;
         out.add("flotilla_frames_dropped", "Frames that found no link or a full queue", &own.frames_dropped)?;
         out.add("flotilla_overloaded", "Requests refused by admission control", &own.overloaded)?;
+        out.add("flotilla_follows_refused", "Follows refused or ended because a node was overloaded", &own.follows_refused)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;

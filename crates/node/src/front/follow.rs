@@ -3,6 +3,7 @@
 //! The follower first joins the log's tail, and then reads the shard up to the present. A record
 //! was applied either before the last of those reads, which then returned it, or after the watch
 //! began, and so reached the tail. A follower is only advanced when its client has room for more.
+//! An empty reply says that the follower has everything, so one that cannot be served gets an error.
 //! Unless the client finds leaders for itself, a stream moves with its shard's leadership.
 
 use std::sync::Arc;
@@ -186,12 +187,12 @@ impl Follower {
                 None => self.behind = true,
             }
         }
-        let page = match self.read_page().await {
-            Err(Error::Overloaded) => {
-                sleep(PAUSE).await;
-                return Ok(v1::FollowReply::default());
+        let give_up_at = clock::moment() + SIGN_OF_LIFE;
+        let page = loop {
+            match self.read_page().await {
+                Err(Error::Overloaded) if clock::moment() < give_up_at => sleep(PAUSE).await,
+                page => break page?,
             }
-            page => page?,
         };
         self.behind = page.more;
         Ok(self.send(page.records, page.trimmed_before))

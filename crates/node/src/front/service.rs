@@ -8,9 +8,11 @@ use axum::extract::{Request as Call, State};
 use axum::routing::any;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server::{Store, StoreServer};
-use flotilla_proto::{self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, status_from_error, v1};
+use flotilla_proto::{
+    self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, error_from_status, status_from_error, v1,
+};
 use flotilla_types::{Answer, Error, Query, Write};
-use futures::stream::BoxStream;
+use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use tonic::server::NamedService;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -74,7 +76,13 @@ async fn follow(
     let (context, membership) = front.context(&call).map_err(status_from_error)?;
     let wanted = Messages::new(call.into_inner()).next().await?;
     let wanted = wanted.ok_or_else(|| Status::internal("the request has no message"))?;
-    front.follow(&context, &membership, wanted).await.map_err(status_from_error)
+    let replies = front.follow(&context, &membership, wanted).await.map_err(status_from_error);
+    let count_refusal = move |status: &Status| {
+        if error_from_status(status) == Some(Error::Overloaded) {
+            front.metrics.follows_refused.inc();
+        }
+    };
+    Ok(replies.inspect_err(&count_refusal)?.inspect_err(count_refusal).boxed())
 }
 
 fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<v1::StreamReply>, Status> {
