@@ -21,10 +21,11 @@ use tonic::transport::server::Connected;
 use crate::admission::{Admission, Share};
 use crate::connection::Connection;
 use crate::link::{self, Connector, HandshakeError};
+use crate::metrics::Metrics;
 use crate::occupancy::Occupancy;
 use crate::process;
 use crate::security::Caller;
-use crate::transit::{Allowance, Transit};
+use crate::transit::{Allowances, Transit};
 use crate::usher::Usher;
 
 /// How long a new connection may take to show what it is.
@@ -72,6 +73,7 @@ pub struct Listener {
     pub admission: Arc<Admission>,
     pub transit: Arc<Transit>,
     pub occupancy: Arc<Occupancy>,
+    pub metrics: Arc<Metrics>,
     /// Empty until the host runs. Other nodes are hung up on meanwhile, and dial again.
     pub connector: Arc<OnceLock<Arc<Connector>>>,
     /// Asks clients to finish their calls and go.
@@ -101,7 +103,8 @@ impl Listener {
 
     async fn serve(&self, stream: TcpStream) -> Result<(), HandshakeError> {
         stream.set_nodelay(true)?;
-        let usher = Arc::new(Usher::new(self.occupancy.clone(), &self.closing));
+        let usher =
+            Arc::new(Usher::new(self.occupancy.clone(), self.metrics.clone(), &self.closing));
         let link = usher.guest.stay(self.receive(stream, &usher)).await.transpose()?.flatten();
         drop(usher);
         match (link, self.connector.get()) {
@@ -119,12 +122,12 @@ impl Listener {
                     routes: TowerToHyperService::new(self.routes.clone()),
                     usher: usher.clone(),
                     share: Arc::new(Share::new(self.admission.clone())),
-                    allowance: Allowance::new(self.transit.clone()),
+                    allowances: Allowances::new(self.transit.clone()),
                     addresses,
                     caller,
                 };
                 let serving = Box::pin(client.serve(stream));
-                self.clients.track_future(serving).await.map_err(io::Error::other)?;
+                self.clients.track_future(serving).await?;
                 Ok(None)
             }
             Arrival::Node(stream) => Ok(Some(stream)),
@@ -144,7 +147,10 @@ impl Listener {
         match (is_link(&stream), peer) {
             (true, Peer::Node) => Ok(Arrival::Node(stream)),
             (true, _) => Err(io::Error::other("a link needs a node's certificate")),
-            (false, peer) => Ok(Arrival::Client(stream, Some(Caller { security, peer }))),
+            (false, peer) => {
+                let caller = Caller::new(security, peer, &stream);
+                Ok(Arrival::Client(stream, Some(caller)))
+            }
         }
     }
 }

@@ -69,6 +69,11 @@ impl Occupancy {
         self.bytes.load(Relaxed)
     }
 
+    /// More calls than this never fit.
+    pub fn most_calls(&self) -> usize {
+        self.limit_bytes / Occupant::Follower.bytes().min(Occupant::Call.bytes())
+    }
+
     pub fn enter(self: &Arc<Self>, occupant: Occupant) -> Option<Place> {
         let place = Place { node: self.clone(), bytes: occupant.bytes() };
         let total = self.bytes.fetch_add(place.bytes, Relaxed) + place.bytes;

@@ -1,34 +1,38 @@
 //! Where a secured node checks its callers: in front of every gRPC service and HTTP route at once,
 //! so that none can be added unguarded.
+//!
+//! Rights are not checked just once. No part of a request or an answer passes after its pass is
+//! revoked, and a connection ends, with all that it holds, once any credential that it showed lapses.
 
 use std::io;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use axum::Router;
 use axum::http::{Request, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use flotilla_security::{Need, Pass, Peer, Port, Security, SetupError};
+use flotilla_security::{Need, Pass, Peer, Port, Security, SetupError, Stream, expiry};
 use flotilla_types::Error;
-use hyper::body::{Frame, Incoming};
+use hyper::body::{Body, Frame, Incoming};
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tonic::Status;
-use tonic::body::Body;
 
 use crate::failure::Failure;
 use crate::listener::OPENING;
 
 /// Polling works wherever the files come from, even when a whole directory is swapped.
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
+const RIGHTS_CHANGED: &str = "the caller's rights have changed";
 
 /// Loads the certificate directory, and keeps up with changes to it.
 pub fn start(dir: &Path) -> Result<Arc<Security>, Failure> {
@@ -63,11 +67,32 @@ fn report(what: &str, outcome: Result<bool, SetupError>, last_error: &mut Option
 
 /// The other end of a connection to a secured node.
 pub struct Caller {
-    pub security: Arc<Security>,
-    pub peer: Peer,
+    security: Arc<Security>,
+    peer: Peer,
+    certificate_expiry: Option<SystemTime>,
+    /// Each that a call on this connection has been given.
+    passes: Mutex<Vec<Arc<Pass>>>,
 }
 
 impl Caller {
+    pub fn new(security: Arc<Security>, peer: Peer, stream: &Stream) -> Caller {
+        Caller { security, peer, certificate_expiry: expiry(stream), passes: Mutex::default() }
+    }
+
+    /// Returns once the caller's certificate has expired, or a pass that it used has been revoked.
+    /// Only hanging up then frees the answers that HTTP/2 holds for a client that does not read.
+    pub async fn lapsed(&self) -> io::Error {
+        loop {
+            sleep(RELOAD_EVERY).await;
+            if self.certificate_expiry.is_some_and(|expiry| expiry < SystemTime::now()) {
+                return io::Error::other("the caller's certificate has expired");
+            }
+            if self.passes.lock().iter().any(|pass| pass.is_revoked()) {
+                return io::Error::other(RIGHTS_CHANGED);
+            }
+        }
+    }
+
     /// Gives the request its pass, or refuses it before its body is read. Takes the token out of
     /// the request, so that nothing behind this can log it or pass it on.
     pub fn admit<B>(
@@ -79,27 +104,23 @@ impl Caller {
         request.headers_mut().remove(header::AUTHORIZATION);
         if let Some(pass) = &pass {
             request.extensions_mut().insert(pass.clone());
+            let mut passes = self.passes.lock();
+            if !passes.iter().any(|known| Arc::ptr_eq(known, pass)) {
+                passes.push(pass.clone());
+            }
         }
         Ok(pass)
     }
 }
 
-/// Makes `body` end when `pass` is revoked.
-pub fn until_revoked(body: Body, pass: Option<Arc<Pass>>) -> Body {
-    match pass {
-        Some(pass) => Body::new(Revocable { body, pass }),
-        None => body,
-    }
+/// A request's or an answer's body, which fails as soon as it is read after its pass is revoked.
+pub struct Revocable<B> {
+    pub body: B,
+    /// `None` if the call needs no credentials.
+    pub pass: Option<Arc<Pass>>,
 }
 
-/// Breaks a stream off when its pass is revoked. It needs no waking: a stream only takes calls or
-/// sends records as its body is polled.
-struct Revocable {
-    body: Body,
-    pass: Arc<Pass>,
-}
-
-impl hyper::body::Body for Revocable {
+impl<B: Body<Data = Bytes, Error = Status> + Unpin> Body for Revocable<B> {
     type Data = Bytes;
     type Error = Status;
 
@@ -107,8 +128,8 @@ impl hyper::body::Body for Revocable {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        if self.pass.is_revoked() {
-            return Poll::Ready(Some(Err(Status::unavailable("the caller's rights have changed"))));
+        if self.pass.as_deref().is_some_and(Pass::is_revoked) {
+            return Poll::Ready(Some(Err(Status::unavailable(RIGHTS_CHANGED))));
         }
         Pin::new(&mut self.body).poll_frame(context)
     }
@@ -125,7 +146,8 @@ pub async fn serve_http(
     security: Arc<Security>,
 ) -> io::Result<()> {
     let (stream, peer) = timeout(OPENING, security.accept(socket, Port::Http)).await??;
-    let (caller, router) = (&Caller { security, peer }, &TowerToHyperService::new(router));
+    let (caller, router) =
+        (&Caller::new(security, peer, &stream), &TowerToHyperService::new(router));
     let service = service_fn(|mut request: Request<Incoming>| async move {
         match caller.admit(Need::of_http(request.method(), request.uri().path()), &mut request) {
             Ok(_) => router.call(request).await,
@@ -133,7 +155,10 @@ pub async fn serve_http(
         }
     });
     let connection = crate::http::server().serve_connection(TokioIo::new(stream), service);
-    connection.await.map_err(io::Error::other)
+    tokio::select! {
+        ended = connection => ended.map_err(io::Error::other),
+        why = caller.lapsed() => Err(why),
+    }
 }
 
 fn refusal(peer: &Peer, error: Error) -> axum::response::Response {

@@ -3,17 +3,26 @@
 //! Admission sees a request only once it is whole, and lets go as soon as it is answered. Before and
 //! after that, the client sets the pace. A message that does not fit ends its call as `Overloaded`.
 //! The outcome of a write is never turned away.
+//!
+//! What a client can hold at will is limited in amount and in time. A credential may hold no more
+//! than the node still has free, however many connections it opens, and each of those no more than
+//! the credential still has free. A request that is begun must be finished within a deadline.
 
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
+use axum::BoxError;
 use bytes::Bytes;
 use flotilla_proto::{MAX_MESSAGE_BYTES, status_from_error};
+use flotilla_security::{Pass, Role};
 use flotilla_types::Error;
-use hyper::body::{Body, Frame, Incoming};
+use hyper::body::{Body, Frame};
 use hyper::{HeaderMap, Response};
+use parking_lot::Mutex;
+use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
 /// A call may have one message smaller than this in transit without its being counted.
@@ -22,38 +31,92 @@ pub const FREE_BYTES: usize = 8 << 10;
 const QUEUED_BYTES: usize = 512;
 /// A gRPC message follows a flag and its length.
 pub const PREFIX_BYTES: usize = 5;
+/// For a request to arrive, or on the batched stream for one message. The largest batch needs 0.6 Mbit/s.
+const ARRIVAL_LIMIT: Duration = Duration::from_secs(60);
 
 /// What a node has in transit.
 pub struct Transit {
-    limit_bytes: usize,
-    bytes: AtomicUsize,
+    node: Arc<Allowance>,
+    credentials: ByPass,
 }
 
 impl Transit {
     pub fn new(limit_bytes: usize) -> Transit {
-        Transit { limit_bytes, bytes: AtomicUsize::new(0) }
+        Transit { node: Allowance::new(Bound::Bytes(limit_bytes)), credentials: ByPass::default() }
     }
 }
 
-/// One connection's part. It may hold no more than is still free, which leaves room for others.
+/// One connection's allowances.
+pub struct Allowances {
+    transit: Arc<Transit>,
+    without_pass: Arc<Allowance>,
+    by_pass: ByPass,
+}
+
+impl Allowances {
+    pub fn new(transit: Arc<Transit>) -> Allowances {
+        Allowances { without_pass: transit.node.part(), transit, by_pass: ByPass::default() }
+    }
+
+    pub fn of(&self, pass: Option<&Arc<Pass>>) -> Arc<Allowance> {
+        let Some(pass) = pass else { return self.without_pass.clone() };
+        let Transit { node, credentials } = &*self.transit;
+        self.by_pass.get_or_make(pass, || credentials.get_or_make(pass, || node.part()).part())
+    }
+}
+
+#[derive(Default)]
+struct ByPass(Mutex<Vec<(Arc<Pass>, Arc<Allowance>)>>);
+
+impl ByPass {
+    fn get_or_make(
+        &self,
+        pass: &Arc<Pass>,
+        make: impl FnOnce() -> Arc<Allowance>,
+    ) -> Arc<Allowance> {
+        let mut all = self.0.lock();
+        if let Some((_, allowance)) = all.iter().find(|(known, _)| Arc::ptr_eq(known, pass)) {
+            return allowance.clone();
+        }
+        all.retain(|(known, _)| !known.is_revoked());
+        let allowance = make();
+        all.push((pass.clone(), allowance.clone()));
+        allowance
+    }
+}
+
+/// The bytes that a node, a credential or a connection holds.
 pub struct Allowance {
-    node: Arc<Transit>,
+    bound: Bound,
     bytes: AtomicUsize,
 }
 
+enum Bound {
+    Bytes(usize),
+    /// A part may hold no more than its whole still has room for, which leaves room for other parts.
+    PartOf(Arc<Allowance>),
+}
+
 impl Allowance {
-    pub fn new(node: Arc<Transit>) -> Arc<Allowance> {
-        Arc::new(Allowance { node, bytes: AtomicUsize::new(0) })
+    fn new(bound: Bound) -> Arc<Allowance> {
+        Arc::new(Allowance { bound, bytes: AtomicUsize::new(0) })
     }
 
-    pub fn receive(self: &Arc<Self>, body: Incoming) -> Arriving {
+    fn part(self: &Arc<Self>) -> Arc<Allowance> {
+        Allowance::new(Bound::PartOf(self.clone()))
+    }
+
+    /// `is_stream` says that each message is a request of its own.
+    pub fn receive<B>(self: &Arc<Self>, body: B, is_stream: bool) -> Arriving<B> {
         Arriving {
             body,
-            allowance: self.clone(),
+            is_stream,
             prefix: [0; PREFIX_BYTES],
             prefix_filled: 0,
             missing: 0,
-            claim: None,
+            claim: self.count(0),
+            time_limit: ARRIVAL_LIMIT,
+            deadline: None,
         }
     }
 
@@ -75,17 +138,28 @@ impl Allowance {
     }
 
     fn claim(self: &Arc<Self>, bytes: usize) -> Result<Claim, Status> {
-        let fits = bytes <= self.room();
-        fits.then(|| self.count(bytes)).ok_or_else(|| status_from_error(Error::Overloaded))
+        let mut claim = self.count(0);
+        claim.grow(bytes).map(|()| claim)
     }
 
     fn room(&self) -> usize {
-        let free = self.node.limit_bytes.saturating_sub(self.node.bytes.load(Relaxed));
-        free.saturating_sub(self.bytes.load(Relaxed))
+        let limit = match &self.bound {
+            Bound::Bytes(limit) => *limit,
+            Bound::PartOf(whole) => whole.room(),
+        };
+        limit.saturating_sub(self.bytes.load(Relaxed))
+    }
+
+    /// `growth` wraps around to shrink it.
+    fn add(&self, growth: usize) {
+        self.bytes.fetch_add(growth, Relaxed);
+        if let Bound::PartOf(whole) = &self.bound {
+            whole.add(growth);
+        }
     }
 }
 
-/// What a method may send.
+/// What a call may send.
 #[derive(Clone, Copy)]
 pub enum Cargo {
     /// Only answers, any of which may be replaced by a refusal.
@@ -95,9 +169,10 @@ pub enum Cargo {
 }
 
 impl Cargo {
-    pub fn of(path: &str) -> Cargo {
+    pub fn of(path: &str, pass: Option<&Pass>) -> Cargo {
         match path.strip_prefix("/flotilla.v1.Store/") {
             Some("Get" | "Scan" | "Read" | "Follow") => Cargo::Answers,
+            _ if pass.is_some_and(|pass| !pass.covers_data(Role::Write)) => Cargo::Answers,
             _ => Cargo::Replies,
         }
     }
@@ -116,8 +191,17 @@ impl Claim {
 
     pub fn resize(&mut self, bytes: usize) {
         let growth = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
-        self.allowance.bytes.fetch_add(growth, Relaxed);
-        self.allowance.node.bytes.fetch_add(growth, Relaxed);
+        if growth != 0 {
+            self.allowance.add(growth);
+        }
+    }
+
+    fn grow(&mut self, bytes: usize) -> Result<(), Status> {
+        if bytes > self.room() {
+            return Err(status_from_error(Error::Overloaded));
+        }
+        self.resize(self.bytes + bytes);
+        Ok(())
     }
 }
 
@@ -127,26 +211,31 @@ impl Drop for Claim {
     }
 }
 
-/// A request's body, whose messages are claimed from their first byte to their last.
-pub struct Arriving {
-    body: Incoming,
-    allowance: Arc<Allowance>,
+/// A request's body. A message is claimed from its prefix, since the decoder then makes room for
+/// it, until the request is whole: the decoder keeps a unary call's message until the body ends.
+pub struct Arriving<B> {
+    body: B,
+    is_stream: bool,
     prefix: [u8; PREFIX_BYTES],
     prefix_filled: usize,
     /// Of the message under way.
     missing: usize,
-    claim: Option<Claim>,
+    claim: Claim,
+    time_limit: Duration,
+    /// Set when the request first has to be waited for, which most never do.
+    deadline: Option<Pin<Box<Sleep>>>,
 }
 
-impl Arriving {
+impl<B> Arriving<B> {
     fn note(&mut self, mut bytes: &[u8]) -> Result<(), Status> {
         while !bytes.is_empty() {
             if self.missing > 0 {
                 let taken = self.missing.min(bytes.len());
                 self.missing -= taken;
                 bytes = &bytes[taken..];
-                if self.missing == 0 {
-                    self.claim = None;
+                if self.missing == 0 && self.is_stream {
+                    self.claim.resize(0);
+                    self.deadline = None;
                 }
                 continue;
             }
@@ -158,15 +247,23 @@ impl Arriving {
                 self.missing = u32::from_be_bytes(length) as usize;
                 // The decoder refuses a longer one at once, and says why.
                 if (FREE_BYTES..=MAX_MESSAGE_BYTES).contains(&self.missing) {
-                    self.claim = Some(self.allowance.claim(self.missing)?);
+                    self.claim.grow(self.missing)?;
                 }
             }
         }
         Ok(())
     }
+
+    /// Ready once the request under way is overdue. A stream may rest between messages.
+    fn poll_overdue(&mut self, context: &mut Context) -> Poll<()> {
+        if self.is_stream && self.missing == 0 {
+            return Poll::Pending;
+        }
+        self.deadline.get_or_insert_with(|| Box::pin(sleep(self.time_limit))).as_mut().poll(context)
+    }
 }
 
-impl Body for Arriving {
+impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Unpin> Body for Arriving<B> {
     type Data = Bytes;
     type Error = Status;
 
@@ -174,7 +271,10 @@ impl Body for Arriving {
         mut self: Pin<&mut Self>,
         context: &mut Context,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let frame = ready!(Pin::new(&mut self.body).poll_frame(context));
+        let Poll::Ready(frame) = Pin::new(&mut self.body).poll_frame(context) else {
+            ready!(self.poll_overdue(context));
+            return Poll::Ready(Some(Err(Status::deadline_exceeded("the request is overdue"))));
+        };
         Poll::Ready(frame.map(|frame| {
             let frame = frame.map_err(|error| Status::from_error(error.into()))?;
             self.note(frame.data_ref().map_or(&[], |data| data))?;
@@ -244,5 +344,58 @@ impl<H: Unpin> Body for Leaving<H> {
 
     fn is_end_stream(&self) -> bool {
         self.body.is_end_stream()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::channel::mpsc::{UnboundedSender, unbounded};
+    use futures::{FutureExt, StreamExt};
+    use http_body_util::BodyExt;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    const LIMIT_BYTES: usize = 1 << 20;
+    const TIME_LIMIT: Duration = Duration::from_millis(50);
+
+    fn call(
+        is_stream: bool,
+    ) -> (Arc<Allowance>, UnboundedSender<Vec<u8>>, Arriving<axum::body::Body>) {
+        let (node, (client, pieces)) = (Allowance::new(Bound::Bytes(LIMIT_BYTES)), unbounded());
+        let body = axum::body::Body::from_stream(pieces.map(Ok::<_, BoxError>));
+        let body = Arriving { time_limit: TIME_LIMIT, ..node.part().receive(body, is_stream) };
+        (node, client, body)
+    }
+
+    fn message() -> Vec<u8> {
+        [&[0][..], &(FREE_BYTES as u32).to_be_bytes(), &[0; FREE_BYTES]].concat()
+    }
+
+    #[tokio::test]
+    async fn a_request_that_trickles_in_is_ended_at_its_deadline() {
+        for is_stream in [false, true] {
+            let (_, client, mut body) = call(is_stream);
+            tokio::spawn(async move {
+                for piece in message().chunks(100) {
+                    _ = client.unbounded_send(piece.to_vec());
+                    sleep(TIME_LIMIT / 10).await;
+                }
+            });
+            while body.frame().await.expect("it was let in").is_ok() {}
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_stream_may_stay_open_after_a_message_and_it_holds_nothing_then() {
+        for (is_stream, held_bytes) in [(true, 0), (false, FREE_BYTES)] {
+            let (node, client, mut body) = call(is_stream);
+            client.unbounded_send(message()).unwrap();
+            assert!(matches!(body.frame().now_or_never(), Some(Some(Ok(_)))));
+            assert_eq!(node.room(), LIMIT_BYTES - held_bytes);
+            assert_eq!(timeout(4 * TIME_LIMIT, body.frame()).await.is_err(), is_stream);
+            drop(body);
+            assert_eq!(node.room(), LIMIT_BYTES);
+        }
     }
 }

@@ -126,6 +126,11 @@ impl Pass {
         if covered && self.role >= role { Ok(()) } else { Err(Error::Denied) }
     }
 
+    /// Whether it has `role` for at least one partition.
+    pub fn covers_data(&self, role: Role) -> bool {
+        self.role >= role && !self.prefixes.is_empty()
+    }
+
     /// Whether the credential has been removed, or its rights changed.
     pub fn is_revoked(&self) -> bool {
         self.revoked.load(Relaxed)

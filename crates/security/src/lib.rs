@@ -25,7 +25,7 @@ pub use dialer::{Channel, Dialer, root_cause};
 pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
 pub use policy::Need;
 pub use server::{Port, Security};
-pub use tls::{NODE_NAME, Peer, Stream, into_parts, is_link};
+pub use tls::{NODE_NAME, Peer, Stream, expiry, into_parts, is_link};
 pub use token::Token;
 
 /// The state of one TLS connection, without its socket.

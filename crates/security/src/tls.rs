@@ -6,6 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, SystemTime};
 
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -49,6 +50,15 @@ pub fn into_parts(stream: Stream) -> io::Result<(std::net::TcpStream, Option<Box
 
 fn widen((socket, session): (TcpStream, impl Into<Session>)) -> (TcpStream, Session) {
     (socket, session.into())
+}
+
+/// When the first of the certificates that the other end has shown expires.
+pub fn expiry(stream: &Stream) -> Option<SystemTime> {
+    let Either::Right(tls) = stream else { return None };
+    let chain = tls.get_ref().1.peer_certificates()?.iter();
+    let parsed = chain.filter_map(|certificate| X509Certificate::from_der(certificate).ok());
+    let last_second = parsed.map(|(_, certificate)| certificate.validity().not_after).min()?;
+    Some(SystemTime::from(last_second.to_datetime()) + Duration::from_secs(1))
 }
 
 /// What the other end of a connection has proved.

@@ -165,6 +165,7 @@ impl Node {
             admission: self.admission.clone(),
             transit: Arc::new(Transit::new(self.config.transit_bytes())),
             occupancy: self.occupancy.clone(),
+            metrics: self.metrics.clone(),
             connector: self.connector.clone(),
             closing: front.closing.clone(),
             clients: clients.clone(),

@@ -1,5 +1,6 @@
 //! A secured cluster. Its nodes log at `debug`, so that a leak would show.
 
+mod open_calls;
 mod refusals;
 mod upkeep;
 
@@ -22,7 +23,11 @@ struct Secured {
 
 impl Secured {
     async fn start() -> Secured {
-        let mut cluster = Cluster::stopped(3, "");
+        Secured::with_config("").await
+    }
+
+    async fn with_config(config: &str) -> Secured {
+        let mut cluster = Cluster::stopped(3, config);
         cluster.secure().await;
         let reader = cluster.cert("token reader --role read --prefix chat/").await.trim().into();
         let writer = cluster.cert("token writer --role write --prefix chat/").await.trim().into();
