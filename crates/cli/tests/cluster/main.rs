@@ -10,6 +10,7 @@ mod console;
 mod control_calls;
 mod disks;
 mod failures;
+mod follow;
 mod founding;
 mod front_end;
 mod greedy;

@@ -1,0 +1,152 @@
+//! A follow either delivers every record or tells its caller why not.
+
+use std::time::Duration;
+
+use flotilla_client::{Client, Followed, Options};
+use flotilla_proto::error_from_status;
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::{self, call};
+use flotilla_types::{Error, RequestId};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use rustix::process::Signal;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::timeout;
+use tonic::transport::Channel;
+
+use crate::front_end::leader_and_other;
+use crate::greedy::{endpoint, follow_from, get};
+use crate::harness::{Cluster, PATIENCE};
+
+/// Room for 29,000 followers, or 11,000 that are relayed.
+const ROOMY: &str = "memory = '2 GiB'";
+const CRAMPED: &str = "memory = '128 MiB'";
+
+async fn stub(cluster: &Cluster, node: usize) -> StoreClient<Channel> {
+    // With a small window, the library hangs up over signs of life that nobody reads.
+    let endpoint = endpoint(cluster, node).initial_connection_window_size(1 << 30);
+    StoreClient::new(endpoint.connect().await.unwrap())
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_client_hears_twenty_thousand_rooms_through_the_death_of_a_node() {
+    const ROOMS: usize = 20_000;
+    let mut cluster = Cluster::with_config(ROOMY).await;
+    let (gateway, writer) = (cluster.client().await, cluster.client().await);
+    let (heard, mut deliveries) = mpsc::unbounded_channel();
+    for room in 0..ROOMS {
+        let (mut follower, heard) = (gateway.follow(room.to_string(), "log", 0), heard.clone());
+        tokio::spawn(async move { while heard.send(follower.next().await).is_ok() {} });
+    }
+
+    let mut post_to_all = async |text: &'static str| {
+        let posts = stream::iter(0..ROOMS).map(|room| writer.append(room.to_string(), "log", text));
+        posts.buffer_unordered(500).for_each(async |posted| _ = posted.unwrap()).await;
+        for count in 0..ROOMS {
+            let delivery = timeout(PATIENCE, deliveries.recv()).await;
+            let delivery = delivery.unwrap_or_else(|_| panic!("only {count} rooms heard {text:?}"));
+            assert!(matches!(delivery, Some(Ok(Followed::Record(it))) if it.value == text));
+        }
+    };
+    post_to_all("before").await;
+    cluster.kill([0]);
+    post_to_all("after").await;
+}
+
+#[tokio::test]
+async fn a_plain_stub_has_as_many_follows_relayed_as_the_nodes_have_room_for() {
+    let cluster = Cluster::with_config(ROOMY).await;
+    let (_, other) = leader_and_other(&cluster).await;
+    let stub = stub(&cluster, other).await;
+    let mut followers = Vec::new();
+    while followers.len() < 9000 {
+        let more = (0..500).map(|_| async { stub.clone().follow(follow_from(0)).await.unwrap() });
+        followers
+            .extend(timeout(PATIENCE, join_all(more)).await.expect("no follow is kept waiting"));
+    }
+}
+
+#[tokio::test]
+async fn a_follower_that_a_full_node_keeps_refusing_is_told_and_counted() {
+    let mut cluster = Cluster::stopped(1, CRAMPED);
+    cluster.found(1, 1).await;
+    let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
+    let client = Client::connect(&cluster.addrs(), options).await.unwrap();
+    let (errors, mut told) = mpsc::unbounded_channel();
+    let mut crowd = JoinSet::new();
+    for _ in 0..2000 {
+        let (mut follower, errors) = (client.follow("lobby", "messages", 0), errors.clone());
+        crowd.spawn(async move { while errors.send(follower.next().await).is_ok() {} });
+    }
+    let refused = async { while told.recv().await != Some(Err(Error::Overloaded)) {} };
+    timeout(PATIENCE, refused).await.expect("no follower is told");
+    cluster.run("follow lobby messages --timeout 2s").await.fails(1, "overloaded");
+    drop(crowd);
+
+    for metric in ["flotilla_follows_refused_total", "flotilla_overloaded_total"] {
+        assert!(cluster.metric(0, metric).await > 100);
+    }
+}
+
+#[tokio::test]
+async fn a_follower_whose_past_cannot_be_read_gets_an_error_and_no_sign_of_life() {
+    let mut cluster = Cluster::with_config(&format!("{CRAMPED}\nsuspect_after = '30s'")).await;
+    cluster.client().await.append("lobby", "messages", "Ahoy").await.unwrap();
+    let (leader, _) = leader_and_other(&cluster).await;
+    [1, 2].into_iter().for_each(|step| cluster.signal((leader + step) % 3, Signal::STOP));
+
+    // Ever smaller calls, none of which can finish, take all that the connection may have in flight.
+    let put = |bytes: usize| {
+        let request_id = RequestId::generate().0.to_vec().into();
+        let (partition, value) = ("lobby".into(), vec![0; bytes].into());
+        call::Request::Put(v1::PutRequest { partition, value, request_id, ..Default::default() })
+    };
+    let puts = [20; 7].into_iter().chain((10..20).rev()).map(|bits| put(1 << bits));
+    let requests = puts.chain(vec![call::Request::Get(get()); 100]);
+    let calls = requests.map(|request| v1::Call { tag: 0, request: Some(request) }).collect();
+    let mut stub = stub(&cluster, leader).await;
+    let message = stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
+    let mut refusals = stub.stream(message).await.unwrap().into_inner();
+    refusals.message().await.unwrap();
+
+    let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
+    let refusal = replies.message().await.unwrap_err();
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded));
+    assert_eq!(cluster.metric(leader, "flotilla_follows_refused_total").await, 1);
+}
+
+#[tokio::test]
+async fn a_follower_that_came_before_a_restore_is_told_and_then_misses_nothing() {
+    let (old, new) = (Cluster::start().await, Cluster::start().await);
+    let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let backup = parent.path().join("backup").display().to_string();
+    let restored = old.client().await.append("lobby", "messages", "old").await.unwrap();
+    old.run(&format!("backup {backup}")).await.text();
+
+    let mut followers = Vec::new();
+    for node in new.nodes() {
+        let mut replies = stub(&new, node).await.follow(follow_from(0)).await.unwrap().into_inner();
+        replies.message().await.unwrap();
+        followers.push(replies);
+    }
+    new.run(&format!("restore {backup}")).await.text();
+    let client = new.client().await;
+    client.append("lobby", "messages", "new").await.unwrap();
+
+    for mut replies in followers {
+        let first = loop {
+            match replies.message().await.map(Option::unwrap) {
+                Ok(reply) if reply.records.is_empty() => {}
+                other => break other,
+            }
+        };
+        match first {
+            // It was between two leaders when the restore began.
+            Ok(reply) => assert_eq!(reply.records[0].position, restored),
+            Err(status) => assert!(status.message().contains("being restored"), "{status}"),
+        }
+    }
+    let again = client.follow("lobby", "messages", 0).next().await;
+    assert!(matches!(again, Ok(Followed::Record(record)) if record.position == restored));
+}
