@@ -41,6 +41,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and any damage refills the node | Always waiting for both peers `46fefd6^` |
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
 | [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
+| [Open calls](open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
+| [Silent follows](silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
 | [The console](console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
 | [The simulator](simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
 | [Fault runs](fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |

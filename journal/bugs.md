@@ -74,3 +74,13 @@
 | A backup taken after a bulk load exited 0 and could never be restored, because a pack of request ids made a chunk of over 4 MiB | Review | `backup::a_backup_taken_after_a_bulk_load_is_restored`, `restore::the_check_of_a_backup_refuses_whatever_a_restore_would` |
 | A backup exited 0 although one of its files had been removed, or another backup was writing to the same directory | Looking for more of the last | `backup::a_backup_fails_if_one_of_its_files_is_removed_meanwhile`, `backup::two_backups_do_not_share_a_directory` |
 | A batch of 20 KB that guarded one large key 4,095 times made every replica read 4 GB in one job. Nodes took that for a stalled disk, and other shards waited for seconds | Review | `fetches::a_key_is_read_once_however_often_a_batch_names_it`, and the other tests there |
+| A client that followed 20,000 rooms silently stopped hearing 3,616 of them when a node died: its library held back every follow past HTTP/2's 8,192 streams | Review | `follow::one_client_hears_twenty_thousand_rooms_through_the_death_of_a_node`, `follow::a_plain_stub_has_as_many_follows_relayed_as_the_nodes_have_room_for` |
+| The Rust and Go clients retried a follow that a full node refused for ever, told nobody, and the node did not count it | Review | `follow::a_follower_that_a_full_node_keeps_refusing_is_told_and_counted`, Go's `TestFollowersThatAFullNodeKeepsRefusingAreTold` |
+| The Rust client waited for ever on a follow that said nothing, while its node answered pings | Reading the code | `routing::a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancelled` |
+| A follower whose past was refused as overloaded got signs of life, as if the log were quiet | Reading the code | `follow::a_follower_whose_past_cannot_be_read_gets_an_error_and_no_sign_of_life` |
+| A follower that was attached before `restore` skipped every restored record | Review | `follow::a_follower_that_came_before_a_restore_is_told_and_then_misses_nothing` |
+| An admin that had been revoked or demoted could finish a call that it had opened, and an expired certificate kept its connection | Review | `open_calls::a_revoked_admin_cannot_finish_a_call_that_it_had_opened`, and the two tests after it |
+| Any token could take all the memory for messages with five-byte prefixes, and kept it after being revoked | Review | `open_calls::one_users_unfinished_messages_leave_room_for_others_and_end_with_its_rights` |
+| A token for metrics could also stop the data path with calls that had no message, and any reader with replies that it did not read | Reading the code | `open_calls::a_user_who_may_see_no_data_cannot_fill_a_node_with_calls`, `open_calls::replies_that_a_reader_leaves_unread_leave_room_for_others` |
+| Python's `close()` between two attempts reported a write in doubt as not applied | Review | `test_a_write_in_doubt_stays_in_doubt_when_the_client_is_closed` |
+| A Go batch of far too many operations broke the stream that all calls share, again and again, and ended as unknown | Review | `TestKeysAreGuardedCountedAndScannedAcrossPages` |

@@ -34,6 +34,8 @@ at each reload would work, but would disturb everyone whenever a user is added. 
 a flag, which a reload sets only if that credential's rights changed. The response body looks at the flag whenever it is
 polled. That needs no timer or waker, since a stream takes calls and sends records only when its body is polled.
 
+That was not enough: it left out the request's body, and what a connection holds. See [open calls](open-calls.md).
+
 ## TLS on sockets that the host owns
 
 The host thread reads and writes its links itself. Ending TLS in async tasks would have put a thread hop back into every

@@ -84,7 +84,8 @@ type StoreClient interface {
 	SetMaxAge(ctx context.Context, in *SetMaxAgeRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
-	// node stops, when it finds no leader for 10 s, or, if forwarding is off, when leadership moves.
+	// node stops, when it finds no leader for 10 s, when it or the leader is overloaded, when a restore
+	// begins, or, if forwarding is off, when leadership moves.
 	// To resume, call again with `from` one past the last position received.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowReply], error)
 	// The fast path: many calls in each message. Calls in flight together are concurrent, even within
@@ -263,7 +264,8 @@ type StoreServer interface {
 	SetMaxAge(context.Context, *SetMaxAgeRequest) (*WriteReply, error)
 	Batch(context.Context, *BatchRequest) (*WriteReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
-	// node stops, when it finds no leader for 10 s, or, if forwarding is off, when leadership moves.
+	// node stops, when it finds no leader for 10 s, when it or the leader is overloaded, when a restore
+	// begins, or, if forwarding is off, when leadership moves.
 	// To resume, call again with `from` one past the last position received.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[FollowReply]) error
 	// The fast path: many calls in each message. Calls in flight together are concurrent, even within
