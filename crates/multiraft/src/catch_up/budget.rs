@@ -1,7 +1,8 @@
 //! How fast this node lets itself be caught up.
 //!
 //! The rate climbs steadily while live writes are as quick as usual, and drops by a share when they
-//! are not. It never drops below what it takes to gain on the shards' own growth, so catch-up ends.
+//! are not. It never drops below what it takes to gain on the shards' own growth. That does not
+//! ensure that catch-up ends: if the WAL wraps while a snapshot is under way, another is needed.
 //! A shard that cannot commit until this node has caught up gets the most, whatever the strain.
 
 use flotilla_types::Moment;
