@@ -48,3 +48,4 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Fault runs](fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 
 [bugs.md](bugs.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.
+[suspicions.md](suspicions.md) lists what reviews suspected, and what came of each.

@@ -1,0 +1,11 @@
+# Suspicions, proved or dismissed
+
+Reviews of `d949b89` raised these from reading alone. Each was then tried, or traced through the code.
+
+| Suspicion | Verdict | Evidence or test |
+|---|---|---|
+| `Watches::remove` is linear, so many followers leaving one shard cost quadratic time on the host's thread | Real, and fixed | Measured once on a busy machine, by timing `remove` for every watch of one shard, each on its own partition: 1,000 took 20 ms, 10,000 took 2.3 s and 20,000 took 9.7 s. With an index by ticket: 0.6, 15 and 40 ms. No test asserts speed |
+| Python's `close()` between two attempts raises a plain `Error` for a write that is in doubt | Real, and fixed. A moment later it raised gRPC's `ValueError` | `test_a_write_in_doubt_stays_in_doubt_when_the_client_is_closed`, `test_a_call_that_races_with_closing_raises_our_own_error` |
+| The same in Go | Dismissed | `do` returns its doubt along with `ErrClosed`. `TestAWriteInDoubtStaysInDoubtWhenTheClientIsClosed` passed before any change |
+| The same in Rust | Dismissed, by reading | There is no `close`, and a call keeps its client alive. If the runtime stops, `Client::call` says "not applied" only of a request that never entered the queue, and `Interrupted` of any other |
+| The Go client always sends `flotilla-no-forward`, so it lacks the relay that the architecture describes | Real, and **not fixed** | `withHeaders` sets it on every call. Another review cut the client off from one node of three, and a third of the shards failed for all 20 s, in three runs of three. [Its README](../clients/go/README.md#limits) and the architecture now say so |
