@@ -76,6 +76,10 @@ impl Env<'_> {
         self.health_of(member).is_some()
     }
 
+    pub fn map_version(&self) -> u64 {
+        self.map.map_or(0, |map| map.version())
+    }
+
     /// Where the map wants `shard`, in order of preference for leadership.
     pub fn target(&self, shard: ShardId) -> &[NodeId] {
         let known = |map: &&ClusterMap| shard.0 < map.shard_count() || shard == ShardId::DIRECTORY;

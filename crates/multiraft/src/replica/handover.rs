@@ -29,6 +29,8 @@ const BUSY_LOAD: u64 = 5000;
 
 pub struct Handover {
     to: ReplicaId,
+    /// Of the map that `to` was chosen by.
+    map_version: u64,
     pub told: bool,
     pub abandon_at: Moment,
 }
@@ -39,6 +41,8 @@ impl Replica {
         if lead.handover.take_if(|handover| handover.abandon_at <= env.now).is_some() {
             lead.next_handover_at = env.now + RETRY_AFTER;
         }
+        // A newer map may no longer want the successor.
+        lead.handover.take_if(|it| !it.told && it.map_version != env.map_version());
         if let Some(to) = self.forced_successor(env) {
             self.begin_handover(to, env);
         }
@@ -75,7 +79,8 @@ impl Replica {
     fn begin_handover(&mut self, to: ReplicaId, env: &Env) {
         let lead = self.leading();
         if lead.handover.is_none() && lead.next_handover_at <= env.now {
-            lead.handover = Some(Handover { to, told: false, abandon_at: env.now + HANDOVER_TIME });
+            let (map_version, abandon_at) = (env.map_version(), env.now + HANDOVER_TIME);
+            lead.handover = Some(Handover { to, map_version, told: false, abandon_at });
         }
     }
 

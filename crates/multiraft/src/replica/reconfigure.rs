@@ -16,7 +16,7 @@ impl Replica {
         }
         self.leading().misplaced = !self.is_placed(env);
         if let Some(mut next) = self.next_membership(env) {
-            next.map_version = next.map_version.max(env.map.map_or(0, |map| map.version()));
+            next.map_version = next.map_version.max(env.map_version());
             self.consensus.propose(EntryKind::Membership, &[next.to_entry()]);
         }
     }
