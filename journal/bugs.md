@@ -84,3 +84,5 @@
 | A token for metrics could also stop the data path with calls that had no message, and any reader with replies that it did not read | Reading the code | `open_calls::a_user_who_may_see_no_data_cannot_fill_a_node_with_calls`, `open_calls::replies_that_a_reader_leaves_unread_leave_room_for_others` |
 | Python's `close()` between two attempts reported a write in doubt as not applied | Review | `test_a_write_in_doubt_stays_in_doubt_when_the_client_is_closed` |
 | A Go batch of far too many operations broke the stream that all calls share, again and again, and ended as unknown | Review | `TestKeysAreGuardedCountedAndScannedAcrossPages` |
+| Two clocks that stepped ahead together trimmed young records, and had every write refused for as long as the step was large, even after a restore | Reviews | `clocks::clocks_that_step_together_trim_nothing_and_expire_nothing`, and the other stories beside it |
+| With a node down and the other two clocks a second apart, request ids never left memory | A review | `clocks::request_ids_leave_memory_with_a_node_down_and_two_clocks_apart` |

@@ -8,7 +8,7 @@ use flotilla_shard::*;
 use flotilla_types::*;
 
 pub const START: WallTime = WallTime(1_800_000_000_000);
-const ID_WINDOW: Duration = Duration::from_secs(600);
+const ID_WINDOW_MS: u32 = 600_000;
 
 pub fn write(serial: u8) -> Write {
     let (key, log) = (Bytes::from("key"), Bytes::from("log"));
@@ -40,6 +40,10 @@ pub fn queries() -> [Query; 4] {
     ]
 }
 
+fn shard_time(now: WallTime) -> ShardTime {
+    ShardTime(0) + (now - START)
+}
+
 pub struct Replica {
     engine: MemEngine,
     view: Arc<dyn View>,
@@ -55,7 +59,8 @@ impl Default for Replica {
 
 impl Replica {
     pub fn apply(&mut self, command: Command, now: WallTime) -> Result<Effects, Error> {
-        let command = command.stamp(now, now - ID_WINDOW);
+        let elapsed_ms = (shard_time(now) - self.shard.time()).as_millis() as u32;
+        let command = command.stamp(Stamp { elapsed_ms, wall: now, id_window_ms: ID_WINDOW_MS });
         loop {
             match self.shard.apply(&command, &self.view, &mut |_, _, _, _| {}) {
                 Applied::Done(outcome) => return outcome,
@@ -72,7 +77,7 @@ impl Replica {
     }
 
     pub fn chores(&mut self, now: WallTime) -> Vec<Command> {
-        self.shard.chores(now, &self.view).run().unwrap()
+        self.shard.chores(shard_time(now), &self.view).run().unwrap()
     }
 
     /// Checkpoints, and keeps nothing but what the engine holds.

@@ -130,6 +130,8 @@ pub struct ShardReport {
     pub last_index: u64,
     pub committed: u64,
     pub applied: u64,
+    /// Its state machine holds no buffers and no request ids in memory.
+    pub is_idle: bool,
 }
 
 /// What a replica must still know after a crash, once the latest batch has been synced.

@@ -120,7 +120,8 @@ impl Config {
             "checkpoint_bytes must be between 64 KiB and an eighth of log_cap",
         )?;
         require(host.catch_up_bytes_per_s != Some(0), "catch_up_rate must be above 0")?;
-        require(self.request_id_window.as_secs() >= 1, "request_id_window must be at least 1s")?;
+        let is_in_range = (1..=30 * 86_400).contains(&self.request_id_window.as_secs());
+        require(is_in_range, "request_id_window must be from 1s to 30days")?;
         require(self.suspect_after.as_millis() >= 60, "suspect_after must be at least 60ms")?;
         require(self.disk_stall_after.as_millis() >= 60, "disk_stall_after must be at least 60ms")?;
         require(self.batch_delay <= Some(Duration::from_millis(20)), "batch_delay is over 20ms")

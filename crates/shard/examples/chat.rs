@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
-use std::time::{Duration, Instant};
+use std::time::Instant;
 use std::{fs, thread};
 
 use anyhow::Result;
@@ -16,7 +16,7 @@ use bytes::Bytes;
 use clap::Parser;
 use flotilla_shard::{
     Applied, Checkpoint, Command, Engine, Lookup, Read, RocksEngine, RocksOptions, Shard, Slot,
-    View,
+    Stamp, View,
 };
 use flotilla_types::{LogRange, Mutation, Query, RequestId, ShardId, WallTime, Write};
 use rand::prelude::*;
@@ -220,6 +220,8 @@ struct Chat {
     value_bytes: u64,
     /// How many writes each shard has had, which is about its counter.
     counters: Vec<u64>,
+    /// When each shard's last write was stamped.
+    stamped_ms: Vec<u64>,
 }
 
 impl Chat {
@@ -229,7 +231,8 @@ impl Chat {
         let sizes = LogNormal::new(args.record_bytes.ln(), 0.75).expect("a valid spread");
         let (offset, counters) =
             (if args.flat { 1e12 } else { 40.0 }, vec![0; args.shards as usize]);
-        Chat { random, noise, sizes, offset, writes: 0, value_bytes: 0, counters }
+        let stamped_ms = vec![0; counters.len()];
+        Chat { random, noise, sizes, offset, writes: 0, value_bytes: 0, counters, stamped_ms }
     }
 
     fn write(&mut self) -> (usize, Bytes) {
@@ -252,7 +255,9 @@ impl Chat {
         let made = WallTime(time.0 - self.random.random_range(0..3));
         let id = RequestId::from_parts(made, &self.random.random());
         let write = Write { id, partition, guards: Vec::new(), mutations: [mutation].into() };
-        (shard, Command::write(&write).stamp(time, time - Duration::from_secs(600)))
+        let elapsed_ms = elapsed_ms - std::mem::replace(&mut self.stamped_ms[shard], elapsed_ms);
+        let stamp = Stamp { elapsed_ms: elapsed_ms as u32, wall: time, id_window_ms: 600_000 };
+        (shard, Command::write(&write).stamp(stamp))
     }
 
     fn query(&mut self) -> (usize, Query) {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Effect, Effects, Error, WallTime};
+use flotilla_types::{Condition, Effect, Effects, Error};
 
 use crate::command::{self, Batch, Body, Change, Stamp};
 use crate::fetch::{Facts, ItemState, Missing};
@@ -54,7 +54,8 @@ impl Shard {
         let supplied = self.fetched.take().filter(|fetched| fetched.command == command);
         let id = if let Body::Write(batch) = &body { Some(batch.id) } else { None };
         // Checked first: whether an expired id is still stored differs between replicas.
-        if id.is_some_and(|id| id.time() < self.header.id_floor.max(stamp.id_floor)) {
+        let time = self.header.time + stamp.elapsed();
+        if id.is_some_and(|id| self.header.ids.refuses(id.time(), stamp, time)) {
             self.observe(stamp);
             return Applied::Done(Err(Error::ExpiredRequestId));
         }
@@ -68,11 +69,7 @@ impl Shard {
         };
         self.observe(stamp);
         match &body {
-            Body::Write(batch) => {
-                let is_dated = stamp.time != WallTime::UNKNOWN;
-                let time = if is_dated { self.header.time } else { WallTime::UNKNOWN };
-                return Applied::Done(self.write(batch, time, &mut facts, appended));
-            }
+            Body::Write(batch) => return Applied::Done(self.write(batch, &mut facts, appended)),
             Body::Restore(backup, step) => return Applied::Done(self.restore(*backup, *step)),
             Body::Sweep(sweep) => self.finish_sweep(sweep, &mut facts),
             Body::Jump(count) => {
@@ -94,7 +91,7 @@ impl Shard {
                 break;
             }
             if let Body::Write(Batch { id, .. }) = body
-                && id.time() < self.stored_ids_before
+                && self.evicted_ids.contains(id.time())
                 && self.recent_outcome(id).is_none()
             {
                 later_ids.push(id);
@@ -117,8 +114,8 @@ impl Shard {
 
     #[inline]
     fn observe(&mut self, stamp: Stamp) {
-        self.header.time = self.header.time.max(stamp.time);
-        self.header.id_floor = self.header.id_floor.max(stamp.id_floor);
+        self.header.time = self.header.time + stamp.elapsed();
+        self.header.ids.observe(stamp, self.header.time);
         self.change();
     }
 
@@ -141,7 +138,7 @@ impl Shard {
             return Ok(facts);
         }
         let foreseen = || self.memory.as_ref()?.foreseen.as_deref();
-        let mut id = id.filter(|id| id.time() < self.stored_ids_before);
+        let mut id = id.filter(|id| self.evicted_ids.contains(id.time()));
         if let Some(outcome) = id.and_then(|id| foreseen()?.ids.get(&id)) {
             id = None;
             facts.first_outcome = outcome.clone();
@@ -167,27 +164,21 @@ impl Shard {
     }
 
     #[inline]
-    fn write(
-        &mut self,
-        batch: &Batch,
-        time: WallTime,
-        facts: &mut Facts,
-        appended: &mut Appended,
-    ) -> Outcome {
+    fn write(&mut self, batch: &Batch, facts: &mut Facts, appended: &mut Appended) -> Outcome {
         if let Some(outcome) = facts.first_outcome.take() {
             return outcome;
         }
         let outcome = check_guards(self.slot, batch, facts).and_then(|()| self.plan(batch, facts));
         if let Ok(effects) = &outcome {
             for (&(name, change), effect) in batch.changes.iter().zip(effects) {
-                self.carry_out(batch.partition, name, change, effect, time);
+                self.carry_out(batch.partition, name, change, effect);
                 if let Change::Append(record) = change {
                     appended(batch.partition, name, effect.version, record);
                 }
             }
             self.store_logs(facts);
         }
-        self.header.id_ceiling = self.header.id_ceiling.max(WallTime(batch.id.time().0 + 1));
+        self.header.ids.remember(batch.id.time());
         self.change().ids.insert(batch.id, Remembered::new(&outcome, &mut Vec::new()));
         outcome
     }
@@ -235,15 +226,8 @@ impl Shard {
     }
 
     #[inline]
-    fn carry_out(
-        &mut self,
-        partition: &[u8],
-        name: &[u8],
-        change: Change,
-        effect: &Effect,
-        time: WallTime,
-    ) {
-        let (slot, version) = (self.slot, effect.version);
+    fn carry_out(&mut self, partition: &[u8], name: &[u8], change: Change, effect: &Effect) {
+        let (slot, version, time) = (self.slot, effect.version, self.header.time);
         self.header.counter += u64::from(change.takes_a_version());
         let item_key = || keys::item(slot, partition, name);
         let buffer = &mut self.change().active;

@@ -4,13 +4,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
 use flotilla_types::prefetch::{Reach, prefetch};
 
 use crate::buffer::{Buffer, Entry};
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
-use crate::request_ids::{AHEAD, IdSet, IdSets, RecentIds, packs};
+use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
 use crate::{Direction, EngineError, Shard, Slot, View};
 
 /// How many shards or entries ahead their memory is fetched.
@@ -159,22 +160,31 @@ pub fn load(view: &Arc<dyn View>) -> Result<Stored, EngineError> {
 }
 
 fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, EngineError> {
-    let has_ids_ahead = header.id_ceiling > header.time + AHEAD;
-    let stored_ids_before = if has_ids_ahead { header.time } else { header.id_ceiling };
-    let mut shard =
-        Shard { header, stored_ids_before, stored_counter: header.counter, ..Shard::new(slot) };
-    if has_ids_ahead {
-        let mut ahead = IdSet::default();
-        let range = keys::first_id_pack(slot, stored_ids_before)..Space::Ids.slot_range(slot).end;
-        view.scan(&range, Direction::Forward, &mut |key, pack| {
-            packs::for_each(key, pack, |id, outcome| {
-                if id.time() >= stored_ids_before {
-                    ahead.insert(id, outcome);
-                }
-            })?;
-            Ok(true)
-        })?;
-        shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead);
+    let (wall, dates) = (header.ids.wall(), header.ids.remembered());
+    let mut shard = Shard { stored_counter: header.counter, ..Shard::new(slot) };
+    if dates.within(wall + AHEAD..wall + HORIZON).next().is_none() {
+        shard.evicted_ids = dates.clone();
+    } else {
+        let ahead = load_ids(view, slot, wall..wall + HORIZON)?;
+        shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead, header.time);
+        let rest =
+            dates.within(WallTime(0)..wall).chain(dates.within(wall + HORIZON..WallTime::END));
+        rest.for_each(|dates| shard.evicted_ids.insert(dates, JOIN, wall));
     }
-    Ok(shard)
+    Ok(Shard { header, ..shard })
+}
+
+fn load_ids(view: &dyn View, slot: Slot, dates: Range<WallTime>) -> Result<IdSet, EngineError> {
+    let mut ids = IdSet::default();
+    let end = keys::id_period_start(dates.end + keys::ID_PERIOD);
+    let range = keys::first_id_pack(slot, dates.start)..keys::first_id_pack(slot, end);
+    view.scan(&range, Direction::Forward, &mut |key, pack| {
+        packs::for_each(key, pack, |id, outcome| {
+            if dates.contains(&id.time()) {
+                ids.insert(id, outcome);
+            }
+        })?;
+        Ok(true)
+    })?;
+    Ok(ids)
 }

@@ -1,18 +1,18 @@
 //! Work that time brings: letting request ids expire, and trimming records past their age.
 //!
-//! No replica acts on its own clock. The leader proposes a command, and the time stamped on it
+//! No replica acts on its own clock. The leader proposes a command, and the shard's own time
 //! decides. A shard with nothing left to expire has no chores, and stays idle.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_types::WallTime;
+use flotilla_types::ShardTime;
 use flotilla_types::codec::Decoder;
 
 use crate::command::{AgedRecords, Sweep};
 use crate::fetch::Facts;
-use crate::header::{Header, NEVER};
+use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::values::{self, LogState};
 use crate::{Command, Direction, EngineError, Shard, View};
@@ -27,21 +27,27 @@ const TRIMS_PER_SWEEP: usize = 256;
 /// Finds out what the leader should propose.
 #[derive(Debug)]
 pub struct Chores {
-    now: WallTime,
+    now: ShardTime,
     ids_expire: bool,
     /// If a sweep is due: the logs' keys, the state to look through, and its counter.
     sweep: Option<(Range<Key>, Arc<dyn View>, u64)>,
 }
 
 impl Shard {
-    /// When [`chores`](Shard::chores) will next have something to do. Any command may change it.
-    pub fn chores_due(&self) -> Option<WallTime> {
-        self.check_serving().ok()?;
-        Some(self.header.ids_due().min(self.header.sweep_due)).filter(|&due| due != NEVER)
+    /// As of the last command.
+    pub fn time(&self) -> ShardTime {
+        self.header.time
     }
 
-    /// `now` should come from the clock that stamps commands.
-    pub fn chores(&mut self, now: WallTime, view: &Arc<dyn View>) -> Chores {
+    /// When [`chores`](Shard::chores) will next have something to do. Any command may change it.
+    pub fn chores_due(&self) -> Option<ShardTime> {
+        self.check_serving().ok()?;
+        Some(self.header.ids_due().min(self.header.sweep_due))
+            .filter(|&due| due != ShardTime::NEVER)
+    }
+
+    /// `now` is the [time](Shard::time) that the next command would bring the shard to.
+    pub fn chores(&mut self, now: ShardTime, view: &Arc<dyn View>) -> Chores {
         let sweep = (self.header.sweep_due <= now).then(|| {
             let logs_and_records = Space::Logs.range().start..Space::Records.range().end;
             let view = self.overlay(&logs_and_records, view);
@@ -50,15 +56,15 @@ impl Shard {
         Chores { now, ids_expire: self.header.ids_due() <= now, sweep }
     }
 
-    /// Applies what a sweep found. Commands may have come between the two, and the leader's clock
-    /// may be ahead, so each trim is judged again by the log's present age and the stamped time.
+    /// Applies what a sweep found. Commands may have come between the two, and so may another
+    /// leader, so each trim is judged again by the log's present age and the shard's present time.
     pub(crate) fn finish_sweep(&mut self, sweep: &Sweep, facts: &mut Facts) {
         let header = &mut self.header;
         let mut complete = header.ages_changed_at <= sweep.as_of_counter;
         for trim in &sweep.trims {
             let key = keys::log(self.slot, &trim.partition, &trim.log);
             let log = facts.logs.get_mut(&key).expect("it was gathered");
-            if log.max_age.is_some_and(|age| trim.newest + age <= header.time) {
+            if log.max_age.is_some_and(|age| expiry(trim.newest, age) <= header.time) {
                 log.mark = log.mark.max(trim.before.min(header.counter + 1));
             } else {
                 complete = false;
@@ -78,12 +84,12 @@ impl Shard {
 }
 
 impl Header {
-    /// When a stamp will put the floor above every id. Stamps show how far the floor trails.
-    fn ids_due(&self) -> WallTime {
-        if self.id_ceiling <= self.id_floor {
-            return NEVER;
+    fn ids_due(&self) -> ShardTime {
+        match self.ids.due_in() {
+            Some(Duration::ZERO) => self.time,
+            Some(wait) => self.time + wait + PAUSE,
+            None => ShardTime::NEVER,
         }
-        self.id_ceiling + (self.time - self.id_floor) + PAUSE
     }
 
     /// An append is blind, so it is assumed to be to the log with the shortest maximum age.
@@ -97,9 +103,9 @@ impl Header {
     }
 
     #[inline]
-    fn note_append_at(&mut self, time: WallTime) {
+    fn note_append_at(&mut self, time: ShardTime) {
         if let Some(age) = self.shortest_age {
-            self.sweep_due = self.sweep_due.min(time + age.max(PAUSE));
+            self.sweep_due = self.sweep_due.min(expiry(time, age.max(PAUSE)));
         }
     }
 }
@@ -111,19 +117,26 @@ impl Chores {
             Some((logs, view, counter)) => {
                 vec![Command::sweep(&sweep(&*view, &logs, counter, self.now)?)]
             }
-            None if self.ids_expire => vec![Command::jump_counter(0)],
+            None if self.ids_expire => vec![Command::tick()],
             None => Vec::new(),
         })
     }
+}
+
+/// When what was stamped at `time` has certainly reached `age`. Stamps are rounded down.
+#[inline]
+fn expiry(time: ShardTime, age: Duration) -> ShardTime {
+    time + age + Duration::from_millis(1)
 }
 
 fn sweep(
     view: &dyn View,
     logs: &Range<Key>,
     as_of_counter: u64,
-    now: WallTime,
+    now: ShardTime,
 ) -> Result<Sweep, EngineError> {
-    let (mut trims, mut next_due, mut shortest_age) = (Vec::new(), NEVER, None::<Duration>);
+    let (mut trims, mut next_due, mut shortest_age) =
+        (Vec::new(), ShardTime::NEVER, None::<Duration>);
     view.scan(logs, Direction::Forward, &mut |key, stored| {
         let LogState { mark, max_age: Some(age) } = LogState::decode(stored)? else {
             return Ok(true);
@@ -137,13 +150,10 @@ fn sweep(
         let mut last_aged = None;
         let records = keys::records(key, mark..u64::MAX);
         view.scan(&records, Direction::Backward, &mut |record, stored| {
-            let time = WallTime(values::split(stored)?.0);
-            if time == WallTime::UNKNOWN {
-                // It goes when a later record does.
-                return Ok(true);
-            }
-            if time + age > now {
-                next_due = next_due.min((time + age).max(now + PAUSE.max(age / SWEEPS_PER_AGE)));
+            let time = ShardTime(values::split(stored)?.0);
+            if expiry(time, age) > now {
+                next_due =
+                    next_due.min(expiry(time, age).max(now + PAUSE.max(age / SWEEPS_PER_AGE)));
                 return Ok(false);
             }
             last_aged = Some((keys::position_of(record)?, time));

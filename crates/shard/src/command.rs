@@ -1,7 +1,7 @@
 //! The bytes of a Raft entry. The first byte names the kind and, with it, the format.
 //!
 //! ```text
-//! kind u8 │ time u64 │ id floor u64 │ body
+//! kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ body
 //!
 //! 1 write   request id │ partition │ count │ guards │ count │ mutations
 //!             guard      key │ 0 (absent), or 1 │ version
@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Condition, Mutation, RequestId, WallTime, Write, limits};
+use flotilla_types::{Condition, Mutation, RequestId, ShardTime, WallTime, Write, limits};
 use smallvec::SmallVec;
 
 use crate::RestoreStep;
@@ -65,11 +65,16 @@ impl Command {
     }
 
     /// Skips `count` versions and positions, so that a shard which may have lost its latest writes
-    /// never hands theirs out again. With 0, it only delivers its stamp.
+    /// never hands theirs out again.
     pub fn jump_counter(count: u64) -> Command {
         let mut bytes = start(JUMP, BODY_AT + 1);
         bytes.varint(count);
         Command { bytes, only_frees_space: true, growth_bytes: 0 }
+    }
+
+    /// Only delivers its stamp.
+    pub fn tick() -> Command {
+        Command::jump_counter(0)
     }
 
     /// `backup` names the backup, and is not 0. The outcome is a [`crate::RestoreProgress`].
@@ -129,11 +134,11 @@ impl Command {
         self.only_frees_space
     }
 
-    /// Fixes the time at which every replica will take the command to have happened, and the age
-    /// below which request ids expire.
-    pub fn stamp(mut self, time: WallTime, id_floor: WallTime) -> Bytes {
-        self.bytes[1..9].copy_from_slice(&time.0.to_le_bytes());
-        self.bytes[9..BODY_AT].copy_from_slice(&id_floor.0.to_le_bytes());
+    #[inline]
+    pub fn stamp(mut self, stamp: Stamp) -> Bytes {
+        self.bytes[1..5].copy_from_slice(&stamp.elapsed_ms.to_le_bytes());
+        self.bytes[5..13].copy_from_slice(&stamp.wall.0.to_le_bytes());
+        self.bytes[13..BODY_AT].copy_from_slice(&stamp.id_window_ms.to_le_bytes());
         self.bytes.into()
     }
 }
@@ -199,10 +204,22 @@ impl Encode for Length {
     }
 }
 
-#[derive(Clone, Copy)]
-pub(crate) struct Stamp {
-    pub time: WallTime,
-    pub id_floor: WallTime,
+/// All that a replica learns of time. The default tells it nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stamp {
+    /// At least this long has really passed since the log's previous command was stamped.
+    pub elapsed_ms: u32,
+    /// What the group's wall clocks said. It may be wrong by any amount, and may go back.
+    pub wall: WallTime,
+    /// How long request ids are remembered.
+    pub id_window_ms: u32,
+}
+
+impl Stamp {
+    #[inline]
+    pub(crate) fn elapsed(self) -> Duration {
+        Duration::from_millis(self.elapsed_ms.into())
+    }
 }
 
 pub(crate) enum Body<'a> {
@@ -244,8 +261,8 @@ pub(crate) enum Change<'a> {
 /// What a leader found when it looked through the logs that have a maximum age.
 pub(crate) struct Sweep {
     pub as_of_counter: u64,
-    pub as_of_time: WallTime,
-    pub next_due: WallTime,
+    pub as_of_time: ShardTime,
+    pub next_due: ShardTime,
     pub shortest_age: Option<Duration>,
     pub trims: Vec<AgedRecords>,
 }
@@ -255,14 +272,18 @@ pub(crate) struct AgedRecords {
     pub log: Vec<u8>,
     pub before: u64,
     /// When the last of them was appended.
-    pub newest: WallTime,
+    pub newest: ShardTime,
 }
 
 #[inline]
 pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
     let decoder = &mut Decoder(command);
     let kind = decoder.byte()?;
-    let stamp = Stamp { time: WallTime(decoder.fixed()?), id_floor: WallTime(decoder.fixed()?) };
+    let stamp = Stamp {
+        elapsed_ms: u32::from_le_bytes(decoder.array()?),
+        wall: WallTime(decoder.fixed()?),
+        id_window_ms: u32::from_le_bytes(decoder.array()?),
+    };
     let body = match kind {
         WRITE => Body::Write(decode_batch(decoder)?),
         JUMP => Body::Jump(decoder.varint()?),
@@ -321,8 +342,8 @@ fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malform
 fn decode_sweep(decoder: &mut Decoder) -> Result<Sweep, Malformed> {
     let mut sweep = Sweep {
         as_of_counter: decoder.varint()?,
-        as_of_time: WallTime(decoder.varint()?),
-        next_due: WallTime(decoder.varint()?),
+        as_of_time: ShardTime(decoder.varint()?),
+        next_due: ShardTime(decoder.varint()?),
         shortest_age: decode_age(decoder)?,
         trims: Vec::new(),
     };
@@ -331,7 +352,7 @@ fn decode_sweep(decoder: &mut Decoder) -> Result<Sweep, Malformed> {
             partition: decode_name(decoder)?.to_vec(),
             log: decode_name(decoder)?.to_vec(),
             before: decoder.varint()?,
-            newest: WallTime(decoder.varint()?),
+            newest: ShardTime(decoder.varint()?),
         });
     }
     Ok(sweep)

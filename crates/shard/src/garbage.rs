@@ -1,7 +1,7 @@
 //! Tells trimmed records and expired request ids from live ones, for a caller that visits keys in
 //! order.
 //!
-//! The marks and floors lie in key spaces of their own, in the same order as what they condemn. So
+//! The marks and headers lie in key spaces of their own, in the same order as what they condemn. So
 //! they are read ahead in batches, and a log that was never trimmed costs no read at all.
 
 use std::collections::VecDeque;
@@ -10,6 +10,7 @@ use flotilla_types::codec::{Decoder, Malformed};
 
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
+use crate::request_ids::Dates;
 use crate::scoped_id::ScopedId;
 use crate::values::LogState;
 use crate::{Direction, EngineError, View};
@@ -18,8 +19,8 @@ const READ_AHEAD: usize = 256;
 
 #[derive(Debug, Default)]
 pub(crate) struct Sieve {
-    marks: Thresholds,
-    floors: Thresholds,
+    marks: Lookahead<u64>,
+    forgotten: Lookahead<Dates>,
 }
 
 impl Sieve {
@@ -29,35 +30,39 @@ impl Sieve {
             Some(Space::Records) => {
                 let decode = |stored: &[u8]| Ok(LogState::decode(stored)?.mark);
                 let mark = self.marks.get(&keys::log_of(key), Space::Logs, view, decode)?;
-                Ok(keys::position_of(key)? < mark)
+                let position = keys::position_of(key)?;
+                Ok(mark.is_some_and(|&mark| position < mark))
             }
             Some(Space::Ids) => {
-                let decode = |stored: &[u8]| Ok(Header::decode(&mut Decoder(stored))?.id_floor.0);
+                let decode = |stored: &[u8]| {
+                    Ok(Header::decode(&mut Decoder(stored))?.ids.forgotten().clone())
+                };
                 let header = Space::Headers.head(keys::slot_of(key)?);
-                let floor = self.floors.get(&header, Space::Headers, view, decode)?;
-                Ok(ScopedId(keys::suffix(key)?).time().0 < floor)
+                let forgotten = self.forgotten.get(&header, Space::Headers, view, decode)?;
+                let newest = ScopedId(keys::suffix(key)?);
+                Ok(forgotten.is_some_and(|dates| dates.contains(newest.time())))
             }
             _ => Ok(false),
         }
     }
 }
 
-/// A window onto one key space. Whatever is not in it has a threshold of 0, which condemns nothing.
+/// A window onto one key space.
 #[derive(Debug, Default)]
-struct Thresholds {
-    ahead: VecDeque<(Key, u64)>,
+struct Lookahead<T> {
+    ahead: VecDeque<(Key, T)>,
     /// Where the window ends.
     end: Key,
 }
 
-impl Thresholds {
+impl<T> Lookahead<T> {
     fn get(
         &mut self,
         key: &Key,
         space: Space,
         view: &dyn View,
-        decode: impl Fn(&[u8]) -> Result<u64, Malformed>,
-    ) -> Result<u64, EngineError> {
+        decode: impl Fn(&[u8]) -> Result<T, Malformed>,
+    ) -> Result<Option<&T>, EngineError> {
         if *key >= self.end {
             self.ahead.clear();
             let range = key.clone()..space.range().end;
@@ -72,6 +77,6 @@ impl Thresholds {
             })?;
         }
         while self.ahead.pop_front_if(|(next, _)| *next < *key).is_some() {}
-        Ok(self.ahead.front().filter(|(next, _)| next == key).map_or(0, |&(_, number)| number))
+        Ok(self.ahead.front().filter(|(next, _)| next == key).map(|(_, value)| value))
     }
 }

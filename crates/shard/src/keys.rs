@@ -15,6 +15,7 @@
 //! loading reads only headers, and expired ids go without rewriting any record.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{WallTime, limits};
@@ -34,6 +35,7 @@ const POSITION: usize = 8;
 
 /// Request ids are grouped in periods of about two seconds.
 const PERIOD_BITS: u32 = 11;
+pub(crate) const ID_PERIOD: Duration = Duration::from_millis(1 << PERIOD_BITS);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Space {
@@ -113,6 +115,11 @@ pub(crate) fn log_of(record: &[u8]) -> Key {
 
 pub(crate) fn id_period(time: WallTime) -> u64 {
     time.0 >> PERIOD_BITS
+}
+
+#[inline]
+pub(crate) fn id_period_start(time: WallTime) -> WallTime {
+    WallTime(id_period(time) << PERIOD_BITS)
 }
 
 pub(crate) fn id_pack(slot: Slot, period: u64, newest: ScopedId) -> Key {

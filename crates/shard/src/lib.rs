@@ -34,7 +34,7 @@ mod values;
 pub use apply::Applied;
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use chores::Chores;
-pub use command::Command;
+pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
 #[cfg(feature = "rocks")]
 pub use engine::rocks::{RocksEngine, RocksOptions, RocksStats};

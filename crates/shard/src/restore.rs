@@ -5,7 +5,7 @@
 //! arrive late, and the outcome of each says how far the restore has come.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Error, WallTime, limits};
+use flotilla_types::{Effect, Effects, Error, limits};
 
 use crate::Shard;
 use crate::header::{Header, LONGEST_JUMP};
@@ -93,9 +93,9 @@ impl Shard {
     }
 
     pub(crate) fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Effects, Error> {
-        let Header { origin, counter, id_ceiling, .. } = self.header;
+        let Header { origin, counter, ref ids, .. } = self.header;
         let is_ours = backup != 0 && origin.backup == backup;
-        let is_blank = origin == Origin::NONE && counter == 0 && id_ceiling == WallTime(0);
+        let is_blank = origin == Origin::NONE && counter == 0 && ids.is_empty();
         match step {
             _ if !is_ours && !is_blank => {
                 return Err(invalid("the shard already holds data; restore into a new cluster"));
@@ -115,8 +115,8 @@ impl Shard {
     }
 
     fn take_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
-        let (chunk, ours) = (open_chunk(chunk)?, self.header);
-        let (theirs, mut origin) = (chunk.header, ours.origin);
+        let (chunk, ours) = (open_chunk(chunk)?, &self.header);
+        let (theirs, mut origin) = (&chunk.header, ours.origin);
         if chunk.number < origin.progress.chunks {
             return Ok(());
         }
@@ -124,13 +124,14 @@ impl Shard {
             return Err(OUT_OF_ORDER);
         }
         origin.progress.chunks = chunk.number.saturating_add(1);
+        // The shard's time goes on from the backup's, and ids may have been forgotten since.
+        let Header { time, ids, .. } = if chunk.number == 0 { theirs } else { ours };
         let header = Header {
             counter: ours.counter.max(theirs.counter + LEAP),
-            time: ours.time.max(theirs.time),
-            id_floor: ours.id_floor.max(theirs.id_floor),
-            id_ceiling: ours.id_ceiling.max(theirs.id_ceiling),
+            time: *time,
+            ids: ids.clone(),
             origin,
-            ..theirs
+            ..*theirs
         };
         self.absorb(chunk, header)
     }

@@ -51,7 +51,7 @@ impl Shard {
         let everything = Space::Headers.range().start..Space::Records.range().end;
         SnapshotReader {
             slot: self.slot,
-            header: self.header,
+            header: self.header.clone(),
             view: self.overlay(&everything, view),
             buffered_bytes: self.buffers().map(|buffer| buffer.bytes()).sum(),
             unstored_ids: self.memory.as_mut().map(|m| m.ids.unstored()).unwrap_or_default(),
@@ -68,9 +68,9 @@ impl Shard {
     /// nothing.
     pub fn install(&mut self, chunk: &Bytes) -> Result<(), Malformed> {
         let chunk = Chunk::open(chunk)?;
-        let Chunk { number, header, .. } = chunk;
-        let header_so_far = if number == 0 { Header::EMPTY } else { header };
-        if number != self.chunks_installed || self.header != header_so_far {
+        let (number, header) = (chunk.number, chunk.header.clone());
+        let header_so_far = if number == 0 { &Header::default() } else { &header };
+        if number != self.chunks_installed || self.header != *header_so_far {
             return Err(Malformed("a chunk is out of order, or from another snapshot"));
         }
         self.absorb(chunk, header)?;
@@ -189,7 +189,7 @@ impl SnapshotReader {
         let ids = self.unstored_ids.iter().flat_map(|set| set.iter());
         for (id, outcome) in ids.skip(self.unstored_ids_read) {
             self.unstored_ids_read += 1;
-            if id.time() >= self.header.id_floor && !take(encode_id(id, outcome, &mut entry)) {
+            if self.header.ids.keeps(id.time()) && !take(encode_id(id, outcome, &mut entry)) {
                 break;
             }
         }
@@ -210,7 +210,7 @@ impl SnapshotReader {
             if space == Space::Ids {
                 packs::for_each(key, value, |id, outcome| {
                     let sent_later = self.unstored_ids.iter().any(|set| set.get(id).is_some());
-                    if id.time() >= self.header.id_floor && !sent_later {
+                    if self.header.ids.keeps(id.time()) && !sent_later {
                         going &= take(encode_id(id, outcome, entry));
                     }
                 })?;
@@ -253,7 +253,7 @@ fn decode_entry<'a>(
     let space = Space::of(decoder.take(1)?).ok_or(IMPOSSIBLE)?;
     if space == Space::Ids {
         let (id, outcome) = (ScopedId(decoder.array()?), Remembered::decode(decoder)?);
-        let possible = outcome.outcome().is_ok() && id.time() < header.id_ceiling;
+        let possible = outcome.outcome().is_ok() && header.ids.keeps(id.time());
         return possible.then_some(Entry::Id(id, outcome)).ok_or(IMPOSSIBLE);
     }
     let (rest_of_key, value) = (decoder.blob()?, decoder.blob()?);

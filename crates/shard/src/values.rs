@@ -1,9 +1,9 @@
 //! What the engine holds under the keys of items, records and logs (format 2).
 //!
 //! ```text
-//! item     version varint   │ value
-//! record   time varint      │ value
-//! log      trim mark varint │ maximum age
+//! item     version varint    │ value
+//! record   shard time varint │ value
+//! log      trim mark varint  │ maximum age
 //! ```
 
 use std::time::Duration;

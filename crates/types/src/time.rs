@@ -7,9 +7,14 @@ use std::time::{Duration, SystemTime};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
 
-/// Milliseconds since 1970. It may be wrong or step, so it only ever ages request ids and records.
+/// Milliseconds since 1970. It may be wrong or step, so it only ever dates request ids.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WallTime(pub u64);
+
+/// Milliseconds that monotonic clocks have seen pass in one shard's life. It never goes back, and
+/// never runs faster than real time, so it is safe to expire data by.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ShardTime(pub u64);
 
 /// One reading of both clocks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -22,9 +27,14 @@ impl Moment {
     pub const NEVER: Moment = Moment(u64::MAX);
 }
 
+impl ShardTime {
+    pub const NEVER: ShardTime = ShardTime(u64::MAX);
+}
+
 impl WallTime {
-    /// Stamped on a write when its group's clocks disagree and no majority can be told.
+    /// Stands for no reading at all.
     pub const UNKNOWN: WallTime = WallTime(0);
+    pub const END: WallTime = WallTime(u64::MAX);
 
     pub fn now() -> WallTime {
         WallTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
@@ -36,6 +46,7 @@ macro_rules! arithmetic {
     ($time:ident, $to_units:ident, $from_units:ident) => {
         impl Add<Duration> for $time {
             type Output = $time;
+            #[inline]
             fn add(self, span: Duration) -> $time {
                 $time(self.0.saturating_add(span.$to_units().try_into().unwrap_or(u64::MAX)))
             }
@@ -43,6 +54,7 @@ macro_rules! arithmetic {
 
         impl Sub<Duration> for $time {
             type Output = $time;
+            #[inline]
             fn sub(self, span: Duration) -> $time {
                 $time(self.0.saturating_sub(span.$to_units().try_into().unwrap_or(u64::MAX)))
             }
@@ -58,4 +70,5 @@ macro_rules! arithmetic {
 }
 
 arithmetic!(Moment, as_micros, from_micros);
+arithmetic!(ShardTime, as_millis, from_millis);
 arithmetic!(WallTime, as_millis, from_millis);

@@ -37,6 +37,9 @@ impl Replica {
                 let next = Membership::from_entry(entry.data);
                 self.adopt(next, env, out);
             } else if !entry.data.is_empty() {
+                if self.lead.is_none() {
+                    self.uncounted.restart(env.now);
+                }
                 let watches = self.lead.as_ref().map(|lead| &lead.watches);
                 let mut appended = |partition: &[u8], log: &[u8], position, value: &[u8]| {
                     if let Some(watches) = watches {

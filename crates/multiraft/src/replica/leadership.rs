@@ -108,6 +108,7 @@ impl Replica {
             }
             self.election = Election::default();
             self.lead = Some(Box::new(Leadership::new(term, env.now)));
+            self.inherit_time(env);
             for request in self.waiting.take_all() {
                 self.on_request(request, env, out);
             }
@@ -143,6 +144,7 @@ impl Replica {
     pub(super) fn lead_on(&mut self, env: &Env, out: &mut Outbox) {
         if let Some(review) = env.review {
             self.resync_followers(review, env, out);
+            self.count_time_for_returners(review, env);
             // Spread out, so that leadership returns to a node in several batches.
             let soon = env.now + self.jitter(TICK, env);
             self.leading().tick_by(soon);

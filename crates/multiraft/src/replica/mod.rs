@@ -6,7 +6,7 @@
 //!
 //! | To follow | Read |
 //! |---|---|
-//! | A write | `requests`, `durability`, `replication`, `apply` |
+//! | A write | `requests`, `time`, `durability`, `replication`, `apply` |
 //! | A read | `reads`, or `watches` for a follow |
 //! | A change of leader | `election`, `leadership`, `handover` |
 //! | A replica that is behind, or must move | `lagging`, `reconfigure` |
@@ -28,6 +28,7 @@ mod rescue;
 mod scrub;
 mod status;
 mod stopped;
+mod time;
 mod watches;
 
 use std::collections::VecDeque;
@@ -48,6 +49,7 @@ pub use self::scrub::Digested;
 use self::scrub::Scrub;
 pub use self::status::Footprint;
 use self::stopped::{Stopped, StoppedFollower};
+use self::time::Uncounted;
 use crate::consensus::{Consensus, Scratch};
 use crate::env::Env;
 use crate::format::message::{Body, Message};
@@ -64,6 +66,7 @@ pub struct Replica {
     /// As of the last applied entry, or the last committed one once the replica is stopped.
     membership: Membership,
     state: Shard,
+    uncounted: Uncounted,
     /// The next entry cannot be applied until a read of the engine returns.
     fetching: bool,
     /// Its removal has committed, and the lane will bury it after this visit.
@@ -135,6 +138,7 @@ impl Replica {
             consensus: Consensus::new(id, vote, commit, &membership, entries),
             membership,
             state,
+            uncounted: Uncounted::UNSTARTED,
             fetching: false,
             removed: false,
             disk,
@@ -176,6 +180,7 @@ impl Replica {
         // A follower logs a whole append at once, and that must fit a small log too.
         self.consensus.limit_appends(env.config.checkpoint_bytes / 2);
         self.note_synced(env.synced);
+        self.uncounted.start(env.now);
         self.track_leadership(env, out);
     }
 

@@ -7,15 +7,14 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, ShardId, WallTime, limits};
+use flotilla_types::{Error, Moment, ShardId};
 use smallvec::SmallVec;
 
 use super::{Replica, free_if_empty};
 use crate::env::Env;
-use crate::format::run::EntryKind;
 use crate::membership::Member;
 use crate::outbox::Outbox;
-use crate::{Job, Operation, Request, Ticket};
+use crate::{Operation, Request, Ticket};
 
 const PARK_TIME: Duration = Duration::from_secs(1);
 /// Beyond either of these, one shard's further requests are refused as overloaded.
@@ -23,14 +22,6 @@ const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// Bounds the work that one hot shard can put into a turn, which every other shard waits for.
 const MAX_UNAPPLIED: u64 = 1024;
-/// Chores are due by the wall clock, which may step.
-const LONGEST_CHORE_WAIT: Duration = Duration::from_secs(60);
-
-/// When the only two clocks in reach differ by more than this, records are left undated.
-const CLOCK_AGREEMENT: Duration = Duration::from_secs(1);
-/// A record's date may be early by that, and by the age of the beats that told the time. Chores wait
-/// this much longer, so that no record goes before its maximum age.
-const DATING_ERROR: Duration = Duration::from_secs(2);
 
 /// A write in the leader's log whose client awaits the outcome.
 pub struct Proposal {
@@ -87,14 +78,6 @@ impl Waiting {
     }
 }
 
-/// The voters' wall clocks, combined so that one wrong clock does no harm.
-struct GroupTime {
-    /// A majority's clocks have passed this. It ages records and request ids.
-    passed: WallTime,
-    /// The latest that it plausibly is.
-    latest: WallTime,
-}
-
 impl Replica {
     pub(super) fn on_request(&mut self, request: Request, env: &Env, out: &mut Outbox) {
         let Request { ticket, deadline, .. } = request;
@@ -140,7 +123,7 @@ impl Replica {
         if self.leading().overdue_index > self.consensus.commit() {
             return;
         }
-        let time = self.group_time(env);
+        let wall = self.wall_bounds(env);
         // The directory is small, and it takes a write there to add the nodes that bring more room.
         let has_room = self.shard == ShardId::DIRECTORY || self.has_disk_room(env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
@@ -163,10 +146,7 @@ impl Replica {
                 // A change of membership may have just left too few voters in reach to have room.
                 let is_full = self.reaches_quorum(env);
                 out.fail(ticket, if is_full { Error::DiskFull } else { Error::NoQuorum });
-            } else if command
-                .id()
-                .is_some_and(|id| id.time() > time.latest + limits::REQUEST_ID_LEAD)
-            {
+            } else if wall.is_from_the_future(&command) {
                 out.fail(ticket, Error::FutureRequestId);
             } else {
                 index += 1;
@@ -179,48 +159,14 @@ impl Replica {
         }
         free_if_empty(&mut self.waiting.queue);
         if !commands.is_empty() {
-            // Dated by a slow clock, a record would be trimmed before its time.
-            let is_stale = |member: &Member| env.peers.may_be_stale(member.id.node, env.now);
-            let agreed =
-                time.latest - time.passed <= CLOCK_AGREEMENT && !self.others().any(is_stale);
-            let date = if agreed { time.passed } else { WallTime::UNKNOWN };
-            self.propose_commands(commands, date, time.passed, env);
+            self.propose_commands(commands, wall, env);
         }
-    }
-
-    fn propose_commands(
-        &mut self,
-        commands: impl IntoIterator<Item = Command>,
-        time: WallTime,
-        passed: WallTime,
-        env: &Env,
-    ) {
-        let floor = passed - env.config.request_id_window;
-        let stamped: SmallVec<[_; 2]> =
-            commands.into_iter().map(|it| it.stamp(time, floor)).collect();
-        self.consensus.propose(EntryKind::Command, &stamped);
-        self.leading().proposed = true;
     }
 
     /// Whether a majority, and this node for the moment, can store more.
     pub(super) fn has_disk_room(&self, env: &Env) -> bool {
         let has_room = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_low);
         !env.health.disk_critical && self.membership.has_quorum(has_room)
-    }
-
-    fn group_time(&self, env: &Env) -> GroupTime {
-        let clock = |voter: &Member| match voter.id == self.id {
-            true => Some(env.wall),
-            false => env.peers.holding(voter).map(|peer| peer.beat.wall),
-        };
-        let mut clocks: SmallVec<[WallTime; 4]> =
-            self.membership.voters().filter_map(clock).collect();
-        clocks.sort_unstable_by(|a, b| b.cmp(a));
-        let majority = self.membership.voters().count() / 2;
-        let passed = clocks.get(majority).copied().unwrap_or_default();
-        // With two clocks there is no telling which is wrong, so each use takes the harmless one.
-        let latest = clocks.get(usize::from(clocks.len() > 2)).copied().unwrap_or(env.wall);
-        GroupTime { passed, latest }
     }
 
     /// Answers requests whose deadline has passed. Returns whether any others remain.
@@ -245,27 +191,5 @@ impl Replica {
         lead.proposals.shrink_to(16);
         let has_reads = lead.reads.expire(env.now, out);
         has_reads || has_waiting || !lead.proposals.is_empty()
-    }
-
-    /// Has aged records and expired request ids looked for. Returns how soon to ask again.
-    pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
-        let (due, time) = (self.state.chores_due()?, self.group_time(env).passed - DATING_ERROR);
-        if due <= time && self.stopped.is_none() && !self.leading().doing_chores {
-            self.leading().doing_chores = true;
-            out.jobs.push(Job::chores(self.shard, self.state.chores(time, env.view)));
-        }
-        Some((due - time).min(LONGEST_CHORE_WAIT))
-    }
-
-    /// Chores that cannot be proposed now are simply found again.
-    pub(super) fn on_chores(&mut self, commands: Vec<Command>, env: &Env) {
-        let Some(lead) = &mut self.lead else { return };
-        lead.doing_chores = false;
-        let is_free = lead.handover.is_none() && self.stopped.is_none() && !env.backlogged;
-        let backlog = self.consensus.entries().unapplied_bytes();
-        if is_free && !commands.is_empty() && backlog < env.config.max_unapplied_bytes() {
-            let passed = self.group_time(env).passed;
-            self.propose_commands(commands, passed, passed, env);
-        }
     }
 }

@@ -8,8 +8,8 @@
 //! and positions all leap past anything that they can have used, and any of them that is heard from
 //! again is told that it has been removed.
 
-use flotilla_shard::{Command, Shard};
-use flotilla_types::{ShardId, WallTime};
+use flotilla_shard::{Command, Shard, Stamp};
+use flotilla_types::ShardId;
 
 use super::Replica;
 use crate::HighWater;
@@ -75,7 +75,7 @@ impl Replica {
         let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
         let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
-        let jump = Command::jump_counter(leap.positions).stamp(WallTime(0), WallTime(0));
+        let jump = Command::jump_counter(leap.positions).stamp(Stamp::default());
         let entries: Vec<_> =
             [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
         self.consensus.decree(

@@ -75,6 +75,7 @@ impl Replica {
 
     pub fn report(&self) -> ShardReport {
         ShardReport {
+            is_idle: self.state.is_idle(),
             leader: self.consensus.leader().map(|leader| leader.node),
             term: self.consensus.term(),
             voters: self.membership.voters().map(|member| member.id.node).collect(),

@@ -1,21 +1,28 @@
 //! Remembers each write's outcome under its partition and request id, so that a retry does not run
 //! again.
 //!
-//! Invariant: an id at or above the shard's floor is in memory, or else it is in the engine and
-//! was made before `Shard::stored_ids_before`. An id carries its age, so a fresh one is newer than
-//! that and needs no read. What is in memory differs between replicas; outcomes do not.
+//! [`expiry`] decides for how long. This module decides where.
+//!
+//! Invariant: a remembered id is in memory, or else it is in the engine and its date is among
+//! `Shard::evicted_ids`. Ids of the present date stay in memory, so a fresh one needs no read. What
+//! is in memory differs between replicas; outcomes do not.
 
+mod dates;
+mod expiry;
 mod outcome;
 pub(crate) mod packs;
 mod set;
 
 use std::mem;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_types::WallTime;
+use flotilla_types::{ShardTime, WallTime, limits};
 use smallvec::SmallVec;
 
+pub(crate) use self::dates::Dates;
+pub(crate) use self::expiry::IdExpiry;
 pub(crate) use self::outcome::{Outcome, Remembered, reads_too_much};
 pub(crate) use self::set::IdSet;
 use crate::scoped_id::ScopedId;
@@ -23,9 +30,13 @@ use crate::scoped_id::ScopedId;
 /// A busy shard keeps checkpointed ids this long. Writes from a client whose clock lags by more
 /// cost a read each.
 const KEPT_FOR: Duration = Duration::from_secs(2);
-/// An id further ahead of the shard's time stays in memory until that time catches up. Letting it
-/// go would make every fresh id look old.
+/// An id further ahead of the wall time stays in memory until that catches up. Letting it go would
+/// make every fresh id look old.
 pub(crate) const AHEAD: Duration = Duration::from_millis(250);
+/// Unless it is ahead by this much, or has waited this long: then a clock has stepped or stopped.
+pub(crate) const HORIZON: Duration = limits::REQUEST_ID_LEAD.saturating_mul(2);
+/// Dates this close share a range.
+pub(crate) const JOIN: Duration = limits::REQUEST_ID_LEAD;
 
 pub(crate) type IdSets = SmallVec<[Arc<IdSet>; 1]>;
 
@@ -51,13 +62,13 @@ struct Generation {
 enum Stage {
     Buffered,
     Frozen,
-    Stored,
+    Stored { since: ShardTime },
 }
 
 impl RecentIds {
-    pub fn from_stored(ids: IdSet) -> RecentIds {
+    pub fn from_stored(ids: IdSet, time: ShardTime) -> RecentIds {
         let mut recent = RecentIds::default();
-        recent.add(ids, Stage::Stored);
+        recent.add(ids, Stage::Stored { since: time });
         recent
     }
 
@@ -96,7 +107,7 @@ impl RecentIds {
     /// The ids that the engine may not have yet.
     pub fn unstored(&mut self) -> IdSets {
         self.close();
-        let unstored = self.closed.iter().filter(|g| g.stage != Stage::Stored);
+        let unstored = self.closed.iter().filter(|g| !matches!(g.stage, Stage::Stored { .. }));
         unstored.map(|generation| generation.ids.clone()).collect()
     }
 
@@ -107,33 +118,31 @@ impl RecentIds {
         sets
     }
 
-    /// Lets go of the stored ids that are not worth keeping, and returns a time before which all of
-    /// those were made. A shard that is not `busy` may see no other checkpoint, so it keeps none.
-    pub fn checkpointed(&mut self, now: WallTime, busy: bool) -> WallTime {
-        self.advance(Stage::Frozen, Stage::Stored);
-        let keep_from = if busy { now - KEPT_FOR } else { now + AHEAD };
-        let mut dropped_before = WallTime(0);
-        let mut ahead = IdSet::default();
-        self.closed.retain(|generation| {
-            let Generation { oldest, newest, stage, ref ids } = *generation;
-            let all_old = newest < keep_from;
-            let held_by_ids_ahead = oldest < keep_from && newest >= now + AHEAD;
-            if stage != Stage::Stored || !(all_old || held_by_ids_ahead) {
+    /// Lets go of the stored ids that are not worth keeping, and tells `evicted` their dates. A shard
+    /// that is not `busy` may see no other checkpoint, so it keeps only those that are ahead.
+    pub fn checkpointed(
+        &mut self,
+        wall: WallTime,
+        time: ShardTime,
+        busy: bool,
+        mut evicted: impl FnMut(Range<WallTime>),
+    ) {
+        self.advance(Stage::Frozen, Stage::Stored { since: time });
+        let keep_from = if busy { wall - KEPT_FOR } else { wall + AHEAD };
+        self.closed.retain_mut(|generation| {
+            let Generation { oldest, newest, stage: Stage::Stored { since }, .. } = *generation
+            else {
                 return true;
-            }
-            let mut drop =
-                |time: WallTime| dropped_before = dropped_before.max(WallTime(time.0 + 1));
-            if all_old {
-                drop(newest);
+            };
+            if newest < keep_from || newest >= wall + HORIZON || time >= since + HORIZON {
+                evicted(oldest..WallTime(newest.0 + 1));
                 return false;
             }
-            for (id, outcome) in ids.iter() {
-                if id.time() < keep_from { drop(id.time()) } else { ahead.insert(id, outcome) }
+            if oldest < keep_from && newest >= wall + AHEAD {
+                evicted(oldest..generation.evict_before(keep_from));
             }
-            false
+            true
         });
-        self.add(ahead, Stage::Stored);
-        dropped_before
     }
 
     fn close(&mut self) {
@@ -151,5 +160,22 @@ impl RecentIds {
 
     fn advance(&mut self, from: Stage, to: Stage) {
         self.closed.iter_mut().filter(|g| g.stage == from).for_each(|g| g.stage = to);
+    }
+}
+
+impl Generation {
+    /// Some must go and some stay. Returns a date before which all that went were made.
+    fn evict_before(&mut self, date: WallTime) -> WallTime {
+        let (mut kept, mut end) = (IdSet::default(), self.oldest);
+        for (id, outcome) in self.ids.iter() {
+            if id.time() < date {
+                end = end.max(WallTime(id.time().0 + 1));
+            } else {
+                kept.insert(id, outcome);
+            }
+        }
+        (self.oldest, self.newest) = kept.span().expect("the newest stays");
+        self.ids = Arc::new(kept);
+        end
     }
 }

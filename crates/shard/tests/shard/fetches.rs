@@ -151,6 +151,9 @@ fn reading_ahead_does_not_make_a_fetch_long() {
 #[test]
 fn an_id_is_sought_among_many_in_short_fetches() {
     let mut replica = Replica::in_memory();
+    // A date that no stored id has would need no read.
+    let first = replica.new_write(START, append(1));
+    replica.send(&first).unwrap();
     replica.now.0 += 1;
     let writes: Vec<_> =
         (0..100).map(|_| increments(&mut replica, [0; BATCH_OPERATIONS])).collect();

@@ -39,6 +39,7 @@ fn commands_and_chunks_keep_their_bytes() {
     let finish = RestoreStep::Finish { chunks: 1 };
     let steps = [RestoreStep::Ask, RestoreStep::Claim, RestoreStep::Chunk(b"chunk"), finish];
     commands.extend(steps.map(|step| Command::restore(7, step)));
-    let stamped: Vec<_> = commands.into_iter().map(|it| it.stamp(START, START - WINDOW)).collect();
+    let stamped: Vec<_> =
+        commands.into_iter().map(|it| it.stamp(stamp(Duration::from_secs(5), START))).collect();
     expect_file!["../fixtures/v2/commands.hex"].assert_eq(&hex(&stamped));
 }

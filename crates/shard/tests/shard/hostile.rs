@@ -73,7 +73,7 @@ proptest! {
             true => replica.find_chores().remove(0),
             false => Command::write(&Write { id: request_id(START, 98), ..write.clone() }),
         };
-        _ = replica.apply(&mangle(&command.stamp(replica.now, START), edits).into());
+        _ = replica.apply(&mangle(&command.stamp(stamp(Duration::from_secs(5), replica.now)), edits).into());
         exercise(replica, &write);
     }
 

@@ -1,5 +1,6 @@
 //! The shard's promises, tested through its public interface.
 
+mod clocks;
 mod fetches;
 mod formats;
 mod hostile;

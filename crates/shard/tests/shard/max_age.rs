@@ -61,11 +61,12 @@ fn a_record_appended_while_a_sweep_ran_is_not_forgotten() {
 }
 
 #[test]
-fn a_leader_whose_own_clock_is_ahead_trims_nothing_early() {
+fn a_sweep_that_ran_ahead_of_the_shards_time_trims_nothing_early() {
     let mut replica = Replica::in_memory();
     replica.write(append(1));
     replica.write(set_max_age(Some(MINUTE)));
-    let sweep = replica.shard.chores(START + MINUTE * 60, &replica.view).run().unwrap().remove(0);
+    let ahead = replica.shard_time() + MINUTE * 60;
+    let sweep = replica.shard.chores(ahead, &replica.view).run().unwrap().remove(0);
     replica.propose(sweep).unwrap();
     assert_eq!(replica.positions(), [1]);
     replica.wait(MINUTE * 2);

@@ -4,16 +4,23 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_shard::Stamp;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::*;
 
 use crate::replica::Outcome;
 
+/// No step forward of the wall clock is believed sooner.
+const PROBATION: Duration = Duration::from_secs(3600);
+
 #[derive(Default)]
 pub struct Reference {
     pub data: Data,
-    pub time: WallTime,
-    floor: WallTime,
+    pub time: ShardTime,
+    /// The earliest wall time that any stamp so far implies. An id a window older has expired.
+    earliest: Option<WallTime>,
+    /// No id from this date on has expired.
+    highest_floor: WallTime,
     outcomes: BTreeMap<(Bytes, RequestId), Outcome>,
 }
 
@@ -28,20 +35,29 @@ pub struct Data {
 pub struct Log {
     pub mark: u64,
     pub max_age: Option<Duration>,
-    pub records: Vec<(WallTime, Record)>,
+    pub records: Vec<(ShardTime, Record)>,
 }
 
 impl Reference {
-    pub fn stamp(&mut self, time: WallTime, floor: WallTime) {
-        self.time = self.time.max(time);
-        self.floor = self.floor.max(floor);
+    pub fn stamp(&mut self, Stamp { elapsed_ms, wall, .. }: Stamp, window: Duration) {
+        let elapsed = Duration::from_millis(elapsed_ms.into());
+        self.time = self.time + elapsed;
+        let earliest = self.earliest.map_or(wall, |earliest| wall.min(earliest + elapsed));
+        self.earliest = Some(earliest);
+        let believed = if self.time < ShardTime(0) + PROBATION { earliest } else { wall };
+        self.highest_floor = self.highest_floor.max(believed - window);
     }
 
-    /// Also says whether the write ran now, rather than earlier or never.
-    pub fn write(&mut self, write: &Write) -> (Outcome, bool) {
-        if write.id.time() < self.floor {
-            return (Err(Error::ExpiredRequestId), false);
+    /// After a step of the clock, the shard has a choice.
+    pub fn allows_expiry(&self, id: RequestId, is_expired: bool, window: Duration) -> bool {
+        match is_expired {
+            true => id.time() < self.highest_floor,
+            false => self.earliest.is_some_and(|earliest| id.time() + window >= earliest),
         }
+    }
+
+    /// Also says whether the write ran now, rather than earlier.
+    pub fn write(&mut self, write: &Write) -> (Outcome, bool) {
         let id = (write.partition.clone(), write.id);
         if let Some(outcome) = self.outcomes.get(&id) {
             return (outcome.clone(), false);
@@ -77,7 +93,7 @@ impl Reference {
 }
 
 impl Data {
-    fn run(&mut self, write: &Write, time: WallTime) -> Outcome {
+    fn run(&mut self, write: &Write, time: ShardTime) -> Outcome {
         for (guard, Guard { key, condition }) in (0..).zip(&write.guards) {
             let version =
                 self.items.get(&(write.partition.clone(), key.clone())).map(|i| i.version);
@@ -94,7 +110,7 @@ impl Data {
         &mut self,
         room: &Bytes,
         mutation: Mutation,
-        time: WallTime,
+        time: ShardTime,
     ) -> Result<Effect, Error> {
         if !matches!(mutation, Mutation::Trim { .. }) {
             self.counter += 1;

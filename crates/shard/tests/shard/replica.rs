@@ -18,7 +18,10 @@ pub struct Replica<E> {
     pub engine: E,
     pub view: Arc<dyn View>,
     pub shard: Shard,
+    /// The true time. The wall clocks are off by `clock_error_ms`.
     pub now: WallTime,
+    pub clock_error_ms: i64,
+    stamped_at: WallTime,
     pub fetches: usize,
     ids_made: u64,
 }
@@ -43,7 +46,16 @@ impl<E: Engine> Replica<E> {
     pub fn new(engine: E) -> Self {
         let view = engine.view();
         let shard = load(&view).unwrap().shards.pop().unwrap_or(Shard::new(Slot(1)));
-        Replica { engine, view, shard, now: START, fetches: 0, ids_made: 0 }
+        Replica {
+            engine,
+            view,
+            shard,
+            now: START,
+            clock_error_ms: 0,
+            stamped_at: START,
+            fetches: 0,
+            ids_made: 0,
+        }
     }
 
     pub fn apply(&mut self, command: &Bytes) -> Outcome {
@@ -62,7 +74,16 @@ impl<E: Engine> Replica<E> {
     }
 
     pub fn stamp(&mut self, command: Command) -> Bytes {
-        command.stamp(self.now, self.now - WINDOW)
+        let elapsed = self.now - std::mem::replace(&mut self.stamped_at, self.now);
+        command.stamp(stamp(elapsed, self.wall()))
+    }
+
+    pub fn wall(&self) -> WallTime {
+        WallTime(self.now.0.strict_add_signed(self.clock_error_ms))
+    }
+
+    pub fn shard_time(&self) -> ShardTime {
+        self.shard.time() + (self.now - self.stamped_at)
     }
 
     pub fn new_write(&mut self, made: WallTime, mutation: Mutation) -> Write {
@@ -78,7 +99,7 @@ impl<E: Engine> Replica<E> {
     /// Takes a millisecond, and returns the version.
     pub fn write(&mut self, mutation: Mutation) -> u64 {
         self.now.0 += 1;
-        let write = self.new_write(self.now, mutation);
+        let write = self.new_write(self.wall(), mutation);
         self.send(&write).unwrap()[0].version
     }
 
@@ -103,14 +124,18 @@ impl<E: Engine> Replica<E> {
     }
 
     pub fn find_chores(&mut self) -> Vec<Command> {
-        self.shard.chores(self.now, &self.view).run().unwrap()
+        self.shard.chores(self.shard_time(), &self.view).run().unwrap()
     }
 
     /// Lets time pass, doing each chore when it is due. Returns how many there were.
     pub fn wait(&mut self, span: Duration) -> usize {
         let (end, mut chores) = (self.now + span, 0);
-        while let Some(due) = self.shard.chores_due().filter(|&due| due <= end) {
-            self.now = self.now.max(due);
+        while let Some(due) = self.shard.chores_due() {
+            let due = self.now + (due - self.shard_time());
+            if due > end {
+                break;
+            }
+            self.now = due;
             let commands = self.find_chores();
             assert!(!commands.is_empty(), "a chore was due");
             commands.into_iter().for_each(|command| _ = self.propose(command).unwrap());
@@ -119,6 +144,12 @@ impl<E: Engine> Replica<E> {
         self.now = end;
         chores
     }
+}
+
+pub fn stamp(elapsed: Duration, wall: WallTime) -> Stamp {
+    let [elapsed_ms, id_window_ms] =
+        [elapsed, WINDOW].map(|it| it.as_millis().try_into().unwrap_or(u32::MAX));
+    Stamp { elapsed_ms, wall, id_window_ms }
 }
 
 pub fn finish(read: Read) -> Result<Answer, EngineError> {

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use flotilla_shard::{Command, Engine};
-use flotilla_types::{Condition, Error, Guard, WallTime, Write};
+use flotilla_shard::{Command, Engine, Stamp};
+use flotilla_types::{Condition, Error, Guard, Write};
 
 use crate::replica::*;
 
 /// Writes every millisecond, with a checkpoint under way all the time.
-fn stay_busy(replica: &mut Replica<impl Engine>, seconds: u64) {
+pub fn stay_busy(replica: &mut Replica<impl Engine>, seconds: u64) {
     for _ in 0..seconds * 2 {
         let shards = replica.shard.freeze().into_iter().collect();
         (0..500).for_each(|_| _ = replica.write(put("key", 1)));
@@ -94,6 +94,8 @@ fn fresh_ids_need_no_read_despite_one_from_the_future() {
 #[test]
 fn a_lagging_client_pays_for_its_own_reads_and_is_still_deduplicated() {
     let mut replica = Replica::in_memory();
+    stay_busy(&mut replica, 10);
+    replica.wait(Duration::from_secs(290));
     stay_busy(&mut replica, 5);
     let slightly = replica.new_write(replica.now - Duration::from_secs(1), append(1));
     replica.send(&slightly).unwrap();
@@ -115,7 +117,7 @@ fn a_shard_that_falls_idle_lets_go_of_its_memory() {
     assert!(!replica.shard.is_idle());
     replica.checkpoint();
     assert!(replica.shard.is_idle());
-    assert!(size_of_val(&replica.shard) <= 128);
+    assert!(size_of_val(&replica.shard) <= 256);
 }
 
 #[test]
@@ -126,7 +128,7 @@ fn positions_skipped_by_a_jump_are_never_handed_out() {
     replica.reload();
     assert_eq!(replica.write(append(1)), (1 << 40) + 2);
 
-    replica.apply(&Command::jump_counter(u64::MAX).stamp(WallTime(0), WallTime(0))).unwrap();
+    replica.apply(&Command::jump_counter(u64::MAX).stamp(Stamp::default())).unwrap();
     let last = replica.write(append(1));
     replica.reload();
     assert_eq!(replica.write(append(1)), last + 1);

@@ -87,7 +87,12 @@ fn condemned(key: &[u8], old: Option<&[u8]>, new: &[u8]) -> Result<Range<Key>, E
         return Ok(keys::records(key, old.mark..LogState::decode(new)?.mark));
     }
     let slot = keys::slot_of(key)?;
-    let header = |stored| Header::decode(&mut Decoder(stored));
-    let old = old.map_or(Ok(Header::EMPTY), header)?;
-    Ok(keys::first_id_pack(slot, old.id_floor)..keys::first_id_pack(slot, header(new)?.id_floor))
+    // Ids are forgotten from the oldest on.
+    let oldest_id = |stored| -> Result<_, EngineError> {
+        let ids = Header::decode(&mut Decoder(stored))?.ids;
+        Ok(ids.remembered().first().map(|dates| keys::first_id_pack(slot, dates.start)))
+    };
+    let end = oldest_id(new)?.unwrap_or_else(|| Space::Ids.slot_range(slot).end);
+    let start = old.map(oldest_id).transpose()?.flatten().filter(|start| *start < end);
+    Ok(start.unwrap_or_else(|| end.clone())..end)
 }

@@ -7,7 +7,7 @@ mod subject;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Command, Engine, MemEngine};
+use flotilla_shard::{Command, Engine, MemEngine, Stamp};
 use flotilla_types::*;
 use proptest::prelude::*;
 
@@ -40,14 +40,23 @@ struct World<'a> {
     reference: Reference,
     subject: Subject<'a>,
     twin: Replica<MemEngine>,
-    now: WallTime,
+    /// The true time, which the shard's time keeps up with.
+    now: ShardTime,
+    clock_error_ms: i64,
     sent: Vec<Write>,
 }
 
 impl<'a> World<'a> {
     fn new(engine: &'a dyn Engine) -> World<'a> {
         let (subject, twin) = (Subject::new(engine), Replica::in_memory());
-        World { reference: Reference::default(), subject, twin, now: START, sent: Vec::new() }
+        World {
+            reference: Reference::default(),
+            subject,
+            twin,
+            now: ShardTime(0),
+            clock_error_ms: 0,
+            sent: Vec::new(),
+        }
     }
 
     fn run(mut self, steps: Vec<Step>) {
@@ -63,7 +72,8 @@ impl<'a> World<'a> {
                     self.write(&write);
                     self.sent.push(write);
                 }
-                Step::Wait { ms } => self.now.0 = self.now.0.strict_add_signed(ms),
+                Step::Wait { ms } => self.now.0 += u64::from(ms),
+                Step::SetClock { error_ms } => self.clock_error_ms = error_ms,
                 Step::Chores => self.do_chores(),
                 Step::Jump(count) => {
                     self.propose(Command::jump_counter(count)).0.unwrap();
@@ -80,9 +90,18 @@ impl<'a> World<'a> {
         }
     }
 
+    fn wall(&self) -> WallTime {
+        WallTime((START.0 + self.now.0).strict_add_signed(self.clock_error_ms))
+    }
+
     fn propose(&mut self, command: Command) -> (Outcome, Appends) {
-        let command = command.stamp(self.now, self.now - WINDOW);
-        self.reference.stamp(self.now, self.now - WINDOW);
+        let stamp = Stamp {
+            elapsed_ms: (self.now.0 - self.reference.time.0) as u32,
+            wall: self.wall(),
+            id_window_ms: WINDOW.as_millis() as u32,
+        };
+        self.reference.stamp(stamp, WINDOW);
+        let command = command.stamp(stamp);
         let (outcome, appends) = self.subject.apply(&command);
         assert_eq!(self.twin.apply(&command), outcome);
         (outcome, appends)
@@ -97,7 +116,7 @@ impl<'a> World<'a> {
             }
         }
         let id =
-            request_id(WallTime(self.now.0.strict_add_signed(skew_ms)), self.sent.len() as u64);
+            request_id(WallTime(self.wall().0.strict_add_signed(skew_ms)), self.sent.len() as u64);
         let write = Write { id, partition, guards, mutations: mutations.into() };
         self.write(&write);
         self.sent.push(write);
@@ -107,6 +126,14 @@ impl<'a> World<'a> {
         let command = Command::write(write);
         assert_eq!(command.id(), Some(write.id));
         let (outcome, appends) = self.propose(command);
+        let is_expired = outcome == Err(Error::ExpiredRequestId);
+        assert!(
+            self.reference.allows_expiry(write.id, is_expired, WINDOW),
+            "{write:?}: {outcome:?}"
+        );
+        if is_expired {
+            return assert_eq!(appends, []);
+        }
         let (expected, ran) = self.reference.write(write);
         assert_eq!(outcome, expected, "{write:?}");
         let effects = outcome.into_iter().flatten().filter(|_| ran);
@@ -119,9 +146,7 @@ impl<'a> World<'a> {
 
     /// When exactly a sweep comes is the shard's choice, so the reference follows it, within bounds.
     fn do_chores(&mut self) {
-        self.now = self.now.max(self.reference.time);
-        self.twin.now = self.now;
-        let commands = self.twin.find_chores();
+        let commands = self.twin.shard.chores(self.now, &self.twin.view).run().unwrap();
         assert_eq!(self.subject.chores(self.now), commands);
         commands.into_iter().for_each(|command| _ = self.propose(command).0.unwrap());
         let due = self.twin.shard.chores_due();
@@ -132,7 +157,7 @@ impl<'a> World<'a> {
             for (time, record) in &log.records {
                 let expiry = log.max_age.map(|age| *time + age);
                 if record.position < mark {
-                    assert!(expiry.is_some_and(|at| at <= self.now), "{record:?} went too soon");
+                    assert!(expiry.is_some_and(|at| at < self.now), "{record:?} went too soon");
                 } else if let Some(expiry) = expiry {
                     let latest = expiry.max(self.now) + Duration::from_secs(2);
                     assert!(due.is_some_and(|due| due <= latest), "{record:?} will stay too long");

@@ -20,9 +20,12 @@ pub enum Step {
     Retry(Index),
     /// An earlier write, with its id, is sent to what may be another partition.
     Resend(Index, Bytes),
-    /// The leader's clock moves, perhaps backwards.
     Wait {
-        ms: i64,
+        ms: u32,
+    },
+    /// From now on the servers' and the clients' clocks are off by this much.
+    SetClock {
+        error_ms: i64,
     },
     Chores,
     Jump(u64),
@@ -59,11 +62,16 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
     let skew_ms = prop_oneof![8 => Just(0), 2 => -3_000..300i64, 1 => -40_000..60_000i64];
     let times = prop_oneof![30 => Just(1), 1 => 60..150usize];
     let write = (batch(), skew_ms, times);
+    let wait_ms =
+        prop_oneof![5 => 0..5u32, 5 => 0..4_000u32, 5 => 0..20_000u32, 1 => 0..9_000_000u32];
+    let error_ms =
+        prop_oneof![Just(0), -1_000..1_000i64, -200_000..200_000i64, -1i64 << 40..1 << 40];
     let step = prop_oneof![
         30 => write.prop_map(|(batch, skew_ms, times)| Step::Write { batch, skew_ms, times }),
         10 => any::<Index>().prop_map(Step::Retry),
         4 => (any::<Index>(), partition()).prop_map(|(index, to)| Step::Resend(index, to)),
-        8 => prop_oneof![0..5i64, -1_000..4_000i64, 0..20_000i64].prop_map(|ms| Step::Wait { ms }),
+        8 => wait_ms.prop_map(|ms| Step::Wait { ms }),
+        3 => error_ms.prop_map(|error_ms| Step::SetClock { error_ms }),
         3 => Just(Step::Chores),
         1 => (0..20u64).prop_map(Step::Jump),
         30 => query().prop_map(Step::Read),

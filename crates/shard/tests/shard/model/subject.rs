@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_shard::*;
-use flotilla_types::{Answer, Query, WallTime};
+use flotilla_types::{Answer, Query, ShardTime};
 
 use super::steps::Disturbance;
 use crate::replica::{Outcome, chunks, finish};
@@ -60,7 +60,7 @@ impl<'a> Subject<'a> {
         self.lookups.push((self.shard.read(query.clone(), &self.view), answer.clone()));
     }
 
-    pub fn chores(&mut self, now: WallTime) -> Vec<Command> {
+    pub fn chores(&mut self, now: ShardTime) -> Vec<Command> {
         self.shard.chores(now, &self.view).run().unwrap()
     }
 

@@ -1,0 +1,166 @@
+//! The time that a leader stamps on commands, and the chores that time brings.
+//!
+//! A shard's own time is the sum of its commands' `elapsed`. Each is measured on one monotonic
+//! clock, from a moment when the command before it had already been stamped. So between any two
+//! commands the shard's time never gains on real time, and a record's age by it is never too great.
+//! What it loses, in a failover or while every replica is down, only makes things expire late.
+//!
+//! The stamp also has the wall time, which matters only to request ids.
+
+use std::time::Duration;
+
+use flotilla_shard::{Command, Stamp};
+use flotilla_types::{Moment, WallTime, limits};
+use smallvec::SmallVec;
+
+use super::Replica;
+use crate::Job;
+use crate::env::{Env, Review};
+use crate::format::run::{Entry, EntryKind};
+use crate::membership::Member;
+use crate::outbox::Outbox;
+
+/// A restart loses the time that no command has counted. So while anything waits to expire, an
+/// otherwise idle leader counts it this often.
+const MAX_UNCOUNTED: Duration = Duration::from_secs(3600);
+/// It counts sooner when a member returns, which may have restarted and may be about to lead.
+const MAX_UNCOUNTED_AT_A_RETURN: Duration = Duration::from_secs(10);
+
+/// Measures the time that the shard's commands have yet to count.
+pub struct Uncounted {
+    /// Invariant, on a leader: every command in its log was stamped before a millisecond after this.
+    since: Moment,
+}
+
+impl Uncounted {
+    pub const UNSTARTED: Uncounted = Uncounted { since: Moment::NEVER };
+
+    #[inline]
+    pub fn start(&mut self, now: Moment) {
+        self.since = self.since.min(now);
+    }
+
+    /// Another leader has stamped a command, at some time before `now`.
+    #[inline]
+    pub fn restart(&mut self, now: Moment) {
+        self.since = now;
+    }
+
+    fn peek(&self, now: Moment) -> Duration {
+        now - self.since
+    }
+
+    /// Leaves the fraction of a millisecond, or a busy shard's time would stand still.
+    #[inline]
+    fn take_ms(&mut self, now: Moment) -> u32 {
+        let micros = now.0.saturating_sub(self.since.0);
+        self.since = Moment(now.0 - micros % 1000);
+        (micros / 1000).try_into().unwrap_or(u32::MAX)
+    }
+}
+
+/// The voters' wall clocks, combined so that one wrong clock changes nothing. With three clocks in
+/// reach, both bounds are the median.
+#[derive(Clone, Copy)]
+pub struct WallBounds {
+    /// A majority's clocks have passed this.
+    earliest: WallTime,
+    latest: WallTime,
+}
+
+impl WallBounds {
+    pub fn is_from_the_future(self, command: &Command) -> bool {
+        command.id().is_some_and(|id| id.time() > self.latest + limits::REQUEST_ID_LEAD)
+    }
+
+    /// Between two clocks that disagree, the client's decides. A reading that is too late does no
+    /// harm, since a shard believes none until time has confirmed it.
+    #[inline]
+    fn reading_for(self, command: &Command) -> WallTime {
+        command.id().map_or(self.latest, |id| id.time().clamp(self.earliest, self.latest))
+    }
+}
+
+impl Replica {
+    pub(super) fn wall_bounds(&self, env: &Env) -> WallBounds {
+        let clock = |voter: &Member| match voter.id == self.id {
+            true => Some(env.wall),
+            false => env.peers.holding(voter).map(|peer| peer.beat.wall),
+        };
+        let mut clocks: SmallVec<[WallTime; 4]> =
+            self.membership.voters().filter_map(clock).collect();
+        clocks.sort_unstable_by(|a, b| b.cmp(a));
+        let majority = self.membership.voters().count() / 2;
+        let mut latest = clocks.get(usize::from(clocks.len() > 2)).copied().unwrap_or(env.wall);
+        if self.others().any(|member| env.peers.may_be_stale(member.id.node, env.now)) {
+            latest = latest.max(env.wall);
+        }
+        let earliest = clocks.get(majority).copied().unwrap_or_default().min(latest);
+        WallBounds { earliest, latest }
+    }
+
+    pub(super) fn propose_commands(
+        &mut self,
+        commands: impl IntoIterator<Item = Command>,
+        wall: WallBounds,
+        env: &Env,
+    ) {
+        let id_window_ms = env.config.request_id_window.as_millis().try_into().unwrap_or(u32::MAX);
+        let stamp = |command: Command| {
+            let (elapsed_ms, wall) = (self.uncounted.take_ms(env.now), wall.reading_for(&command));
+            command.stamp(Stamp { elapsed_ms, wall, id_window_ms })
+        };
+        let stamped: SmallVec<[_; 2]> = commands.into_iter().map(stamp).collect();
+        self.consensus.propose(EntryKind::Command, &stamped);
+        self.leading().proposed = true;
+    }
+
+    /// Takes over the shard's time, on winning an election. A new shard gets its first stamp here.
+    pub(super) fn inherit_time(&mut self, env: &Env) {
+        let entries = self.consensus.entries();
+        let is_stamped = |entry: Entry| entry.kind == EntryKind::Command && !entry.data.is_empty();
+        if entries.from(entries.applied() + 1).iter().any(is_stamped) {
+            self.uncounted.restart(env.now);
+        } else if self.state.chores_due().is_some_and(|due| due <= self.state.time()) {
+            self.propose_chores(vec![Command::tick()], env);
+        }
+    }
+
+    pub(super) fn count_time_for_returners(&mut self, review: &Review, env: &Env) {
+        if self.uncounted.peek(env.now) >= MAX_UNCOUNTED_AT_A_RETURN
+            && self.state.chores_due().is_some()
+            && self.others().any(|member| review.resync.contains(&member.id.node))
+        {
+            self.propose_chores(vec![Command::tick()], env);
+        }
+    }
+
+    /// Has aged records and expired request ids looked for. Returns how soon to ask again.
+    pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
+        let (due, uncounted) = (self.state.chores_due()?, self.uncounted.peek(env.now));
+        let now = self.state.time() + uncounted;
+        if due <= now && self.stopped.is_none() && !self.leading().doing_chores {
+            self.leading().doing_chores = true;
+            out.jobs.push(Job::chores(self.shard, self.state.chores(now, env.view)));
+        } else if uncounted >= MAX_UNCOUNTED {
+            self.propose_chores(vec![Command::tick()], env);
+        }
+        Some((due - now).min(MAX_UNCOUNTED.saturating_sub(uncounted)))
+    }
+
+    pub(super) fn on_chores(&mut self, commands: Vec<Command>, env: &Env) {
+        let Some(lead) = &mut self.lead else { return };
+        lead.doing_chores = false;
+        self.propose_chores(commands, env);
+    }
+
+    /// Chores that cannot be proposed now are simply found again.
+    fn propose_chores(&mut self, commands: Vec<Command>, env: &Env) {
+        let is_free =
+            self.leading().handover.is_none() && self.stopped.is_none() && !env.backlogged;
+        let backlog = self.consensus.entries().unapplied_bytes();
+        if is_free && !commands.is_empty() && backlog < env.config.max_unapplied_bytes() {
+            self.propose_commands(commands, self.wall_bounds(env), env);
+        }
+    }
+}
