@@ -290,7 +290,7 @@ impl Sim {
         }
     }
 
-    /// One wrong clock must not make a shard refuse the ids of clients whose clocks are right.
+    /// No clock may make an id expire early, and one alone must not make a right id seem future.
     fn check_refusal(&mut self, node: NodeId, write: WriteNo, error: &Error) {
         let made = self.history.writes[write.0].write.id.time();
         let path = match error {
@@ -304,7 +304,7 @@ impl Sim {
             }
             Error::FutureRequestId => {
                 assert!(
-                    made > self.true_time(),
+                    made > self.true_time() || self.servers_may_be_behind(),
                     "node {node} said that a past id is from the future"
                 );
                 Rare::IdFromFuture

@@ -8,6 +8,7 @@ use std::time::Duration;
 use flotilla_multiraft::Input;
 use flotilla_types::NodeId;
 
+use crate::clocks::TimeSource;
 use crate::coverage::Rare;
 use crate::dice::secs;
 use crate::disks::{EngineLoss, Restore};
@@ -58,6 +59,8 @@ pub enum Fault {
     NoSpace(NodeId),
     /// The wall clock steps, to be off by this many milliseconds from now on.
     Clock(NodeId, i64),
+    /// Several wall clocks are off by the same amount.
+    TimeSource(TimeSource),
 }
 
 /// `everywhere` has the other nodes lose power in the same instant.
@@ -134,6 +137,7 @@ impl Sim {
             | Fault::CriticalDisk(_)
             | Fault::NoSpace(_) => {}
             Fault::Clock(node, error_ms) => self.machines[node].clock_error_ms = error_ms,
+            Fault::TimeSource(_) => {}
         }
         fault
     }
@@ -177,6 +181,7 @@ impl Sim {
             Fault::SlowLink(node, _) => self.network.lift_bandwidth_limit(node, self.agenda.now()),
             Fault::NoSpace(node) => self.boot(node),
             Fault::SlowReads(..) | Fault::FullDisk(_) | Fault::CriticalDisk(_) => {}
+            Fault::TimeSource(ref source) => self.note_source_righted(source),
             Fault::Reset(..) | Fault::Clock(..) => {}
         }
         self.flush_pipes();

@@ -8,6 +8,7 @@
 mod agenda;
 mod check;
 mod clients;
+mod clocks;
 mod control;
 mod coverage;
 mod dice;
@@ -28,6 +29,7 @@ mod trace;
 mod workload;
 
 pub use check::WriteNo;
+pub use clocks::TimeSource;
 pub use control::Change;
 pub use coverage::{Coverage, Rare};
 pub use dice::{Seed, ms, secs};

@@ -10,7 +10,7 @@ use flotilla_disk::SimDisk;
 use flotilla_multiraft::{Counters, Host, Identity, Input, OneCore, Recovery, RecoveryError};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Engine, MemEngine};
-use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, WallTime};
+use flotilla_types::{BatchNo, Life, Moment, NodeId};
 use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
@@ -185,12 +185,6 @@ pub(crate) enum Ending {
 }
 
 impl Sim {
-    /// What `node`'s clocks read, for a process that began at `started`.
-    pub(crate) fn clocks(&self, node: NodeId, started: Moment) -> Now {
-        let wall = self.true_time().0.saturating_add_signed(self.machines[node].clock_error_ms);
-        Now { moment: Moment(self.now().0 - started.0), wall: WallTime(wall) }
-    }
-
     /// Starts the process, unless it runs already or something keeps it from starting.
     pub(crate) fn boot(&mut self, node: NodeId) {
         let machine = &mut self.machines[node];

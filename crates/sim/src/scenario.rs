@@ -102,6 +102,8 @@ const STRIKES: &[Strike] = &[
     Sim::spoil_network,
     Sim::flap,
     Sim::step_clock,
+    Sim::mislead_clocks,
+    Sim::mislead_clocks,
     Sim::outrun,
     Sim::wipe_disk,
     Sim::wipe_the_only_other_copy,

@@ -56,6 +56,9 @@ pub struct Sim {
     pub(crate) faults: Vec<Fault>,
     /// When something last failed or came back. The 5 s promise runs from here.
     pub(crate) disturbed_at: Moment,
+    pub(crate) servers_behind_until: Moment,
+    /// Whether the cluster has been at rest at least once.
+    pub(crate) has_settled: bool,
     pub(crate) history: History,
     pub(crate) groups: Groups,
     pub(crate) coverage: Coverage,
@@ -91,6 +94,8 @@ impl Sim {
             followers: Vec::new(),
             faults: Vec::new(),
             disturbed_at: Moment(0),
+            servers_behind_until: Moment(0),
+            has_settled: false,
             history: History::default(),
             groups: Groups::default(),
             coverage: Coverage::default(),

@@ -105,8 +105,16 @@ impl Sim {
         guards: Vec<Guard>,
         mutations: Vec<Mutation>,
     ) -> WriteNo {
-        let id = RequestId::from_parts(self.true_time(), &self.dice.bytes());
+        let id = RequestId::from_parts(self.client_time(), &self.dice.bytes());
         self.add_write(Write { id, partition, guards, mutations: mutations.into() }, false)
+    }
+
+    /// An append to `shard` from a client whose clock is right, whatever the others' say.
+    pub(crate) fn new_probe(&mut self, shard: ShardId) -> WriteNo {
+        let id = RequestId::from_parts(self.true_time(), &self.dice.bytes());
+        let (partition, guards) = (self.partition_in(shard), Vec::new());
+        let mutations = [Mutation::Append { log: LOGS[0].into(), record: "probe".into() }].into();
+        self.add_write(Write { id, partition, guards, mutations }, false)
     }
 
     /// An append to the log `chat` of a partition in `shard`.
@@ -132,9 +140,10 @@ impl Sim {
         }
     }
 
-    /// A write whose outcome might never be learnt must sign the ledger.
+    /// A write whose outcome might never be learnt must sign the ledger. A wrong clock may let an id
+    /// in once, and no retry of it ever again.
     fn add_write(&mut self, mut write: Write, sign: bool) -> WriteNo {
-        if sign || self.shape.ids_expire() {
+        if sign || self.shape.ids_expire() || write.id.time() != self.true_time() {
             write
                 .mutations
                 .push(Mutation::Append { log: LEDGER, record: write.id.0.to_vec().into() });
@@ -221,11 +230,10 @@ impl Sim {
         let count = if guarded { self.dice.within(1..=2) } else { 0 };
         let guards = (0..count).map(|_| self.random_guard(&partition)).collect();
         let lead = if self.dice.chance(0.003) { secs(3600) } else { Duration::ZERO };
-        let id = RequestId::from_parts(self.true_time() + lead, &self.dice.bytes());
+        let id = RequestId::from_parts(self.client_time() + lead, &self.dice.bytes());
         // A guarded write needs a place in the order, which a lone trim would not give it.
         let sign = guarded || self.dice.chance(0.3);
-        // A fast clock may let a future id in once, and no retry of it ever again.
-        self.add_write(Write { id, partition, guards, mutations }, sign || !lead.is_zero())
+        self.add_write(Write { id, partition, guards, mutations }, sign)
     }
 
     fn random_guard(&mut self, partition: &Bytes) -> Guard {

@@ -32,7 +32,7 @@ impl Sim {
             let promised: Vec<_> =
                 self.map.shards().filter(|shard| self.has_majority(*shard)).collect();
             let mut waiting: BTreeMap<_, _> =
-                promised.iter().map(|shard| (*shard, self.new_append(*shard, "probe"))).collect();
+                promised.iter().map(|shard| (*shard, self.new_probe(*shard))).collect();
             let began = self.now();
             let limit = (since + PROMISE - began).max(PROMISE - FIRST_PROBE);
             // A probe takes a few round trips, which through a distant leader is seconds.
@@ -124,6 +124,7 @@ impl Sim {
         let can_spare_one = self.shape.nodes >= 3;
         has_room
             && !members.iter().any(|node| self.may_stall_its_shards(*node))
+            && !self.servers_are_behind()
             && !self.has_lossy_leader(shard)
             && (works_without(None)
                 || can_spare_one && members.iter().any(|node| works_without(Some(*node))))
@@ -148,6 +149,7 @@ impl Sim {
             panic!("shard {shard} did not settle, for {why}: {}", self.describe(shard));
         }
         trace!(self, Story, "settled");
+        self.has_settled = true;
         self.note_rebuilt();
     }
 

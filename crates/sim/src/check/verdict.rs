@@ -36,7 +36,7 @@ impl Sim {
             assert!(owed.is_none(), "node {} never replied to {owed:?}", machine.id);
         }
         self.read_every_replica();
-        order::check(&self.history, MAX_AGE.saturating_sub(2 * self.shape.clock_skew));
+        order::check(&self.history, MAX_AGE);
     }
 
     /// Retries each write that may have run and would have left no signature.

@@ -1,0 +1,131 @@
+//! Wall clocks that go wrong together.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_sim::{Fault, Seed, Shape, Sim, TimeSource, WriteNo, secs};
+use flotilla_types::{Mutation, NodeId};
+
+use crate::{ROOM, append, cast, tell};
+
+const YEAR_MS: i64 = 365 * 86_400_000;
+
+fn mislead(sim: &mut Sim, nodes: &[NodeId], clients: bool, error_ms: i64) -> Fault {
+    sim.inject(Fault::TimeSource(TimeSource { nodes: nodes.to_vec(), clients, error_ms }))
+}
+
+fn set_max_age(sim: &mut Sim, age: Duration) {
+    let mutation = Mutation::SetMaxAge { log: "chat".into(), max_age: Some(age) };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![mutation]);
+    sim.call(write).unwrap();
+}
+
+fn with_short_window() -> Shape {
+    let mut shape = Shape::plain(3, 2);
+    shape.config.request_id_window = secs(5);
+    shape
+}
+
+/// Appends once a second, each time with success.
+fn keep_writing(sim: &mut Sim, seconds: u64) -> Vec<WriteNo> {
+    let write = |_| {
+        sim.run_for(secs(1));
+        let write = sim.new_append(ROOM, "");
+        sim.call(write).expect("the append is acknowledged");
+        write
+    };
+    (0..seconds).map(write).collect()
+}
+
+#[test]
+fn clocks_that_step_together_trim_nothing_and_expire_nothing() {
+    for (count, error_ms) in [(2, YEAR_MS), (3, YEAR_MS), (2, -YEAR_MS), (3, -YEAR_MS)] {
+        tell(Shape::plain(3, 2), |sim| {
+            set_max_age(sim, secs(30 * 86_400));
+            let young = sim.new_append(ROOM, "young");
+            let outcome = sim.call(young);
+
+            let step = mislead(sim, &sim.nodes()[..count], false, error_ms);
+            sim.run_for(secs(70));
+            sim.heal(&step);
+            sim.run_for(secs(1));
+
+            assert_eq!(sim.call(young), outcome);
+            append(sim, ROOM, "after");
+            assert_eq!(sim.read_log(ROOM), ["young", "after"]);
+        });
+    }
+}
+
+#[test]
+fn a_record_written_while_every_clock_is_wrong_lives_for_its_maximum_age() {
+    for error_ms in [YEAR_MS, -YEAR_MS] {
+        tell(Shape::plain(3, 2), |sim| {
+            let step = mislead(sim, &sim.nodes(), true, error_ms);
+            sim.run_for(secs(1));
+            set_max_age(sim, secs(60));
+            append(sim, ROOM, "record");
+            sim.heal(&step);
+            sim.run_for(secs(59));
+            assert_eq!(sim.read_log(ROOM), ["record"]);
+            sim.run_for(secs(5));
+            assert_eq!(sim.read_log(ROOM), [] as [Bytes; 0]);
+        });
+    }
+}
+
+#[test]
+fn writes_go_on_when_the_time_that_the_clocks_had_jumped_to_comes_for_real() {
+    tell(with_short_window(), |sim| {
+        let step = mislead(sim, &sim.nodes(), true, 90_000);
+        let from_the_future = keep_writing(sim, 30);
+        sim.heal(&step);
+        keep_writing(sim, 100);
+        from_the_future.into_iter().for_each(|write| _ = sim.call(write));
+        assert_eq!(sim.read_log(ROOM).len(), 130);
+    });
+}
+
+#[test]
+fn a_cluster_that_was_founded_in_the_future_takes_writes_once_its_clocks_are_right() {
+    let mut sim = Sim::founding(Seed(0), with_short_window());
+    let nodes = sim.nodes();
+    let step = mislead(&mut sim, &nodes, true, YEAR_MS);
+    sim.wait_until_settled();
+    keep_writing(&mut sim, 30);
+    sim.heal(&step);
+    keep_writing(&mut sim, 30);
+    sim.finish();
+}
+
+#[test]
+fn time_that_an_idle_shard_has_counted_survives_restarts() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
+    set_max_age(&mut sim, secs(300));
+    append(&mut sim, ROOM, "record");
+    for node in cast(&sim, ROOM).repeat(2) {
+        assert_eq!(sim.read_log(ROOM), ["record"]);
+        sim.run_for(secs(50));
+        let crash = sim.inject(Fault::Kill(node));
+        sim.run_for(secs(2));
+        sim.heal(&crash);
+    }
+    sim.run_for(secs(30));
+    assert_eq!(sim.read_log(ROOM), [] as [Bytes; 0]);
+    sim.finish();
+}
+
+#[test]
+fn request_ids_leave_memory_with_a_node_down_and_two_clocks_apart() {
+    for error_ms in [2_000, -2_000, YEAR_MS, -YEAR_MS] {
+        let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
+        let [leader, follower, absent] = cast(&sim, ROOM);
+        append(&mut sim, ROOM, "dated by three clocks");
+        sim.inject(Fault::Kill(absent));
+        sim.inject(Fault::Clock(follower, error_ms));
+        keep_writing(&mut sim, 20);
+        sim.run_for(secs(90));
+        assert!(sim.host(leader).unwrap().shard_report(ROOM).unwrap().is_idle);
+        sim.finish();
+    }
+}
