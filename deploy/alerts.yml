@@ -64,6 +64,12 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} cannot vote until both their peers answer."
 
+      - alert: FlotillaNodeRunsTwice
+        expr: flotilla_duplicate_peer{job="flotilla"} == 1
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} keeps out a second copy of a node. Its log says which."
+
       - alert: FlotillaWritesSlow
         expr: histogram_quantile(0.99, rate(flotilla_write_seconds_bucket{job="flotilla"}[1m])) > 0.1
         for: 5m

@@ -6,6 +6,7 @@
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Life, NodeId, ShardId};
+use flotilla_witness::LiveFrame;
 
 pub use crate::entries::EntryId;
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
@@ -114,8 +115,7 @@ fn after_header(channel: Channel, payload: &[u8]) -> Result<&[u8], Malformed> {
     if channel == Channel::Bulk {
         let (_stream, _number) = (input.fixed()?, input.varint()?);
     } else {
-        let (_stamp, frame) = flotilla_witness::split_frame(payload)?;
-        let Some(frame) = frame else { return Ok(&[]) };
+        let LiveFrame::Stamped(_, frame) = LiveFrame::decode(payload)? else { return Ok(&[]) };
         input = Decoder(frame);
         LiveHeader::decode(&mut input)?;
     }

@@ -47,7 +47,7 @@ pub use api::{
     Reply, Request, StopReason, Ticket,
 };
 pub use config::Config;
-pub use flotilla_witness::{Conviction, Suspicion};
+pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;

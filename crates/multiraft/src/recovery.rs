@@ -181,7 +181,8 @@ impl Recovery {
         // What is left belonged to replicas since removed or replaced, or to unfinished snapshots.
         self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes);
-        let gate = Gate::new(self.testimony, BootId(self.seed), last, now.moment);
+        let (boot, suspect_after) = (BootId(self.seed), self.config.suspect_after);
+        let gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);
         let recovered = Recovered {
             lanes,
             checkpointer,

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use flotilla_shard::Slot;
 use flotilla_types::{Life, NodeId, ShardId};
+use flotilla_witness::Duplicate;
 
 use crate::{Membership, StopReason};
 
@@ -100,6 +101,8 @@ pub struct Condition {
     /// How many sixteenths of its leadership it has given up for being slow.
     pub yielded_lots: u8,
     pub catch_up: Option<CatchUpReport>,
+    /// A peer that is kept out because a second process runs under its id.
+    pub duplicate: Option<Duplicate>,
 }
 
 /// What this node has yet to receive, by its senders' estimates.

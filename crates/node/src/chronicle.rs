@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::Counters;
+use flotilla_multiraft::{Counters, Duplicate};
 use flotilla_types::NodeId;
 use tracing::{error, info, warn};
 
@@ -34,6 +34,7 @@ pub struct Chronicle {
     disk_stalled: Episode,
     slow: Episode,
     overload: Episode,
+    duplicate: Episode,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -51,6 +52,7 @@ impl Chronicle {
         self.watch_disk(now, status);
         self.watch_pace(now, status.condition.yielded_lots);
         self.watch_admission(now, overloaded);
+        self.watch_duplicates(now, status.condition.duplicate);
         if status.counters.scrub_mismatches > self.before.host.scrub_mismatches {
             error!("a scrub found that a shard's replicas differ");
         }
@@ -142,6 +144,17 @@ impl Chronicle {
             }
             Some(Turn::Ended(_, seconds)) => info!(seconds, "as quick as its neighbours again"),
             None => {}
+        }
+    }
+
+    fn watch_duplicates(&mut self, now: Instant, duplicate: Option<Duplicate>) {
+        match (self.duplicate.step(now, duplicate.is_some(), &self.before), duplicate) {
+            (Some(Turn::Ended(_, seconds)), _) => info!(seconds, "no node runs twice any more"),
+            (Some(_), Some(Duplicate { node, witness })) => error!(
+                %node, %witness,
+                "a node runs twice: keeping out the copy that reaches us, since the witness hears another"
+            ),
+            _ => {}
         }
     }
 

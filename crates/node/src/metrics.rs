@@ -142,6 +142,7 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     let catch_up = condition.catch_up.unwrap_or_default();
     out.gauge("flotilla_disk_full", "1 while free space is below the reserve", condition.disk_full.into())?;
     out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
+    out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;
     out.gauge("flotilla_yielded_sixteenths", "How much of its leadership the node has given up for being slow", condition.yielded_lots.into())?;
     out.gauge("flotilla_catch_up_shards", "Replicas on this node that are catching up", catch_up.shards_left)?;
     out.gauge("flotilla_catch_up_remaining_bytes", "What they have yet to receive, roughly", catch_up.bytes_left)

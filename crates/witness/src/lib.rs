@@ -4,7 +4,8 @@
 //! evidence is gathered from outside it, in three places:
 //!
 //! - **Neighbours.** Every frame carries a [`Stamp`], which its receiver keeps as [`Testimony`].
-//!   The [`Gate`] lets no Raft traffic pass until the disk has honoured the peer's stamp of it.
+//!   The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the stamps that the
+//!   peer and its neighbours hold of it, and none of those hears a second copy of the node.
 //! - **The file system.** A restore by `cp`, `tar` or `rsync` leaves marks that fire a tripwire.
 //! - **A stamp file**, if the operator puts one on another disk.
 //!
@@ -14,8 +15,11 @@
 //! `tests/model` checks it.
 
 mod boots;
+mod cross_check;
 mod custody;
 mod gate;
+mod message;
+mod rollback_check;
 pub mod set_aside;
 mod stamp_file;
 mod testimony;
@@ -23,6 +27,8 @@ mod tripwires;
 
 pub use boots::{BootId, Boots, Stamp};
 pub use custody::{Custody, CustodyError, Safeguards, Suspicion, condemn};
-pub use gate::{Conviction, Gate, split_frame};
+pub use gate::Gate;
+pub use message::{LiveFrame, Message};
+pub use rollback_check::{Conviction, Duplicate, PATIENCE_ROUNDS, RollbackCheck};
 pub use stamp_file::{Place, StampFiles};
 pub use testimony::Testimony;

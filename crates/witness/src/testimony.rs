@@ -17,7 +17,7 @@ use crate::{Boots, Stamp};
 /// A life can return after another, as when a node has once started without its mount.
 const LIVES_PER_NODE: usize = 4;
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Testimony {
     pub(crate) boots: Boots,
     /// The life that was heard from last comes last.

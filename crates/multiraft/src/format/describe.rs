@@ -2,6 +2,7 @@
 
 use flotilla_types::NodeId;
 use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_witness::LiveFrame;
 
 use super::frame::{LiveHeader, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader};
 use super::message::{Body, Message};
@@ -13,9 +14,10 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
     let mut input = Decoder(payload);
     let mut lines = Vec::new();
     if channel == Channel::Live {
-        let (stamp, frame) = flotilla_witness::split_frame(payload)?;
-        let Some(frame) = frame else { return Ok(vec![format!("greets you, and holds {stamp}")]) };
-        input = Decoder(frame);
+        input = match LiveFrame::decode(payload)? {
+            LiveFrame::Check(message) => return Ok(vec![format!("{message:?}")]),
+            LiveFrame::Stamped(_, frame) => Decoder(frame),
+        };
         let header = LiveHeader::decode(&mut input)?;
         let health = header.beat.health;
         lines.extend((!header.hears_you).then(|| "does not hear you".into()));

@@ -26,12 +26,12 @@ pub enum Healing {
 impl Host {
     pub(super) fn on_link_up(&mut self, peer: NodeId, life: Life) {
         self.end_session(peer);
-        self.gate.link_up(peer, life);
+        self.gate.check.link_up(peer, life);
     }
 
     pub(super) fn on_link_down(&mut self, peer: NodeId) {
         self.end_session(peer);
-        self.gate.link_down(peer);
+        self.gate.check.link_down(peer);
     }
 
     pub(super) fn on_stamped_frame(&mut self, peer: NodeId, frame: Bytes) -> Result<(), Malformed> {
@@ -46,21 +46,21 @@ impl Host {
 
     /// Returns false if the disk is convicted, and the host must do nothing more.
     pub(super) fn tend_gate(&mut self, out: &mut Output) -> bool {
-        self.gate.greet(self.vitals.now.moment, |peer, greeting| {
+        self.gate.poll(self.vitals.now.moment, |peer, frame| {
             out.frames.push(Frame {
                 peer,
                 channel: Channel::Live,
-                parts: vec![greeting],
+                parts: vec![frame],
                 can_wait: false,
             });
         });
         self.admit_peers();
-        out.convicted = self.gate.conviction();
+        out.convicted = self.gate.check.conviction();
         out.convicted.is_none()
     }
 
     fn admit_peers(&mut self) {
-        while let Some((peer, life)) = self.gate.admit_next() {
+        while let Some((peer, life)) = self.gate.check.admit_next() {
             self.begin_session(peer, life);
         }
     }

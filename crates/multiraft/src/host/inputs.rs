@@ -37,7 +37,7 @@ impl Host {
             }
             Input::Synced(batch) => {
                 self.syncs.on_synced(batch);
-                self.gate.on_synced(batch);
+                self.gate.check.on_synced(batch);
                 self.lanes.iter_mut().for_each(|lane| lane.on_synced(batch));
             }
             Input::Done(done) => self.on_done(done.0),
@@ -103,7 +103,7 @@ impl Host {
 
     fn on_bulk_frame(&mut self, peer: NodeId, payload: &Bytes) -> Result<(), Malformed> {
         let mut input = Decoder(payload);
-        if !self.intake.accept(peer, &mut input)? {
+        if !self.gate.check.accepts(peer) || !self.intake.accept(peer, &mut input)? {
             return Ok(());
         }
         self.counters.catch_up_bytes_received += input.0.len() as u64;

@@ -147,7 +147,7 @@ impl Host {
         self.run_lanes(review.as_ref(), cores);
 
         self.collect(awake, out);
-        let testimony = self.gate.testimony();
+        let testimony = self.gate.check.testimony();
         self.checkpointer.advance(&mut self.lanes, &mut self.intake, &self.syncs, testimony, out);
         self.check_healing(out);
         self.catch_up(is_beat, out);

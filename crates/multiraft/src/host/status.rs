@@ -33,6 +33,7 @@ impl Host {
             disk_stalled: self.vitals.health.disk_stalled,
             yielded_lots: self.vitals.stopwatch.pace.yielded_lots,
             catch_up: self.intake.report(),
+            duplicate: self.gate.check.duplicates().next(),
         }
     }
 
@@ -85,7 +86,7 @@ impl Host {
         let found: Vec<_> =
             nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
         self.neighbours_are_stale = false;
-        self.gate.await_neighbours(found.iter().copied());
+        self.gate.check.await_neighbours(found.iter().copied());
         let has_changed = found != self.neighbours;
         self.neighbours = found;
         has_changed
