@@ -177,7 +177,8 @@ impl Sim {
 
     fn send_attempt(&mut self, node: NodeId, attempt: Attempt) {
         let delay = self.dice.span(us(10), self.shape.network.live_delay);
-        self.plan(node, delay, ProcessEvent::Request(attempt));
+        let machine = self.machine_for_client(node);
+        self.plan(machine, delay, ProcessEvent::Request(attempt));
     }
 
     pub(crate) fn on_client_event(&mut self, event: ClientEvent) {
@@ -261,7 +262,13 @@ impl Sim {
         match (attempt.ask, &reply) {
             (Ask::Write(write), Reply::Written(written)) => {
                 self.coverage.hit_if(self.is_acknowledged(write), Rare::RetryAnswered);
-                self.history.acknowledged(write, node, attempt.shard, written, ended);
+                self.history.acknowledged(
+                    write,
+                    self.machines[node].id,
+                    attempt.shard,
+                    written,
+                    ended,
+                );
             }
             (Ask::Write(write), Reply::Failed(error)) => {
                 self.check_refusal(node, write, error);
@@ -280,10 +287,9 @@ impl Sim {
         match attempt.asker {
             Asker::Call { call, attempt } if !self.dice.chance(self.shape.client_loss) => {
                 let delay = self.dice.span(us(10), self.shape.network.live_delay);
-                self.agenda.after(
-                    delay,
-                    Event::Client(ClientEvent::Reply { call, attempt, from: node, reply }),
-                );
+                let from = self.machines[node].id;
+                self.agenda
+                    .after(delay, Event::Client(ClientEvent::Reply { call, attempt, from, reply }));
             }
             Asker::Follower { watch } => self.on_watch_reply(watch, reply),
             _ => {}

@@ -46,7 +46,7 @@ impl Sim {
             Change::Join => {
                 let machine = Machine::new(self.map.next_node_id(), &self.shape, &mut self.dice);
                 let seat = seat(&self.shape, &machine);
-                self.machines.0.push(machine);
+                self.machines.nodes.push(machine);
                 self.publish(plan(&self.map, vec![seat]));
                 return true;
             }

@@ -51,6 +51,7 @@ rare_paths! {
     MoveRedirected: "a moving shard was given another target",
     WipedNodeRebuilt: "a wiped node was rebuilt",
     Convicted: "a witness convicted an old disk",
+    Cloned: "a clone of a node was started",
     DamageFound: "a node found that its files were damaged or behind its stamp file",
     Salvaged: "a node began a new life with replicas in quarantine",
     Rescued: "an operator had a replica carry on alone",

@@ -31,6 +31,8 @@ pub enum Fault {
     Wipe(NodeId),
     /// The node stops, and comes back with the copy that [`Sim::back_up`] took.
     Restore(NodeId, Restore),
+    /// The copy that [`Sim::back_up`] took runs on a second machine, which reaches only these nodes.
+    Clone(NodeId, Vec<NodeId>),
     /// The node is killed, and its directory is copied, intact, to a new place.
     Move(NodeId),
     /// The node is killed, and one of its files is damaged.
@@ -110,6 +112,7 @@ impl Sim {
                 self.stop(node, Ending::PowerLoss);
                 self.restore(node, how);
             }
+            Fault::Clone(node, ref reaches) => self.start_clone(node, reaches.clone()),
             Fault::Move(node) => {
                 self.stop(node, Ending::Exit);
                 self.fire_tripwire(node);
@@ -162,6 +165,7 @@ impl Sim {
                 self.machines[node].paused = false;
                 self.release_held(node);
             }
+            Fault::Clone(..) => self.stop_clone(),
             Fault::Trap(node, _) => self.disarm(node),
             Fault::Cut(_) => {
                 self.network.cuts.clear();

@@ -9,6 +9,7 @@ mod agenda;
 mod check;
 mod clients;
 mod clocks;
+mod clones;
 mod control;
 mod coverage;
 mod dice;
@@ -26,6 +27,7 @@ mod shape;
 mod sim;
 mod storage;
 mod trace;
+mod witnessed;
 mod workload;
 
 pub use check::WriteNo;

@@ -23,6 +23,8 @@ impl Sim {
             let answers = self.machines[peer].process.is_some() && !self.machines[peer].paused;
             if answers
                 && self.network.connects(node, peer)
+                && self.may_dial(node, peer)
+                && self.linked_twin(node, peer).is_none()
                 && !self.network.is_opening(Route::live(peer, node))
             {
                 let session = self.network.new_session();
@@ -36,13 +38,14 @@ impl Sim {
 
     pub(crate) fn send_frame(&mut self, from: NodeId, frame: Frame) {
         self.trace.absorb((frame.peer, &frame.parts));
-        if let Some(&session) = self.machines[from].running().links.get(&frame.peer) {
+        let to = self.linked_twin(from, frame.peer).unwrap_or(frame.peer);
+        if let Some(&session) = self.machines[from].running().links.get(&to) {
             let packet = Packet::Frame {
                 session,
                 payload: frame.parts.concat().into(),
                 can_wait: frame.can_wait,
             };
-            self.send(Route::new(from, frame.peer, frame.channel), packet);
+            self.send(Route::new(from, to, frame.channel), packet);
         }
     }
 
@@ -66,7 +69,7 @@ impl Sim {
         let Some(process) = machine.process.as_mut().filter(|_| !machine.paused) else { return };
         if let Some(session) = process.links.remove(&peer) {
             trace!(self, Story, "n{node} drops its link to n{peer}");
-            self.give(node, Input::LinkDown { peer });
+            self.give(node, Input::LinkDown { peer: self.machines[peer].id });
             self.close(node, peer, session);
         }
     }
@@ -102,32 +105,37 @@ impl Sim {
 
     fn receive(&mut self, route: Route, packet: Packet) {
         let (node, peer, channel) = (route.to, route.from, route.channel());
-        let boots = self.machines[node].boots;
+        let (boots, id) = (self.machines[node].boots, self.machines[peer].id);
+        let (twin, is_refused) = (self.linked_twin(node, peer), self.refuses_twin(node, peer));
         let process = self.machines[node].running();
         let current = process.links.get(&peer).copied();
         let can_wait = matches!(packet, Packet::Frame { can_wait: true, .. });
         let input = match packet {
-            Packet::Open { session, life, boot } if boot == boots => {
+            Packet::Open { session, life, boot } if boot == boots && !is_refused => {
+                let replaced = twin.and_then(|twin| process.links.remove_entry(&twin));
                 process.links.insert(peer, session);
                 process.sessions.insert(session);
                 self.coverage.hit_if(current.is_some(), Rare::SessionReplaced);
                 trace!(self, Everything, "n{node} has a link to n{peer}");
-                Input::LinkUp { peer, life }
+                if let Some((twin, session)) = replaced {
+                    self.close(node, twin, session);
+                }
+                Input::LinkUp { peer: id, life }
             }
             Packet::Frame { session, payload, .. } if current == Some(session) => {
-                Input::Frame { peer, channel, payload }
+                Input::Frame { peer: id, channel, payload }
             }
             Packet::Frame { session, payload, .. } if channel == Channel::Bulk => {
                 if !process.sessions.contains(&session) {
                     return;
                 }
                 self.coverage.hit(Rare::OldBulkFrame);
-                Input::Frame { peer, channel, payload }
+                Input::Frame { peer: id, channel, payload }
             }
             Packet::Close { session } if current == Some(session) => {
                 process.links.remove(&peer);
                 trace!(self, Everything, "n{node} lost its link to n{peer}");
-                Input::LinkDown { peer }
+                Input::LinkDown { peer: id }
             }
             Packet::Close { .. } => return,
             Packet::Open { session, .. } | Packet::Frame { session, .. } => {

@@ -16,6 +16,7 @@ use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
 use crate::check::{Pledges, Tick, WalModel};
 use crate::clients::Attempt;
+use crate::clones::{CLONE, ClonedNode};
 use crate::coverage::Rare;
 use crate::dice::{Dice, ms};
 use crate::driver::ProcessEvent;
@@ -132,24 +133,33 @@ impl Machine {
     }
 }
 
-pub(crate) struct Machines(pub Vec<Machine>);
+pub(crate) struct Machines {
+    pub nodes: Vec<Machine>,
+    pub clone: Option<ClonedNode>,
+}
 
 impl Machines {
     pub fn iter(&self) -> impl Iterator<Item = &Machine> {
-        self.0.iter()
+        self.nodes.iter()
     }
 }
 
 impl Index<NodeId> for Machines {
     type Output = Machine;
     fn index(&self, node: NodeId) -> &Machine {
-        &self.0[node.0 as usize - 1]
+        match &self.clone {
+            Some(clone) if node == CLONE => &clone.machine,
+            _ => &self.nodes[node.0 as usize - 1],
+        }
     }
 }
 
 impl IndexMut<NodeId> for Machines {
     fn index_mut(&mut self, node: NodeId) -> &mut Machine {
-        &mut self.0[node.0 as usize - 1]
+        match &mut self.clone {
+            Some(clone) if node == CLONE => &mut clone.machine,
+            _ => &mut self.nodes[node.0 as usize - 1],
+        }
     }
 }
 
@@ -251,8 +261,9 @@ impl Sim {
     ) -> Result<(Host, Wal, Custody, StampFiles), Box<dyn Error>> {
         let now = self.clocks(node, self.now());
         let (custody, mut stamps) = self.take_custody(node)?;
-        let data = &self.machines[node].data;
-        let (config, identity) = (self.shape.config.clone(), Identity { node, life: data.life });
+        let Machine { id, data, .. } = &self.machines[node];
+        let (config, identity) =
+            (self.shape.config.clone(), Identity { node: *id, life: data.life });
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), data.engine.view())?;
         if let Some(suspicion) = custody.suspicion() {
             recovery.rejoin_strictly(suspicion);

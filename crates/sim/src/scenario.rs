@@ -109,6 +109,8 @@ const STRIKES: &[Strike] = &[
     Sim::wipe_the_only_other_copy,
     Sim::restore_backup,
     Sim::restore_the_only_other_copy,
+    Sim::roll_back_blocks,
+    Sim::clone_across_a_cut,
     Sim::move_directories,
     Sim::damage_disk,
     Sim::lose_only_the_engine,
@@ -169,7 +171,7 @@ impl Sim {
         }
     }
 
-    fn run_up_to(&mut self, longest: Duration) {
+    pub(crate) fn run_up_to(&mut self, longest: Duration) {
         let shortest = self.dice.pick(&[us(100), longest / 32]);
         let span = self.dice.span(shortest, longest);
         self.run_for(span);
@@ -182,7 +184,7 @@ impl Sim {
         self.run_for(span / 2);
     }
 
-    fn busy_shard(&mut self) -> ShardId {
+    pub(crate) fn busy_shard(&mut self) -> ShardId {
         let room = self.dice.pick(&self.workload.rooms);
         self.shard_of(&room)
     }
@@ -193,13 +195,13 @@ impl Sim {
         leader.unwrap_or_else(|| self.dice.pick(&self.nodes()))
     }
 
-    fn crash(&mut self, node: NodeId) -> Fault {
+    pub(crate) fn crash(&mut self, node: NodeId) -> Fault {
         let fault = self.dice.pick(&[Fault::Kill(node), Fault::PowerLoss(node)]);
         self.inject(fault)
     }
 
     /// Any way for `node` to be gone.
-    fn take_away(&mut self, node: NodeId) -> Fault {
+    pub(crate) fn take_away(&mut self, node: NodeId) -> Fault {
         let faults =
             [Fault::Kill(node), Fault::PowerLoss(node), Fault::Pause(node), self.isolation(node)];
         let fault = self.dice.pick(&faults);
@@ -341,7 +343,7 @@ impl Sim {
     }
 
     /// No group can survive the loss of two disks out of three, nor rejoin with a peer lost.
-    fn can_lose_a_disk(&self) -> bool {
+    pub(crate) fn can_lose_a_disk(&self) -> bool {
         self.shape.nodes >= 3
             && self.has_every_disk()
             && self.machines.iter().all(|it| !it.data.suspected)
@@ -440,7 +442,7 @@ impl Sim {
         let is_active = self.map.node(node).is_some_and(|info| info.state == NodeState::Active);
         let change = match self.dice.index(5) {
             _ if !is_active => Change::Resume(node),
-            0 | 1 if self.machines.0.len() < 9 => Change::Join,
+            0 | 1 if self.machines.nodes.len() < 9 => Change::Join,
             2 => Change::Drain(node),
             3 => Change::Leave(node),
             _ => Change::Dead(node),

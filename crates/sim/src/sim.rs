@@ -80,7 +80,8 @@ impl Sim {
 
     pub(crate) fn unstarted(seed: Seed, mut dice: Dice, shape: Shape, detail: Detail) -> Sim {
         let ids = (1..=shape.nodes).map(NodeId);
-        let machines = Machines(ids.map(|id| Machine::new(id, &shape, &mut dice)).collect());
+        let nodes = ids.map(|id| Machine::new(id, &shape, &mut dice)).collect();
+        let machines = Machines { nodes, clone: None };
         let map = crate::control::founding_map(&shape, &machines);
         let mut sim = Sim {
             seed,

@@ -144,13 +144,17 @@ impl Sim {
 
     /// Runs until every shard is on the nodes that the map names, caught up, and led by the first of them.
     pub fn wait_until_settled(&mut self) {
-        if !self.run_until(ms(100), SETTLE_LIMIT, |sim| sim.unsettled().is_none()) {
+        if !self.run_until(ms(100), SETTLE_LIMIT, |sim| sim.is_settled()) {
             let (shard, why) = self.unsettled().expect("it did not settle");
             panic!("shard {shard} did not settle, for {why}: {}", self.describe(shard));
         }
         trace!(self, Story, "settled");
         self.has_settled = true;
         self.note_rebuilt();
+    }
+
+    pub(crate) fn is_settled(&self) -> bool {
+        self.unsettled().is_none()
     }
 
     fn unsettled(&self) -> Option<(ShardId, &'static str)> {
@@ -213,7 +217,7 @@ impl Sim {
             && self.map.shards().all(|shard| self.unfinished(shard).is_none())
         {
             self.coverage.hit(Rare::WipedNodeRebuilt);
-            self.machines.0.iter_mut().for_each(|machine| machine.rebuilding = false);
+            self.machines.nodes.iter_mut().for_each(|machine| machine.rebuilding = false);
         }
     }
 

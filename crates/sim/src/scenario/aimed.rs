@@ -17,7 +17,7 @@ impl Sim {
         let shard = self.busy_shard();
         for _ in 0..self.dice.within(1..=2) {
             let holder = self.dice.pick(self.map.replicas(shard));
-            if self.machines.0.len() < 9 {
+            if self.machines.nodes.len() < 9 {
                 self.change(Change::Join);
             }
             if self.map.node(holder).is_some_and(|info| info.state == NodeState::Active) {

@@ -3,6 +3,7 @@
 //! To watch one: `FLOTILLA_SIM_TRACE=story cargo test --release -p flotilla-sim NAME -- --nocapture`
 
 mod clocks;
+mod clones;
 mod disasters;
 mod disks;
 mod failover;
