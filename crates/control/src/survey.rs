@@ -146,6 +146,7 @@ impl Survey {
             disk_full: report.disk_full,
             disk_stalled: report.disk_stalled,
             catch_up: report.catch_up,
+            quarantined_replicas: report.quarantined_replicas,
             ..planned
         }
     }
@@ -167,6 +168,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         led: report.led.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
         neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
+        quarantined_replicas: counters.quarantined as u32,
         hottest: overview::hottest(&report.loads),
         activity: Some(local.activity()),
         disk_full: condition.disk_full,

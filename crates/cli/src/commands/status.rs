@@ -96,6 +96,8 @@ fn notes(node: &NodeStatus) -> String {
         node.disk_stalled.then(|| "disk stalled".into()),
         (node.replicas != node.target_replicas)
             .then(|| format!("moving to {} replicas", node.target_replicas)),
+        (node.quarantined_replicas > 0)
+            .then(|| format!("{} replicas in quarantine", node.quarantined_replicas)),
         node.catch_up.as_ref().map(catch_up),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join("; ")

@@ -102,6 +102,7 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     cluster.shell("rm node-0/identity").await;
     cluster.restart(0);
     await_leaderless(&cluster, 8).await;
+    assert!(cluster.run("status").await.text().contains("9 replicas in quarantine"));
 
     let report = cluster.run("recover --accept-data-loss").await.text();
     assert!(report.contains(" 0 lose everything"), "{report}");
