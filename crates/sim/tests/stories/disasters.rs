@@ -1,6 +1,6 @@
 //! Several disks in doubt at once. [`Sim::suffer_disaster`] checks that what they held survives.
 
-use flotilla_sim::{Fate, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{EngineLoss, Fate, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, append, cast};
@@ -54,5 +54,28 @@ fn a_quarantined_replica_serves_nobody_until_an_operator_chooses_it() {
         sim.recover_shards();
         assert_eq!(sim.read_log(ROOM), ["on all three"]);
         sim.wait_until_settled();
+    });
+}
+
+#[test]
+fn a_wal_that_reaches_back_to_the_founding_stands_in_for_a_lost_engine() {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.checkpoint_interval = secs(5);
+    shape.log.segment_bytes = shape.log.cap_bytes / 2;
+    each_seed(shape, |sim| {
+        let [a, b, c] = cast(sim, ROOM);
+        append(sim, ROOM, "before a checkpoint");
+        assert!(sim.run_until(ms(100), secs(9), |sim| sim.checkpoints(a) > 0));
+        append(sim, ROOM, "after it");
+        sim.run_for(ms(100));
+        sim.inject(Fault::LoseEngine(a, EngineLoss::Deleted));
+        sim.inject(Fault::Wipe(b));
+        sim.inject(Fault::Wipe(c));
+        sim.heal_all();
+        sim.run_for(secs(5));
+
+        sim.recover_shards();
+        assert_eq!(sim.coverage().count(Rare::DamageFound), 1);
+        assert_eq!(sim.read_log(ROOM), ["before a checkpoint", "after it"]);
     });
 }

@@ -1,7 +1,7 @@
 //! Harm to synced data is reported, never mistaken for a torn tail.
 
 use flotilla_disk::PAGE_BYTES;
-use flotilla_wal::{Damage, inspect};
+use flotilla_wal::{Damage, inspect, salvage};
 
 use super::*;
 
@@ -127,4 +127,20 @@ fn a_reader_reports_damage_instead_of_skipping_it() {
         read,
         Err(flotilla_wal::ReadError::Damaged(Damage::Unreadable { batch: BatchNo(4), .. }))
     ));
+}
+
+#[test]
+fn a_salvage_reads_up_to_the_damage_and_says_that_more_may_follow() {
+    let (disk, paths) = healthy_log(true);
+    let read_from = |from| {
+        let mut found = Vec::new();
+        let is_all = salvage(&*disk, BatchNo(from), |no, batch| found.push((no, batch))).unwrap();
+        (found, is_all)
+    };
+    assert!(read_from(3) == (batches(3..=10, LEN), true));
+    for damaged in [10, 6] {
+        let (path, offset) = locate(&disk, &paths, damaged);
+        disk.flip_bit(&path, offset * 8);
+        assert!(read_from(3) == (batches(3..damaged, LEN), false));
+    }
 }
