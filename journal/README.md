@@ -40,6 +40,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
 | [Lives](lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
 | [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and any damage refills the node | Always waiting for both peers `46fefd6^` |
+| [Quarantine](quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
 | [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
 | [Open calls](open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |

@@ -86,3 +86,6 @@
 | A Go batch of far too many operations broke the stream that all calls share, again and again, and ended as unknown | Review | `TestKeysAreGuardedCountedAndScannedAcrossPages` |
 | Two clocks that stepped ahead together trimmed young records, and had every write refused for as long as the step was large, even after a restore | Reviews | `clocks::clocks_that_step_together_trim_nothing_and_expire_nothing`, and the other stories beside it |
 | With a node down and the other two clocks a second apart, request ids never left memory | A review | `clocks::request_ids_leave_memory_with_a_node_down_and_two_clocks_apart` |
+| Restoring every node from snapshots made most of them set their data aside. `recover` then emptied the shards, and the data was deleted | Review | `last_copy::nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_held`, the other tests there, and `disasters` in the simulator |
+| A node that was down while the directory was rescued could hold another map of the same version, and never agreed with the others again | Suspected in a review, and proved with real processes | `last_copy::a_node_that_alone_had_a_newer_map_takes_up_that_of_the_recovered_directory` |
+| `recover` counted a node that was being refilled as two voters, so it would leave a joint group that had no majority to elect by itself | Reading the code | `unsafe_recovery::a_refilled_node_does_not_vote_for_its_earlier_life_in_a_joint_group` |

@@ -28,5 +28,5 @@ moves a replica to another node, and it needs no directory.
 A snapshot names the life that may install it. Without that, a stale leader could recreate, on a wiped
 disk, a replica that had since been promoted and had voted.
 
-An old or damaged disk reduces to the same case: the node sets its files aside and draws a new life.
+An old or damaged disk reduces to the same case: the node draws a new life, and [keeps its replicas](quarantine.md) without a vote.
 The price is that one bad block refills the whole node. See [old-disks.md](old-disks.md).

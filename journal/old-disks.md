@@ -83,6 +83,8 @@ answered within 1.13 to 1.45 s without the third, and none suspected its disk. O
 
 ## Repair by node, and by replica
 
+This is how it was first built. [Quarantine](quarantine.md) has since replaced setting the files aside.
+
 Any damage ends the whole life: the node sets its files aside and executes itself again. That reuses the path for an
 empty disk, and needs no code that runs beside a half-trusted RocksDB. The price is that one bad block moves all of a
 node's data, and that two damaged neighbours stop the shards that they share.
