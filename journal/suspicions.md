@@ -9,3 +9,6 @@ Reviews of `d949b89` raised these from reading alone. Each was then tried, or tr
 | The same in Go | Dismissed | `do` returns its doubt along with `ErrClosed`. `TestAWriteInDoubtStaysInDoubtWhenTheClientIsClosed` passed before any change |
 | The same in Rust | Dismissed, by reading | There is no `close`, and a call keeps its client alive. If the runtime stops, `Client::call` says "not applied" only of a request that never entered the queue, and `Interrupted` of any other |
 | The Go client always sends `flotilla-no-forward`, so it lacks the relay that the architecture describes | Real, and **not fixed** | `withHeaders` sets it on every call. Another review cut the client off from one node of three, and a third of the shards failed for all 20 s, in three runs of three. [Its README](../clients/go/README.md#limits) and the architecture now say so |
+| A critically full follower gets no catch-up, so if another replica then fails its shards take no writes, deletes included | Real, and **not fixed**. It costs time and no data: the shard resumes once the disk has room or the other replica returns | `known_stalls::a_follower_with_a_critically_full_disk_is_not_caught_up_even_if_its_shard_needs_it` |
+| A peer is heard only at the end of a frame, so on a slow link one large frame looks like a failure | Real, and **not fixed**. One write of 200 KB at 100 KB/s deposes a healthy leader | `known_stalls::one_large_frame_on_a_slow_link_is_taken_for_silence` |
+| A round trip of over a second keeps elections from ending, as a slow sync does | Real, and **not fixed**. With delays of up to 3 s each way there was no leader in 30 s. The threshold was not sought | `known_stalls::no_election_ends_while_a_round_trip_takes_seconds` |

@@ -7,6 +7,7 @@ mod clones;
 mod disasters;
 mod disks;
 mod failover;
+mod known_stalls;
 mod membership;
 mod regressions;
 mod requests;
