@@ -5,8 +5,10 @@ use std::collections::BTreeMap;
 use flotilla_types::{ClusterId, NodeId};
 
 use crate::balance::Balancer;
-use crate::layout::Layout;
-use crate::{ClusterMap, NodeInfo, NodeState, leaders};
+use crate::budget::Budget;
+use crate::layout::{Layout, Rule};
+use crate::shares::{Capacities, Shares};
+use crate::{ClusterMap, NodeInfo, NodeState, REPLICAS, leaders};
 
 /// Few enough that frames carry many groups, and enough to spread a dead node's work.
 pub const DEFAULT_NEIGHBOURS: usize = 16;
@@ -14,6 +16,8 @@ pub const DEFAULT_NEIGHBOURS: usize = 16;
 pub const MAX_SHARDS: u32 = 100_000;
 /// No data exists yet, so a close balance costs nothing.
 const TOLERANCE: f64 = 0.02;
+/// For placing the shards, and again for balancing them. Only `init` waits for this.
+const STEPS: usize = 1_000_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FoundError {
@@ -44,12 +48,7 @@ pub fn found(
     if max_neighbours < 4 {
         return Err(FoundError::Neighbours);
     }
-    let mut layout = Layout::new(&nodes, shards as usize);
-    for shard in 0..=shards as usize {
-        layout.put(shard, layout.complete(Vec::new(), max_neighbours));
-    }
-    Balancer::new(&mut layout, TOLERANCE).run(&[max_neighbours]);
-    Balancer::new(&mut layout, TOLERANCE).with_elbow_room().run(&[max_neighbours]);
+    let layout = draw(&nodes, shards as usize, max_neighbours);
     let targets = leaders::rank(&nodes, layout.into_placement(), &[]);
     let previous = BTreeMap::new();
     Ok(ClusterMap {
@@ -61,4 +60,21 @@ pub fn found(
         targets,
         previous,
     })
+}
+
+fn draw(nodes: &[NodeInfo], shards: usize, neighbours: usize) -> Layout {
+    let mut layout = Layout::new(Shares::new(nodes, shards, &Capacities::new()), shards);
+    let budget = Budget::new(STEPS);
+    for shard in 0..=shards {
+        let per_rack = (layout.shares.ideal_per_rack..=REPLICAS)
+            .find(|&per_rack| layout.can_complete(shard, &[], per_rack))
+            .expect("the limits add up to twice the replicas");
+        let mut chosen = Vec::new();
+        layout.complete(shard, &mut chosen, Rule { neighbours, per_rack }, &budget);
+        layout.put(shard, chosen);
+    }
+    let budget = Budget::new(STEPS);
+    Balancer::new(&mut layout, TOLERANCE, &budget).run(&[neighbours]);
+    Balancer::new(&mut layout, TOLERANCE, &budget).with_elbow_room().run(&[neighbours]);
+    layout
 }

@@ -4,18 +4,12 @@
 //! are neighbours when they share a shard. Copysets are not stored: once nodes have all the
 //! neighbours they may, a shard can only sit on three that already know each other.
 
-use std::collections::BTreeMap;
-
-use crate::{NodeInfo, REPLICAS};
+use crate::REPLICAS;
+use crate::budget::Budget;
+use crate::shares::Shares;
 
 pub(crate) struct Layout {
-    /// The nodes that should hold replicas.
-    holders: Vec<usize>,
-    rack: Vec<usize>,
-    /// The most replicas of a shard that one rack should hold.
-    per_rack: usize,
-    /// Each node's fair number of replicas.
-    share: Vec<f64>,
+    pub shares: Shares,
     /// Each node's replicas, not counting the directory.
     load: Vec<u32>,
     /// The shards that each pair of nodes has in common, as a square matrix.
@@ -24,62 +18,53 @@ pub(crate) struct Layout {
     placement: Vec<Vec<usize>>,
 }
 
+/// What a copyset must satisfy.
+#[derive(Clone, Copy)]
+pub(crate) struct Rule {
+    /// It takes no node past this many neighbours.
+    pub neighbours: usize,
+    /// It has at most this many nodes of one rack.
+    pub per_rack: usize,
+}
+
 impl Layout {
     /// An empty layout for `shards` and the directory.
-    pub fn new(nodes: &[NodeInfo], shards: usize) -> Layout {
-        let holders: Vec<_> =
-            (0..nodes.len()).filter(|&node| nodes[node].state.holds_replicas()).collect();
-        let mut first_in_rack = BTreeMap::new();
-        let rack: Vec<_> = (nodes.iter().enumerate())
-            .map(|(node, info)| match info.rack.as_str() {
-                "" => node,
-                name => *first_in_rack.entry(name).or_insert(node),
-            })
-            .collect();
-        let mut racks = BTreeMap::<usize, Vec<usize>>::new();
-        holders.iter().for_each(|&node| racks.entry(rack[node]).or_default().push(node));
-        let mut layout = Layout {
-            per_rack: REPLICAS.div_ceil(racks.len().max(1)),
-            share: vec![0.0; nodes.len()],
-            load: vec![0; nodes.len()],
-            shared: vec![0; nodes.len() * nodes.len()],
-            neighbours: vec![Vec::new(); nodes.len()],
+    pub fn new(shares: Shares, shards: usize) -> Layout {
+        let seats = shares.share.len();
+        Layout {
+            shares,
+            load: vec![0; seats],
+            shared: vec![0; seats * seats],
+            neighbours: vec![Vec::new(); seats],
             placement: vec![Vec::new(); shards + 1],
-            holders,
-            rack,
-        };
-        layout.divide(racks.into_values().collect(), shards);
-        layout
-    }
-
-    /// Shares are equal, except that a very large rack cannot use all its nodes to the full.
-    fn divide(&mut self, mut racks: Vec<Vec<usize>>, shards: usize) {
-        racks.sort_by_key(|rack| std::cmp::Reverse(rack.len()));
-        let mut replicas_left = (shards * self.replicas_per_shard()) as f64;
-        let mut nodes_left = self.holders.len() as f64;
-        for rack in racks {
-            let size = rack.len() as f64;
-            let share = (replicas_left / nodes_left).min((shards * self.per_rack) as f64 / size);
-            rack.iter().for_each(|&node| self.share[node] = share);
-            replicas_left -= share * size;
-            nodes_left -= size;
         }
     }
 
     pub fn replicas_per_shard(&self) -> usize {
-        REPLICAS.min(self.holders.len())
+        REPLICAS.min(self.holders().len())
     }
 
     pub fn holders(&self) -> &[usize] {
-        &self.holders
+        &self.shares.holders
     }
 
     pub fn share(&self, node: usize) -> f64 {
-        self.share[node]
+        self.shares.share[node]
+    }
+
+    /// Whether `node` is under its limit. The directory is small enough to go anywhere.
+    pub fn can_take(&self, node: usize, shard: usize) -> bool {
+        self.load[node] < self.shares.limit[node] || shard == self.shard_count()
     }
 
     pub fn load(&self, node: usize) -> u32 {
         self.load[node]
+    }
+
+    /// A key that sorts nodes by their load for their share.
+    pub fn fullness(&self, node: usize) -> u64 {
+        // The bits of positive floats sort as the floats do.
+        (f64::from(self.load[node]) / self.share(node)).to_bits()
     }
 
     /// Not counting the directory, whose index this is.
@@ -126,34 +111,69 @@ impl Layout {
         nodes
     }
 
-    /// Adds nodes to `chosen` until it is a whole copyset. Racks come before the neighbour limit.
-    pub fn complete(&self, mut chosen: Vec<usize>, mut limit: usize) -> Vec<usize> {
-        while !self.extend(&mut chosen, limit, &|_| true) {
-            limit += 1 + limit / 16;
+    /// Adds nodes to `chosen` until it is a whole copyset, which [`can_complete`] must allow. Racks
+    /// come before the neighbour limit, which rises until a copyset is found or the budget is spent.
+    ///
+    /// [`can_complete`]: Layout::can_complete
+    pub fn complete(&self, shard: usize, chosen: &mut Vec<usize>, mut rule: Rule, budget: &Budget) {
+        let wanted = rule;
+        while !self.extend(chosen, rule, &|node| self.can_take(node, shard), budget) {
+            if budget.is_spent() {
+                return self.extend_greedily(shard, chosen, wanted);
+            }
+            rule.neighbours += 1 + rule.neighbours / 16;
         }
-        chosen
     }
 
-    /// Like `complete`, with only nodes that `admit` allows and no node past `limit` neighbours.
-    /// Returns false, with `chosen` as it was, if that cannot be done.
+    /// Whether enough nodes have room to complete `chosen`, however many neighbours that makes.
+    pub fn can_complete(&self, shard: usize, chosen: &[usize], per_rack: usize) -> bool {
+        let mut chosen = chosen.to_vec();
+        self.holders().iter().any(|&node| {
+            if self.can_take(node, shard) && self.suits(&chosen, node, per_rack) {
+                chosen.push(node);
+            }
+            chosen.len() >= self.replicas_per_shard()
+        })
+    }
+
+    /// Adds as many nodes as have room, in one pass over the nodes for each. Those that keep to the
+    /// neighbour limit come first.
+    pub fn extend_greedily(&self, shard: usize, chosen: &mut Vec<usize>, rule: Rule) {
+        while chosen.len() < self.replicas_per_shard() {
+            let best = (self.holders().iter().copied())
+                .filter(|&it| self.can_take(it, shard) && self.suits(chosen, it, rule.per_rack))
+                .min_by_key(|&it| (!self.may_join(chosen, it, rule), self.cost(chosen, it)));
+            let Some(best) = best else { return };
+            chosen.push(best);
+        }
+    }
+
+    /// Searches, with backtracking, for nodes that `admit` allows and that complete `chosen` within
+    /// `rule`. Returns false, with `chosen` as it was, if there are none or the budget is spent.
     pub fn extend(
         &self,
         chosen: &mut Vec<usize>,
-        limit: usize,
+        rule: Rule,
         admit: &impl Fn(usize) -> bool,
+        budget: &Budget,
     ) -> bool {
         if chosen.len() >= self.replicas_per_shard() {
             return true;
         }
-        let saturated = chosen.iter().find(|&&node| self.neighbours[node].len() >= limit);
-        let pool = saturated.map_or(&self.holders, |&node| &self.neighbours[node]);
+        if budget.is_spent() {
+            return false;
+        }
+        let saturated = chosen.iter().find(|&&it| self.neighbours[it].len() >= rule.neighbours);
+        let pool = saturated.map_or(self.holders(), |&node| &self.neighbours[node]);
         let mut candidates: Vec<_> = (pool.iter().copied())
-            .filter(|&node| admit(node) && self.may_join(chosen, node, limit))
+            .filter(|&node| admit(node) && self.may_join(chosen, node, rule))
             .map(|node| (self.cost(chosen, node), node))
             .collect();
+        budget.spend(pool.len());
         while let Some(best) = (0..candidates.len()).min_by_key(|&index| candidates[index]) {
+            budget.spend(candidates.len());
             chosen.push(candidates.swap_remove(best).1);
-            if self.extend(chosen, limit, admit) {
+            if self.extend(chosen, rule, admit, budget) {
                 return true;
             }
             chosen.pop();
@@ -162,19 +182,36 @@ impl Layout {
     }
 
     /// Whether `node` holds replicas, and could be added to `chosen` with racks kept apart.
-    pub fn suits(&self, chosen: &[usize], node: usize) -> bool {
-        let rack_mates = chosen.iter().filter(|&&other| self.rack[other] == self.rack[node]);
-        self.share[node] > 0.0 && rack_mates.count() < self.per_rack && !chosen.contains(&node)
+    pub fn suits(&self, chosen: &[usize], node: usize, per_rack: usize) -> bool {
+        self.share(node) > 0.0
+            && self.rack_mates(chosen, node) < per_rack
+            && !chosen.contains(&node)
     }
 
-    /// Whether `node` suits `chosen`, and would take nobody past `limit` neighbours.
-    pub fn may_join(&self, chosen: &[usize], node: usize, limit: usize) -> bool {
-        let fits = |member: usize| {
-            let others = chosen.iter().chain([&node]).filter(|&&other| other != member);
-            let strangers = others.filter(|&&other| self.shared(member, other) == 0).count();
-            strangers == 0 || self.neighbours[member].len() + strangers <= limit
+    /// The strictest limit on replicas in one rack that `nodes` keep to, or else the ideal one.
+    pub fn per_rack_of(&self, nodes: &[usize]) -> usize {
+        let in_rack = nodes.iter().map(|&node| self.rack_mates(nodes, node));
+        in_rack.fold(self.shares.ideal_per_rack, usize::max)
+    }
+
+    fn rack_mates(&self, nodes: &[usize], node: usize) -> usize {
+        let rack = &self.shares.rack;
+        nodes.iter().filter(|&&other| rack[other] == rack[node]).count()
+    }
+
+    /// Whether `node` suits `chosen`, and would take nobody past the neighbour limit.
+    pub fn may_join(&self, chosen: &[usize], node: usize, rule: Rule) -> bool {
+        let is_stranger = |a: usize, b: usize| a != b && self.shared(a, b) == 0;
+        let fits = |member: usize, strangers: usize| {
+            strangers == 0 || self.neighbours[member].len() + strangers <= rule.neighbours
         };
-        self.suits(chosen, node) && fits(node) && chosen.iter().all(|&member| fits(member))
+        // Only the rows of `chosen` are read from the matrix, as they stay in the cache.
+        let strangers_in_chosen = |to| chosen.iter().filter(|&&it| is_stranger(it, to)).count();
+        fits(node, strangers_in_chosen(node))
+            && self.suits(chosen, node, rule.per_rack)
+            && chosen.iter().all(|&member| {
+                fits(member, strangers_in_chosen(member) + usize::from(is_stranger(member, node)))
+            })
     }
 
     /// Lightly loaded nodes come first, and so do those that have least in common with `chosen`:
@@ -182,8 +219,7 @@ impl Layout {
     fn cost(&self, chosen: &[usize], node: usize) -> u64 {
         let common: u32 = chosen.iter().map(|&other| self.shared(other, node)).sum();
         let replicas = f64::from(2 * self.load[node] + 1 + common) / 2.0;
-        // The bits of positive floats sort as the floats do.
-        ((replicas + scatter(node, self.load[node])) / self.share[node]).to_bits()
+        ((replicas + scatter(node, self.load[node])) / self.share(node)).to_bits()
     }
 
     fn shared(&self, a: usize, b: usize) -> u32 {

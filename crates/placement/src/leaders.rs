@@ -7,7 +7,11 @@ use std::collections::{BTreeMap, VecDeque};
 
 use flotilla_types::NodeId;
 
+use crate::budget::Budget;
 use crate::{NodeInfo, NodeState, Replicas};
+
+/// Beyond this, leaders stay as uneven as they are until the next plan.
+const STEPS: usize = 200_000_000;
 
 /// Ranks every shard of `placement`. An order in `old` stands unless there is cause to change it.
 pub(crate) fn rank(
@@ -16,9 +20,10 @@ pub(crate) fn rank(
     old: &[Replicas],
 ) -> Vec<Replicas> {
     let may_lead: Vec<_> = nodes.iter().map(|node| node.state == NodeState::Active).collect();
-    let mut ranking = Ranking { led: vec![Vec::new(); nodes.len()], may_lead, placement };
+    let (led, budget) = (vec![Vec::new(); nodes.len()], Budget::new(STEPS));
+    let mut ranking = Ranking { led, may_lead, placement, budget };
     ranking.choose_leaders(old);
-    while ranking.shift_one_leader() {}
+    while !ranking.budget.is_spent() && ranking.shift_one_leader() {}
     ranking.choose_successors(old);
     ranking.placement.iter().map(|order| replicas(order)).collect()
 }
@@ -33,6 +38,7 @@ struct Ranking {
     led: Vec<Vec<usize>>,
     /// Each shard's nodes, with the leader first.
     placement: Vec<Vec<usize>>,
+    budget: Budget,
 }
 
 impl Ranking {
@@ -64,6 +70,7 @@ impl Ranking {
     /// Passes one leadership along a chain of shards, from a busy node to one that leads at least
     /// two fewer. Returns false when no such chain is left.
     fn shift_one_leader(&mut self) -> bool {
+        self.budget.spend(self.led.len());
         let mut busiest_first: Vec<_> = (0..self.led.len()).filter(|&n| self.may_lead[n]).collect();
         busiest_first.sort_by_key(|&node| std::cmp::Reverse(self.led[node].len()));
         let fewest = busiest_first.last().map_or(0, |&node| self.led[node].len());
@@ -100,6 +107,7 @@ impl Ranking {
         while let Some(node) = queue.pop_front() {
             let first_new = queue.len();
             'shards: for &shard in self.led[node].iter().rev() {
+                self.budget.spend(1);
                 for &heir in &self.placement[shard][1..] {
                     if self.may_lead[heir] && !std::mem::replace(&mut seen[heir], true) {
                         reached_by.insert(heir, shard);

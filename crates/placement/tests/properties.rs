@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_placement::NodeState::{self, *};
-use flotilla_placement::{ClusterMap, Delta, DeltaError, NodeInfo, NodeSurvey, found, plan};
+use flotilla_placement::{
+    Capacities, ClusterMap, Delta, DeltaError, NodeInfo, NodeSurvey, Planner, found, plan, skews,
+};
 use flotilla_types::{ClusterId, Life, NodeId, ShardId};
 use proptest::prelude::*;
 
@@ -20,7 +22,10 @@ fn cluster(nodes: u32, racks: u32, shards: u32) -> ClusterMap {
 
 /// Plans a change and applies it. Returns the number of replicas that must be copied.
 fn change(map: &mut ClusterMap, nodes: impl IntoIterator<Item = NodeInfo>) -> u32 {
-    let delta = plan(map, nodes.into_iter().collect());
+    commit(map, plan(map, nodes.into_iter().collect()))
+}
+
+fn commit(map: &mut ClusterMap, delta: Delta) -> u32 {
     assert_eq!(Delta::decode(&delta.encode()).as_ref(), Ok(&delta));
     let copies = (delta.targets.iter())
         .flat_map(|(shard, target)| target.iter().filter(|n| !map.replicas(*shard).contains(n)))
@@ -58,6 +63,46 @@ fn assert_sound(map: &ClusterMap, tolerance: f64, neighbours: usize) {
     assert!(most <= neighbours, "a node has {most} neighbours");
 }
 
+/// Rack 0 is none, and the higher a rack, the fewer nodes it tends to get.
+fn uneven_rack() -> impl Strategy<Value = u32> {
+    prop_oneof![1 => Just(0), 12 => Just(1), 8 => Just(2), 4 => Just(3), 2 => 4..7u32]
+}
+
+fn in_rack(id: u32, rack: u32, state: NodeState) -> NodeInfo {
+    let rack = if rack == 0 { String::new() } else { format!("rack-{rack}") };
+    NodeInfo { rack, ..node(id, 0, state) }
+}
+
+/// What a plan that led from `before` to `map` promises, however uneven the racks and disks.
+#[track_caller]
+fn assert_within_limits(before: &ClusterMap, map: &ClusterMap, capacities: &Capacities) {
+    let count = holders(map).len();
+    let mean = f64::from(map.shard_count()) * count.min(3) as f64 / count as f64;
+    let fair = (2.0 * mean).max(500.0).ceil() as u32;
+    let had = before.survey();
+    for (index, (seat, now)) in map.nodes().iter().zip(map.survey()).enumerate() {
+        let limit = capacities.get(&seat.id).map_or(fair, |&capacity| capacity.min(fair));
+        let most = had.get(index).map_or(0, |it| it.replicas).max(limit);
+        assert!(
+            now.replicas <= most,
+            "node {} has {} replicas, over {most}",
+            seat.id,
+            now.replicas
+        );
+    }
+    for shard in map.shards() {
+        let target = map.replicas(shard);
+        assert_eq!(target.iter().collect::<BTreeSet<_>>().len(), target.len());
+        assert!(target.len() >= before.replicas(shard).len());
+    }
+    if capacities.is_empty() && count >= 3 {
+        assert_eq!(map.unplaced(), 0);
+        let racks_can_stay_apart =
+            map.shard_count() <= 500 || skews(map.nodes()).into_iter().all(|skew| skew <= 1.8);
+        assert!(map.crowded() == 0 || !racks_can_stay_apart, "{} crowded", map.crowded());
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(64))]
 
@@ -84,6 +129,31 @@ proptest! {
             }
             change(&mut map, changed);
             assert_sound(&map, 0.10, 24);
+        }
+    }
+
+    #[test]
+    fn any_history_in_uneven_racks_overloads_no_node_and_keeps_racks_apart_if_it_can(
+        founders in prop::collection::vec(uneven_rack(), 1..50), shards in 1..2500u32,
+        disks in prop_oneof![Just(Vec::new()), prop::collection::vec(0..600u32, 1..5)],
+        steps in prop::collection::vec((
+            prop::collection::vec(uneven_rack(), 0..4),
+            prop::collection::vec((any::<u32>(), prop::sample::select(&[Active, Drained, Leaving, Dead][..])), 0..6),
+        ), 1..8),
+    ) {
+        let founders = founders.into_iter().zip(1..).map(|(rack, id)| in_rack(id, rack, Active));
+        let mut map = found(ClusterId(7), founders.collect(), shards, 16).unwrap();
+        assert_within_limits(&map, &map, &Capacities::new());
+        let capacities: Capacities = (1..100).map(NodeId).zip(disks.into_iter().cycle()).collect();
+        for (joins, picks) in steps {
+            let (before, next) = (map.clone(), map.next_node_id().0);
+            let seat = |pick| map.node(NodeId(1 + pick % (next - 1))).unwrap().clone();
+            let mut changed: Vec<_> =
+                picks.into_iter().map(|(pick, state)| NodeInfo { state, ..seat(pick) }).collect();
+            changed.extend(joins.into_iter().zip(next..).map(|(rack, id)| in_rack(id, rack, Active)));
+            let delta = Planner::new(capacities.clone()).plan(&map, changed);
+            commit(&mut map, delta);
+            assert_within_limits(&before, &map, &capacities);
         }
     }
 
@@ -159,6 +229,48 @@ fn racks_come_before_balance() {
     assert_eq!(replicas(&map), [300, 200, 200, 200]);
     change(&mut map, [racked(5, "c")]);
     assert_eq!(replicas(&map), [300, 100, 100, 100, 300]);
+}
+
+fn most_replicas(map: &ClusterMap) -> u32 {
+    holders(map).iter().map(|node| node.replicas).max().unwrap()
+}
+
+#[test]
+fn a_third_zone_fills_as_its_nodes_join_and_none_is_given_over_twice_the_mean() {
+    let mut map = cluster(20, 2, 2600);
+    for id in 21..=30 {
+        change(&mut map, [in_rack(id, 3, Active)]);
+        assert!(map.survey()[id as usize - 1].replicas <= (2 * 7800u32).div_ceil(id));
+    }
+    assert_eq!(map.crowded(), 0);
+    assert_sound(&map, 0.10, 29);
+}
+
+#[test]
+fn when_most_of_a_zone_dies_replicas_go_only_where_there_is_room() {
+    let mut map = cluster(30, 3, 4000);
+    let planner = |room| Planner::new((1..=30).map(|id| (NodeId(id), room)).collect());
+
+    let delta = planner(480).plan(&map, (1..=7).map(|n| node(3 * n, 3, Dead)).collect());
+    commit(&mut map, delta);
+    assert_eq!((most_replicas(&map), map.unplaced()), (480, 12_000 - 23 * 480));
+
+    let delta = planner(600).replan(&map, Vec::new());
+    commit(&mut map, delta);
+    assert_eq!((most_replicas(&map), map.unplaced(), map.crowded()), (600, 0, 4000 - 3 * 600));
+
+    let delta = planner(600).plan(&map, (1..=7).map(|n| node(3 * n, 3, Active)).collect());
+    commit(&mut map, delta);
+    assert_sound(&map, 0.10, 29);
+}
+
+#[test]
+fn a_node_with_a_small_disk_gets_a_small_share() {
+    let mut map = cluster(6, 0, 600);
+    let mut planner = Planner::new([(NodeId(7), 40), (NodeId(8), 0)].into());
+    let delta = planner.plan(&map, vec![node(7, 0, Active), node(8, 0, Active)]);
+    commit(&mut map, delta);
+    assert_eq!([6, 7].map(|index| map.survey()[index].replicas), [40, 0]);
 }
 
 #[test]
