@@ -31,6 +31,8 @@ pub struct Settings {
     pub join: Vec<String>,
     /// Empty if none was given.
     pub rack: String,
+    /// The operator means this node to be the first of its rack.
+    pub new_rack: bool,
     /// How long a neighbour may be silent before its replicas are rebuilt elsewhere.
     pub dead_after: Duration,
     /// How to call other nodes.
@@ -188,9 +190,17 @@ impl<L> Shared<L> {
         self.seat.membership().filter(|membership| !is_removed(membership))
     }
 
-    pub fn describe(&self) -> wire::Newcomer {
-        let Settings { advertise, rack, .. } = &self.settings;
-        wire::Newcomer { addr: advertise.clone(), rack: rack.clone(), life: self.life.0 }
+    pub fn describe(&self) -> wire::Newcomer
+    where
+        L: LocalNode,
+    {
+        wire::Newcomer {
+            addr: self.settings.advertise.clone(),
+            rack: self.settings.rack.clone(),
+            new_rack: self.settings.new_rack,
+            life: self.life.0,
+            disk: self.local.disk_usage(),
+        }
     }
 
     /// Runs a change of the seat where it may wait for the disk.

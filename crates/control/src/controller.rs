@@ -2,18 +2,22 @@
 //!
 //! It keeps no state of its own. For each batch of changes it reads the directory, decides, and
 //! commits one delta under a guard, so it can be interrupted or replaced at any point.
+//!
+//! Changes that move replicas can take seconds to plan, so they have a queue of their own, and the
+//! others pass them. A decision whose map has been overtaken is made again, with the same plan.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_placement::ClusterMap;
+use flotilla_placement::{ClusterMap, Delta, Planner};
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
 use flotilla_types::{Error, NodeId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use tonic::{Code, Status};
 
 use crate::control::Shared;
@@ -21,10 +25,10 @@ use crate::dial::{call, is_refusal};
 use crate::directory::{self, Head};
 use crate::survey::Survey;
 use crate::wire::change::Kind;
-use crate::{LocalNode, blocking, policy, spread, wire};
+use crate::{LocalNode, blocking, capacity, policy, spread, wire};
 
 /// Beyond this, changes are turned away; their senders try again.
-const INBOX_CHANGES: usize = 4096;
+const QUEUED_CHANGES: usize = 4096;
 /// Nodes that start together are planned for together, and many finished moves make one delta.
 const GATHER_FOR: Duration = Duration::from_millis(400);
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -33,15 +37,24 @@ const SUBMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Answered with a version of the map that has the change.
 type Reply = oneshot::Sender<Result<u64, Status>>;
 
+#[derive(Default)]
 pub(crate) struct Inbox {
+    /// Changes that may move replicas.
+    moves: Queue,
+    others: Queue,
+    /// Held while the directory and this node's map are compared, or changed together.
+    in_step: Mutex<()>,
+}
+
+struct Queue {
     sender: mpsc::Sender<(Kind, Reply)>,
     receiver: Mutex<mpsc::Receiver<(Kind, Reply)>>,
 }
 
-impl Default for Inbox {
-    fn default() -> Inbox {
-        let (sender, receiver) = mpsc::channel(INBOX_CHANGES);
-        Inbox { sender, receiver: Mutex::new(receiver) }
+impl Default for Queue {
+    fn default() -> Queue {
+        let (sender, receiver) = mpsc::channel(QUEUED_CHANGES);
+        Queue { sender, receiver: Mutex::new(receiver) }
     }
 }
 
@@ -93,24 +106,34 @@ pub(crate) async fn submit_to(
 pub(crate) async fn accept<L: LocalNode>(node: &Shared<L>, change: Kind) -> Result<u64, Status> {
     applied_as_leader(node).await.ok_or_else(|| unavailable(Error::NotLeader { leader: None }))?;
     let (reply, verdict) = oneshot::channel();
-    node.inbox.sender.try_send((change, reply)).map_err(|_| unavailable(Error::Overloaded))?;
+    let moves = policy::may_move_replicas(&node.member().map, &change);
+    let queue = if moves { &node.inbox.moves } else { &node.inbox.others };
+    queue.sender.try_send((change, reply)).map_err(|_| unavailable(Error::Overloaded))?;
     verdict.await.map_err(|_| unavailable(Error::Interrupted))?
 }
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
-    let mut inbox = node.inbox.receiver.lock().await;
+    let Inbox { moves, others, .. } = &node.inbox;
+    tokio::join!(serve(node, moves), serve(node, others), watch_directory(node));
+}
+
+/// An earlier controller may have committed a delta and died before telling anyone.
+async fn watch_directory<L: LocalNode>(node: &Shared<L>) {
     let mut read_at = None;
     loop {
-        let Ok(Some(first)) = timeout(CHECK_EVERY, inbox.recv()).await else {
-            // An earlier controller may have committed a delta and died before telling anyone.
-            let applied = applied_as_leader(node).await;
-            if applied.is_some() && applied != read_at && catch_up(node).await.is_ok() {
-                read_at = applied;
-            }
-            continue;
-        };
+        sleep(CHECK_EVERY).await;
+        let applied = applied_as_leader(node).await;
+        if applied.is_some() && applied != read_at && catch_up(node).await.is_ok() {
+            read_at = applied;
+        }
+    }
+}
+
+async fn serve<L: LocalNode>(node: &Shared<L>, queue: &Queue) {
+    let mut queue = queue.receiver.lock().await;
+    while let Some(first) = queue.recv().await {
         sleep(GATHER_FOR).await;
-        let rest = std::iter::from_fn(|| inbox.try_recv().ok()).take(INBOX_CHANGES);
+        let rest = std::iter::from_fn(|| queue.try_recv().ok()).take(QUEUED_CHANGES);
         let (changes, replies): (Vec<_>, Vec<_>) = [first].into_iter().chain(rest).unzip();
         let verdicts =
             decide(node, changes).await.unwrap_or_else(|status| vec![Err(status); replies.len()]);
@@ -127,42 +150,68 @@ async fn applied_as_leader<L: LocalNode>(node: &Shared<L>) -> Option<u64> {
     (report.leader == Some(node.member().node)).then_some(report.applied)
 }
 
-/// Brings this node's map up to the directory's.
-async fn catch_up<L: LocalNode>(node: &Shared<L>) -> Result<Head, Status> {
+/// Brings this node's map up to the directory's, and returns it.
+async fn catch_up<L: LocalNode>(node: &Shared<L>) -> Result<(Head, Arc<ClusterMap>), Status> {
+    let _in_step = node.inbox.in_step.lock().await;
     let head = directory::head(&node.local).await.map_err(unavailable)?;
     if head.version > node.member().map.version() {
         let (whole, deltas) = directory::history(&node.local).await.map_err(unavailable)?;
         let advance = node.change_seat(move |seat| seat.advance(whole, deltas));
         advance.await.map_err(|status| Status::unavailable(status.message()))?;
     }
-    Ok(head)
+    Ok((head, node.member().map))
+}
+
+/// Changes, and what it takes to decide on them.
+struct Batch {
+    changes: Vec<Kind>,
+    survey: Survey,
+    planner: Planner,
 }
 
 async fn decide<L: LocalNode>(
     node: &Shared<L>,
     changes: Vec<Kind>,
 ) -> Result<Vec<Result<(), Status>>, Status> {
-    let head = catch_up(node).await?;
-    let map = node.member().map;
+    let (mut head, mut map) = catch_up(node).await?;
     let survey = match changes.iter().any(|change| policy::needs_survey(&map, change)) {
         true => Survey::take(&node.settings.dialer, &map).await,
         false => Survey::default(),
     };
-    let decision = blocking(move || policy::decide(&map, &survey, changes)).await;
-    if let Some((delta, next)) = decision.outcome {
-        directory::commit(&node.local, head, &delta, &next).await.map_err(unavailable)?;
-        for seat in &delta.nodes {
-            tracing::info!(
-                version = delta.version,
-                "node {} at {} is {}",
-                seat.id,
-                seat.addr,
-                seat.state.name()
-            );
+    let planner = Planner::new(capacity::capacities(&map, &survey));
+    let mut batch = Batch { changes, survey, planner };
+    loop {
+        let decision;
+        (decision, batch) = blocking(move || {
+            (policy::decide(&map, &batch.survey, &mut batch.planner, &batch.changes), batch)
+        })
+        .await;
+        let Some((delta, next)) = decision.outcome else { return Ok(decision.verdicts) };
+        if commit(node, head, delta, &next).await? {
+            return Ok(decision.verdicts);
         }
-        node.change_seat(move |seat| seat.advance(None, vec![delta])).await?;
+        (head, map) = catch_up(node).await?;
     }
-    Ok(decision.verdicts)
+}
+
+/// Returns false, and does nothing, if this node's map has moved on since `delta` was made.
+async fn commit<L: LocalNode>(
+    node: &Shared<L>,
+    head: Head,
+    delta: Delta,
+    next: &ClusterMap,
+) -> Result<bool, Status> {
+    let _in_step = node.inbox.in_step.lock().await;
+    if node.member().map.version() >= delta.version {
+        return Ok(false);
+    }
+    directory::commit(&node.local, head, &delta, next).await.map_err(unavailable)?;
+    for seat in &delta.nodes {
+        let state = seat.state.name();
+        tracing::info!(version = delta.version, "node {} at {} is {state}", seat.id, seat.addr);
+    }
+    node.change_seat(move |seat| seat.advance(None, vec![delta])).await?;
+    Ok(true)
 }
 
 fn unavailable(error: Error) -> Status {

@@ -11,7 +11,7 @@ use tonic::{Code, Status};
 
 use crate::control::Shared;
 use crate::dial::call;
-use crate::{Membership, wire};
+use crate::{LocalNode, Membership, wire};
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(2);
 const ASK_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,7 +44,7 @@ pub(crate) async fn dial<L>(node: &Shared<L>, caller: &wire::Newcomer) -> Result
 }
 
 /// Has a few other members, chosen at random, dial this node until one succeeds.
-pub(crate) async fn check_self<L>(node: &Shared<L>) -> Reachability {
+pub(crate) async fn check_self<L: LocalNode>(node: &Shared<L>) -> Reachability {
     let Membership { node: me, map } = node.member();
     let others = map.nodes().iter().filter(|seat| seat.id != me && seat.state.holds_replicas());
     let asked = others.sample(&mut rand::rng(), MEMBERS_ASKED);

@@ -11,14 +11,15 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError, NodeInfo, NodeState};
+use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, FoundError};
 use flotilla_security::Dialer;
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, NodeId};
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
 use crate::dial::{FAN_OUT, call, is_refusal};
+use crate::new_rack::seat_for;
 use crate::wire::introduction::Allegiance;
 use crate::{blocking, wire};
 
@@ -168,17 +169,11 @@ async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, In
     founders
         .sort_by_cached_key(|n| (n.addr.parse::<SocketAddr>().ok(), n.addr.len(), n.addr.clone()));
     let (mut lives, mut seats) = (BTreeMap::new(), Vec::new());
-    for (wire::Newcomer { addr, rack, life }, id) in founders.into_iter().zip(1..) {
-        if let Some(twin) = lives.insert(life, addr.clone()) {
-            return Err(InitError::Cloned(twin, addr));
+    for (founder, id) in founders.into_iter().zip(1..) {
+        if let Some(twin) = lives.insert(founder.life, founder.addr.clone()) {
+            return Err(InitError::Cloned(twin, founder.addr));
         }
-        seats.push(NodeInfo {
-            id: NodeId(id),
-            addr,
-            rack,
-            life: Life(life),
-            state: NodeState::Active,
-        });
+        seats.push(seat_for(&founder, NodeId(id)));
     }
     let cluster = ClusterId(rand::random());
     let shards = options.shards;

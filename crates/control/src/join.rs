@@ -45,7 +45,7 @@ enum JoinError {
 }
 
 /// Returns once the node has a seat, or will never be given one.
-pub(crate) async fn keep_asking<L>(node: &Shared<L>) -> Result<(), ControlError> {
+pub(crate) async fn keep_asking<L: LocalNode>(node: &Shared<L>) -> Result<(), ControlError> {
     let (mut pause, mut chosen) = (FIRST_PAUSE, None);
     let mut next_complaint = Instant::now() + FIRST_COMPLAINT;
     loop {
@@ -80,7 +80,7 @@ fn others_to_join<L>(node: &Shared<L>) -> Vec<String> {
 
 /// `chosen` is the first member that was asked for a seat. Its cluster may have made one even if no
 /// answer came, so no other cluster is ever asked.
-async fn try_to_join<L>(
+async fn try_to_join<L: LocalNode>(
     node: &Shared<L>,
     contacts: &[String],
     chosen: &mut Option<Seed>,

@@ -7,6 +7,7 @@
 //! [`init`], [`Admin`] and [`Recovery`] are the operator's side, for the command line.
 
 mod admin;
+mod capacity;
 mod control;
 mod controller;
 mod dial;
@@ -15,6 +16,7 @@ mod directory;
 mod init;
 mod join;
 mod local;
+mod new_rack;
 mod overview;
 mod policy;
 mod recover;

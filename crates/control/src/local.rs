@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use flotilla_multiraft::{HighWater, PeerReport, Report, ShardReport};
-use flotilla_proto::internal::v1::Activity;
+use flotilla_proto::internal::v1::{Activity, DiskUsage};
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
 
-/// The node's own host. Nothing here is called before the node has a membership.
+/// The node's own host. Only `disk_usage` is called before the node has a membership.
 pub trait LocalNode: Send + Sync + 'static {
     /// Never forwarded: fails with [`Error::NotLeader`] unless this node leads the shard.
     fn write(
@@ -45,4 +45,7 @@ pub trait LocalNode: Send + Sync + 'static {
 
     /// What the process has done since it started. Cheap.
     fn activity(&self) -> Activity;
+
+    /// Cheap. `None` if the file system does not say.
+    fn disk_usage(&self) -> Option<DiskUsage>;
 }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, plan};
+use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, Planner, have_room};
 use flotilla_proto::v1::ChangeNodesRequest;
 use flotilla_proto::v1::change_nodes_request::Action;
-use flotilla_types::{Life, NodeId, ShardId};
+use flotilla_types::{NodeId, ShardId};
 use tonic::Status;
 
+use crate::capacity::ReplicaSize;
+use crate::new_rack::{Arrivals, seat_for};
 use crate::survey::Survey;
 use crate::wire::{self, change::Kind};
 
@@ -28,21 +30,47 @@ pub(crate) struct Decision {
     pub outcome: Option<(Delta, ClusterMap)>,
 }
 
-/// Whether deciding on `change` depends on how the nodes are now.
-pub(crate) fn needs_survey(map: &ClusterMap, change: &Kind) -> bool {
+/// Whether `change` may give shards other nodes, which can take seconds to plan.
+pub(crate) fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
+    let holds = |id: &u32| map.node(NodeId(*id)).is_some_and(|node| node.state.holds_replicas());
     match change {
-        Kind::Operator(request) => request.action() != Action::Resume,
-        Kind::Silent(id) | Kind::Undialable(id) => {
-            map.node(NodeId(*id)).is_some_and(|node| node.state.holds_replicas())
-        }
-        Kind::Lost(_) => true,
-        Kind::Join(_) | Kind::Returned(_) | Kind::Settled(_) => false,
+        Kind::Operator(request) => match request.action() {
+            Action::Decommission => true,
+            Action::Resume => !request.nodes.iter().all(holds),
+            Action::Drain | Action::Unspecified => false,
+        },
+        Kind::Silent(id) | Kind::Undialable(id) => holds(id),
+        Kind::Join(_) | Kind::Returned(_) | Kind::Lost(_) | Kind::Replan(_) => true,
+        Kind::Settled(_) => false,
     }
 }
 
-pub(crate) fn decide(map: &ClusterMap, survey: &Survey, changes: Vec<Kind>) -> Decision {
-    let mut draft = Draft { map, survey, nodes: map.nodes().to_vec(), settled: BTreeSet::new() };
-    let verdicts = changes.into_iter().map(|change| draft.consider(change)).collect();
+/// Whether deciding on `change` depends on how the nodes are now.
+pub(crate) fn needs_survey(map: &ClusterMap, change: &Kind) -> bool {
+    let is_drain = matches!(change, Kind::Operator(request) if request.action() == Action::Drain);
+    is_drain || may_move_replicas(map, change)
+}
+
+pub(crate) fn decide(
+    map: &ClusterMap,
+    survey: &Survey,
+    planner: &mut Planner,
+    changes: &[Kind],
+) -> Decision {
+    let newcomers = changes.iter().filter_map(|change| match change {
+        Kind::Join(newcomer) if map.node_at(&newcomer.addr).is_none() => Some(newcomer),
+        _ => None,
+    });
+    let mut draft = Draft {
+        map,
+        survey,
+        planner,
+        arrivals: Arrivals::new(map.nodes(), newcomers),
+        nodes: map.nodes().to_vec(),
+        settled: BTreeSet::new(),
+        replan: false,
+    };
+    let verdicts = changes.iter().map(|change| draft.consider(change.clone())).collect();
     Decision { verdicts, outcome: draft.finish() }
 }
 
@@ -50,14 +78,18 @@ pub(crate) fn decide(map: &ClusterMap, survey: &Survey, changes: Vec<Kind>) -> D
 struct Draft<'a> {
     map: &'a ClusterMap,
     survey: &'a Survey,
+    planner: &'a mut Planner,
+    arrivals: Arrivals,
     nodes: Vec<NodeInfo>,
     settled: BTreeSet<ShardId>,
+    replan: bool,
 }
 
 impl Draft<'_> {
     fn consider(&mut self, change: Kind) -> Verdict {
         match change {
-            Kind::Join(newcomer) => self.seat(newcomer),
+            Kind::Join(newcomer) => return self.seat(&newcomer),
+            Kind::Replan(_) => self.replan = true,
             Kind::Operator(request) => {
                 let before = self.nodes.clone();
                 if let Err(refusal) = self.obey(&request) {
@@ -89,17 +121,18 @@ impl Draft<'_> {
         found.ok_or_else(|| refusal(format!("there is no node {id}")))
     }
 
-    fn seat(&mut self, wire::Newcomer { addr, rack, life }: wire::Newcomer) {
-        if !self.nodes.iter().any(|node| node.addr == addr && node.state != NodeState::Removed) {
-            let id = NodeId(self.nodes.len() as u32 + 1);
-            self.nodes.push(NodeInfo {
-                id,
-                addr,
-                rack,
-                life: Life(life),
-                state: NodeState::Active,
-            });
+    fn seat(&mut self, newcomer: &wire::Newcomer) -> Verdict {
+        let has_seat = |it: &NodeInfo| it.addr == newcomer.addr && it.state != NodeState::Removed;
+        if self.nodes.iter().any(has_seat) {
+            return Ok(());
         }
+        self.arrivals.check(&self.nodes, newcomer).map_err(refusal)?;
+        let id = NodeId(self.nodes.len() as u32 + 1);
+        self.nodes.push(seat_for(newcomer, id));
+        if let Some(disk) = newcomer.disk {
+            self.planner.set_capacity(id, ReplicaSize::estimate(self.survey).capacity(disk));
+        }
+        Ok(())
     }
 
     fn on_silence(&mut self, id: NodeId) -> Verdict {
@@ -190,6 +223,10 @@ impl Draft<'_> {
                 "{remaining} live nodes would remain, and each shard needs {needed}; add a node first"
             )));
         }
+        let fits = have_room(&self.nodes, self.map.shard_count(), self.planner.capacities());
+        if !leaving.is_empty() && !fits {
+            return Err(refusal("the other nodes' disks have too little room; add a node first"));
+        }
         self.shards_touching(leaving)
             .try_for_each(|shard| self.check_majority(shard, |id| self.survey.is_up(id)))
     }
@@ -214,12 +251,15 @@ impl Draft<'_> {
         let map = self.map;
         let changed: Vec<_> =
             self.nodes.into_iter().filter(|n| map.node(n.id) != Some(n)).collect();
-        let mut delta = match (changed.is_empty(), self.settled.is_empty()) {
-            (true, true) => return None,
-            (true, false) => map.next_delta(),
-            (false, _) => plan(map, changed),
+        let mut delta = match (self.replan, changed.is_empty()) {
+            (true, _) => self.planner.replan(map, changed),
+            (false, false) => self.planner.plan(map, changed),
+            (false, true) => map.next_delta(),
         };
         delta.settled = self.settled.into_iter().collect();
+        if delta == map.next_delta() {
+            return None;
+        }
         delta.nodes.extend(departed(&applied(map, &delta)));
         let next = applied(map, &delta);
         Some((delta, next))
@@ -252,13 +292,19 @@ fn describe(shard: ShardId) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::capacity::capacities;
     use crate::fixtures::map;
 
     /// Decides one change with `down` not answering, and applies the outcome.
     fn change(map: &mut ClusterMap, down: &[u32], change: Kind) -> Verdict {
         let up = map.nodes().iter().filter(|node| !down.contains(&node.id.0));
         let survey = Survey { reports: up.map(|node| (node.id, Default::default())).collect() };
-        let Decision { mut verdicts, outcome } = decide(map, &survey, vec![change]);
+        change_with(map, &survey, change)
+    }
+
+    fn change_with(map: &mut ClusterMap, survey: &Survey, change: Kind) -> Verdict {
+        let mut planner = Planner::new(capacities(map, survey));
+        let Decision { mut verdicts, outcome } = decide(map, survey, &mut planner, &[change]);
         if let Some((_, next)) = outcome {
             *map = next;
         }
@@ -332,6 +378,38 @@ mod tests {
         assert_eq!(map.shards_on(NodeId(1)).count(), 0);
         change(&mut map, &[2], Kind::Returned(1)).unwrap();
         assert!(map.shards_on(NodeId(1)).count() >= 19);
+    }
+
+    /// Nodes 1 to 4 each have 45 replicas of 100 bytes.
+    fn four_disks(free_bytes: u64) -> Survey {
+        let disk = Some(wire::DiskUsage { data_bytes: 4500, free_bytes });
+        let report = wire::NodeReport { replicas: 45, disk, ..Default::default() };
+        Survey { reports: (1..=4).map(|id| (NodeId(id), report.clone())).collect() }
+    }
+
+    #[test]
+    fn a_decommission_needs_room_on_the_other_disks() {
+        let (mut map, leave) = (map(1, 4), operator(Action::Decommission, &[1]));
+        let refusal = change_with(&mut map, &four_disks(3400), leave.clone()).unwrap_err();
+        assert!(refusal.message().contains("too little room"), "{refusal}");
+        change_with(&mut map, &four_disks(3500), leave).unwrap();
+        assert_eq!(map.unplaced(), 0);
+    }
+
+    #[test]
+    fn a_plan_is_carried_over_to_a_map_that_changed_while_it_was_made() {
+        let (mut map, survey) = (map(1, 4), four_disks(1 << 30));
+        let mut planner = Planner::new(capacities(&map, &survey));
+        let join = [Kind::Join(wire::Newcomer { addr: "node-5".into(), ..Default::default() })];
+        let (_, first) = decide(&map, &survey, &mut planner, &join).outcome.unwrap();
+
+        let drain = operator(Action::Drain, &[1]);
+        assert!(!may_move_replicas(&map, &drain));
+        change(&mut map, &[], drain).unwrap();
+        let (_, second) = decide(&map, &survey, &mut planner, &join).outcome.unwrap();
+        assert_eq!((second.version(), state(&second, 1)), (3, NodeState::Drained));
+        assert_eq!(second.survey()[0].preferred_leaders, 0);
+        assert!(second.shards_on(NodeId(5)).eq(first.shards_on(NodeId(5))));
     }
 
     #[test]

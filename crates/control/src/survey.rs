@@ -120,6 +120,8 @@ impl Survey {
             leaderless: count(&|shard| !leaders.contains_key(&shard)),
             under_replicated: self.at_risk(map, &leaders).len() as u32,
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
+            unplaced: map.unplaced(),
+            crowded: map.crowded(),
             directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
             nodes: present(map).map(node_status).collect(),
         }
@@ -147,6 +149,8 @@ impl Survey {
             disk_stalled: report.disk_stalled,
             catch_up: report.catch_up,
             quarantined_replicas: report.quarantined_replicas,
+            data_bytes: report.disk.unwrap_or_default().data_bytes,
+            free_bytes: report.disk.unwrap_or_default().free_bytes,
             ..planned
         }
     }
@@ -171,6 +175,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         quarantined_replicas: counters.quarantined as u32,
         hottest: overview::hottest(&report.loads),
         activity: Some(local.activity()),
+        disk: local.disk_usage(),
         disk_full: condition.disk_full,
         disk_stalled: condition.disk_stalled,
         catch_up: condition.catch_up.map(|progress| v1::CatchUp {

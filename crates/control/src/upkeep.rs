@@ -1,6 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
-//! moves that have finished, neighbours that seem gone for good, that it cannot be dialled, and its
-//! own return.
+//! moves that have finished, neighbours that seem gone for good, that it cannot be dialled, its own
+//! return, and shards that wait for room.
 //!
 //! Each is worked out afresh from the present state, so anything lost is simply said again.
 
@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_placement::{NodeInfo, NodeState};
+use flotilla_types::ShardId;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
@@ -20,11 +21,16 @@ use crate::{LocalNode, Membership, controller, spread, wire};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
 const SILENCE_EVERY: Duration = Duration::from_secs(2);
-/// How often, within `dead_after`, a node has others dial it.
-const DIAL_BACKS: u32 = 5;
+/// How often, within `dead_after`, a node has others dial it, and room is sought for shards.
+const CHECKS: u32 = 5;
 
 pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
-    tokio::join!(report_progress(node), report_silence(node), report_reachability(node));
+    tokio::join!(
+        report_progress(node),
+        report_silence(node),
+        report_reachability(node),
+        report_lack_of_room(node)
+    );
 }
 
 async fn report_progress<L: LocalNode>(node: &Shared<L>) {
@@ -62,7 +68,7 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
         sleep(LOOK_EVERY).await;
         let membership = node.member();
         let (me, state) = (membership.node.0, membership.state());
-        if state != NodeState::Dead && checked_at.elapsed() < dead_after / DIAL_BACKS {
+        if state != NodeState::Dead && checked_at.elapsed() < dead_after / CHECKS {
             continue;
         }
         checked_at = Instant::now();
@@ -83,6 +89,33 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
                 }
             }
             Reachability::Unknown => {}
+        }
+    }
+}
+
+/// One node speaks for the cluster: the one that should lead the directory.
+async fn report_lack_of_room<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        sleep(LOOK_EVERY.max(node.settings.dead_after / CHECKS)).await;
+        let Membership { node: me, map } = node.member();
+        if map.replicas(ShardId::DIRECTORY)[0] != me {
+            continue;
+        }
+        let (unplaced, crowded) = (map.unplaced(), map.crowded());
+        if crowded > 0 {
+            tracing::warn!(
+                crowded,
+                "shards have too many replicas in one rack: the others lack room"
+            );
+        }
+        if unplaced > 0 {
+            tracing::warn!(
+                unplaced,
+                "no node has room for these shards' replicas: add nodes or disk"
+            );
+        }
+        if unplaced + crowded > 0 {
+            tell(node, Kind::Replan(wire::Empty {})).await;
         }
     }
 }

@@ -1,20 +1,28 @@
 //! This node, as the control plane sees it. Its calls skip admission, so load cannot starve them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_control::LocalNode;
+use flotilla_disk::Disk;
 use flotilla_multiraft::{
     HighWater, Host, Input, Operation, PeerReport, Reply, Report, ShardReport,
 };
-use flotilla_proto::internal::v1::Activity;
-use flotilla_shard::Command;
+use flotilla_proto::internal::v1::{Activity, DiskUsage};
+use flotilla_shard::{Command, RocksEngine};
 use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
 
 use crate::host::{Call, HostHandle, Mailbox};
 use crate::{clock, process};
 
-pub struct Local(pub Arc<HostHandle>);
+pub struct Local(pub Arc<HostHandle>, pub Storage);
+
+pub struct Storage {
+    pub disk: Arc<dyn Disk>,
+    /// Empty until the node is a member.
+    pub engine: Arc<OnceLock<Arc<RocksEngine>>>,
+    pub reserve_bytes: u64,
+}
 
 impl Local {
     async fn call(
@@ -69,6 +77,14 @@ impl LocalNode for Local {
 
     fn peers(&self) -> Vec<PeerReport> {
         self.0.status().unwrap_or_default().peers
+    }
+
+    fn disk_usage(&self) -> Option<DiskUsage> {
+        let Storage { disk, engine, reserve_bytes } = &self.1;
+        Some(DiskUsage {
+            data_bytes: engine.get().map_or(0, |engine| engine.stats().disk_bytes),
+            free_bytes: disk.free_bytes().ok()?.saturating_sub(*reserve_bytes),
+        })
     }
 
     fn activity(&self) -> Activity {

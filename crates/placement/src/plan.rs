@@ -65,6 +65,13 @@ impl Planner {
         &self.capacities
     }
 
+    /// For a node that is about to join.
+    pub fn set_capacity(&mut self, node: NodeId, replicas: u32) {
+        if self.capacities.insert(node, replicas) != Some(replicas) {
+            self.last = None;
+        }
+    }
+
     /// The delta that records `changed` seats, and the moves that they call for.
     ///
     /// # Panics

@@ -34,6 +34,9 @@ pub struct Args {
     /// The nodes of a rack may fail together, so a shard's replicas are put in different racks
     #[arg(long)]
     rack: Option<String>,
+    /// Join even as the first node of a rack that will be given more than its share of replicas
+    #[arg(long, requires = "rack")]
+    new_rack: bool,
     /// The address that serves the console, /metrics, /healthz and /readyz
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
@@ -50,7 +53,8 @@ pub struct Args {
 
 /// Returns only if the arguments are unusable.
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let Args { data_dir, listen, advertise, join, rack, http, config, certs, insecure } = args;
+    let Args { data_dir, listen, advertise, join, rack, new_rack, http, config, certs, insecure } =
+        args;
     let load = |path: PathBuf| {
         Config::load(&path).map_err(|error| Failure::Usage(format!("{}: {error}", path.display())))
     };
@@ -62,6 +66,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         advertise,
         join,
         rack,
+        new_rack,
         http,
         certs,
         insecure,

@@ -49,11 +49,19 @@ fn summary(status: &ClusterStatus) -> String {
         Some(leader) => format!("the directory is led by node {leader}"),
         None => "the directory has no leader".into(),
     };
-    format!(
+    let mut text = format!(
         "cluster {cluster}, map version {map_version}: {up} of {} nodes up; {directory}\n\
          {shards} shards: {leaderless} leaderless, {under_replicated} under-replicated, {moving} moving",
         status.nodes.len(),
-    )
+    );
+    let lacks_of_room = [
+        (status.unplaced, "wait for a node with room for a replica: add nodes or disk"),
+        (status.crowded, "have too many replicas in one rack: add nodes to the smaller racks"),
+    ];
+    for (shards, problem) in lacks_of_room.into_iter().filter(|&(shards, _)| shards > 0) {
+        text += &format!("\n{shards} shards {problem}");
+    }
+    text
 }
 
 fn table(status: &ClusterStatus) -> Table {

@@ -73,3 +73,44 @@ async fn moves_do_not_wait_for_ever_for_a_member_that_can_no_longer_be_dialled()
     let _port = forward_port(&cluster.addr(5), cluster.addr(4)).await;
     await_settled(&cluster, &["active"; 4]).await;
 }
+
+#[tokio::test]
+async fn a_node_that_would_be_a_third_rack_is_refused_unless_that_is_meant() {
+    let mut cluster = Cluster::stopped(6, "");
+    (0..4).for_each(|node| cluster.set_flags(node, &format!("--rack zone-{}", node % 2)));
+    cluster.found(4, 20).await;
+    cluster.try_node(4, 4).await.fails(1, "it has no --rack");
+    cluster.set_flags(4, "--rack zone-2");
+    cluster.try_node(4, 4).await.fails(1, "add --new-rack");
+    assert_eq!(cluster.status().await.map_version, 1);
+
+    cluster.set_flags(4, "--rack zone-2 --new-rack");
+    cluster.restart(4);
+    await_settled(&cluster, &["active"; 5]).await;
+    cluster.set_flags(5, "--rack zone-2");
+    cluster.restart(5);
+    await_settled(&cluster, &["active"; 6]).await;
+    assert!(cluster.status().await.nodes.iter().all(|node| node.replicas == 10));
+}
+
+#[tokio::test]
+async fn shards_wait_and_say_so_until_a_disk_has_room_for_them() {
+    const CONFIG: &str = "dead_after = '3s'";
+    let mut cluster = Cluster::stopped(4, CONFIG);
+    cluster.found(3, 8).await;
+    cluster.configure(&format!("{CONFIG}\ndisk_reserve = '1 PiB'"));
+    cluster.restart(3);
+    eventually("it has joined", async || cluster.status().await.nodes.len() == 4).await;
+    assert_eq!(cluster.status().await.nodes[3].target_replicas, 0);
+
+    cluster.kill([2]);
+    let logged = |node| cluster.log_text(node).contains("no node has room");
+    eventually("the lack of room is logged", async || cluster.nodes().any(logged)).await;
+    let status = cluster.run("status").await.text();
+    assert!(status.contains("8 shards wait for a node with room"), "{status}");
+
+    cluster.kill([3]);
+    cluster.configure(CONFIG);
+    cluster.restart(3);
+    await_settled(&cluster, &["active", "active", "dead", "active"]).await;
+}

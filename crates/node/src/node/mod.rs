@@ -28,7 +28,7 @@ use crate::front::{self, Front};
 use crate::host::HostHandle;
 use crate::link::Connector;
 use crate::listener::Listener;
-use crate::local::Local;
+use crate::local::{Local, Storage};
 use crate::metrics::{Exporter, Metrics};
 use crate::occupancy::Occupancy;
 use crate::transit::Transit;
@@ -49,6 +49,7 @@ pub struct Options {
     pub advertise: Option<String>,
     pub join: Vec<String>,
     pub rack: String,
+    pub new_rack: bool,
     pub http: Option<String>,
     /// The directory of certificates and users. Without it, anyone who can connect is trusted.
     pub certs: Option<PathBuf>,
@@ -100,7 +101,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
     let addresses = Addresses::resolve(&options)?;
     let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let dialer = dialer.bound_to(addresses.source());
-    let Options { data_dir: path, join, rack, config, .. } = options;
+    let Options { data_dir: path, join, rack, new_rack, config, .. } = options;
     let safeguards = config.safeguards(&addresses.advertise).map_err(Failure::Stamp)?;
     let (data_dir, stamps) =
         DataDir::open(&path, &safeguards).map_err(|error| Failure::DataDir(path, error))?;
@@ -110,17 +111,25 @@ async fn serve(options: Options) -> Result<(), Failure> {
     let poll = Poll::new()?;
     let host = Arc::new(HostHandle::new(poll.registry())?);
     let advertise = addresses.advertise.clone();
-    let settings =
-        Settings { advertise, join, rack, dead_after: config.dead_after, dialer: dialer.clone() };
-    let control =
-        Control::open(settings, data_dir.life, data_dir.disk.clone(), Local(host.clone()))?;
+    let settings = Settings {
+        advertise,
+        join,
+        rack,
+        new_rack,
+        dead_after: config.dead_after,
+        dialer: dialer.clone(),
+    };
+    let (disk, engine) = (data_dir.disk.clone(), Arc::default());
+    let reserve_bytes = config.host().disk_reserve_bytes;
+    let storage = Storage { disk: disk.clone(), engine: Arc::clone(&engine), reserve_bytes };
+    let control = Control::open(settings, data_dir.life, disk, Local(host.clone(), storage))?;
     let node = Arc::new(Node {
         admission: Arc::new(Admission::new(config.request_bytes())),
         occupancy: Arc::new(Occupancy::new(config.occupancy_bytes())),
         membership: control.membership(),
         metrics: Arc::default(),
         connector: Arc::default(),
-        engine: Arc::default(),
+        engine,
         log: OnceLock::new(),
         config,
         data_dir,
