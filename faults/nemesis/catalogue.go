@@ -44,6 +44,7 @@ var Catalogue = []Fault{
 	{"flap", flap, rigged | mixes},
 	{"delay", delay, rigged | mixes},
 	{"loss", losePackets, rigged | mixes},
+	{"isolate-and-survey", isolateAndSurvey, rigged | extra},
 	{"slow-node", slowNode, rigged | extra},
 
 	{"power-loss", cutPower, rigged | mixes},
@@ -66,6 +67,7 @@ var Catalogue = []Fault{
 
 	{"drain", drain, 0},
 	{"replace-node", replaceNode, grave},
+	{"replace-node-across-cuts", replaceNodeAcrossCuts, rigged | grave | extra},
 	{"dead-node", abandonNode, grave},
 }
 

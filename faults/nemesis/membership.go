@@ -30,14 +30,21 @@ func drain(t *turn) {
 
 // replaceNode has the spare join and the victim leave, with crashes while the replicas move.
 func replaceNode(t *turn) {
-	t.admitSpare()
-	t.decommissionVictim()
+	t.admitSpare(t.maybeCrashSomeone)
+	t.decommissionVictim(t.maybeCrashSomeone)
+}
+
+// replaceNodeAcrossCuts does the same with partitions in place of crashes, so that joins, new maps
+// and reports of finished moves are lost.
+func replaceNodeAcrossCuts(t *turn) {
+	t.admitSpare(t.cutSomeoneOff)
+	t.decommissionVictim(t.cutSomeoneOff)
 }
 
 // abandonNode leaves the victim down until its replicas have been rebuilt elsewhere. It then comes
 // back, with replicas that their groups have long since removed.
 func abandonNode(t *turn) {
-	t.admitSpare()
+	t.admitSpare(t.maybeCrashSomeone)
 	t.kill(t.victim)
 	asked := t.others()[0].Addr
 	time.Sleep(DeadAfter)
@@ -50,23 +57,23 @@ func abandonNode(t *turn) {
 	})
 	t.start(t.victim)
 	t.awaitWhole()
-	t.decommissionVictim()
+	t.decommissionVictim(t.maybeCrashSomeone)
 }
 
-func (t *turn) admitSpare() {
+func (t *turn) admitSpare(meanwhile func()) {
 	joiner := t.Cluster.Spare
 	joiner.Join = cluster.Addrs(t.Cluster.Members)
 	t.Cluster.Members = append(t.Cluster.Members, joiner)
 	t.start(joiner)
-	t.maybeCrashSomeone()
+	meanwhile()
 	t.awaitWhole()
 }
 
-func (t *turn) decommissionVictim() {
+func (t *turn) decommissionVictim(meanwhile func()) {
 	t.victim.MayExit(true)
 	t.change(api.ChangeNodesRequest_DECOMMISSION, t.victim)
 	t.Cluster.Members, t.Cluster.Spare = t.others(), t.victim
-	t.maybeCrashSomeone()
+	meanwhile()
 	t.awaitWhole()
 	t.victim.Kill()
 	t.victim.MayExit(false)
@@ -80,6 +87,12 @@ func (t *turn) maybeCrashSomeone() {
 		t.hold()
 		t.start(node)
 	}
+}
+
+func (t *turn) cutSomeoneOff() {
+	time.Sleep(t.between(0, time.Second))
+	nodes := shuffled(t.dice, t.Cluster.Members)
+	t.partition(bothWays(nodes[:1], nodes[1:]), t.hold)
 }
 
 // change asks until it is granted. A refusal may only mean that a replica is a little behind just now.

@@ -3,6 +3,7 @@ package nemesis
 // Only links between nodes are harmed. Clients reach every node throughout, cut off or not.
 
 import (
+	"fmt"
 	"time"
 
 	"flotilla/faults/cluster"
@@ -36,6 +37,23 @@ func (l links) pairs() (pairs []history.Pair) {
 func (t *turn) alone() []*cluster.Node { return []*cluster.Node{t.victim} }
 
 func isolate(t *turn) { t.partition(bothWays(t.alone(), t.others()), t.hold) }
+
+// isolateAndSurvey checks the partitions themselves: no node's status may see across one.
+func isolateAndSurvey(t *turn) {
+	t.awaitWhole()
+	others := t.others()
+	t.partition(bothWays(t.alone(), others), func() {
+		for _, asked := range []*cluster.Node{t.victim, others[0]} {
+			status, err := t.status(asked.Addr)
+			t.must(err)
+			for _, node := range status.Nodes {
+				if node.Up && (node.Addr == t.victim.Addr) != (asked == t.victim) {
+					t.must(fmt.Errorf("%v heard from %s across the cut", asked, node.Addr))
+				}
+			}
+		}
+	})
+}
 
 // split makes two sides, or leaves every node alone.
 func split(t *turn) {
