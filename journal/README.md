@@ -35,6 +35,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | The default follows the machine and the cgroup | A fixed 2 GiB `6c1fee9^` |
 | [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
 | [Placement](placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |
+| [Limits on placement](placement-limits.md) | A node's disk, and twice the mean, come before racks, and every search has a budget | Racks before everything `d949b89`; a time limit, or planning in slices: on paper |
+| [Control calls](control-calls.md) | A node has itself dialled, and joins one cluster; readers share one survey | Trusting links `d949b89`; a cached status: on paper |
 | [Scale](scale.md) | Links rest between frames, and turns stay short | Longer turns: still `batch_delay` |
 | [Slow nodes](slow-nodes.md) | A node that commits much more slowly than its neighbours gives leadership away | Eager rules `ef36592`; none: still `yield_when_slow = false` |
 | [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |

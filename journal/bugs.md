@@ -89,3 +89,9 @@
 | Restoring every node from snapshots made most of them set their data aside. `recover` then emptied the shards, and the data was deleted | Review | `last_copy::nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_held`, the other tests there, and `disasters` in the simulator |
 | A node that was down while the directory was rescued could hold another map of the same version, and never agreed with the others again | Suspected in a review, and proved with real processes | `last_copy::a_node_that_alone_had_a_newer_map_takes_up_that_of_the_recovered_directory` |
 | `recover` counted a node that was being refilled as two voters, so it would leave a joint group that had no majority to elect by itself | Reading the code | `unsafe_recovery::a_refilled_node_does_not_vote_for_its_earlier_life_in_a_joint_group` |
+| One node in a rack of its own, beside one or two large ones, was given every shard, and planning that stopped every change of the map for over ten minutes | Review | `joining::a_node_that_would_be_a_third_rack_is_refused_unless_that_is_meant`, `a_third_zone_fills_as_its_nodes_join_and_none_is_given_over_twice_the_mean`, `plan::tests::a_plan_that_runs_out_of_steps_at_any_point_still_places_every_replica` |
+| The planner knew nothing of disks: when most of a zone died, the rest of it was given over four times as much | Review | `when_most_of_a_zone_dies_replicas_go_only_where_there_is_room`, `joining::shards_wait_and_say_so_until_a_disk_has_room_for_them` |
+| A node with seeds of two clusters was seated in both, which left one of them with moves that never ended | Review | `joining::a_node_with_seeds_of_two_clusters_joins_neither` |
+| A node that could dial out but not be dialled was never marked dead, and the moves towards it never ended | Review | `joining::a_node_gets_no_seat_until_it_can_be_dialled`, `joining::moves_do_not_wait_for_ever_for_a_member_that_can_no_longer_be_dialled` |
+| Every `Status` dialled every node, so a token for metrics could stall writes for 10 s | Review | `control_calls::a_flood_of_status_calls_shares_a_few_surveys` |
+| Control calls did not come from the listen address, so the fault runs' partitions never cut them | Review | `control_calls::joins_surveys_and_map_fetches_come_from_the_listen_address`, the fault `isolate-and-survey` |

@@ -26,10 +26,10 @@ the middle of 10,000 moves leaves nothing to clean up.
 
 The catch is that copysets need not be connected: 64 shards on 300 nodes are 64 islands, and over a third of the nodes have no
 neighbour at all. So a node that its map does not link to the directory, or that hears nobody, asks every three seconds. That is the only
-polling, and a cluster with enough shards for its nodes does none.
+polling for the map, and a cluster with enough shards for its nodes does none.
 
 News flows the other way by the same rule. A leader reports the moves that it has finished, and a neighbour reports a long silence.
-The controller asks every node how it is only when it is about to refuse or allow something dangerous.
+The controller asks every node how it is only when it is about to move replicas, or to allow a drain.
 
 ## Founding
 

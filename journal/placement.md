@@ -63,4 +63,4 @@ From single runs of the planner, with 40,000 shards and a limit of 16:
 "Least possible" is for an exact balance; a plan can come in under it by using the tolerance. Founding 1,000 nodes takes 1 to 2 s.
 
 The weakness is in the fourth column: a cluster that has seen much change drifts toward 1.5 times the limit, and nothing pulls
-it back. And racks come first. With racks of 1, 1 and 100 nodes, the two lone nodes hold every shard and neighbour everyone.
+it back. And racks came first: with racks of 1, 1 and 100 nodes, the two lone nodes held every shard. [Limits](placement-limits.md) ended that.

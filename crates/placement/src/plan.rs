@@ -17,7 +17,7 @@ use crate::shares::{Capacities, Shares};
 use crate::{ClusterMap, Delta, NodeInfo, REPLICAS, leaders};
 
 const TOLERANCE: f64 = 0.08;
-/// A hundred million steps take about a second. Growing from 3 nodes to 300 needs most of these.
+/// A hundred million steps take about a second. These are enough to grow from 3 nodes to 300.
 const STEPS: Steps = Steps { repair: 200_000_000, balance: 1_500_000_000 };
 
 /// Each phase has a budget of its own, so that a hard repair does not rule out balancing.
