@@ -44,6 +44,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and any damage refills the node | Always waiting for both peers `46fefd6^` |
 | [Quarantine](quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
+| [Epochs](epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
 | [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
 | [Open calls](open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
 | [Silent follows](silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |

@@ -30,7 +30,7 @@ and a half-filled shard would answer reads. So a shard's header records the back
 one byte on disk for a shard that was never restored. That gives exactly-once chunks, resuming, and the refusal to serve, all decided
 by the state machine and so alike on every replica.
 
-The old cluster went on handing out versions after the backup. The counter therefore leaps by 2^40, as it does in `recover`.
+The old cluster went on handing out versions after the backup. The counter therefore moves to a later [epoch](epochs.md).
 
 ## A backup that could not be restored
 

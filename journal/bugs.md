@@ -95,3 +95,5 @@
 | A node that could dial out but not be dialled was never marked dead, and the moves towards it never ended | Review | `joining::a_node_gets_no_seat_until_it_can_be_dialled`, `joining::moves_do_not_wait_for_ever_for_a_member_that_can_no_longer_be_dialled` |
 | Every `Status` dialled every node, so a token for metrics could stall writes for 10 s | Review | `control_calls::a_flood_of_status_calls_shares_a_few_surveys` |
 | Control calls did not come from the listen address, so the fault runs' partitions never cut them | Review | `control_calls::joins_surveys_and_map_fetches_come_from_the_listen_address`, the fault `isolate-and-survey` |
+| A restored cluster handed out the same positions as the old one had after `recover` | Review | `epochs::a_restore_begins_above_what_the_old_cluster_handed_out_after_a_recovery` |
+| A shard that lost every replica a second time handed out the same positions again | Looking for more of the last | `epochs::a_restored_shard_that_twice_loses_every_replica_begins_higher_each_time` |

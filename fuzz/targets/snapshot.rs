@@ -10,6 +10,7 @@ use bytes::Bytes;
 use flotilla_fuzz::replica::{Replica, START, queries, write};
 use flotilla_fuzz::sow;
 use flotilla_shard::{Command, RestoreStep};
+use flotilla_types::Epoch;
 use flotilla_types::codec::{Decoder, Encode};
 
 const KEEP_CHECKSUMS: u8 = 1;
@@ -51,7 +52,7 @@ fn exercise(mut replica: Replica) {
 libfuzzer_sys::fuzz_target!(init: sow("snapshot", seeds()), |input: &[u8]| {
     let [flags, chunks @ ..] = input else { return };
     let (mut replica, mut chunks, mut taken) = (Replica::default(), Decoder(chunks), 0);
-    let is_restore = flags & AS_RESTORE != 0 && restore(&mut replica, RestoreStep::Claim);
+    let is_restore = flags & AS_RESTORE != 0 && restore(&mut replica, RestoreStep::Claim(Epoch(1)));
     while let Ok(chunk) = chunks.blob() {
         let mut chunk = chunk.to_vec();
         if let Some((content, sum)) = chunk.split_last_chunk_mut()

@@ -2,7 +2,8 @@
 //!
 //! ```text
 //! shard-N    (length: u32, little-endian │ a snapshot's chunk)*
-//! manifest   format u8 │ id u64 │ cluster u64 │ began │ shards │ (bytes │ chunks │ XXH3-64 u64)*
+//! manifest   format u8 │ id u64 │ cluster u64 │ began │ epoch │ count │ shards
+//! shard      bytes │ chunks │ XXH3-64 u64
 //! ```
 //!
 //! The manifest is a checksummed small file, and is written once all else is durable and has
@@ -16,7 +17,7 @@ use bytes::Bytes;
 use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
 use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, ShardId, WallTime};
+use flotilla_types::{ClusterId, Epoch, ShardId, WallTime};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::Xxh3;
@@ -34,6 +35,8 @@ pub struct Manifest {
     pub cluster: ClusterId,
     /// The backup holds every write that was acknowledged before this.
     pub began: WallTime,
+    /// The cluster's, when the backup was taken.
+    pub epoch: Epoch,
     pub(crate) shards: Vec<Summary>,
 }
 
@@ -65,6 +68,7 @@ impl Manifest {
         out.fixed(self.id);
         out.fixed(self.cluster.0);
         out.varint(self.began.0);
+        out.varint(self.epoch.0.into());
         out.varint(self.shards.len() as u64);
         for shard in &self.shards {
             out.varint(shard.bytes);
@@ -90,11 +94,12 @@ impl Manifest {
 
     fn decode(input: &mut Decoder) -> Result<Manifest, Malformed> {
         let (id, cluster, began) = (input.fixed()?, input.fixed()?, input.varint()?);
+        let epoch = input.varint32()?.try_into()?;
         let shards = (0..input.varint32()?).map(|_| {
             Ok(Summary { bytes: input.varint()?, chunks: input.varint32()?, hash: input.fixed()? })
         });
         let shards = shards.collect::<Result<_, _>>()?;
-        Ok(Manifest { id, cluster: ClusterId(cluster), began: WallTime(began), shards })
+        Ok(Manifest { id, cluster: ClusterId(cluster), began: WallTime(began), epoch, shards })
     }
 }
 

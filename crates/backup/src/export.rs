@@ -5,7 +5,7 @@ use std::path::Path;
 
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_proto::v1::ExportRequest;
-use flotilla_types::{ShardId, WallTime};
+use flotilla_types::{Epoch, ShardId, WallTime};
 use tonic::Status;
 
 use crate::archive::{Manifest, ShardWriter, Summary};
@@ -26,9 +26,11 @@ pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manife
     let (began, count) = (WallTime::now(), leaders.shard_count());
     let meter = Meter::new("copying", count, settings.bytes_per_s, settings.progress);
     let copy = async |shard| copy_shard(&leaders, shard, directory, &meter).await;
-    let shards = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
+    let copies = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
+    let epoch = copies.iter().map(|&(_, epoch)| epoch).max().unwrap_or_default();
+    let shards = copies.into_iter().map(|(summary, _)| summary).collect();
     let id = rand::random_range(1..=u64::MAX);
-    let manifest = Manifest { id, cluster: leaders.cluster(), began, shards };
+    let manifest = Manifest { id, cluster: leaders.cluster(), began, epoch, shards };
     let manifest = Archive::verify_against(manifest, directory, settings.progress).await?.manifest;
     manifest.write(&disk)?;
     Ok(manifest)
@@ -49,8 +51,8 @@ async fn copy_shard(
     shard: ShardId,
     directory: &Path,
     meter: &Meter<'_>,
-) -> Result<Summary, Error> {
-    let summary = leaders.call(shard, async |mut node| {
+) -> Result<(Summary, Epoch), Error> {
+    let copy = leaders.call(shard, async |mut node| {
         let request = leaders.request(ExportRequest { shard: shard.0 });
         let mut replies = promptly(node.export(request)).await?.into_inner();
         let mut file = ShardWriter::create(directory, shard).await?;
@@ -59,13 +61,15 @@ async fn copy_shard(
             let reply = reply
                 .ok_or_else(|| Setback::Midway(Status::unavailable("its copy was cut off")))?;
             if reply.done {
-                return Ok(file.finish().await?);
+                let epoch = Epoch::try_from(reply.epoch);
+                let epoch = epoch.map_err(|error| Error::Shard(shard, error.to_string()))?;
+                return Ok((file.finish().await?, epoch));
             }
             file.push(&reply.chunk).await?;
             meter.pace(reply.chunk.len()).await;
         }
     });
-    let summary = summary.await?;
+    let copy = copy.await?;
     meter.finish_shard();
-    Ok(summary)
+    Ok(copy)
 }

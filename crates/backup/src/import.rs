@@ -4,7 +4,7 @@
 
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ImportReply, ImportRequest};
-use flotilla_types::ShardId;
+use flotilla_types::{Epoch, ShardId};
 
 use crate::leaders::{Leaders, promptly};
 use crate::pace::Meter;
@@ -13,16 +13,25 @@ use crate::{Archive, Error, Settings, for_each_shard};
 /// Each has one chunk in flight.
 const LOADS_AT_ONCE: usize = 16;
 const SMALL_STEPS_AT_ONCE: usize = 128;
+/// The cluster that was backed up may have been recovered since, but fewer times than this.
+const EPOCHS_SKIPPED: u16 = 32;
 
 struct Restore<'a> {
     archive: &'a Archive,
     settings: &'a Settings<'a>,
     leaders: Leaders,
+    epoch: Epoch,
 }
 
-/// Changes nothing unless every shard is blank, or holds part of this very backup.
-pub async fn restore(archive: &Archive, settings: &Settings<'_>) -> Result<(), Error> {
-    let restore = Restore { archive, settings, leaders: Leaders::connect(settings).await? };
+/// Changes nothing unless every shard is blank, or holds part of this very backup. Returns the epoch
+/// in which the shards begin, which is `least_epoch` or later.
+pub async fn restore(
+    archive: &Archive,
+    least_epoch: Epoch,
+    settings: &Settings<'_>,
+) -> Result<Epoch, Error> {
+    let epoch = archive.manifest.epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
+    let restore = Restore { archive, settings, leaders: Leaders::connect(settings).await?, epoch };
     let (backup, cluster) = (archive.manifest.shard_count(), restore.leaders.shard_count());
     if backup != cluster {
         return Err(Error::ShardCount { backup, cluster });
@@ -35,7 +44,8 @@ pub async fn restore(archive: &Archive, settings: &Settings<'_>) -> Result<(), E
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
     for_each_shard(backup, LOADS_AT_ONCE, load).await?;
     let finish = |shard: usize| Some(Step::Finish(archive.manifest.shards[shard].chunks));
-    restore.pass("opening", finish).await.map(drop)
+    restore.pass("opening", finish).await?;
+    Ok(epoch)
 }
 
 impl Restore<'_> {
@@ -67,7 +77,8 @@ impl Restore<'_> {
     }
 
     async fn step(&self, shard: ShardId, step: Option<Step>) -> Result<ImportReply, Error> {
-        let message = ImportRequest { shard: shard.0, backup: self.archive.manifest.id, step };
+        let (backup, epoch) = (self.archive.manifest.id, self.epoch.0.into());
+        let message = ImportRequest { shard: shard.0, backup, step, epoch };
         let attempt = self.leaders.call(shard, async |mut node| {
             Ok(promptly(node.import(self.leaders.request(message.clone()))).await?.into_inner())
         });

@@ -10,7 +10,7 @@ use flotilla_placement::NodeState;
 use flotilla_proto::v1::admin_server::AdminServer;
 use flotilla_proto::{MAX_MESSAGE_BYTES, v1};
 use flotilla_security::Dialer;
-use flotilla_types::{ClusterId, Life, NodeId};
+use flotilla_types::{ClusterId, Epoch, Life, NodeId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::Status;
@@ -20,6 +20,7 @@ use crate::controller::Inbox;
 use crate::seat::{Seat, SeatError};
 use crate::survey::Snapshot;
 use crate::throttle::{Coalescer, RateLimiter};
+use crate::wire::change::Kind;
 use crate::wire::control_server::ControlServer;
 use crate::{LocalNode, Membership, blocking, controller, join, routes, spread, upkeep, wire};
 
@@ -130,6 +131,14 @@ impl<L: LocalNode> Control<L> {
             self.0.routes_limiter.acquire(cost).await;
         }
         Some(routes::reply(&map, deltas))
+    }
+
+    /// Returns once the map's epoch is durably at least `epoch`. The node must be a member.
+    pub async fn raise_epoch(&self, epoch: Epoch) -> Result<(), Status> {
+        if self.0.member().map.epoch() < epoch {
+            controller::submit(&self.0, Kind::Epoch(epoch.0.into())).await?;
+        }
+        Ok(())
     }
 
     /// Adds the public `Admin` service, and the internal one.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{HighWater, PeerReport, Report, ShardReport};
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
-use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
+use flotilla_types::{Answer, Epoch, Error, Query, ShardId, Write, Written};
 
 /// The node's own host. Only `disk_usage` is called before the node has a membership.
 pub trait LocalNode: Send + Sync + 'static {
@@ -35,10 +35,10 @@ pub trait LocalNode: Send + Sync + 'static {
     ) -> impl Future<Output = Option<Vec<(ShardId, ShardReport)>>> + Send;
 
     /// Has the replica of `shard` carry on alone: [`Input::Rescue`](flotilla_multiraft::Input::Rescue).
-    fn rescue(&self, shard: ShardId, high_water: HighWater);
+    fn rescue(&self, shard: ShardId, high_water: HighWater, epoch: Epoch);
 
     /// Begins `shard` again, empty: [`Input::StartAfresh`](flotilla_multiraft::Input::StartAfresh).
-    fn start_afresh(&self, shard: ShardId);
+    fn start_afresh(&self, shard: ShardId, epoch: Epoch);
 
     /// Cheap, and at most a fraction of a second old.
     fn peers(&self) -> Vec<PeerReport>;

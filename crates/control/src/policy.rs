@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, Planner, have_room};
 use flotilla_proto::v1::ChangeNodesRequest;
 use flotilla_proto::v1::change_nodes_request::Action;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{Epoch, NodeId, ShardId};
 use tonic::Status;
 
 use crate::capacity::ReplicaSize;
@@ -41,7 +41,7 @@ pub(crate) fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
         },
         Kind::Silent(id) | Kind::Undialable(id) => holds(id),
         Kind::Join(_) | Kind::Returned(_) | Kind::Lost(_) | Kind::Replan(_) => true,
-        Kind::Settled(_) => false,
+        Kind::Settled(_) | Kind::Epoch(_) => false,
     }
 }
 
@@ -69,6 +69,7 @@ pub(crate) fn decide(
         nodes: map.nodes().to_vec(),
         settled: BTreeSet::new(),
         replan: false,
+        epoch: map.epoch(),
     };
     let verdicts = changes.iter().map(|change| draft.consider(change.clone())).collect();
     Decision { verdicts, outcome: draft.finish() }
@@ -83,6 +84,7 @@ struct Draft<'a> {
     nodes: Vec<NodeInfo>,
     settled: BTreeSet<ShardId>,
     replan: bool,
+    epoch: Epoch,
 }
 
 impl Draft<'_> {
@@ -99,7 +101,14 @@ impl Draft<'_> {
             }
             Kind::Silent(id) => return self.on_silence(NodeId(id)),
             Kind::Undialable(id) => return self.give_up_on(NodeId(id)),
-            Kind::Lost(lost) => return self.remove(&lost.nodes),
+            Kind::Lost(lost) => {
+                self.remove(&lost.nodes)?;
+                self.epoch = self.epoch.plus(1);
+            }
+            Kind::Epoch(epoch) => {
+                let epoch = Epoch::try_from(epoch).map_err(|error| refusal(error.to_string()))?;
+                self.epoch = self.epoch.max(epoch);
+            }
             Kind::Returned(id) => {
                 let node = self.node(NodeId(id))?;
                 if node.state == NodeState::Dead {
@@ -256,6 +265,9 @@ impl Draft<'_> {
             (false, false) => self.planner.plan(map, changed),
             (false, true) => map.next_delta(),
         };
+        if self.epoch > map.epoch() {
+            delta.epoch = self.epoch;
+        }
         delta.settled = self.settled.into_iter().collect();
         if delta == map.next_delta() {
             return None;

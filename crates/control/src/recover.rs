@@ -13,7 +13,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
 use flotilla_types::codec::Decoder;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{Epoch, NodeId, ShardId};
 use futures::future::select_ok;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{Instant, sleep};
@@ -132,7 +132,7 @@ impl Recovery {
             let keepers = self.unreadable.iter().map(|&node| (node, order_with(&self.map)));
             self.send(&self.map, keepers.collect()).await?;
         }
-        self.rescue(&directory, patience).await?;
+        self.rescue(&directory, self.map.epoch(), patience).await?;
         let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
         let rescuer = directory.first().map(|rescue| rescue.node);
         let deadline = Instant::now() + patience;
@@ -144,10 +144,16 @@ impl Recovery {
             }
             sleep(RETRY_PAUSE).await;
         }
-        self.rescue(&shards, patience).await
+        self.rescue(&shards, self.map.epoch().plus(1), patience).await
     }
 
-    async fn rescue(&self, rescues: &[&Rescue], patience: Duration) -> Result<(), RecoverError> {
+    /// The shards begin in the newest map's epoch, which must have reached `epoch`.
+    async fn rescue(
+        &self,
+        rescues: &[&Rescue],
+        epoch: Epoch,
+        patience: Duration,
+    ) -> Result<(), RecoverError> {
         if rescues.is_empty() {
             return Ok(());
         }
@@ -155,6 +161,9 @@ impl Recovery {
         let addrs: Vec<_> =
             rescues.iter().take(3).map(|rescue| addr(&self.map, rescue.node).into()).collect();
         let (mut map, _) = newest_map(&self.dialer, &addrs).await?;
+        if map.epoch() < epoch {
+            return Err(RecoverError::Interrupted("no node that answers has the new map".into()));
+        }
         if rescues[0].shard == ShardId::DIRECTORY {
             map.leap();
         }

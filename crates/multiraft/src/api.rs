@@ -6,7 +6,7 @@ use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Command, Lookup};
 use flotilla_types::{
-    Answer, BatchNo, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
+    Answer, BatchNo, Epoch, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
 };
 
 use crate::{Done, HighWater, Job};
@@ -79,9 +79,9 @@ pub enum Input {
     },
     /// An operator's order, for a group that has lost its majority for good: the replica here
     /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
-    Rescue(ShardId, HighWater),
+    Rescue(ShardId, HighWater, Epoch),
     /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
-    StartAfresh(ShardId),
+    StartAfresh(ShardId, Epoch),
 }
 
 /// Why a replica has stopped applying and answering. It keeps its vote and its log.

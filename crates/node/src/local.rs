@@ -10,7 +10,7 @@ use flotilla_multiraft::{
 };
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
 use flotilla_shard::{Command, RocksEngine};
-use flotilla_types::{Answer, Error, Query, ShardId, Write, Written};
+use flotilla_types::{Answer, Epoch, Error, Query, ShardId, Write, Written};
 
 use crate::host::{Call, HostHandle, Mailbox};
 use crate::{clock, process};
@@ -67,12 +67,12 @@ impl LocalNode for Local {
         self.0.inspect(move |host| shards.iter().filter_map(|&it| report(host, it)).collect()).await
     }
 
-    fn rescue(&self, shard: ShardId, high_water: HighWater) {
-        self.0.input(Input::Rescue(shard, high_water));
+    fn rescue(&self, shard: ShardId, high_water: HighWater, epoch: Epoch) {
+        self.0.input(Input::Rescue(shard, high_water, epoch));
     }
 
-    fn start_afresh(&self, shard: ShardId) {
-        self.0.input(Input::StartAfresh(shard));
+    fn start_afresh(&self, shard: ShardId, epoch: Epoch) {
+        self.0.input(Input::StartAfresh(shard, epoch));
     }
 
     fn peers(&self) -> Vec<PeerReport> {

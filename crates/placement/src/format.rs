@@ -1,9 +1,9 @@
 //! The bytes of maps and deltas, on disk and on the wire. Integers are varints unless sized.
 //!
 //! ```text
-//! map    = format:u8(1) cluster:u64 version moves_version max_neighbours
+//! map    = format:u8(1) cluster:u64 version moves_version epoch max_neighbours
 //!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
-//! delta  = format:u8(1) version
+//! delta  = format:u8(1) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //! node   = id addr:blob rack:blob life:u64 state:u8
 //! ids    = list(node id)
@@ -11,7 +11,7 @@
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, Life, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId};
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
 
@@ -29,6 +29,7 @@ impl ClusterMap {
         out.fixed(self.cluster.0);
         out.varint(self.version);
         out.varint(self.moves_version);
+        out.varint(self.epoch.0.into());
         out.varint(self.max_neighbours as u64);
         put_list(&mut out, &self.nodes, put_node);
         put_list(&mut out, &self.targets, |out, target| put_ids(out, target));
@@ -45,6 +46,7 @@ impl ClusterMap {
             cluster: ClusterId(input.fixed()?),
             version: input.varint()?,
             moves_version: input.varint()?,
+            epoch: Epoch::try_from(input.varint32()?)?,
             max_neighbours: input.varint()? as usize,
             nodes: list(input, node)?,
             targets: list(input, replicas)?,
@@ -63,6 +65,7 @@ impl Delta {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = vec![FORMAT];
         out.varint(self.version);
+        out.varint(self.epoch.0.into());
         put_list(&mut out, &self.nodes, put_node);
         put_list(&mut out, &self.targets, |out, (shard, target)| {
             out.varint(shard.0.into());
@@ -76,6 +79,7 @@ impl Delta {
         let input = &mut begin(bytes)?;
         let delta = Delta {
             version: input.varint()?,
+            epoch: Epoch::try_from(input.varint32()?)?,
             nodes: list(input, node)?,
             targets: list(input, |input| Ok((shard(input)?, replicas(input)?)))?,
             settled: list(input, shard)?,

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_types::{ClusterId, NodeId};
+use flotilla_types::{ClusterId, Epoch, NodeId};
 
 use crate::balance::Balancer;
 use crate::budget::Budget;
@@ -55,6 +55,7 @@ pub fn found(
         cluster,
         version: 1,
         moves_version: 1,
+        epoch: Epoch(0),
         max_neighbours,
         nodes,
         targets,

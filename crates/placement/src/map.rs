@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 
-use flotilla_types::{ClusterId, Life, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId};
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
@@ -95,6 +95,7 @@ pub struct ClusterMap {
     pub(crate) cluster: ClusterId,
     pub(crate) version: u64,
     pub(crate) moves_version: u64,
+    pub(crate) epoch: Epoch,
     pub(crate) max_neighbours: usize,
     /// Node `n` is at index `n - 1`. Seats are never dropped.
     pub(crate) nodes: Vec<NodeInfo>,
@@ -108,6 +109,8 @@ pub struct ClusterMap {
 pub struct Delta {
     /// The version that it leads to.
     pub version: u64,
+    /// The map's epoch rises to this, and never falls.
+    pub epoch: Epoch,
     /// Changed seats, and new ones in order of id.
     pub nodes: Vec<NodeInfo>,
     pub targets: Vec<(ShardId, Replicas)>,
@@ -137,6 +140,11 @@ impl ClusterMap {
     /// driving toward the present targets.
     pub fn moves_version(&self) -> u64 {
         self.moves_version
+    }
+
+    /// The latest that any shard has been told to begin.
+    pub fn epoch(&self) -> Epoch {
+        self.epoch
     }
 
     /// Not counting the directory.
@@ -215,6 +223,7 @@ impl ClusterMap {
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
         self.check(delta)?;
         self.version = delta.version;
+        self.epoch = self.epoch.max(delta.epoch);
         for node in &delta.nodes {
             match self.nodes.get_mut(node.id.0 as usize - 1) {
                 Some(seat) => *seat = node.clone(),

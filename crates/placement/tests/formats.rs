@@ -1,10 +1,10 @@
 //! Maps and deltas keep their bytes. See `docs/formats.md` before changing a fixture.
 
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
-use flotilla_types::{ClusterId, Life, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId};
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
-const MAP: &[u8] = b"\x01\x07\0\0\0\0\0\0\0\x02\x02\x10\x03\
+const MAP: &[u8] = b"\x01\x07\0\0\0\0\0\0\0\x02\x02\x05\x10\x03\
     \x01\x03a:1\x01r\x0b\0\0\0\0\0\0\0\x00\
     \x02\x03b:1\x00\x0c\0\0\0\0\0\0\0\x00\
     \x03\x03c:1\x00\x0d\0\0\0\0\0\0\0\x02\
@@ -12,7 +12,7 @@ const MAP: &[u8] = b"\x01\x07\0\0\0\0\0\0\0\x02\x02\x10\x03\
     \x01\x00\x01\x03";
 
 /// Node 4 joins, the shard has settled, and it is given a new target.
-const DELTA: &[u8] = b"\x01\x03\x01\x04\x03d:1\x01s\x0e\0\0\0\0\0\0\0\x00\
+const DELTA: &[u8] = b"\x01\x03\x06\x01\x04\x03d:1\x01s\x0e\0\0\0\0\0\0\0\x00\
     \x01\x00\x03\x04\x01\x02\
     \x01\x00";
 
@@ -20,6 +20,7 @@ const DELTA: &[u8] = b"\x01\x03\x01\x04\x03d:1\x01s\x0e\0\0\0\0\0\0\0\x00\
 fn a_map_of_format_1_is_read_and_written() {
     let map = ClusterMap::decode(MAP).unwrap();
     assert_eq!((map.cluster(), map.version(), map.shard_count()), (ClusterId(7), 2, 1));
+    assert_eq!(map.epoch(), Epoch(5));
     assert_eq!(map.node(NodeId(3)).unwrap().state, NodeState::Leaving);
     assert_eq!(map.replicas(ShardId(0)), [2, 1].map(NodeId));
     assert_eq!(map.replicas(ShardId::DIRECTORY), [1, 2, 3].map(NodeId));
@@ -32,6 +33,7 @@ fn a_delta_of_format_1_is_read_and_written() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
         version: 3,
+        epoch: Epoch(6),
         nodes: vec![NodeInfo {
             id: NodeId(4),
             addr,

@@ -8,7 +8,6 @@ use flotilla_types::{Condition, Effect, Effects, Error};
 
 use crate::command::{self, Batch, Body, Change, Stamp};
 use crate::fetch::{Facts, ItemState, Missing};
-use crate::header::LONGEST_JUMP;
 use crate::keys::{self, Key};
 use crate::request_ids::packs::Search;
 use crate::request_ids::{Outcome, Remembered, reads_too_much};
@@ -72,10 +71,7 @@ impl Shard {
             Body::Write(batch) => return Applied::Done(self.write(batch, &mut facts, appended)),
             Body::Restore(backup, step) => return Applied::Done(self.restore(*backup, *step)),
             Body::Sweep(sweep) => self.finish_sweep(sweep, &mut facts),
-            Body::Jump(count) => {
-                let counter = self.header.counter;
-                self.header.counter = counter.saturating_add(*count).min(LONGEST_JUMP).max(counter);
-            }
+            Body::Jump(count, epoch) => self.header.jump(*count, *epoch),
         }
         Applied::Done(Ok(Effects::new()))
     }
@@ -296,7 +292,7 @@ fn for_each_dependency(slot: Slot, body: &Body, mut need: impl FnMut(Key)) {
         Body::Sweep(sweep) => {
             sweep.trims.iter().for_each(|trim| need(keys::log(slot, &trim.partition, &trim.log)));
         }
-        Body::Jump(_) | Body::Restore(..) => {}
+        Body::Jump(..) | Body::Restore(..) => {}
     }
 }
 

@@ -6,10 +6,10 @@
 //! 1 write   request id │ partition │ count │ guards │ count │ mutations
 //!             guard      key │ 0 (absent), or 1 │ version
 //!             mutation   kind u8 │ key or log │ value, or a number
-//! 2 jump    count of versions to skip
+//! 2 jump    count of versions to skip │ epoch to reach
 //! 3 sweep   as of counter │ as of time │ next due │ shortest age │ count │ trims
 //!             trim       partition │ log │ before │ time of the newest record that goes
-//! 4 restore backup's id │ 0 (ask), 1 (claim), 2 │ chunk, or 3 (finish) │ count of chunks
+//! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
 //! ```
 //!
 //! Numbers in a body are varints, and byte strings are blobs.
@@ -18,10 +18,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Condition, Mutation, RequestId, ShardTime, WallTime, Write, limits};
+use flotilla_types::{Condition, Epoch, Mutation, RequestId, ShardTime, WallTime, Write, limits};
 use smallvec::SmallVec;
 
 use crate::RestoreStep;
+use crate::header::LEAP;
 use crate::keys::decode_name;
 use crate::scoped_id::ScopedId;
 use crate::values::{age_code, decode_age};
@@ -64,17 +65,22 @@ impl Command {
         Command { bytes, only_frees_space: write.only_frees_space(), growth_bytes }
     }
 
-    /// Skips `count` versions and positions, so that a shard which may have lost its latest writes
-    /// never hands theirs out again.
-    pub fn jump_counter(count: u64) -> Command {
-        let mut bytes = start(JUMP, BODY_AT + 1);
+    /// Moves a shard that may have lost its latest writes past their versions and positions.
+    pub fn begin_epoch(epoch: Epoch) -> Command {
+        Command::jump(LEAP, epoch)
+    }
+
+    /// Skips `count` versions and positions, and any more that lie before `epoch`.
+    pub fn jump(count: u64, epoch: Epoch) -> Command {
+        let mut bytes = start(JUMP, BODY_AT + 2);
         bytes.varint(count);
+        bytes.varint(epoch.0.into());
         Command { bytes, only_frees_space: true, growth_bytes: 0 }
     }
 
     /// Only delivers its stamp.
     pub fn tick() -> Command {
-        Command::jump_counter(0)
+        Command::jump(0, Epoch(0))
     }
 
     /// `backup` names the backup, and is not 0. The outcome is a [`crate::RestoreProgress`].
@@ -83,7 +89,10 @@ impl Command {
         bytes.varint(backup);
         match step {
             RestoreStep::Ask => bytes.push(0),
-            RestoreStep::Claim => bytes.push(1),
+            RestoreStep::Claim(epoch) => {
+                bytes.push(1);
+                bytes.varint(epoch.0.into());
+            }
             RestoreStep::Chunk(chunk) => {
                 bytes.push(2);
                 bytes.blob(chunk);
@@ -224,7 +233,7 @@ impl Stamp {
 
 pub(crate) enum Body<'a> {
     Write(Batch<'a>),
-    Jump(u64),
+    Jump(u64, Epoch),
     Sweep(Sweep),
     Restore(u64, RestoreStep<'a>),
 }
@@ -234,7 +243,7 @@ impl Body<'_> {
         match self {
             Body::Write(batch) => batch.guards.len() + batch.changes.len(),
             Body::Sweep(sweep) => sweep.trims.len(),
-            Body::Jump(_) | Body::Restore(..) => 1,
+            Body::Jump(..) | Body::Restore(..) => 1,
         }
     }
 }
@@ -286,7 +295,7 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
     };
     let body = match kind {
         WRITE => Body::Write(decode_batch(decoder)?),
-        JUMP => Body::Jump(decoder.varint()?),
+        JUMP => Body::Jump(decoder.varint()?, decoder.varint32()?.try_into()?),
         SWEEP => Body::Sweep(decode_sweep(decoder)?),
         RESTORE => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command")),
@@ -332,7 +341,7 @@ fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
 fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malformed> {
     Ok(match decoder.byte()? {
         0 => RestoreStep::Ask,
-        1 => RestoreStep::Claim,
+        1 => RestoreStep::Claim(decoder.varint32()?.try_into()?),
         2 => RestoreStep::Chunk(decoder.blob()?),
         3 => RestoreStep::Finish { chunks: decoder.varint32()? },
         _ => return Err(Malformed("unknown step of a restore")),

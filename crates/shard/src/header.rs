@@ -5,13 +5,16 @@
 
 use std::time::Duration;
 
-use flotilla_types::ShardTime;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{Epoch, ShardTime};
 
 use crate::request_ids::IdExpiry;
 use crate::restore::Origin;
 use crate::values::{age_code, decode_age};
 
+/// The least that a shard skips when it has lost some history. The epoch normally takes it further,
+/// but this holds even for a shard that has used up an epoch, or is rescued twice in one.
+pub(crate) const LEAP: u64 = 1 << 40;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
 const LARGEST_COUNTER: u64 = 1 << 62;
@@ -47,6 +50,12 @@ impl Default for Header {
 }
 
 impl Header {
+    /// Skips `count` versions, and any more that lie before `epoch`.
+    pub fn jump(&mut self, count: u64, epoch: Epoch) {
+        let target = self.counter.saturating_add(count).max(epoch.base());
+        self.counter = self.counter.max(target.min(LONGEST_JUMP));
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.varint(self.counter);
         out.varint(self.time.0);

@@ -5,14 +5,11 @@
 //! arrive late, and the outcome of each says how far the restore has come.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Error, limits};
+use flotilla_types::{Effect, Effects, Epoch, Error, limits};
 
 use crate::Shard;
-use crate::header::{Header, LONGEST_JUMP};
+use crate::header::{Header, LEAP, LONGEST_JUMP};
 use crate::snapshot::Chunk;
-
-/// The cluster that was backed up carried on, so this many versions and positions are skipped.
-const LEAP: u64 = 1 << 40;
 
 const OUT_OF_ORDER: Malformed = Malformed("a chunk is out of order");
 
@@ -23,7 +20,8 @@ pub const MAX_CHUNK_BYTES: usize = limits::BATCH_BYTES;
 pub enum RestoreStep<'a> {
     /// Changes nothing, but fails if a claim would.
     Ask,
-    Claim,
+    /// The cluster that was backed up carried on, so the shard begins in a later epoch.
+    Claim(Epoch),
     /// Of a [snapshot](Shard::snapshot).
     Chunk(&'a [u8]),
     Finish {
@@ -102,7 +100,10 @@ impl Shard {
             }
             _ if origin.progress.finished => {}
             RestoreStep::Ask => {}
-            RestoreStep::Claim => self.header.origin.backup = backup,
+            RestoreStep::Claim(epoch) => {
+                self.header.origin.backup = backup;
+                self.header.jump(0, epoch);
+            }
             RestoreStep::Chunk(chunk) if is_ours => {
                 self.take_chunk(chunk).map_err(|malformed| invalid(&malformed.to_string()))?;
             }

@@ -163,6 +163,7 @@ impl Sim {
     /// Does as `flotilla recover` does when every node is up. Returns how many shards it touched.
     pub fn recover_shards(&mut self) -> usize {
         let mut touched = 0;
+        self.epoch = self.epoch.plus(1);
         for shard in self.map.clone().shards() {
             let remains =
                 Remains(self.replicas(shard).map(|(node, it)| Remnant::new(node, it)).collect());
@@ -173,11 +174,11 @@ impl Sim {
             trace!(self, Story, "s{shard} is recovered from {:?}", remains.survivor());
             if let Some(survivor) = remains.survivor() {
                 self.coverage.hit(Rare::Rescued);
-                self.give(survivor.node, Input::Rescue(shard, survivor.high_water));
+                self.give(survivor.node, Input::Rescue(shard, survivor.high_water, self.epoch));
             } else {
                 self.coverage.hit(Rare::StartedAfresh);
                 let node = self.dice.pick(&self.nodes());
-                self.give(node, Input::StartAfresh(shard));
+                self.give(node, Input::StartAfresh(shard, self.epoch));
             }
         }
         touched

@@ -84,7 +84,7 @@ impl Sim {
         if let Input::Frame { payload, .. } = &mut input {
             *payload = self.as_received(node, std::mem::take(payload));
         }
-        if let Input::Rescue(shard, _) | Input::StartAfresh(shard) = input {
+        if let Input::Rescue(shard, ..) | Input::StartAfresh(shard, _) = input {
             self.allow_divergence(shard);
         }
         let now = self.read_beats(node);

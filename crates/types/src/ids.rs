@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 
 use crate::WallTime;
+use crate::codec::Malformed;
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty), $format:literal) => {
@@ -49,6 +50,32 @@ id! {
 id! {
     /// A position in one node's shared log, never in a shard's Raft log. Counted from 1.
     BatchNo(u64), "{}"
+}
+
+id! {
+    /// Rises with each `recover` and `restore`, and is the high bits of the versions and positions
+    /// that a shard hands out afterwards. So it never repeats those of the history that it has lost.
+    Epoch(u16), "{}"
+}
+
+impl Epoch {
+    /// Every version and position of this epoch is above this.
+    pub fn base(self) -> u64 {
+        u64::from(self.0) << 44
+    }
+
+    pub fn plus(self, epochs: u16) -> Epoch {
+        Epoch(self.0.saturating_add(epochs))
+    }
+}
+
+/// For fields that are wider on the wire.
+impl TryFrom<u32> for Epoch {
+    type Error = Malformed;
+
+    fn try_from(number: u32) -> Result<Epoch, Malformed> {
+        number.try_into().map(Epoch).or(Err(Malformed("an epoch is out of range")))
+    }
 }
 
 impl ShardId {

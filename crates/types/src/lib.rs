@@ -10,7 +10,7 @@ mod time;
 mod write;
 
 pub use error::Error;
-pub use ids::{BatchNo, ClusterId, Life, NodeId, RequestId, ShardId};
+pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
 pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
 pub use time::{Moment, Now, ShardTime, WallTime};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytesize::ByteSize;
 use flotilla_backup::{Archive, Manifest, Progress, Settings};
+use flotilla_types::Epoch;
 use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
@@ -34,6 +35,11 @@ pub struct RestoreArgs {
     #[arg(long)]
     verify_only: bool,
 
+    /// Begin in this epoch or a later one. If a backup of the same cluster has been restored before,
+    /// name one above any that the result reached, so that its positions are not used again
+    #[arg(long, default_value_t = 0, hide_default_value = true, conflicts_with = "verify_only")]
+    epoch: u16,
+
     #[command(flatten)]
     args: Args,
 }
@@ -42,17 +48,20 @@ pub async fn backup(args: Args) -> anyhow::Result<()> {
     let progress = show_progress();
     let manifest = flotilla_backup::back_up(&args.directory, &args.settings(&progress)).await?;
     drop(progress);
-    args.print("backed up", &manifest)
+    args.print("backed up", &manifest, manifest.epoch)
 }
 
-pub async fn restore(RestoreArgs { verify_only, args }: RestoreArgs) -> anyhow::Result<()> {
+pub async fn restore(RestoreArgs { verify_only, epoch, args }: RestoreArgs) -> anyhow::Result<()> {
     let progress = show_progress();
     let archive = Archive::verify(&args.directory, &progress).await?;
-    if !verify_only {
-        flotilla_backup::restore(&archive, &args.settings(&progress)).await?;
-    }
+    let (done, epoch) = if verify_only {
+        ("verified", archive.manifest.epoch)
+    } else {
+        let settings = args.settings(&progress);
+        ("restored", flotilla_backup::restore(&archive, Epoch(epoch), &settings).await?)
+    };
     drop(progress);
-    args.print(if verify_only { "verified" } else { "restored" }, &archive.manifest)
+    args.print(done, &archive.manifest, epoch)
 }
 
 impl Args {
@@ -61,7 +70,7 @@ impl Args {
         Settings { addrs: &self.client.addr, client, bytes_per_s: self.rate.as_u64(), progress }
     }
 
-    fn print(&self, done: &str, manifest: &Manifest) -> anyhow::Result<()> {
+    fn print(&self, done: &str, manifest: &Manifest, epoch: Epoch) -> anyhow::Result<()> {
         let cluster = manifest.cluster.to_string();
         let shards = manifest.shard_count();
         let bytes = manifest.bytes();
@@ -69,8 +78,8 @@ impl Args {
         let began = humantime::format_rfc3339_seconds(began).to_string();
         let size = ByteSize(bytes);
         self.client.print(
-            &json!({ "cluster": cluster, "shards": shards, "bytes": bytes, "began": began }),
-            format_args!("{done} {shards} shards of cluster {cluster}, as of {began}: {size}"),
+            &json!({ "cluster": cluster, "shards": shards, "bytes": bytes, "began": began, "epoch": epoch }),
+            format_args!("{done} {shards} shards of cluster {cluster}, as of {began}: {size}, in epoch {epoch}"),
         )
     }
 }

@@ -93,7 +93,8 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
     let backup = u64::from_le_bytes(
         *fs::read(directory.join("manifest")).unwrap()[9..].first_chunk().unwrap(),
     );
-    let ask = ImportRequest { shard: ShardId::of(b"large", SHARDS).0, backup, step: None };
+    let ask =
+        ImportRequest { shard: ShardId::of(b"large", SHARDS).0, backup, ..Default::default() };
     eventually("part of the room is in", async || {
         let mut chunks = 0;
         for addr in new.addrs() {

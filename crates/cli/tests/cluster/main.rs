@@ -9,6 +9,7 @@ mod commands;
 mod console;
 mod control_calls;
 mod disks;
+mod epochs;
 mod failures;
 mod follow;
 mod founding;

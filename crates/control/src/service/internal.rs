@@ -92,13 +92,14 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
         // They may hold what the cluster is about to go on without.
         let disk = self.0.seat.disk();
         blocking(move || set_aside::keep(&*disk)).await?;
-        tracing::warn!("rescuing {} shards, and starting {} afresh", survivors.len(), afresh.len());
+        let epoch = self.0.member().map.epoch();
+        tracing::warn!(%epoch, "rescuing {} shards, and starting {} afresh", survivors.len(), afresh.len());
         for survivor in survivors.iter().filter(|it| known.contains(&ShardId(it.shard))) {
             let (term, serial) = (survivor.highest_term, survivor.highest_serial);
-            self.0.local.rescue(ShardId(survivor.shard), HighWater { term, serial });
+            self.0.local.rescue(ShardId(survivor.shard), HighWater { term, serial }, epoch);
         }
         let afresh = afresh.into_iter().map(ShardId).filter(|shard| known.contains(shard));
-        afresh.for_each(|shard| self.0.local.start_afresh(shard));
+        afresh.for_each(|shard| self.0.local.start_afresh(shard, epoch));
         Ok(Response::new(Empty {}))
     }
 

@@ -43,10 +43,12 @@ impl Host {
             Input::Done(done) => self.on_done(done.0),
             Input::Map(map) => self.on_map(map),
             Input::StopReplica { shard, reason } => self.push(shard, Event::Stop(reason)),
-            Input::Rescue(shard, high_water) => self.push(shard, Event::Rescue(high_water)),
-            Input::StartAfresh(shard) => {
+            Input::Rescue(shard, high_water, epoch) => {
+                self.push(shard, Event::Rescue(high_water, epoch))
+            }
+            Input::StartAfresh(shard, epoch) => {
                 let state = Shard::new(self.checkpointer.new_slot());
-                self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, state));
+                self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, epoch, state));
             }
             Input::FreeSpace { bytes } => self.vitals.free_bytes = bytes,
             Input::Retire => self.vitals.told_to_retire = true,

@@ -37,7 +37,7 @@ use std::time::Duration;
 
 use flotilla_shard::{Command, Fetched, Shard, Slot};
 use flotilla_types::prefetch::{Reach, prefetch};
-use flotilla_types::{Moment, ShardId};
+use flotilla_types::{Epoch, Moment, ShardId};
 
 use self::durability::Durability;
 use self::election::Election;
@@ -90,7 +90,7 @@ pub enum Event {
     Request(Request),
     Unwatch(Ticket),
     Stop(StopReason),
-    Rescue(HighWater),
+    Rescue(HighWater, Epoch),
     Fetched(Slot, Fetched),
     Chores(Vec<Command>),
     /// It is this shard's turn.
@@ -196,7 +196,7 @@ impl Replica {
                 }
             }
             Event::Stop(reason) => self.stop(reason, env, out),
-            Event::Rescue(high_water) => self.rescue(high_water, env, out),
+            Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),
             Event::Scrub => self.begin_scrub(env, out),

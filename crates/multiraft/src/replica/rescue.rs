@@ -9,7 +9,7 @@
 //! again is told that it has been removed.
 
 use flotilla_shard::{Command, Shard, Stamp};
-use flotilla_types::ShardId;
+use flotilla_types::{Epoch, ShardId};
 
 use super::Replica;
 use crate::HighWater;
@@ -22,20 +22,25 @@ use crate::outbox::Outbox;
 struct Leap {
     terms: u64,
     serials: u32,
-    positions: u64,
 }
 
-const PAST_A_SURVIVOR: Leap = Leap { terms: 1 << 20, serials: 1 << 16, positions: 1 << 40 };
+const PAST_A_SURVIVOR: Leap = Leap { terms: 1 << 20, serials: 1 << 16 };
 /// With nothing left to go by, it allows for 255 earlier rescues.
-const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24, positions: 1 << 48 };
+const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
 
 impl Replica {
     /// Does nothing to a group that has a leader.
-    pub(super) fn rescue(&mut self, high_water: HighWater, env: &Env, out: &mut Outbox) {
+    pub(super) fn rescue(
+        &mut self,
+        high_water: HighWater,
+        epoch: Epoch,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
         if self.consensus.leader().is_none() {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
-            self.go_on_alone(&PAST_A_SURVIVOR, high_water, env);
+            self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
             self.track_leadership(env, out);
         }
     }
@@ -44,18 +49,19 @@ impl Replica {
     pub fn afresh(
         shard: ShardId,
         last_serial: u32,
+        epoch: Epoch,
         state: Shard,
         env: &Env,
         out: &mut Outbox,
     ) -> Self {
         let id = ReplicaId { node: env.me.node, serial: last_serial + FROM_NOTHING.serials };
         let mut replica = Replica::found(shard, Membership::sole(id, env.me.life), state, env, out);
-        replica.go_on_alone(&FROM_NOTHING, HighWater::default(), env);
+        replica.go_on_alone(&FROM_NOTHING, HighWater::default(), epoch, env);
         replica.record_changes(env, out);
         replica
     }
 
-    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, env: &Env) {
+    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) {
         // An entry that is not known to be committed may still have been acknowledged, so all are
         // kept, short of one that would remove this very replica.
         let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
@@ -75,7 +81,7 @@ impl Replica {
         let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
         let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
-        let jump = Command::jump_counter(leap.positions).stamp(Stamp::default());
+        let jump = Command::begin_epoch(epoch).stamp(Stamp::default());
         let entries: Vec<_> =
             [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
         self.consensus.decree(

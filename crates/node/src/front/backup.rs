@@ -10,7 +10,7 @@ use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ExportReply, ExportRequest, ImportReply, ImportRequest};
 use flotilla_proto::{self as proto, status_from_error};
 use flotilla_shard::{Command, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader};
-use flotilla_types::{Error, Query, ShardId, limits};
+use flotilla_types::{Epoch, Error, Query, ShardId, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Request, Response, Status};
@@ -57,10 +57,11 @@ impl BackupService {
     }
 
     async fn take_step(&self, request: &Request<ImportRequest>) -> Result<RestoreProgress, Error> {
-        let ImportRequest { shard, backup, step } = request.get_ref();
+        let ImportRequest { shard, backup, step, epoch } = request.get_ref();
+        let epoch = Epoch::try_from(*epoch).map_err(|error| Error::Invalid(error.to_string()))?;
         let step = match step {
             None | Some(Step::Claim(false)) => RestoreStep::Ask,
-            Some(Step::Claim(true)) => RestoreStep::Claim,
+            Some(Step::Claim(true)) => RestoreStep::Claim(epoch),
             Some(Step::Chunk(chunk)) if chunk.len() > MAX_CHUNK_BYTES => {
                 return Err(Error::Invalid("the chunk is too large".into()));
             }
@@ -68,8 +69,12 @@ impl BackupService {
             &Some(Step::Finish(chunks)) => RestoreStep::Finish { chunks },
         };
         let shard = ShardId(*shard);
-        let operation = Operation::Write(Command::restore(*backup, step));
         let context = self.context(request, shard)?;
+        if let RestoreStep::Claim(epoch) = step {
+            // The map goes first, so that a later recovery begins above this shard.
+            self.front.control.raise_epoch(epoch).await.or(Err(Error::NoQuorum))?;
+        }
+        let operation = Operation::Write(Command::restore(*backup, step));
         match self.front.call_host(&context, Call { tag: 0, shard, operation }).await? {
             proto::Response::Written(written) => Ok(RestoreProgress::of(&written.effects)),
             proto::Response::Answer(_) => unreachable!("a write got a read's answer"),
@@ -88,9 +93,10 @@ impl Backup for BackupService {
         let permit = self.exports.clone().try_acquire_owned();
         let permit = permit.map_err(|_| status_from_error(Error::Overloaded))?;
         let reader = self.snapshot(&request).await.map_err(status_from_error)?;
+        let epoch = self.front.membership().map_err(status_from_error)?.map.epoch();
         let (sender, mut replies) = mpsc::channel(1);
         tokio::spawn(async move {
-            send_chunks(reader, sender).await;
+            send_chunks(reader, epoch, sender).await;
             drop(permit);
         });
         let replies = stream::poll_fn(move |task| replies.poll_recv(task)).map(Ok);
@@ -108,14 +114,18 @@ impl Backup for BackupService {
 }
 
 /// Reads only as fast as the client takes, which is how a backup is paced.
-async fn send_chunks(mut reader: SnapshotReader, replies: mpsc::Sender<ExportReply>) -> Option<()> {
+async fn send_chunks(
+    mut reader: SnapshotReader,
+    epoch: Epoch,
+    replies: mpsc::Sender<ExportReply>,
+) -> Option<()> {
     loop {
         let chunk;
         let read = move || (reader.next_chunk(CHUNK_BYTES), reader);
         (chunk, reader) = tokio::task::spawn_blocking(read).await.ok()?;
         let chunk = chunk.unwrap_or_else(|error| failure::stop(Failure::Lookup(error)));
         let done = chunk.is_none();
-        let reply = ExportReply { chunk: chunk.unwrap_or_default(), done };
+        let reply = ExportReply { chunk: chunk.unwrap_or_default(), done, epoch: epoch.0.into() };
         replies.send_timeout(reply, PATIENCE).await.ok().filter(|()| !done)?;
     }
 }

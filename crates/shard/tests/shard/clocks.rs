@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_shard::{Command, MemEngine, RestoreStep};
-use flotilla_types::{Error, Mutation, Write};
+use flotilla_types::{Epoch, Error, Mutation, Write};
 
 use crate::replica::*;
 use crate::request_ids::stay_busy;
@@ -146,7 +146,7 @@ fn a_backup_taken_under_wrong_clocks_restores_its_ids_and_ages_and_takes_writes(
     restored.now = START + MINUTE * 10_000;
     let finish = RestoreStep::Finish { chunks: chunks.len() as u32 };
     let steps = chunks.iter().map(|chunk| RestoreStep::Chunk(chunk));
-    for step in [RestoreStep::Claim].into_iter().chain(steps).chain([finish]) {
+    for step in [RestoreStep::Claim(Epoch(0))].into_iter().chain(steps).chain([finish]) {
         restored.propose(Command::restore(7, step)).unwrap();
     }
     assert_none_runs_again(&mut restored, &writes);

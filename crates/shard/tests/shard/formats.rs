@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use expect_test::expect_file;
 use flotilla_shard::{Command, RestoreStep};
-use flotilla_types::{Condition, Guard, Mutation};
+use flotilla_types::{Condition, Epoch, Guard, Mutation};
 
 use crate::replica::*;
 
@@ -35,9 +35,11 @@ fn commands_and_chunks_keep_their_bytes() {
 
     replica.now = START + Duration::from_secs(5);
     commands.extend(replica.find_chores());
-    commands.push(Command::jump_counter(300));
+    commands.push(Command::jump(300, Epoch(0)));
+    commands.push(Command::begin_epoch(Epoch(2)));
     let finish = RestoreStep::Finish { chunks: 1 };
-    let steps = [RestoreStep::Ask, RestoreStep::Claim, RestoreStep::Chunk(b"chunk"), finish];
+    let steps =
+        [RestoreStep::Ask, RestoreStep::Claim(Epoch(1)), RestoreStep::Chunk(b"chunk"), finish];
     commands.extend(steps.map(|step| Command::restore(7, step)));
     let stamped: Vec<_> =
         commands.into_iter().map(|it| it.stamp(stamp(Duration::from_secs(5), START))).collect();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_shard::{Command, Engine, Stamp};
-use flotilla_types::{Condition, Error, Guard, Write};
+use flotilla_types::{Condition, Epoch, Error, Guard, Write};
 
 use crate::replica::*;
 
@@ -124,11 +124,11 @@ fn a_shard_that_falls_idle_lets_go_of_its_memory() {
 fn positions_skipped_by_a_jump_are_never_handed_out() {
     let mut replica = Replica::in_memory();
     replica.write(append(1));
-    replica.propose(Command::jump_counter(1 << 40)).unwrap();
+    replica.propose(Command::jump(1 << 40, Epoch(0))).unwrap();
     replica.reload();
     assert_eq!(replica.write(append(1)), (1 << 40) + 2);
 
-    replica.apply(&Command::jump_counter(u64::MAX).stamp(Stamp::default())).unwrap();
+    replica.apply(&Command::jump(u64::MAX, Epoch(0)).stamp(Stamp::default())).unwrap();
     let last = replica.write(append(1));
     replica.reload();
     assert_eq!(replica.write(append(1)), last + 1);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use flotilla_shard::{Command, MemEngine, RestoreProgress, RestoreStep, check_chunk};
-use flotilla_types::{Error, LogRange, Mutation, Query, Write, limits};
+use flotilla_types::{Epoch, Error, LogRange, Mutation, Query, Write, limits};
 
 use crate::replica::*;
 
@@ -29,7 +29,7 @@ fn a_restore_keeps_everything_through_repeats_and_restarts() {
     let (mut original, last_write, chunks) = original();
     let mut copy = Replica::in_memory();
     for (number, chunk) in (0..).zip(&chunks) {
-        assert_eq!(step(&mut copy, RestoreStep::Claim), Ok(number));
+        assert_eq!(step(&mut copy, RestoreStep::Claim(Epoch(1))), Ok(number));
         assert!(copy.send(&last_write).is_err() && copy.shard.check_serving().is_err());
         assert!(step(&mut copy, RestoreStep::Finish { chunks: chunks.len() as u32 }).is_err());
         assert_eq!(step(&mut copy, RestoreStep::Chunk(chunk)), Ok(number + 1));
@@ -50,7 +50,7 @@ fn a_restore_keeps_everything_through_repeats_and_restarts() {
     copy.wait(WINDOW * 11);
     assert_eq!(copy.positions(), [], "the maximum age still holds");
 
-    step(&mut copy, RestoreStep::Claim).unwrap();
+    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
     chunks.iter().for_each(|chunk| _ = step(&mut copy, RestoreStep::Chunk(chunk)).unwrap());
     assert_eq!((copy.positions(), copy.shard.check_serving()), (vec![], Ok(())), "late steps");
 }
@@ -59,19 +59,19 @@ fn a_restore_keeps_everything_through_repeats_and_restarts() {
 fn a_restore_needs_a_blank_shard_and_its_chunks_in_order() {
     let (mut original, _, chunks) = original();
     assert!(step(&mut original, RestoreStep::Ask).is_err());
-    assert!(step(&mut original, RestoreStep::Claim).is_err());
+    assert!(step(&mut original, RestoreStep::Claim(Epoch(1))).is_err());
 
     let mut copy = Replica::in_memory();
     assert!(step(&mut copy, RestoreStep::Chunk(&chunks[0])).is_err(), "not claimed");
-    step(&mut copy, RestoreStep::Claim).unwrap();
+    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
     assert!(step(&mut copy, RestoreStep::Chunk(&chunks[1])).is_err());
-    assert!(copy.propose(Command::restore(BACKUP + 1, RestoreStep::Claim)).is_err());
+    assert!(copy.propose(Command::restore(BACKUP + 1, RestoreStep::Claim(Epoch(1)))).is_err());
 }
 
 /// Restores `chunks` into a new shard, and checks that `check_chunk` foresees each verdict.
 fn is_restorable(chunks: &[Bytes]) -> bool {
     let mut copy = Replica::in_memory();
-    step(&mut copy, RestoreStep::Claim).unwrap();
+    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
     (0..).zip(chunks).all(|(number, chunk)| {
         let is_taken = step(&mut copy, RestoreStep::Chunk(chunk)).is_ok();
         assert_eq!(check_chunk(chunk, number).is_ok(), is_taken, "chunk {number}");
@@ -102,7 +102,19 @@ fn the_check_of_a_backup_refuses_whatever_a_restore_would() {
     assert!(!is_restorable(&chunks(large.shard.snapshot(&large.view), usize::MAX)));
 
     let mut exhausted = Replica::in_memory();
-    exhausted.propose(Command::jump_counter(u64::MAX)).unwrap();
+    exhausted.propose(Command::jump(u64::MAX, Epoch(0))).unwrap();
     exhausted.write(append(1));
     assert!(!is_restorable(&chunks(exhausted.shard.snapshot(&exhausted.view), 100)));
+}
+
+#[test]
+fn a_shard_never_goes_back_whatever_epoch_it_is_given() {
+    let mut replica = Replica::in_memory();
+    let mut last = 0;
+    for epoch in [3, 3, 1, 4].map(Epoch) {
+        replica.propose(Command::begin_epoch(epoch)).unwrap();
+        let next = replica.write(append(1));
+        assert!(next > epoch.base() && next > last + (1 << 40));
+        last = next;
+    }
 }

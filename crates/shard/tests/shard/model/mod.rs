@@ -76,7 +76,7 @@ impl<'a> World<'a> {
                 Step::SetClock { error_ms } => self.clock_error_ms = error_ms,
                 Step::Chores => self.do_chores(),
                 Step::Jump(count) => {
-                    self.propose(Command::jump_counter(count)).0.unwrap();
+                    self.propose(Command::jump(count, Epoch(0))).0.unwrap();
                     self.reference.data.counter += count;
                 }
                 Step::Read(query) => self.subject.expect(&query, &self.reference.read(&query)),
