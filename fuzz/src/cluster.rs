@@ -86,12 +86,15 @@ impl Node {
         }
         for job in out.jobs {
             match job.run(&self.engine, &self.wal.reader()) {
+                Ok(done) if done.failure.is_some() => {
+                    panic!("bad state reached the engine: {:?}", done.failure)
+                }
                 Ok(done) => self.host.handle(now, Input::Done(done)),
                 Err(JobError::Engine(error)) => panic!("bad state reached the engine: {error}"),
                 Err(_) => return None,
             }
         }
-        out.lookups.into_iter().for_each(|(_, lookup)| drop(lookup.run().unwrap()));
+        out.lookups.into_iter().for_each(|(_, _, lookup)| drop(lookup.run().unwrap()));
         Some(out.frames)
     }
 }

@@ -56,7 +56,7 @@ function announce(tone, text) {
 function drawHeader() {
   const { cluster, shards, leaderless, under_replicated, moving, directory_leader } = state.status;
   const down = state.trend.at(-1).nodes_down;
-  const ailing = state.status.nodes.filter((node) => node.disk_full || node.disk_stalled).length;
+  const ailing = state.status.nodes.filter((node) => node.disk_full || node.disk_stalled || node.disk_damaged).length;
   const troubles = [
     down && `${counted(down, "node")} down`,
     ailing && `${counted(ailing, "disk")} full or stalled`,
@@ -107,6 +107,8 @@ const countUp = (members) => `${members.filter((node) => node.up).length} of ${m
 
 function condition(node) {
   if (!node.up) return ["bad", node.state === "active" ? "down" : `${node.state}, down`];
+  if (node.disk_damaged) return ["warn", "disk damaged"];
+  if (node.stopped_replicas) return ["warn", "replicas stopped"];
   if (node.disk_stalled) return ["warn", "disk stalled"];
   if (node.disk_full) return ["warn", "disk full"];
   if (node.catch_up) return ["warn", "catching up"];

@@ -34,6 +34,9 @@ pub trait LocalNode: Send + Sync + 'static {
         shards: Vec<ShardId>,
     ) -> impl Future<Output = Option<Vec<(ShardId, ShardReport)>>> + Send;
 
+    /// Whether every shard here could do without this node, and if not, why. It takes seconds.
+    fn check_stoppable(&self) -> impl Future<Output = Result<(), String>> + Send;
+
     /// Has the replica of `shard` carry on alone: [`Input::Rescue`](flotilla_multiraft::Input::Rescue).
     fn rescue(&self, shard: ShardId, high_water: HighWater, epoch: Epoch);
 

@@ -147,6 +147,8 @@ impl Survey {
             map_version: report.map_version,
             disk_full: report.disk_full,
             disk_stalled: report.disk_stalled,
+            disk_damaged: report.disk_damaged,
+            stopped_replicas: report.stopped_replicas,
             catch_up: report.catch_up,
             quarantined_replicas: report.quarantined_replicas,
             data_bytes: report.disk.unwrap_or_default().data_bytes,
@@ -178,6 +180,8 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         disk: local.disk_usage(),
         disk_full: condition.disk_full,
         disk_stalled: condition.disk_stalled,
+        disk_damaged: condition.damaged,
+        stopped_replicas: counters.stopped as u32,
         catch_up: condition.catch_up.map(|progress| v1::CatchUp {
             shards_left: progress.shards_left,
             bytes_left: progress.bytes_left,

@@ -9,7 +9,7 @@ use flotilla_types::{
     Answer, BatchNo, Epoch, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
 };
 
-use crate::{Done, HighWater, Job};
+use crate::{Done, HighWater, Job, ReadFailure};
 
 /// No frame is larger. Most are a few kilobytes.
 pub const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -72,11 +72,8 @@ pub enum Input {
     },
     /// Hand all leadership over and take no more, for the node is about to stop.
     Retire,
-    /// A read of the shard's state has failed, so its replica here must apply and answer no more.
-    StopReplica {
-        shard: ShardId,
-        reason: StopReason,
-    },
+    /// A lookup or a backup could not read a shard's state, so its replica here must stop.
+    ReadFailed(ReadFailure),
     /// An operator's order, for a group that has lost its majority for good: the replica here
     /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
     Rescue(ShardId, HighWater, Epoch),
@@ -87,7 +84,8 @@ pub enum Input {
 /// Why a replica has stopped applying and answering. It keeps its vote and its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StopReason {
-    /// Some of its stored state fails a checksum. Its leader sends it a snapshot.
+    /// Some of its stored state fails a checksum. Its leader sends it a snapshot, and the whole node
+    /// is refilled once it is stoppable.
     Damaged,
     /// Something passed its checksum and cannot be decoded. That is a bug or a newer version, which
     /// every replica may meet alike, so nothing is replaced.
@@ -145,14 +143,18 @@ pub struct Output {
     pub batch: Option<(BatchNo, Vec<Bytes>)>,
     pub release: Option<Release>,
     pub replies: Vec<(Ticket, Reply)>,
-    /// Confirmed reads that need the engine: run them elsewhere and reply with their answers.
-    pub lookups: Vec<(Ticket, Lookup)>,
+    /// Confirmed reads that need the engine: run them elsewhere and reply with their answers. If
+    /// one fails, reply `NotLeader` and give [`Input::ReadFailed`].
+    pub lookups: Vec<(Ticket, ShardId, Lookup)>,
     pub jobs: Vec<Job>,
     /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must
     /// begin a new life.
     pub convicted: Option<crate::Conviction>,
+    /// The engine is damaged, and every group here can do without this node. It must set the engine
+    /// aside and begin a new life.
+    pub refill_due: bool,
     /// Said once in each boot: the node is durably a full member of all its groups. A strict rejoin
     /// is then over, and the files of an earlier life are no longer needed.
     pub healed: bool,

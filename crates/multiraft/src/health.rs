@@ -4,7 +4,7 @@ use crate::format::frame::{pack, unpack};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Health {
-    /// About to stop, or drained by an operator.
+    /// About to stop or to be refilled, or drained by an operator.
     pub retiring: bool,
     /// A sync, or a read that a shard waits for, has been under way for too long.
     pub disk_stalled: bool,

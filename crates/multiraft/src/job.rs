@@ -9,6 +9,7 @@ use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
+use crate::StopReason;
 use crate::catch_up::{Errand, ErrandDone};
 use crate::replica::Digested;
 
@@ -16,7 +17,19 @@ use crate::replica::Digested;
 pub struct Job(Work);
 
 /// To hand back as [`Input::Done`](crate::Input::Done).
-pub struct Done(pub(crate) Finished);
+pub struct Done {
+    pub(crate) finished: Finished,
+    pub failure: Option<ReadFailure>,
+}
+
+/// Stored state that could not be read. The node carries on.
+#[derive(Debug)]
+pub struct ReadFailure {
+    /// `None` if the engine came across it by itself.
+    pub shard: Option<ShardId>,
+    pub reason: StopReason,
+    pub error: EngineError,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobKind {
@@ -58,6 +71,9 @@ pub(crate) enum Finished {
     Digest(ShardId, u64, Digested),
     Checkpoint(Arc<dyn View>),
     CatchUp(NodeId, u64, ErrandDone),
+    FailedFetch,
+    /// Only its replica was waiting for it, and that is now stopped.
+    Failed,
 }
 
 impl Job {
@@ -89,19 +105,44 @@ impl Job {
         }
     }
 
+    /// A shard's state that cannot be read is no error: that fails only its replica.
     pub fn run(self, engine: &dyn Engine, log: &Reader) -> Result<Done, JobError> {
-        Ok(Done(match self.0 {
-            Work::Fetch(shard, slot, fetch) => Finished::Fetch(shard, slot, fetch.run()?),
-            Work::Chores(shard, chores) => Finished::Chores(shard, chores.run()?),
-            Work::Digest(shard, index, reader) => {
-                Finished::Digest(shard, index, Digested::read(reader)?)
-            }
+        let (finished, failure) = match self.0 {
+            Work::Fetch(shard, slot, fetch) => match fetch.run() {
+                Ok(fetched) => (Finished::Fetch(shard, slot, fetched), None),
+                Err(error) => (Finished::FailedFetch, Some((Some(shard), error))),
+            },
+            Work::Chores(shard, chores) => match chores.run() {
+                Ok(commands) => (Finished::Chores(shard, commands), None),
+                Err(error) => (Finished::Failed, Some((Some(shard), error))),
+            },
+            Work::Digest(shard, index, reader) => match Digested::read(reader) {
+                Ok(step) => (Finished::Digest(shard, index, step), None),
+                Err(error) => (Finished::Failed, Some((Some(shard), error))),
+            },
             Work::Checkpoint(parts) => {
-                Finished::Checkpoint(engine.commit(Checkpoint::join(parts))?)
+                let view = engine.commit(Checkpoint::join(parts))?;
+                (Finished::Checkpoint(view), engine.damage().map(|error| (None, error)))
             }
             Work::CatchUp { peer, session, errand, chunk_bytes } => {
-                Finished::CatchUp(peer, session, errand.run(log, chunk_bytes)?)
+                let mut done = errand.run(log, chunk_bytes)?;
+                let failure = done.take_failure().map(|(shard, error)| (Some(shard), error));
+                (Finished::CatchUp(peer, session, done), failure)
             }
-        }))
+        };
+        let failure = failure.map(|(shard, error)| ReadFailure::new(shard, error)).transpose()?;
+        Ok(Done { finished, failure })
+    }
+}
+
+impl ReadFailure {
+    /// Gives `error` back if it says nothing about the data, and so must stop the node instead.
+    pub fn new(shard: Option<ShardId>, error: EngineError) -> Result<ReadFailure, EngineError> {
+        let reason = match error {
+            EngineError::Damaged(_) => StopReason::Damaged,
+            EngineError::Malformed(_) => StopReason::Malformed,
+            EngineError::Io(_) => return Err(error),
+        };
+        Ok(ReadFailure { shard, reason, error })
     }
 }

@@ -11,7 +11,7 @@
 //! Groups are never ticked and send no heartbeats, so an idle one costs only memory.
 //!
 //! From the top down: `host` runs turns and owns what is per node (`peers`, `links`, `syncs`,
-//! `checkpoint`, `catch_up`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
+//! `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
 //! of one group, which reads an `env` and writes to an `outbox`; `consensus` is the only module
 //! that knows the `raft` crate. `format` draws every byte that is logged or sent, and
 //! [`inspect`] reads those bytes for the simulator.
@@ -36,9 +36,11 @@ mod pace;
 mod peers;
 mod quota;
 mod recovery;
+mod refill;
 mod replica;
 mod report;
 mod salvage;
+mod stoppable;
 mod syncs;
 mod unsafe_recovery;
 
@@ -51,11 +53,12 @@ pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;
-pub use job::{Done, Job, JobError, JobKind};
+pub use job::{Done, Job, JobError, JobKind, ReadFailure};
 pub use membership::Membership;
 pub use recovery::{Recovery, RecoveryError};
 pub use report::{CatchUpReport, Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 pub use salvage::{SalvageError, salvage};
+pub use stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};
 pub use unsafe_recovery::{HighWater, Remains, Remnant, Survivor};
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.

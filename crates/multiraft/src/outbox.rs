@@ -4,7 +4,7 @@ use flotilla_shard::Lookup;
 use flotilla_types::{Error, NodeId, ShardId};
 
 use crate::catch_up::Need;
-use crate::format::message::Message;
+use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
 use crate::report::Counters;
@@ -19,12 +19,14 @@ pub struct Outbox {
     /// The peers that `messages` holds anything for.
     pub addressed: Vec<NodeId>,
     pub replies: Vec<(Ticket, Reply)>,
-    pub lookups: Vec<(Ticket, Lookup)>,
+    pub lookups: Vec<(Ticket, ShardId, Lookup)>,
     /// The stored data that this turn's reads have copied.
     pub read_bytes: usize,
     pub jobs: Vec<Job>,
     /// What followers now need from catch-up, or `None` when they no longer do.
     pub needs: Vec<(ShardId, ReplicaId, Option<Need>)>,
+    /// Other members' answers, for the check of whether this node is stoppable.
+    pub statuses: Vec<(ShardId, ReplicaId, ReplicaStatus)>,
     pub membership_changed: bool,
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,

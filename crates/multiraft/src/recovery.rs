@@ -27,6 +27,8 @@ pub enum RecoveryError {
     #[error(transparent)]
     Engine(#[from] EngineError),
     #[error("the checkpoint and the shared log do not fit together: {0}")]
+    Mismatch(&'static str),
+    #[error("a record passed its checksum but cannot be decoded, which is a bug: {0}")]
     Malformed(#[from] Malformed),
     #[error(
         "state/ is missing or an old copy: it holds checkpoint {found}, \
@@ -60,7 +62,7 @@ pub(crate) struct LaneReplay {
     sections: Vec<(BatchNo, Bytes)>,
     /// One past the highest slot that the log mentions.
     next_slot: u32,
-    error: Option<Malformed>,
+    error: Option<RecoveryError>,
 }
 
 impl Recovery {
@@ -153,8 +155,9 @@ impl Recovery {
         }
         let replay_from = self.node.replay_from;
         cores.for_each(&mut self.lanes, LANES, |lane| lane.error = lane.replay(replay_from).err());
-        if let Some(error) = self.error.or(self.lanes.iter().find_map(|lane| lane.error)) {
-            return Err(error.into());
+        let in_lanes = self.lanes.iter_mut().find_map(|lane| lane.error.take());
+        if let Some(error) = self.error.map(RecoveryError::from).or(in_lanes) {
+            return Err(error);
         }
         let mut lanes = Vec::new();
         for replayed in self.lanes {
@@ -200,7 +203,7 @@ impl LaneReplay {
         Slot(self.next_slot)
     }
 
-    fn replay(&mut self, from: BatchNo) -> Result<(), Malformed> {
+    fn replay(&mut self, from: BatchNo) -> Result<(), RecoveryError> {
         let saved_as_of: Map<_, _> = self.shards.iter().map(|(&id, it)| (id, it.0.as_of)).collect();
         for (batch, section) in std::mem::take(&mut self.sections) {
             let mut input = Decoder(&section);
@@ -221,17 +224,17 @@ impl LaneReplay {
         serial: u32,
         record: Record,
         log: LogSpan,
-    ) -> Result<(), Malformed> {
+    ) -> Result<(), RecoveryError> {
         let as_of = log.current;
         if let Record::Start(image) = record {
             self.next_slot = self.next_slot.max(image.slot.0.saturating_add(1));
             self.shards.insert(shard, (Saved { serial, as_of, image: Some(*image) }, true));
             return Ok(());
         }
-        let stray = Malformed("a record is for a replica that does not exist");
+        let stray = || RecoveryError::Mismatch("a record is for a replica that does not exist");
         let (saved, changed) =
-            self.shards.get_mut(&shard).filter(|it| it.0.serial == serial).ok_or(stray)?;
-        let image = saved.image.as_mut().ok_or(stray)?;
+            self.shards.get_mut(&shard).filter(|it| it.0.serial == serial).ok_or_else(stray)?;
+        let image = saved.image.as_mut().ok_or_else(stray)?;
         saved.as_of = as_of;
         *changed = true;
         match record {
@@ -240,7 +243,7 @@ impl LaneReplay {
             Record::Removed => saved.image = None,
             Record::Entries { first, commit, entries } => {
                 if first <= image.commit || first > image.entries.last() + 1 {
-                    return Err(Malformed("a replica's entries do not follow on"));
+                    return Err(RecoveryError::Mismatch("a replica's entries do not follow on"));
                 }
                 image.entries.truncate(first);
                 image.entries.mark(first, log);

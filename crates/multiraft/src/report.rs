@@ -6,7 +6,7 @@ use flotilla_shard::Slot;
 use flotilla_types::{Life, NodeId, ShardId};
 use flotilla_witness::Duplicate;
 
-use crate::{Membership, StopReason};
+use crate::{Membership, StopReason, StoppableVerdict};
 
 macro_rules! counters {
     ($($(#[$doc:meta])* $name:ident,)*) => {
@@ -98,6 +98,9 @@ pub struct Report {
 pub struct Condition {
     pub disk_full: bool,
     pub disk_stalled: bool,
+    /// The engine is damaged, and the node waits until it is stoppable to be refilled.
+    pub damaged: bool,
+    pub stoppable: StoppableVerdict,
     /// How many sixteenths of its leadership it has given up for being slow.
     pub yielded_lots: u8,
     pub catch_up: Option<CatchUpReport>,

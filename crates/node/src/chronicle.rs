@@ -32,6 +32,8 @@ pub struct Chronicle {
     catch_up: Episode,
     disk_full: Episode,
     disk_stalled: Episode,
+    damaged: Episode,
+    stopped: Episode,
     slow: Episode,
     overload: Episode,
     duplicate: Episode,
@@ -50,6 +52,7 @@ impl Chronicle {
         self.watch_leadership(now, &status.counters);
         self.watch_catch_up(now, status);
         self.watch_disk(now, status);
+        self.watch_damage(now, status);
         self.watch_pace(now, status.condition.yielded_lots);
         self.watch_admission(now, overloaded);
         self.watch_duplicates(now, status.condition.duplicate);
@@ -133,6 +136,20 @@ impl Chronicle {
         match self.disk_stalled.step(now, status.condition.disk_stalled, &self.before) {
             Some(Turn::Began | Turn::Lasting(_)) => warn!("disk stalled: giving leadership away"),
             Some(Turn::Ended(_, seconds)) => info!(seconds, "disk answers again"),
+            None => {}
+        }
+    }
+
+    fn watch_damage(&mut self, now: Instant, status: &Status) {
+        if self.damaged.step(now, status.condition.damaged, &self.before).is_some() {
+            error!("the state engine is damaged: the node will be refilled once it is stoppable")
+        }
+        let replicas = status.counters.stopped;
+        match self.stopped.step(now, replicas > 0, &self.before) {
+            Some(Turn::Began | Turn::Lasting(_)) => {
+                error!(replicas, "replicas are stopped: they vote, but neither apply nor answer")
+            }
+            Some(Turn::Ended(_, seconds)) => info!(seconds, "no replica is stopped any more"),
             None => {}
         }
     }

@@ -3,18 +3,23 @@
 //! A node never limps on. After a write or sync has failed, what is on disk is unknown, so the
 //! process ends before it can acknowledge anything more, and the next start trusts only the disk.
 //! If it is the disk that cannot be trusted, the node starts a new life instead.
+//!
+//! A shard's state that cannot be read stops only that replica: see [`survive_read`].
 
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use flotilla_control::ControlError;
-use flotilla_multiraft::{Conviction, JobError, RecoveryError};
+use flotilla_multiraft::{Conviction, Input, JobError, ReadFailure, RecoveryError};
 use flotilla_shard::EngineError;
+use flotilla_types::{Moment, ShardId};
 use flotilla_wal::{OpenError, ReadError};
+use parking_lot::Mutex;
 
 use crate::data_dir::{DataDirError, Doubt};
-use crate::{process, rebirth};
+use crate::{clock, process, rebirth};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Failure {
@@ -45,6 +50,8 @@ pub enum Failure {
     Lookup(EngineError),
     #[error("a checkpoint or other disk job failed: {0}")]
     Job(#[from] JobError),
+    #[error("the state engine is damaged, and every shard here is complete on other nodes")]
+    RefillDue,
     #[error("cannot write a stamp file: {0}")]
     Stamp(io::Error),
     #[error(transparent)]
@@ -59,26 +66,25 @@ pub enum Failure {
 
 impl Failure {
     /// `None` unless the disk has lost or altered what it once held. An I/O error or a full disk may
-    /// pass with the data intact, so neither counts.
+    /// pass with the data intact, so neither counts. Nor does what passes its checksum and cannot be
+    /// decoded: that is a bug, which the other replicas may meet too.
     fn doubt(&self) -> Option<Doubt> {
         match self {
             // The next life would meet these again and again, if it took the engine over.
-            Failure::Lookup(EngineError::Damaged(_))
+            Failure::RefillDue
             | Failure::Job(JobError::Engine(EngineError::Damaged(_)))
             | Failure::Recovery(RecoveryError::ForeignEngine) => Some(Doubt::Engine),
             // It finds out for itself whether the engine loads.
             Failure::OpenEngine(EngineError::Damaged(_))
             | Failure::Recovery(
                 RecoveryError::Engine(EngineError::Damaged(_))
-                | RecoveryError::Malformed(_)
+                | RecoveryError::Mismatch(_)
                 | RecoveryError::OldEngine { .. },
             )
             | Failure::Convicted(_)
             | Failure::Control(ControlError::Damaged(_))
             | Failure::OpenLog(OpenError::Damaged(_))
-            | Failure::Job(JobError::Malformed(_) | JobError::Log(ReadError::Damaged(_))) => {
-                Some(Doubt::Log)
-            }
+            | Failure::Job(JobError::Log(ReadError::Damaged(_))) => Some(Doubt::Log),
             _ => None,
         }
     }
@@ -93,6 +99,24 @@ pub fn stop(failure: impl Into<Failure>) -> ! {
         stop(obstacle);
     }
     process::exit(1)
+}
+
+/// What the host must be told of a failed read of `shard`. Stops the node after an I/O error.
+pub fn survive_read(shard: ShardId, error: EngineError) -> Input {
+    let failure = ReadFailure::new(Some(shard), error);
+    let failure = failure.unwrap_or_else(|error| stop(Failure::Lookup(error)));
+    log_failed_read(&failure);
+    Input::ReadFailed(failure)
+}
+
+/// One bad file can fail thousands of reads at once, so at most one a second is logged.
+pub fn log_failed_read(ReadFailure { shard, error, .. }: &ReadFailure) {
+    static NEXT_AT: Mutex<Moment> = Mutex::new(Moment(0));
+    let (now, mut next_at) = (clock::moment(), NEXT_AT.lock());
+    if now >= *next_at {
+        *next_at = now + Duration::from_secs(1);
+        tracing::error!(shard = shard.map(|shard| shard.0), "a read failed: {error}");
+    }
 }
 
 /// Starts a thread that the node cannot do without.

@@ -18,6 +18,7 @@ use prometheus_client::registry::Registry;
 
 use crate::front::Front;
 use crate::guests::Guests;
+use crate::host::HostHandle;
 use crate::listener::Door;
 use crate::local::Local;
 use crate::security;
@@ -26,7 +27,12 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 /// Each page has the host's thread walk every replica, and takes one of the few blocking threads.
 const METRICS_INTERVAL: Duration = Duration::from_millis(25);
 
-pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) -> Router {
+pub fn router(
+    registry: Registry,
+    front: Arc<Front>,
+    host: Arc<HostHandle>,
+    control: Control<Local>,
+) -> Router {
     let (registry, pages) = (Arc::new(registry), Arc::default());
     let survey = move || {
         let control = control.clone();
@@ -36,6 +42,7 @@ pub fn router(registry: Registry, front: Arc<Front>, control: Control<Local>) ->
         .route("/metrics", get(move || metrics(registry, pages)))
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))
+        .route("/stoppable", get(move || stoppable(host)))
 }
 
 /// Every connection here is a guest, since none needs to last.
@@ -80,6 +87,13 @@ async fn metrics(
 async fn readiness(front: Arc<Front>) -> impl IntoResponse {
     match front.readiness() {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
+        Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+    }
+}
+
+async fn stoppable(host: Arc<HostHandle>) -> impl IntoResponse {
+    match host.check_stoppable().await {
+        Ok(()) => (StatusCode::OK, "stoppable\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
     }
 }

@@ -67,6 +67,10 @@ impl LocalNode for Local {
         self.0.inspect(move |host| shards.iter().filter_map(|&it| report(host, it)).collect()).await
     }
 
+    async fn check_stoppable(&self) -> Result<(), String> {
+        self.0.check_stoppable().await
+    }
+
     fn rescue(&self, shard: ShardId, high_water: HighWater, epoch: Epoch) {
         self.0.input(Input::Rescue(shard, high_water, epoch));
     }

@@ -76,7 +76,7 @@ impl Exporter {
         let ask = async { tokio::time::timeout(Duration::from_secs(1), self.host.inspect(Host::report)).await };
         let Ok(Some(report)) = Handle::current().block_on(ask) else { return Ok(()) };
         let hottest = report.loads.iter().map(|&(_, load)| load).max().unwrap_or(0);
-        out.gauge("flotilla_under_replicated", "Shards led here with a voter missing, down or catching up", report.under_replicated.len() as u64)?;
+        out.gauge("flotilla_under_replicated", "Shards led here with a voter missing, down, stopped or catching up", report.under_replicated.len() as u64)?;
         out.gauge("flotilla_hottest_shard_requests_per_second", "The load of the busiest shard led here", hottest)
     }
 
@@ -132,6 +132,7 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_leaderless", "Replicas on this node that know no leader", host.leaderless)?;
     out.gauge("flotilla_rejoining", "Replicas on this node whose strict rejoin is not over", host.rejoining)?;
     out.gauge("flotilla_quarantined", "Replicas on this node that an old or damaged disk left, and that never vote", host.quarantined)?;
+    out.gauge("flotilla_stopped_replicas", "Replicas on this node that vote, but neither apply nor answer", host.stopped)?;
     out.gauge("flotilla_buffered_bytes", "State that the next checkpoint will take", host.buffered_bytes)?;
     out.gauge("flotilla_cached_entry_bytes", "Applied entries kept for followers", host.cached_bytes)?;
     out.gauge("flotilla_unflushed_bytes", "Log or state that awaits a checkpoint", host.unflushed_bytes)
@@ -143,6 +144,7 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_disk_full", "1 while free space is below the reserve", condition.disk_full.into())?;
     out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
     out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;
+    out.gauge("flotilla_disk_damaged", "1 while the state engine is damaged and the node waits to be refilled", condition.damaged.into())?;
     out.gauge("flotilla_yielded_sixteenths", "How much of its leadership the node has given up for being slow", condition.yielded_lots.into())?;
     out.gauge("flotilla_catch_up_shards", "Replicas on this node that are catching up", catch_up.shards_left)?;
     out.gauge("flotilla_catch_up_remaining_bytes", "What they have yet to receive, roughly", catch_up.bytes_left)

@@ -28,11 +28,11 @@ impl Need {
             ("flotilla.v1.Admin", "ChangeNodes") | ("flotilla.v1.Backup", "Export" | "Import") => {
                 Role::Admin
             }
-            // What `init` and `recover` call. Asking for a seat, or offering one, is for nodes.
+            // What `init`, `drain` and `recover` call. Asking for a seat, or offering one, is for nodes.
             (
                 "flotilla.internal.v1.Control",
                 "Probe" | "Promise" | "Found" | "FetchMap" | "Report" | "ReportShards" | "Rescue"
-                | "Submit",
+                | "Submit" | "CheckStoppable",
             ) => Role::Admin,
             _ => Role::Node,
         })
@@ -40,7 +40,7 @@ impl Need {
 
     pub fn of_http(method: &Method, path: &str) -> Need {
         match (method.is_safe(), path) {
-            (true, "/healthz" | "/readyz") => Need::Nothing,
+            (true, "/healthz" | "/readyz" | "/stoppable") => Need::Nothing,
             (true, _) => Need::Role(Role::Read),
             (false, _) => Need::Role(Role::Admin),
         }

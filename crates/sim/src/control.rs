@@ -72,6 +72,12 @@ impl Sim {
         }
     }
 
+    pub(crate) fn resume_drained_nodes(&mut self) {
+        for node in self.nodes_in(NodeState::Drained) {
+            self.set_state(node, NodeState::Active);
+        }
+    }
+
     fn nodes_in(&self, state: NodeState) -> Vec<NodeId> {
         self.map.nodes().iter().filter(|info| info.state == state).map(|info| info.id).collect()
     }

@@ -9,9 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk, write_atomic};
-use flotilla_multiraft::{Input, SalvageError, StopReason, salvage};
+use flotilla_multiraft::{SalvageError, salvage};
 use flotilla_shard::MemEngine;
-use flotilla_types::{BatchNo, NodeId, ShardId};
+use flotilla_types::{BatchNo, NodeId};
 use flotilla_witness::{Custody, Safeguards, StampFiles, set_aside};
 
 use crate::check::Pledges;
@@ -112,13 +112,6 @@ impl Sim {
             disk.truncate(&path, byte);
         }
         trace!(self, Story, "n{node} is damaged at byte {byte} of {path}");
-    }
-
-    /// As if a read of the shard's state had just failed on `node`.
-    pub fn stop_replica(&mut self, node: NodeId, shard: ShardId, reason: StopReason) {
-        trace!(self, Story, "n{node} s{shard} is stopped: {reason:?}");
-        self.give(node, Input::StopReplica { shard, reason });
-        self.run_for(self.shape.turn_time);
     }
 
     /// From now on `node` misreads `text` in what it receives, as if its memory were bad.

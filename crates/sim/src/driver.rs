@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{Done, Input, Job, OneCore, Output, Reply, Ticket};
 use flotilla_shard::Lookup;
-use flotilla_types::{BatchNo, Moment, NodeId, Now};
+use flotilla_types::{BatchNo, Error, Moment, NodeId, Now, ShardId};
 
 use crate::check::Tick;
 use crate::clients::Attempt;
@@ -28,6 +28,7 @@ pub(crate) enum ProcessEvent {
     Done(Done),
     Lookup {
         ticket: Ticket,
+        shard: ShardId,
         lookup: Lookup,
         confirmed: Tick,
     },
@@ -58,9 +59,13 @@ impl Sim {
             Synced(batch) => self.give(node, Input::Synced(batch)),
             Job(job) => self.run_job(node, job),
             Done(done) => self.give(node, Input::Done(done)),
-            Lookup { ticket, lookup, confirmed } => {
-                let answer = lookup.run().expect("an undamaged engine answers");
-                self.on_reply(node, ticket, Reply::Answer(answer), confirmed);
+            Lookup { ticket, shard, lookup, confirmed } => {
+                let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
+                    assert!(self.spoiled_nodes().contains(&node), "an undamaged engine: {error}");
+                    self.fail_read(node, Some(shard), error);
+                    Reply::Failed(Error::NotLeader { leader: None })
+                });
+                self.on_reply(node, ticket, reply, confirmed);
             }
         }
     }
@@ -124,6 +129,9 @@ impl Sim {
             self.coverage.hit(Rare::Convicted);
             return self.begin_new_life(node, conviction);
         }
+        if out.refill_due {
+            return self.on_refill_due(node);
+        }
         if out.healed {
             self.on_healed(node);
         }
@@ -147,12 +155,12 @@ impl Sim {
         for job in out.jobs {
             self.start_job(node, job);
         }
-        for (ticket, lookup) in out.lookups {
+        for (ticket, shard, lookup) in out.lookups {
             self.coverage.hit(Rare::ColdRead);
             let confirmed = self.history.tick(self.now());
             let longest = self.slow_read_time(node).unwrap_or(self.shape.job_time);
             let delay = self.dice.span(us(10), longest);
-            self.plan(node, delay, ProcessEvent::Lookup { ticket, lookup, confirmed });
+            self.plan(node, delay, ProcessEvent::Lookup { ticket, shard, lookup, confirmed });
         }
         for (ticket, reply) in out.replies {
             let ended = self.history.tick(self.now());

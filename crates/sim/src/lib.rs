@@ -12,6 +12,7 @@ mod clocks;
 mod clones;
 mod control;
 mod coverage;
+mod damage;
 mod dice;
 mod disaster;
 mod disks;

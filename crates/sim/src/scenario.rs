@@ -6,8 +6,10 @@
 mod aimed;
 mod resources;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use flotilla_multiraft::StopReason;
 use flotilla_placement::NodeState;
 use flotilla_types::{NodeId, ShardId};
 
@@ -114,6 +116,7 @@ const STRIKES: &[Strike] = &[
     Sim::move_directories,
     Sim::damage_disk,
     Sim::lose_only_the_engine,
+    Sim::damage_shards,
     Sim::change_map,
     Sim::change_map,
 ];
@@ -351,6 +354,7 @@ impl Sim {
 
     fn has_every_disk(&self) -> bool {
         self.machines.iter().all(|machine| !machine.rebuilding && !machine.data.tainted)
+            && self.spoiled_nodes().is_empty()
     }
 
     fn wipe_disk(&mut self, node: NodeId) {
@@ -436,6 +440,30 @@ impl Sim {
             let loss = self.inject(Fault::LoseEngine(node, how));
             self.heal(&loss);
         }
+    }
+
+    /// Spoils a few shards, each on one node, and may then wipe a node too. Any one shard keeps a
+    /// good copy that is up to date.
+    fn damage_shards(&mut self, node: NodeId) {
+        let wipes = self.dice.chance(0.5) && self.run_until(ms(10), secs(1), |sim| sim.is_whole());
+        if !self.can_lose_a_disk() {
+            return;
+        }
+        let shards: BTreeSet<_> = (0..self.dice.within(1..=3)).map(|_| self.busy_shard()).collect();
+        for shard in shards {
+            let holder = self.dice.pick(self.map.replicas(shard));
+            self.spoil(holder, shard, StopReason::Damaged);
+        }
+        if wipes {
+            let wipe = self.inject(Fault::Wipe(node));
+            self.heal(&wipe);
+        }
+        for node in self.spoiled_nodes() {
+            if self.dice.chance(0.3) {
+                self.find_damage(node);
+            }
+        }
+        self.burst(30, secs(1));
     }
 
     fn change_map(&mut self, node: NodeId) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_multiraft::{Host, ShardReport};
+use flotilla_multiraft::{Host, NotStoppable, ShardReport};
 use flotilla_placement::ClusterMap;
 use flotilla_types::{Epoch, Moment, NodeId, ShardId, WallTime};
 
@@ -195,6 +195,14 @@ impl Sim {
 
     pub fn host(&self, node: NodeId) -> Option<&Host> {
         Some(&self.machines[node].process.as_ref()?.host)
+    }
+
+    /// What `/stoppable` would say on `node`.
+    pub fn check_stoppable(&mut self, node: NodeId) -> Result<(), NotStoppable> {
+        let round = self.machines[node].running().host.check_stoppable();
+        let verdict = |sim: &Sim| sim.host(node)?.condition().stoppable.since(round);
+        self.run_until(ms(10), ms(10_000), |sim| verdict(sim).is_some());
+        verdict(self).expect("a round ends within seconds")
     }
 
     /// What each running replica of `shard` believes.

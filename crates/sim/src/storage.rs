@@ -165,6 +165,13 @@ impl Sim {
         match job.run(&machine.data.engine, &reader) {
             Ok(_) if cut_power_after => self.spring_trap(node),
             Ok(done) => {
+                if let Some(failure) = &done.failure {
+                    assert!(
+                        self.spoiled_nodes().contains(&node),
+                        "an undamaged engine: {failure:?}"
+                    );
+                    self.note_failed_read(node, failure);
+                }
                 let delay = self.dice.span(us(10), self.shape.job_time);
                 self.plan(node, delay, ProcessEvent::Done(done));
             }

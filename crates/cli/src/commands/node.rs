@@ -37,7 +37,7 @@ pub struct Args {
     /// Join even as the first node of a rack that will be given more than its share of replicas
     #[arg(long, requires = "rack")]
     new_rack: bool,
-    /// The address that serves the console, /metrics, /healthz and /readyz
+    /// The address that serves the console, /metrics, /healthz, /readyz and /stoppable
     #[arg(long, value_name = "ADDR")]
     http: Option<String>,
     /// A TOML file, as described in docs/configuration.md

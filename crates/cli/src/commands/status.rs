@@ -102,6 +102,8 @@ fn notes(node: &NodeStatus) -> String {
     let notes = [
         node.disk_full.then(|| "disk nearly full".into()),
         node.disk_stalled.then(|| "disk stalled".into()),
+        node.disk_damaged.then(|| "disk damaged".into()),
+        (node.stopped_replicas > 0).then(|| format!("{} replicas stopped", node.stopped_replicas)),
         (node.replicas != node.target_replicas)
             .then(|| format!("moving to {} replicas", node.target_replicas)),
         (node.quarantined_replicas > 0)

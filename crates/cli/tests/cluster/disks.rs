@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use rustix::process::Signal;
 use tokio::process::Command;
 
-use crate::harness::{Cluster, Load, eventually, run};
+use crate::harness::{Acknowledged, Cluster, Load, append, eventually, run};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -287,6 +287,59 @@ async fn a_missing_or_old_engine_beside_an_intact_wal_heals_unaided() {
         heals_after_losing_only_its_engine("rm -r node-1/state"),
         heals_after_losing_only_its_engine("rm -r node-1/state; cp -a copy/state node-1"),
     );
+}
+
+/// C is down. B runs on, with bad blocks in the middle of its files that it has not yet read.
+async fn with_b_damaged_and_c_down() -> (Cluster, Acknowledged) {
+    let mut cluster = Cluster::with_config(BUSY).await;
+    let load = Load::start(&cluster, 8000).await;
+    load.progress(20).await;
+    let acknowledged = load.stop().await;
+    cluster.kill([C]);
+    let is_merging = async || cluster.metric(B, "flotilla_engine_merging_bytes").await > 0;
+    eventually("B's merges have ended", async || !is_merging().await).await;
+    for (file, len) in files_of_kind(&cluster, ".sst").iter().filter(|(_, len)| *len > 100_000) {
+        (len / 4..len * 3 / 4).step_by(20_000).for_each(|at| flip_a_bit(file, at));
+    }
+    (cluster, acknowledged)
+}
+
+#[tokio::test]
+async fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
+    let (mut cluster, acknowledged) = with_b_damaged_and_c_down().await;
+    cluster.wipe(C);
+    cluster.restart(C);
+    eventually("B is refilled in its turn", async || lives_of_b(&cluster) > 1).await;
+    await_healed(&cluster).await;
+    cluster.kill([A]);
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_damaged_node_says_so_and_keeps_its_vote_until_it_is_stoppable() {
+    let (mut cluster, acknowledged) = with_b_damaged_and_c_down().await;
+    let backup = cluster.data_dir(B).with_file_name("backup");
+    cluster.run(&format!("backup {}", backup.display())).await.text();
+    acknowledged.verify(&cluster).await;
+    let logs_it = async || cluster.log_text(B).contains("will be refilled once it is stoppable");
+    eventually("B logs the damage", logs_it).await;
+    assert_eq!(cluster.metric(B, "flotilla_disk_damaged").await, 1);
+    assert!(cluster.run("status").await.text().contains("disk damaged"));
+    assert!(cluster.http_get(B, "/stoppable").await.contains(" 503 "));
+
+    // Enough for merges to meet the damage too, and for more checkpoints than may go unmerged.
+    let checkpoints = async || cluster.metric(B, "flotilla_checkpoints_total").await;
+    let (client, before) = (cluster.client().await, checkpoints().await);
+    while checkpoints().await < before + 60 {
+        client.write(append("lobby", vec![0; 100_000])).await.unwrap();
+    }
+    assert_eq!(lives_of_b(&cluster), 1);
+
+    cluster.restart(C);
+    eventually("B is refilled", async || lives_of_b(&cluster) > 1).await;
+    await_healed(&cluster).await;
+    cluster.kill([A]);
+    acknowledged.verify(&cluster).await;
 }
 
 #[tokio::test]

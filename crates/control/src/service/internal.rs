@@ -83,6 +83,12 @@ impl<L: LocalNode> wire::control_server::Control for Control<L> {
         Ok(Response::new(wire::ShardReports { reports, has_set_aside }))
     }
 
+    async fn check_stoppable(&self, request: Request<Empty>) -> Reply<Empty> {
+        self.admit(&request)?;
+        self.0.local.check_stoppable().await.map_err(Status::aborted)?;
+        Ok(Response::new(Empty {}))
+    }
+
     async fn rescue(&self, request: Request<wire::RescueOrder>) -> Reply<Empty> {
         let known: BTreeSet<_> = self.admit(&request)?.map.shards().collect();
         let wire::RescueOrder { map, survivors, afresh } = request.into_inner();

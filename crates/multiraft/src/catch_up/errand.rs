@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flotilla_shard::SnapshotReader;
+use flotilla_shard::{EngineError, SnapshotReader};
 use flotilla_types::{BatchNo, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
@@ -42,7 +42,15 @@ pub enum ErrandDone {
         sections: Vec<u8>,
         finished: Vec<ShardId>,
         rest: VecDeque<Outgoing>,
+        /// A snapshot that could not be read. The receiver drops what it has been sent of it.
+        failure: Option<(ShardId, EngineError)>,
     },
+}
+
+impl ErrandDone {
+    pub fn take_failure(&mut self) -> Option<(ShardId, EngineError)> {
+        if let ErrandDone::Snapshots { failure, .. } = self { failure.take() } else { None }
+    }
 }
 
 /// A snapshot on its way out.
@@ -58,7 +66,7 @@ impl Errand {
     pub fn run(self, log: &Reader, chunk_bytes: usize) -> Result<ErrandDone, JobError> {
         match self {
             Errand::Scan { from, wanted } => scan(log, from, &wanted, chunk_bytes),
-            Errand::Snapshots(queue) => read_snapshots(queue, chunk_bytes),
+            Errand::Snapshots(queue) => Ok(read_snapshots(queue, chunk_bytes)),
         }
     }
 }
@@ -95,25 +103,30 @@ fn scan(
     Ok(ErrandDone::Scanned { found, next, at_head })
 }
 
-fn read_snapshots(
-    mut queue: VecDeque<Outgoing>,
-    chunk_bytes: usize,
-) -> Result<ErrandDone, JobError> {
-    let (mut sections, mut finished) = (Vec::new(), Vec::new());
+fn read_snapshots(mut queue: VecDeque<Outgoing>, chunk_bytes: usize) -> ErrandDone {
+    let (mut sections, mut finished, mut failure) = (Vec::new(), Vec::new(), None);
     while let Some(outgoing) = queue.front_mut().filter(|_| sections.len() < chunk_bytes) {
         if !outgoing.begun {
             outgoing.begun = true;
             outgoing.bytes_left = outgoing.reader.estimated_bytes();
             put_section(&mut sections, SNAPSHOT_BEGIN, &outgoing.header.encode());
         }
-        if let Some(chunk) = outgoing.reader.next_chunk(chunk_bytes)? {
-            outgoing.bytes_left = outgoing.bytes_left.saturating_sub(chunk.len() as u64);
-            put_section(&mut sections, SNAPSHOT_CHUNK, &chunk);
-        } else {
-            put_section(&mut sections, SNAPSHOT_END, &[]);
-            finished.push(outgoing.header.shard);
-            queue.pop_front();
+        match outgoing.reader.next_chunk(chunk_bytes) {
+            Ok(Some(chunk)) => {
+                outgoing.bytes_left = outgoing.bytes_left.saturating_sub(chunk.len() as u64);
+                put_section(&mut sections, SNAPSHOT_CHUNK, &chunk);
+            }
+            Ok(None) => {
+                put_section(&mut sections, SNAPSHOT_END, &[]);
+                finished.push(outgoing.header.shard);
+                queue.pop_front();
+            }
+            Err(error) => {
+                failure = Some((outgoing.header.shard, error));
+                queue.pop_front();
+                break;
+            }
         }
     }
-    Ok(ErrandDone::Snapshots { sections, finished, rest: queue })
+    ErrandDone::Snapshots { sections, finished, rest: queue, failure }
 }

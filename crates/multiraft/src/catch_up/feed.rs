@@ -272,7 +272,7 @@ impl Feed {
                 });
                 0
             }
-            ErrandDone::Snapshots { sections, finished, rest } => {
+            ErrandDone::Snapshots { sections, finished, rest, .. } => {
                 self.stream.outgoing.extend_from_slice(&sections);
                 let unfinished =
                     rest.front().map(|it| (it.header.shard, Stage::Sending, it.bytes_left));

@@ -13,9 +13,9 @@ use flotilla_types::{NodeId, ShardId};
 
 use super::counter;
 use super::run::Run;
-use crate::StopReason;
 use crate::entries::EntryId;
 use crate::membership::{Membership, ReplicaId};
+use crate::{Shortfall, StopReason};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
@@ -106,6 +106,20 @@ pub enum Body {
         applied: u64,
         is_full: bool,
     },
+    /// Could the receiver carry on without the sender's node? `membership` is the committed one.
+    AskStatus {
+        round: u64,
+        membership: Box<Membership>,
+    },
+    Status(Box<ReplicaStatus>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplicaStatus {
+    pub round: u64,
+    pub last: EntryId,
+    pub committed: EntryId,
+    pub shortfall: Option<Shortfall>,
 }
 
 impl Body {
@@ -171,6 +185,15 @@ impl Message {
                 put(16, &[index, digest as u64, (digest >> 64) as u64])
             }
             Body::Diverged { replica } => put(17, &[replica.node.0.into(), replica.serial.into()]),
+            Body::AskStatus { round, ref membership } => {
+                put(19, &[round]);
+                membership.encode(out);
+            }
+            Body::Status(ref status) => {
+                let ReplicaStatus { round, last, committed, shortfall } = **status;
+                let shortfall = shortfall.map_or(0, |it| it as u64 + 1);
+                put(20, &[round, last.term, last.index, committed.term, committed.index, shortfall])
+            }
             Body::Stopped { reason, applied, is_full } => {
                 put(18, &[reason as u64, applied, is_full.into()])
             }
@@ -235,6 +258,16 @@ impl Message {
                 applied: counter(input)?,
                 is_full: input.byte()? != 0,
             },
+            19 => Body::AskStatus {
+                round: input.varint()?,
+                membership: Box::new(Membership::decode(input)?),
+            },
+            20 => Body::Status(Box::new(ReplicaStatus {
+                round: input.varint()?,
+                last: EntryId::decode(input)?,
+                committed: EntryId::decode(input)?,
+                shortfall: decode_shortfall(input)?,
+            })),
             _ => return Err(Malformed("unknown kind of message")),
         };
         Ok((shard, Message { from, to, term, body }))
@@ -256,6 +289,13 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body
 fn decode_stop_reason(input: &mut Decoder) -> Result<StopReason, Malformed> {
     let reasons = [StopReason::Damaged, StopReason::Malformed];
     reasons.get(usize::from(input.byte()?)).copied().ok_or(Malformed("unknown reason to stop"))
+}
+
+fn decode_shortfall(input: &mut Decoder) -> Result<Option<Shortfall>, Malformed> {
+    use Shortfall::*;
+    let all = [Silent, Lost, Behind, Stopped, Rejoining, Retiring, Disk, OtherMembers, CutOff];
+    let decode = |index: u8| all.get(usize::from(index)).copied().ok_or(Malformed("bad shortfall"));
+    input.byte()?.checked_sub(1).map(decode).transpose()
 }
 
 impl Ballot {
@@ -295,11 +335,23 @@ mod tests {
             Body::Absent,
             Body::Removed,
             Body::Enquire { round: 6 },
-            Body::Attest { round: 6, last: id, commit: 7, membership: Box::new(membership) },
+            Body::Attest {
+                round: 6,
+                last: id,
+                commit: 7,
+                membership: Box::new(membership.clone()),
+            },
             Body::Scrub { index: 8 },
             Body::Digest { index: 8, digest: u128::MAX - 9 },
             Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
             Body::Stopped { reason: StopReason::Malformed, applied: 9, is_full: true },
+            Body::AskStatus { round: 10, membership: Box::new(membership) },
+            Body::Status(Box::new(ReplicaStatus {
+                round: 10,
+                last: id,
+                committed: id,
+                shortfall: Some(Shortfall::CutOff),
+            })),
         ];
         let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
         let mut hex = String::new();

@@ -1,5 +1,6 @@
 //! The node's slow housekeeping, which shares the beat's wake-up.
 
+use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ impl Host {
         }
         self.shed_permit.renew(now);
         self.begin_scrubs();
+        self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
+        let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
+        self.refill.on_beat(now, random, &mut self.stoppable);
     }
 
     /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no

@@ -16,7 +16,7 @@ use crate::job::Finished;
 use crate::lane::Birth;
 use crate::membership::Membership;
 use crate::replica::Event;
-use crate::{Channel, Input};
+use crate::{Channel, Done, Input, ReadFailure, StopReason};
 
 impl Host {
     /// Queues `input` for the next [`Self::turn`].
@@ -40,9 +40,9 @@ impl Host {
                 self.gate.check.on_synced(batch);
                 self.lanes.iter_mut().for_each(|lane| lane.on_synced(batch));
             }
-            Input::Done(done) => self.on_done(done.0),
+            Input::Done(done) => self.on_done(done),
             Input::Map(map) => self.on_map(map),
-            Input::StopReplica { shard, reason } => self.push(shard, Event::Stop(reason)),
+            Input::ReadFailed(failure) => self.on_read_failed(failure),
             Input::Rescue(shard, high_water, epoch) => {
                 self.push(shard, Event::Rescue(high_water, epoch))
             }
@@ -123,8 +123,23 @@ impl Host {
         outcome
     }
 
-    fn on_done(&mut self, finished: Finished) {
+    /// A compaction cannot say whose data it failed to read. That replica will find out by itself.
+    fn on_read_failed(&mut self, ReadFailure { shard, reason, .. }: ReadFailure) {
+        if let Some(shard) = shard {
+            self.push(shard, Event::Stop(reason));
+        }
+        if reason == StopReason::Damaged {
+            self.refill.on_damage(self.vitals.now.moment);
+        }
+    }
+
+    fn on_done(&mut self, Done { finished, failure }: Done) {
+        if let Some(failure) = failure {
+            self.on_read_failed(failure);
+        }
         match finished {
+            Finished::FailedFetch => self.vitals.fetches.end(self.vitals.awake.now()),
+            Finished::Failed => {}
             Finished::Fetch(shard, slot, fetched) => {
                 self.vitals.fetches.end(self.vitals.awake.now());
                 self.push(shard, Event::Fetched(slot, fetched))

@@ -29,7 +29,9 @@ use crate::env::{Env, Review};
 use crate::lane::Lane;
 use crate::links::Link;
 use crate::peers::Peers;
+use crate::refill::Refill;
 use crate::report::Counters;
+use crate::stoppable::StoppableCheck;
 use crate::syncs::Syncs;
 use crate::{Config, Cores, Identity, Map, Output, Release, Suspicion};
 
@@ -50,6 +52,8 @@ pub struct Host {
     /// Why the disk may have been restored from a copy, until the node has healed.
     suspicion: Option<Suspicion>,
     healing: Healing,
+    stoppable: StoppableCheck,
+    refill: Refill,
     peers: Peers,
     sessions: Map<NodeId, Session>,
     sessions_begun: u64,
@@ -112,6 +116,8 @@ impl Host {
             gate,
             suspicion,
             healing: Healing::Underway { check_at: now.moment },
+            stoppable: StoppableCheck::default(),
+            refill: Refill::NotNeeded,
             peers: Peers::default(),
             sessions: Map::default(),
             sessions_begun: 0,
@@ -150,6 +156,7 @@ impl Host {
         let testimony = self.gate.check.testimony();
         self.checkpointer.advance(&mut self.lanes, &mut self.intake, &self.syncs, testimony, out);
         self.check_healing(out);
+        out.refill_due = self.refill == Refill::Due;
         self.catch_up(is_beat, out);
         self.send_frames(is_beat, out);
         if self.neighbours_are_stale && (is_beat || review.is_some()) {

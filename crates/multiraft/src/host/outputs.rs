@@ -30,6 +30,9 @@ impl Host {
                     session.feed.update(shard, to, need);
                 }
             }
+            for (shard, from, status) in lane.statuses.drain(..) {
+                self.stoppable.on_answer(shard, from, status);
+            }
             for peer in lane.addressed.drain(..) {
                 let routes = lane.messages.get_mut(&peer).expect("it was addressed");
                 // Without a session they are dropped. The next one begins with a resync.

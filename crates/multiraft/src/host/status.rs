@@ -9,7 +9,9 @@ use flotilla_types::{NodeId, Query, ShardId};
 use super::Host;
 use crate::format::lane_of;
 use crate::lane::Lane;
+use crate::refill::Refill;
 use crate::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
+use crate::stoppable::RoundNo;
 
 impl Host {
     /// The nodes to keep links to: those that share a group with this one, or are meant to.
@@ -31,10 +33,18 @@ impl Host {
         Condition {
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
+            damaged: self.refill != Refill::NotNeeded,
+            stoppable: self.stoppable.verdict,
             yielded_lots: self.vitals.stopwatch.pace.yielded_lots,
             catch_up: self.intake.report(),
             duplicate: self.gate.check.duplicates().next(),
         }
+    }
+
+    /// Has the other replicas asked whether they could do without this node. The verdict appears
+    /// in [`Condition::stoppable`] within a few seconds.
+    pub fn check_stoppable(&mut self) -> RoundNo {
+        self.stoppable.request()
     }
 
     /// Walks every replica, so it is for operators and not for every turn.

@@ -108,6 +108,7 @@ impl Host {
         };
         Health {
             retiring: self.vitals.told_to_retire
+                || self.refill.is_retiring()
                 || matches!(
                     state,
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)

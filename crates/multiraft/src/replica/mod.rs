@@ -91,6 +91,8 @@ pub enum Event {
     Unwatch(Ticket),
     Stop(StopReason),
     Rescue(HighWater, Epoch),
+    /// The host has something to say to another member.
+    Tell(ReplicaId, Body),
     Fetched(Slot, Fetched),
     Chores(Vec<Command>),
     /// It is this shard's turn.
@@ -197,6 +199,7 @@ impl Replica {
             }
             Event::Stop(reason) => self.stop(reason, env, out),
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
+            Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
             Event::Chores(commands) => self.on_chores(commands, env),
             Event::Scrub => self.begin_scrub(env, out),
@@ -286,6 +289,10 @@ impl Replica {
                     is_full,
                 })
             }
+            Body::AskStatus { round, membership } => {
+                self.on_ask_status(message.from, round, &membership, env, out)
+            }
+            Body::Status(status) => out.statuses.push((self.shard, message.from, *status)),
             Body::Removed => unreachable!("handled above"),
         }
         self.track_leadership(env, out);

@@ -35,6 +35,8 @@ impl Replica {
         if message.body == Body::Removed {
             let awaits_snapshot = env.target(self.shard).contains(&env.me.node);
             self.removed |= message.to == self.id && !awaits_snapshot;
+        } else if let Body::Status(status) = message.body {
+            out.statuses.push((self.shard, message.from, *status));
         } else {
             answer_absent(self.shard, &message, out);
         }
@@ -43,7 +45,8 @@ impl Replica {
     /// `message` is from a replica that the group has removed, which deletes its data when told so.
     /// One that merely asks can do no harm meanwhile, so it keeps its copy until the group is whole.
     pub(super) fn on_message_from_removed(&self, message: &Message, env: &Env, out: &mut Outbox) {
-        let merely_asks = message.to.serial == 0 || matches!(message.body, Body::Enquire { .. });
+        let merely_asks = message.to.serial == 0
+            || matches!(message.body, Body::Enquire { .. } | Body::AskStatus { .. });
         let is_whole = self.consensus.leader().is_some()
             && self.membership.voters().count() >= env.target(self.shard).len();
         if is_whole || !merely_asks {

@@ -178,7 +178,7 @@ impl Replica {
             reads.cut_short = out.read_bytes >= BYTES_PER_TURN;
             match read {
                 Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
-                Read::Deferred(lookup) => out.lookups.push((ticket, lookup)),
+                Read::Deferred(lookup) => out.lookups.push((ticket, self.shard, lookup)),
             }
         }
         free_if_empty(&mut reads.pending);

@@ -88,6 +88,7 @@ impl Replica {
         let Some(rejoin) = self.rejoin.as_deref() else { return true };
         match message.body {
             Body::Enquire { .. } | Body::Attest { .. } => true,
+            Body::AskStatus { .. } | Body::Status(_) => true,
             _ if rejoin.rules.is_asking() => {
                 // The group has moved on, perhaps from every voter that we know.
                 if !rejoin.membership.get(message.from).is_some_and(Member::votes) {
@@ -150,7 +151,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn committed_membership(&self) -> Membership {
+    pub fn committed_membership(&self) -> Membership {
         let entries = self.consensus.entries();
         let committed = entries.range(entries.applied() + 1..self.consensus.commit() + 1).iter();
         match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {

@@ -1,4 +1,4 @@
-//! What a replica shows of itself to gauges, operators and checks.
+//! What a replica shows of itself to gauges, peers, operators and checks.
 
 use std::sync::Arc;
 
@@ -6,9 +6,13 @@ use flotilla_shard::{Read, View};
 use flotilla_types::Query;
 
 use super::Replica;
+use crate::entries::EntryId;
 use crate::env::Env;
-use crate::membership::Role;
+use crate::format::message::{Body, ReplicaStatus};
+use crate::membership::{Member, Membership, ReplicaId, Role};
+use crate::outbox::Outbox;
 use crate::report::{Pledge, Report, ShardReport};
+use crate::{Shortfall, Suspicion};
 
 /// What a replica adds to its node's gauges.
 #[derive(Clone, Copy, Default)]
@@ -56,6 +60,46 @@ impl Replica {
         if !self.is_placed(env) {
             report.moving.push(self.shard);
         }
+    }
+
+    pub fn committed_id(&self) -> EntryId {
+        let commit = self.consensus.commit();
+        self.consensus
+            .entries()
+            .id_at(commit)
+            .expect("no term from the applied entry on is forgotten")
+    }
+
+    pub(super) fn on_ask_status(
+        &self,
+        from: ReplicaId,
+        round: u64,
+        membership: &Membership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let shortfall = self.shortfall(from, membership, env);
+        let (last, committed) = (self.consensus.last(), self.committed_id());
+        let status = ReplicaStatus { round, last, committed, shortfall };
+        self.tell(from, Body::Status(Box::new(status)), out);
+    }
+
+    /// Why `asker`, which knows these members, cannot count on this replica to carry on without it.
+    fn shortfall(&self, asker: ReplicaId, members: &Membership, env: &Env) -> Option<Shortfall> {
+        let health = env.health;
+        // After a restart it would wait for the asker's replica, even if that had been given up.
+        let may_rejoin_again = env.suspicion.is_some_and(|it| it != Suspicion::Policy);
+        let remains = |member: &Member| member.id.node != asker.node && env.is_up(member);
+        [
+            (self.stopped.is_some() || self.diverged() == Some(self.id), Shortfall::Stopped),
+            (self.rejoin.is_some() || may_rejoin_again, Shortfall::Rejoining),
+            (health.retiring, Shortfall::Retiring),
+            (health.disk_stalled || health.disk_critical || health.congested, Shortfall::Disk),
+            (self.committed_membership() != *members, Shortfall::OtherMembers),
+            (!members.has_quorum(remains), Shortfall::CutOff),
+        ]
+        .into_iter()
+        .find_map(|(holds, shortfall)| holds.then_some(shortfall))
     }
 
     pub fn peek(&self, query: Query, view: &Arc<dyn View>) -> Read {

@@ -9,14 +9,16 @@ use flotilla_proto::v1::backup_server::Backup;
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ExportReply, ExportRequest, ImportReply, ImportRequest};
 use flotilla_proto::{self as proto, status_from_error};
-use flotilla_shard::{Command, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader};
+use flotilla_shard::{
+    Command, EngineError, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader,
+};
 use flotilla_types::{Epoch, Error, Query, ShardId, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Request, Response, Status};
 
 use super::{Context, Front};
-use crate::failure::{self, Failure};
+use crate::failure;
 use crate::host::Call;
 
 const CHUNK_BYTES: usize = 256 << 10;
@@ -95,8 +97,11 @@ impl Backup for BackupService {
         let reader = self.snapshot(&request).await.map_err(status_from_error)?;
         let epoch = self.front.membership().map_err(status_from_error)?.map.epoch();
         let (sender, mut replies) = mpsc::channel(1);
+        let (host, shard) = (self.front.host.clone(), ShardId(request.get_ref().shard));
         tokio::spawn(async move {
-            send_chunks(reader, epoch, sender).await;
+            if let Some(error) = send_chunks(reader, epoch, &sender).await {
+                host.input(failure::survive_read(shard, error));
+            }
             drop(permit);
         });
         let replies = stream::poll_fn(move |task| replies.poll_recv(task)).map(Ok);
@@ -113,17 +118,18 @@ impl Backup for BackupService {
     }
 }
 
-/// Reads only as fast as the client takes, which is how a backup is paced.
+/// Reads only as fast as the client takes, which is how a backup is paced. Returns the error if a
+/// read fails. The copy is then cut off, and the client asks the next leader.
 async fn send_chunks(
     mut reader: SnapshotReader,
     epoch: Epoch,
-    replies: mpsc::Sender<ExportReply>,
-) -> Option<()> {
+    replies: &mpsc::Sender<ExportReply>,
+) -> Option<EngineError> {
     loop {
         let chunk;
         let read = move || (reader.next_chunk(CHUNK_BYTES), reader);
         (chunk, reader) = tokio::task::spawn_blocking(read).await.ok()?;
-        let chunk = chunk.unwrap_or_else(|error| failure::stop(Failure::Lookup(error)));
+        let Ok(chunk) = chunk else { return chunk.err() };
         let done = chunk.is_none();
         let reply = ExportReply { chunk: chunk.unwrap_or_default(), done, epoch: epoch.0.into() };
         replies.send_timeout(reply, PATIENCE).await.ok().filter(|()| !done)?;

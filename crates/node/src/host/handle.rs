@@ -6,10 +6,10 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use flotilla_multiraft::{Condition, Counters, Host, Input, Operation, PeerReport, Reply, Ticket};
-use flotilla_types::{Answer, Error, Moment, NodeId};
+use flotilla_types::{Error, Moment, NodeId};
 use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -22,11 +22,15 @@ use crate::link::Established;
 /// No socket has this token, since node ids start at 1.
 const WAKE: Token = Token(0);
 
+const VERDICT_POLL: Duration = Duration::from_millis(50);
+/// The longest wait for a verdict, which may queue behind another and then takes seconds itself.
+const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
+
 /// Anything but a request. These are all taken at the start of the next turn.
 pub enum Message {
     Input(Input),
     Connected(Established),
-    LookedUp(Ticket, Answer),
+    LookedUp(Ticket, Reply),
     Inspect(Box<dyn FnOnce(&mut Host) + Send>),
 }
 
@@ -133,6 +137,25 @@ impl HostHandle {
         let (sender, answer) = oneshot::channel();
         self.send(Message::Inspect(Box::new(|host| drop(sender.send(question(host))))));
         answer.await.ok()
+    }
+
+    /// Asks the other replicas, now, whether they could do without this node. An error says why not.
+    pub async fn check_stoppable(&self) -> Result<(), String> {
+        let verdict = async {
+            let round = self.visit(Host::check_stoppable).await?;
+            loop {
+                tokio::time::sleep(VERDICT_POLL).await;
+                if let Some(verdict) = self.status.lock().as_ref()?.condition.stoppable.since(round)
+                {
+                    return Some(verdict);
+                }
+            }
+        };
+        match tokio::time::timeout(VERDICT_PATIENCE, verdict).await {
+            Ok(Some(verdict)) => verdict.map_err(|reason| reason.to_string()),
+            Ok(None) => Err("the node is not yet part of a cluster, or is recovering".into()),
+            Err(_) => Err("the node could not ask its peers in time".into()),
+        }
     }
 
     /// Until the node has joined a cluster and recovered, it leads nothing.

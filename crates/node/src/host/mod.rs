@@ -14,7 +14,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::{Host, Output, Reply};
+use flotilla_multiraft::{Host, Output};
 use flotilla_types::Now;
 use mio::{Events, Poll};
 
@@ -24,6 +24,7 @@ pub use self::mailbox::{Call, Mailbox, OVERHEAD_BYTES, Submission};
 pub use self::pacing::Pacer;
 use crate::admission::Admission;
 use crate::chronicle::Chronicle;
+use crate::failure::Failure;
 use crate::link::Links;
 use crate::metrics::Metrics;
 use crate::workers::{Crew, Workers};
@@ -113,7 +114,7 @@ impl HostThread {
             match message {
                 Message::Input(input) => self.host.handle(now, input),
                 Message::Connected(connection) => self.links.adopt(connection, began),
-                Message::LookedUp(ticket, answer) => callers.reply(ticket, Reply::Answer(answer)),
+                Message::LookedUp(ticket, reply) => callers.reply(ticket, reply),
                 Message::Inspect(question) => question(&mut self.host),
             }
         }
@@ -143,6 +144,9 @@ impl HostThread {
         if let Some(conviction) = out.convicted {
             failure::stop(conviction);
         }
+        if out.refill_due {
+            failure::stop(Failure::RefillDue);
+        }
         if std::mem::take(&mut out.healed) {
             (self.on_healed)();
         }
@@ -158,7 +162,8 @@ impl HostThread {
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
 
-        let is_scan = |(ticket, _): &mut (_, _)| callers::cost_of(*ticket) >= mailbox::SCAN_COST;
+        let is_scan =
+            |(ticket, ..): &mut (_, _, _)| callers::cost_of(*ticket) >= mailbox::SCAN_COST;
         self.workers.scan(out.lookups.extract_if(.., is_scan));
         self.workers.look_up(out.lookups.drain(..));
         self.workers.run(&mut out.jobs);

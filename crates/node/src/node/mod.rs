@@ -182,8 +182,12 @@ impl Node {
         };
         tokio::spawn(listener.run(doors.main));
         if let Some(door) = doors.http {
-            let router =
-                http::router(self.exporter().into_registry(), front.clone(), control.clone());
+            let router = http::router(
+                self.exporter().into_registry(),
+                front.clone(),
+                self.host.clone(),
+                control.clone(),
+            );
             tokio::spawn(http::serve(door, router, security));
         }
         (front, clients)

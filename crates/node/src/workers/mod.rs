@@ -1,7 +1,7 @@
 //! The threads that wait for the disk, so that the host thread never does.
 //!
 //! Each kind of work has its own threads, so a slow kind cannot hold up a quick one. Results go
-//! back through the host's inbox, and any error stops the node.
+//! back through the host's inbox, and any error but a shard's unreadable state stops the node.
 
 mod crew;
 mod log;
@@ -9,13 +9,14 @@ mod pool;
 
 use std::sync::Arc;
 
-use flotilla_multiraft::{Input, Job, JobKind, Ticket};
+use flotilla_multiraft::{Input, Job, JobKind, Reply, Ticket};
 use flotilla_shard::{Engine, Lookup};
+use flotilla_types::{Error, ShardId};
 
 pub use self::crew::Crew;
 pub use self::log::Log;
 use self::pool::{Pool, Settings};
-use crate::failure::{self, Failure};
+use crate::failure;
 use crate::host::{HostHandle, Message};
 
 /// More threads than most nodes have cores, since cold reads leave them waiting.
@@ -27,8 +28,8 @@ const BACKGROUND: Settings = Settings { name: "background", max_threads: 2, nice
 
 pub struct Workers {
     pub log: Log,
-    reads: Pool<(Ticket, Lookup)>,
-    scans: Pool<(Ticket, Lookup)>,
+    reads: Pool<(Ticket, ShardId, Lookup)>,
+    scans: Pool<(Ticket, ShardId, Lookup)>,
     jobs: [(JobKind, Pool<Job>); 3],
 }
 
@@ -41,16 +42,22 @@ impl Workers {
     ) -> Workers {
         let lookups = |settings| {
             let host = host.clone();
-            Pool::new(settings, move |(ticket, lookup): (Ticket, Lookup)| match lookup.run() {
+            Pool::new(settings, move |(ticket, shard, lookup): (Ticket, ShardId, Lookup)| {
+                let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
+                    host.input(failure::survive_read(shard, error));
+                    Reply::Failed(Error::NotLeader { leader: None })
+                });
                 // Going by way of the host lets the answer share a message with the turn's others.
-                Ok(answer) => host.send(Message::LookedUp(ticket, answer)),
-                Err(error) => failure::stop(Failure::Lookup(error)),
+                host.send(Message::LookedUp(ticket, reply));
             })
         };
         let jobs = |settings| {
             let (host, engine, reader) = (host.clone(), engine.clone(), reader.clone());
             Pool::new(settings, move |job: Job| match job.run(&*engine, &reader) {
-                Ok(done) => host.input(Input::Done(done)),
+                Ok(done) => {
+                    done.failure.iter().for_each(failure::log_failed_read);
+                    host.input(Input::Done(done));
+                }
                 Err(error) => failure::stop(error),
             })
         };
@@ -66,11 +73,11 @@ impl Workers {
         }
     }
 
-    pub fn look_up(&self, lookups: impl Iterator<Item = (Ticket, Lookup)>) {
+    pub fn look_up(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
         self.reads.submit(lookups);
     }
 
-    pub fn scan(&self, lookups: impl Iterator<Item = (Ticket, Lookup)>) {
+    pub fn scan(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
         self.scans.submit(lookups);
     }
 

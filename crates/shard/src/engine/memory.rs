@@ -9,19 +9,31 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 
 use crate::garbage::Sieve;
-use crate::keys::Key;
-use crate::{Checkpoint, Direction, Engine, EngineError, View, Visitor};
+use crate::keys::{self, Key, Space};
+use crate::{Checkpoint, Direction, Engine, EngineError, Slot, View, Visitor};
 
 /// Drops trimmed records and expired ids at once, the earliest that any engine may.
 #[derive(Debug, Default)]
 pub struct MemEngine(Mutex<Arc<Image>>);
 
 #[derive(Default)]
-struct Image(BTreeMap<Bytes, Bytes>);
+struct Image(BTreeMap<Bytes, Bytes>, Arc<Faults>);
+
+/// The slots whose logs, items and records cannot be read, in any of an engine's views.
+type Faults = Mutex<BTreeMap<Slot, EngineError>>;
 
 impl MemEngine {
     pub fn new() -> MemEngine {
         MemEngine::default()
+    }
+
+    /// From now on, reading a log, item or record that is stored in `slot` fails with `error`.
+    pub fn spoil(&self, slot: Slot, error: EngineError) {
+        self.0.lock().1.lock().insert(slot, error);
+    }
+
+    pub fn is_spoiled(&self) -> bool {
+        !self.0.lock().1.lock().is_empty()
     }
 
     /// Of all the keys and values.
@@ -33,7 +45,9 @@ impl MemEngine {
 /// Like copying a disk: later commits to one do not show in the other.
 impl Clone for MemEngine {
     fn clone(&self) -> MemEngine {
-        MemEngine(Mutex::new(self.0.lock().clone()))
+        let Image(keys, faults) = &**self.0.lock();
+        let faults = Arc::new(Mutex::new(faults.lock().clone()));
+        MemEngine(Mutex::new(Arc::new(Image(keys.clone(), faults))))
     }
 }
 
@@ -44,7 +58,7 @@ impl Engine for MemEngine {
 
     fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         let mut current = self.0.lock();
-        let mut image = Image(current.0.clone());
+        let mut image = Image(current.0.clone(), Arc::default());
         let mut previous = Bytes::new();
         checkpoint.write(&mut |key, value| {
             assert!(previous < key, "a checkpoint names the key {key:?} twice");
@@ -68,12 +82,19 @@ impl Engine for MemEngine {
         for key in doomed {
             image.0.remove(&key);
         }
-        *current = Arc::new(image);
+        *current = Arc::new(Image(image.0, current.1.clone()));
         Ok(current.clone())
     }
 }
 
 impl Image {
+    fn check_readable(&self, key: &[u8]) -> Result<(), EngineError> {
+        let Some(Space::Logs | Space::Items | Space::Records) = Space::of(key) else {
+            return Ok(());
+        };
+        self.1.lock().get(&keys::slot_of(key)?).cloned().map_or(Ok(()), Err)
+    }
+
     fn within(&self, range: &Range<Key>) -> impl DoubleEndedIterator<Item = (&Bytes, &Bytes)> {
         let (start, end) = (&range.start[..], &range.end[..]);
         self.0.range::<[u8], _>((Bound::Included(start), Bound::Excluded(end.max(start))))
@@ -82,7 +103,7 @@ impl Image {
 
 impl View for Image {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
-        Ok(self.0.get(key).cloned())
+        self.0.get(key).map(|value| self.check_readable(key).map(|()| value.clone())).transpose()
     }
 
     fn scan(
@@ -97,7 +118,9 @@ impl View for Image {
                 Direction::Forward => entries.next(),
                 Direction::Backward => entries.next_back(),
             };
-            if !next.map_or(Ok(false), |(key, value)| visit(key, value))? {
+            let Some((key, value)) = next else { return Ok(()) };
+            self.check_readable(key)?;
+            if !visit(key, value)? {
                 return Ok(());
             }
         }

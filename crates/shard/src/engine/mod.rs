@@ -22,6 +22,11 @@ pub trait Engine: Send + Sync {
     /// Saves the checkpoint atomically, and returns its view once it is durable. Takes longer when
     /// compaction is behind. After an error, the engine must be opened again.
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError>;
+
+    /// Damage that it has come across by itself, as in a compaction. Commits still succeed.
+    fn damage(&self) -> Option<EngineError> {
+        None
+    }
 }
 
 /// One checkpoint. Nothing that a shard could ask of it ever changes, though trimmed records and
@@ -77,12 +82,9 @@ impl Direction {
 pub enum EngineError {
     #[error("the stored state is damaged, and must be refilled from other replicas: {0}")]
     Damaged(String),
+    /// It passed its checksum, so the disk is not to blame, and other replicas may hold the same.
+    #[error("the stored state cannot be decoded, which is a bug: {0}")]
+    Malformed(#[from] Malformed),
     #[error("the stored state could not be read or written; check the disk: {0}")]
     Io(String),
-}
-
-impl From<Malformed> for EngineError {
-    fn from(malformed: Malformed) -> EngineError {
-        EngineError::Damaged(malformed.to_string())
-    }
 }

@@ -99,6 +99,7 @@ impl Sim {
             && !(machine.paused
                 || machine.rebuilding
                 || machine.data.suspected
+                || machine.data.engine.is_spoiled()
                 || machine.hung_disk)
             && machine.slow_disk.is_none()
             && !self.may_stall_its_shards(node)
@@ -211,11 +212,14 @@ impl Sim {
         }
     }
 
+    /// Whether every shard has all its replicas, and each has applied its leader's whole log.
+    pub(crate) fn is_whole(&self) -> bool {
+        self.map.shards().all(|shard| self.unfinished(shard).is_none())
+    }
+
     /// Notices when wiped nodes have been made whole, after which another disk may safely be lost.
     pub(crate) fn note_rebuilt(&mut self) {
-        if self.machines.iter().any(|machine| machine.rebuilding)
-            && self.map.shards().all(|shard| self.unfinished(shard).is_none())
-        {
+        if self.machines.iter().any(|machine| machine.rebuilding) && self.is_whole() {
             self.coverage.hit(Rare::WipedNodeRebuilt);
             self.machines.nodes.iter_mut().for_each(|machine| machine.rebuilding = false);
         }

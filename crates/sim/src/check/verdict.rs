@@ -19,6 +19,7 @@ impl Sim {
         self.heal_all();
         self.revive_dead_nodes();
         self.expect_progress();
+        self.refill_spoiled_nodes();
         self.shape.client_loss = 0.0;
         self.learn_outcomes();
         self.wait_until_settled();

@@ -4,6 +4,7 @@
 
 mod clocks;
 mod clones;
+mod damage;
 mod disasters;
 mod disks;
 mod failover;
@@ -13,6 +14,7 @@ mod regressions;
 mod requests;
 mod seeds;
 mod slow_nodes;
+mod stoppable;
 mod stopped;
 mod storage;
 

@@ -15,6 +15,7 @@ use rocksdb::{
     DBCompressionType, ErrorKind, properties,
 };
 
+use super::damage::Damage;
 use super::options::{FILE_BYTES, PIECE_BYTES};
 use super::shredder::Shredder;
 use super::throttle::{RightOfWay, Throttle};
@@ -34,6 +35,7 @@ pub(super) struct Compactor {
     most_threads: usize,
     cancel: Arc<CompactionCancellationToken>,
     throttle: Arc<Throttle>,
+    damage: Damage,
     state: Mutex<State>,
     merge_ended: Condvar,
 }
@@ -51,13 +53,19 @@ struct State {
 }
 
 impl Compactor {
-    pub fn new(db: Arc<DB>, throttle: Arc<Throttle>, most_threads: usize) -> Arc<Compactor> {
+    pub fn new(
+        db: Arc<DB>,
+        throttle: Arc<Throttle>,
+        damage: Damage,
+        most_threads: usize,
+    ) -> Arc<Compactor> {
         let cancel = Arc::new(CompactionCancellationToken::new());
         Arc::new(Compactor {
             db,
             most_threads,
             cancel,
             throttle,
+            damage,
             state: Mutex::default(),
             merge_ended: Condvar::new(),
         })
@@ -79,10 +87,10 @@ impl Compactor {
         Ok(shelves.into_values().collect())
     }
 
-    /// Waits until there may be one more run. Fails if a merge has.
+    /// Waits until there may be one more run. Fails if a merge has, other than for damage.
     pub fn wait_for_room(self: &Arc<Self>) -> Result<RightOfWay<'_>, EngineError> {
         let mut state = self.state.lock();
-        while state.failure.is_none() && tiers::runs(&self.shelves()?) >= MOST_RUNS {
+        while self.can_merge(&state) && tiers::runs(&self.shelves()?) >= MOST_RUNS {
             self.start_merges_in(&mut state)?;
             self.merge_ended.wait(&mut state);
         }
@@ -104,6 +112,9 @@ impl Compactor {
         while !state.claims.is_empty() {
             self.merge_ended.wait(&mut state);
         }
+        if !self.can_merge(&state) {
+            return;
+        }
         state.claims.push(0..=DEEPEST);
         drop(state);
         self.finish(DEEPEST, 0, self.push_down(Some(range)));
@@ -119,8 +130,12 @@ impl Compactor {
         threads.into_iter().for_each(|thread| _ = thread.join());
     }
 
+    fn can_merge(&self, state: &State) -> bool {
+        state.failure.is_none() && self.damage.get().is_none()
+    }
+
     fn start_merges_in(self: &Arc<Self>, state: &mut State) -> Result<(), EngineError> {
-        if state.stopping || state.failure.is_some() {
+        if state.stopping || !self.can_merge(state) {
             return Ok(());
         }
         state.threads.retain(|thread| !thread.is_finished());
@@ -242,6 +257,7 @@ impl Compactor {
         state.claims.retain(|claim| *claim.end() != output);
         state.merging_bytes -= bytes;
         state.pushing_down &= output != DEEPEST;
+        let result = result.or_else(|error| self.damage.absorb(error));
         if let Err(failure) = result.and_then(|()| self.start_merges_in(&mut state)) {
             state.failure.get_or_insert(failure);
         }

@@ -8,6 +8,7 @@
 //! RocksDB's own log, memtable and choice of compactions are never used.
 
 mod compactor;
+mod damage;
 mod janitor;
 mod manifest;
 mod options;
@@ -28,6 +29,7 @@ use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
 
 use self::compactor::Compactor;
+use self::damage::Damage;
 use self::janitor::{Footprint, Janitor};
 pub use self::options::RocksOptions;
 use self::rows::Rows;
@@ -49,6 +51,7 @@ pub struct RocksEngine {
     current: Mutex<Arc<RocksView>>,
     compactor: Arc<Compactor>,
     janitor: Janitor,
+    damage: Damage,
     /// Where the next checkpoint is written. Locked for a whole commit.
     incoming: Mutex<PathBuf>,
     direct_io: bool,
@@ -80,6 +83,8 @@ impl RocksEngine {
         let filters = GarbageFilters { views: views.clone(), throttle: throttle.clone() };
         let mut options = options::database(settings.block_cache_bytes(), filters)?;
         options.create_if_missing(seal.checkpoint == 0);
+        let damage = Damage::default();
+        options.add_event_listener(damage.clone());
         let db = Arc::new(DB::open(&options, path)?);
 
         // RocksDB takes a manifest that was cut short for one whose last write was torn.
@@ -92,12 +97,22 @@ impl RocksEngine {
         }
         let rows = Arc::new(Rows::new(settings.row_cache_bytes(), number));
         let current = Mutex::new(views.create(db.clone(), rows.clone(), number));
-        let compactor = Compactor::new(db.clone(), throttle, settings.background_threads.max(1));
+        let threads = settings.background_threads.max(1);
+        let compactor = Compactor::new(db.clone(), throttle, damage.clone(), threads);
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
         let incoming = Mutex::new(incoming);
         let direct_io = options::allows_direct_io(&path.join("CURRENT"));
-        let engine =
-            RocksEngine { db, views, rows, current, compactor, janitor, incoming, direct_io };
+        let engine = RocksEngine {
+            db,
+            views,
+            rows,
+            current,
+            compactor,
+            janitor,
+            damage,
+            incoming,
+            direct_io,
+        };
         engine.janitor.record(number, Footprint::default())?;
         engine.compactor.start_merges()?;
         Ok(engine)
@@ -140,7 +155,9 @@ impl Engine for RocksEngine {
             options::evict(&file);
         }
 
-        let footprint = sample.footprint(&*before, checkpoint.dropped_ranges(), bytes)?;
+        let footprint = sample
+            .footprint(&*before, checkpoint.dropped_ranges(), bytes)
+            .or_else(|error| self.damage.absorb(error).map(|()| Footprint::default()))?;
         self.janitor.record(number, footprint)?;
         self.rows.update(number, &checkpoint.shards);
         let view = self.views.create(self.db.clone(), self.rows.clone(), number);
@@ -149,6 +166,10 @@ impl Engine for RocksEngine {
         let is_flood = right_of_way.finish(bytes);
         self.compactor.on_checkpoint(is_flood && !is_read)?;
         Ok(view)
+    }
+
+    fn damage(&self) -> Option<EngineError> {
+        self.damage.get().cloned()
     }
 }
 

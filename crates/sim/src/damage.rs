@@ -1,0 +1,92 @@
+//! Shards whose stored state cannot be read, and the nodes that are refilled because of it.
+//!
+//! The damage lies unnoticed until a read, a fetch, a snapshot or a scrub meets it. It stays with
+//! the engine after the replica has been repaired, as a bad block does.
+
+use flotilla_multiraft::{Input, ReadFailure, StopReason};
+use flotilla_shard::{EngineError, MemEngine};
+use flotilla_types::{NodeId, ShardId};
+
+use crate::coverage::Rare;
+use crate::dice::{ms, secs};
+use crate::sim::Sim;
+use crate::trace::trace;
+
+fn error_for(reason: StopReason) -> EngineError {
+    match reason {
+        StopReason::Damaged => EngineError::Damaged("a block fails its checksum".into()),
+        _ => flotilla_types::codec::Malformed("a row of an unknown kind").into(),
+    }
+}
+
+impl Sim {
+    /// From now on, what `node` has checkpointed of `shard` cannot be read.
+    pub fn spoil(&mut self, node: NodeId, shard: ShardId, reason: StopReason) {
+        let Some(replica) = self.host(node).and_then(|host| host.shard_report(shard)) else {
+            return;
+        };
+        trace!(self, Story, "FAULT n{node} s{shard} is spoiled: {reason:?}");
+        self.machines[node].data.engine.spoil(replica.slot, error_for(reason));
+    }
+
+    /// As if a read of the shard's state had just failed on `node`.
+    pub fn stop_replica(&mut self, node: NodeId, shard: ShardId, reason: StopReason) {
+        self.fail_read(node, Some(shard), error_for(reason));
+        self.run_for(self.shape.turn_time);
+    }
+
+    /// As if a compaction had just met the damage on `node`.
+    pub(crate) fn find_damage(&mut self, node: NodeId) {
+        if self.host(node).is_some() && !self.machines[node].paused {
+            self.fail_read(node, None, error_for(StopReason::Damaged));
+        }
+    }
+
+    pub(crate) fn fail_read(&mut self, node: NodeId, shard: Option<ShardId>, error: EngineError) {
+        let failure = ReadFailure::new(shard, error).expect("a simulated engine has no I/O errors");
+        self.note_failed_read(node, &failure);
+        self.give(node, Input::ReadFailed(failure));
+    }
+
+    pub(crate) fn note_failed_read(&mut self, node: NodeId, failure: &ReadFailure) {
+        trace!(self, Story, "n{node} fails to read: {failure:?}");
+        self.disturbed_at = self.now();
+        self.coverage.hit_if(failure.shard.is_some(), Rare::ReadFailed);
+        let is_refilling = self.machines.iter().any(|it| it.rebuilding && it.id != node);
+        self.coverage.hit_if(failure.shard.is_some() && is_refilling, Rare::ReadFailedDuringRefill);
+    }
+
+    /// The nodes whose engine has damage, noticed or not.
+    pub(crate) fn spoiled_nodes(&self) -> Vec<NodeId> {
+        let is_spoiled = |node: &NodeId| self.machines[*node].data.engine.is_spoiled();
+        self.nodes().into_iter().filter(is_spoiled).collect()
+    }
+
+    pub(crate) fn on_refill_due(&mut self, node: NodeId) {
+        for shard in self.map.shards().filter(|&it| self.replicas(it).any(|(n, _)| n == node)) {
+            let may_hold = |other: &NodeId| match self.host(*other) {
+                Some(host) => host.shard_report(shard).is_some(),
+                None => !self.machines[*other].rebuilding,
+            };
+            let copies = self.nodes().into_iter().filter(|&it| it != node).filter(may_hold).count();
+            assert!(copies >= 2, "node {node} gave up its data, which shard {shard} still needs");
+        }
+        self.coverage.hit(Rare::RefilledForDamage);
+        self.machines[node].data.tainted = true;
+        self.begin_new_life(node, "its engine is damaged");
+        self.machines[node].data.engine = MemEngine::default();
+    }
+
+    /// Has all damage found at once. Every node that has any must then be refilled, one by one.
+    pub(crate) fn refill_spoiled_nodes(&mut self) {
+        if self.spoiled_nodes().is_empty() {
+            return;
+        }
+        // Nobody counts on a drained node.
+        self.resume_drained_nodes();
+        self.spoiled_nodes().into_iter().for_each(|node| self.find_damage(node));
+        let are_gone = self.run_until(ms(100), secs(120), |sim| sim.spoiled_nodes().is_empty());
+        assert!(are_gone, "damaged nodes {:?} were never refilled", self.spoiled_nodes());
+        self.wait_until_settled();
+    }
+}
