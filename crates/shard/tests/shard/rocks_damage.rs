@@ -106,7 +106,7 @@ fn a_manifest_record_that_looks_recycled_does_not_hang_the_open() {
 }
 
 #[test]
-fn damage_that_only_a_merge_meets_fails_a_commit_rather_than_stalling_it() {
+fn damage_that_only_a_merge_meets_is_reported_and_neither_fails_nor_stalls_a_commit() {
     let directory = tempfile::tempdir().unwrap();
     let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
     replica.checkpoint();
@@ -117,8 +117,9 @@ fn damage_that_only_a_merge_meets_fails_a_commit_rather_than_stalling_it() {
     content[200_000] ^= 1;
     fs::write(directory.path().join(name), content).unwrap();
 
-    let failure = (0..100).find_map(|_| replica.engine.commit(Default::default()).err());
-    assert!(matches!(failure, Some(EngineError::Damaged(_))), "{failure:?}");
+    (0..100).for_each(|_| _ = replica.engine.commit(Default::default()).unwrap());
+    let damage = replica.engine.damage();
+    assert!(matches!(damage, Some(EngineError::Damaged(_))), "{damage:?}");
 }
 
 /// Runs itself as a child process that commits until it is killed.
