@@ -14,6 +14,8 @@ use tokio::time::{Instant, sleep_until};
 use tonic::{Response, Status};
 
 use crate::dial::{is_refusal, with_channel};
+use crate::wire::Empty;
+use crate::wire::control_client::ControlClient;
 
 /// A node that has not answered by then may be paused, so the next is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
@@ -63,9 +65,23 @@ impl Admin {
         Ok(reply.await?.map_version)
     }
 
+    /// Waits until the node at `addr` says that every one of its shards can do without it.
+    pub async fn await_stoppable(&self, addr: &str) -> Result<(), AdminError> {
+        let node = Admin { addrs: vec![addr.into()], ..self.clone() };
+        let check = |channel| async { ControlClient::new(channel).check_stoppable(Empty {}).await };
+        node.ask_with(check).await.map(drop)
+    }
+
     async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(
         &self,
         call: impl Fn(AdminClient<Channel>) -> F,
+    ) -> Result<T, AdminError> {
+        self.ask_with(|channel| call(AdminClient::new(channel))).await
+    }
+
+    async fn ask_with<T, F: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        call: impl Fn(Channel) -> F,
     ) -> Result<T, AdminError> {
         let deadline = Instant::now() + self.timeout;
         let call = &call;
@@ -90,7 +106,6 @@ impl Admin {
                 },
                 () = sleep_until(next_ask), if !idle.is_empty() && asked.len() < ASK_AT_ONCE => {
                     let addr = idle.pop_front().expect("an address is idle");
-                    let call = |channel| call(AdminClient::new(channel));
                     let answer = with_channel(&self.dialer, addr, self.timeout, call);
                     asked.push(async move { (answer.await, addr) });
                     next_ask = Instant::now() + HEDGE_AFTER;

@@ -196,7 +196,8 @@ impl Draft<'_> {
             }
         }
         match request.action() {
-            Action::Drain => self.check_drain(&changed),
+            // One that was drained earlier is about to be called safe to stop all over again.
+            Action::Drain => self.check_drain(&request.nodes.iter().copied().map(NodeId).collect()),
             Action::Decommission => self.check_decommission(&changed),
             _ => Ok(()),
         }
@@ -346,6 +347,14 @@ mod tests {
         assert!(change(&mut map, &[], operator(Action::Drain, &[2])).is_err());
         change(&mut map, &[], operator(Action::Resume, &[1])).unwrap();
         change(&mut map, &[], operator(Action::Drain, &[2])).unwrap();
+    }
+
+    #[test]
+    fn a_repeated_drain_is_checked_again() {
+        let mut map = map(1, 3);
+        change(&mut map, &[], operator(Action::Drain, &[1])).unwrap();
+        change(&mut map, &[], operator(Action::Drain, &[1])).unwrap();
+        assert!(change(&mut map, &[2], operator(Action::Drain, &[1])).is_err());
     }
 
     #[test]

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use flotilla_control::Admin;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_proto::v1::{ClusterStatus, NodeStatus};
@@ -53,16 +53,30 @@ pub async fn run(action: Action, args: Args) -> anyhow::Result<()> {
     if !args.no_wait {
         wait(&admin, version, args.patience, unit, |node| match action {
             _ if !nodes.contains(&NodeId(node.id)) => Ok(0),
-            Action::Drain if node.state == "drained" => Ok(node.leaders),
+            Action::Drain if node.state == "drained" => leaders_left(node, version),
             Action::Decommission if node.state == "leaving" => Ok(node.moving_off.max(1)),
             Action::Resume => Ok(0),
             _ => bail!("node {} has been made {} meanwhile", node.id, node.state),
         })
         .await?;
     }
+    if action == Action::Drain && !args.no_wait {
+        for node in status.nodes.iter().filter(|node| nodes.contains(&NodeId(node.id))) {
+            let context = || format!("node {} is drained, but not safe to stop", node.id);
+            admin.await_stoppable(&node.addr).await.with_context(context)?;
+        }
+    }
     let state = if args.no_wait { started } else { done };
     let lines: Vec<_> = nodes.iter().map(|node| format!("node {node} is {state}")).collect();
     args.client.print(&json!({ "nodes": nodes, "map_version": version }), lines.join("\n"))
+}
+
+/// A node that has not heard of the drain may yet be given leadership.
+fn leaders_left(node: &NodeStatus, version: u64) -> anyhow::Result<u32> {
+    if !node.up {
+        bail!("node {} does not answer, so it may still lead shards; run this again", node.id);
+    }
+    Ok(node.leaders.max(u32::from(node.map_version < version)))
 }
 
 /// Turns ids and addresses into ids.

@@ -84,6 +84,47 @@ async fn a_dead_nodes_replicas_are_rebuilt_and_it_gets_a_share_when_it_returns()
 }
 
 #[tokio::test]
+async fn a_node_is_stoppable_only_while_the_others_are_a_majority() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.restart(0);
+    let answers = async |cluster: &Cluster, status: &str, text: &str| {
+        let answer = cluster.http_get(0, "/stoppable").await;
+        answer.contains(status) && answer.contains(text)
+    };
+    eventually("it says no", async || answers(&cluster, " 503 ", "not yet part").await).await;
+    cluster.kill([0]);
+    cluster.found(3, 8).await;
+    eventually("it says yes", async || answers(&cluster, " 200 ", "stoppable").await).await;
+
+    cluster.signal(2, Signal::STOP);
+    assert!(answers(&cluster, " 503 ", "shard 0 and 8 more would have no majority").await);
+    cluster.signal(2, Signal::CONT);
+    eventually("it says yes again", async || answers(&cluster, " 200 ", "stoppable").await).await;
+}
+
+#[tokio::test]
+async fn a_repeated_drain_does_not_call_a_needed_node_safe_to_stop() {
+    let mut cluster = Cluster::with_one_seed(3, "");
+    cluster.found(3, 8).await;
+    assert!(cluster.run("drain 1").await.text().contains("safe to stop"));
+    assert!(cluster.run("drain 1").await.text().contains("safe to stop"));
+    cluster.kill([1]);
+    cluster.run("drain 1").await.fails(1, "no majority");
+}
+
+#[tokio::test]
+async fn a_drain_does_not_take_silence_for_leading_nothing() {
+    let mut cluster = Cluster::with_one_seed(3, "");
+    cluster.found(3, 8).await;
+    cluster.signal(2, Signal::STOP);
+    eventually("the others lead the directory", async || {
+        cluster.status().await.directory_leader.is_some()
+    })
+    .await;
+    cluster.run("drain 3").await.fails(1, "node 3 does not answer");
+}
+
+#[tokio::test]
 async fn a_drained_node_leads_nothing_until_it_is_resumed() {
     let mut cluster = Cluster::start().await;
     let load = Load::start(&cluster, 200).await;
