@@ -13,7 +13,7 @@ use crate::keys::{self, Key, Space};
 use crate::request_ids::Dates;
 use crate::scoped_id::ScopedId;
 use crate::values::LogState;
-use crate::{Direction, EngineError, View};
+use crate::{Direction, EngineError, Slot, View};
 
 const READ_AHEAD: usize = 256;
 
@@ -24,6 +24,14 @@ pub(crate) struct Sieve {
 }
 
 impl Sieve {
+    /// For the keys of one slot. It reads no other's, so their damage cannot fail it.
+    pub fn within(slot: Slot) -> Sieve {
+        Sieve {
+            marks: Lookahead { only: Some(slot), ..Lookahead::default() },
+            forgotten: Lookahead { only: Some(slot), ..Lookahead::default() },
+        }
+    }
+
     /// Whether no reader of `view`, or of any later one, can ask for `key`.
     pub fn is_garbage(&mut self, key: &[u8], view: &dyn View) -> Result<bool, EngineError> {
         match Space::of(key) {
@@ -53,6 +61,7 @@ struct Lookahead<T> {
     ahead: VecDeque<(Key, T)>,
     /// Where the window ends.
     end: Key,
+    only: Option<Slot>,
 }
 
 impl<T> Lookahead<T> {
@@ -65,7 +74,8 @@ impl<T> Lookahead<T> {
     ) -> Result<Option<&T>, EngineError> {
         if *key >= self.end {
             self.ahead.clear();
-            let range = key.clone()..space.range().end;
+            let bounds = self.only.map_or_else(|| space.range(), |slot| space.slot_range(slot));
+            let range = key.clone()..bounds.end;
             self.end = range.end.clone();
             view.scan(&range, Direction::Forward, &mut |key, stored| {
                 if self.ahead.len() == READ_AHEAD {

@@ -55,7 +55,7 @@ impl Shard {
             view: self.overlay(&everything, view),
             buffered_bytes: self.buffers().map(|buffer| buffer.bytes()).sum(),
             unstored_ids: self.memory.as_mut().map(|m| m.ids.unstored()).unwrap_or_default(),
-            sieve: Sieve::default(),
+            sieve: Sieve::within(self.slot),
             chunks_read: 0,
             digested: 0,
             space: 0,

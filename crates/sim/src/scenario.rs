@@ -445,13 +445,17 @@ impl Sim {
     /// Spoils a few shards, each on one node, and may then wipe a node too. Any one shard keeps a
     /// good copy that is up to date.
     fn damage_shards(&mut self, node: NodeId) {
-        let wipes = self.dice.chance(0.5) && self.run_until(ms(10), secs(1), |sim| sim.is_whole());
+        let wipes = self.dice.chance(0.6) && {
+            self.stop_load();
+            self.run_until(ms(50), secs(4), |sim| sim.is_whole())
+        };
         if !self.can_lose_a_disk() {
             return;
         }
         let shards: BTreeSet<_> = (0..self.dice.within(1..=3)).map(|_| self.busy_shard()).collect();
         for shard in shards {
-            let holder = self.dice.pick(self.map.replicas(shard));
+            let leader = self.leader(shard).filter(|_| self.dice.chance(0.6));
+            let holder = leader.unwrap_or_else(|| self.dice.pick(self.map.replicas(shard)));
             self.spoil(holder, shard, StopReason::Damaged);
         }
         if wipes {

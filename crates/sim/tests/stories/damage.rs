@@ -40,6 +40,24 @@ fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
 }
 
 #[test]
+fn a_snapshot_is_not_failed_by_damage_to_another_shard() {
+    tell(Shape::plain(3, 6), |sim| {
+        let last = ShardId(5);
+        let trim = Mutation::Trim { log: "chat".into(), before: 2 };
+        append(sim, last, "trimmed");
+        let trim = sim.new_write(sim.partition_in(last), Vec::new(), vec![trim]);
+        sim.call(trim).unwrap();
+        fill(sim);
+        let [_, follower, wiped] = cast(sim, last);
+        sim.spoil(follower, last, Damaged);
+        let wipe = sim.inject(Fault::Wipe(wiped));
+        sim.heal(&wipe);
+        sim.wait_until_settled();
+        assert_eq!(sim.coverage().count(Rare::ReadFailed), 0);
+    });
+}
+
+#[test]
 fn a_damaged_node_keeps_its_data_while_a_neighbour_is_down() {
     tell(Shape::plain(3, 6), |sim| {
         fill(sim);
