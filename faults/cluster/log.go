@@ -12,7 +12,7 @@ import (
 var (
 	panicMessage = regexp.MustCompile(`panicked at .*\n.*`)
 	// The fault `old-blocks` requires a match, so a change of wording cannot go unnoticed.
-	suspicion = regexp.MustCompile(`(.*\n)?.*(files cannot be trusted|copied, moved or restored).*`)
+	suspicion = regexp.MustCompile(`(.*\n)?.*(files cannot be trusted|engine is damaged|replicas are stopped|copied, moved or restored).*`)
 )
 
 func (n *Node) logFile() string { return filepath.Join(n.cluster.options.Dir, n.Name+".log") }
