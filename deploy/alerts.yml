@@ -51,6 +51,20 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} has stalled, and its leadership has moved away."
 
+      - alert: FlotillaDiskDamaged
+        expr: flotilla_disk_damaged{job="flotilla"} == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has damaged data, and cannot be refilled yet. Its /stoppable says why."
+
+      - alert: FlotillaReplicasStopped
+        expr: flotilla_stopped_replicas{job="flotilla"} > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} cannot read or decode their state."
+
       - alert: FlotillaReplicasDiffer
         expr: increase(flotilla_scrub_mismatches_total{job="flotilla"}[1d]) > 0
         labels: { severity: critical }

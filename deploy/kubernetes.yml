@@ -40,8 +40,6 @@ spec:
   replicas: 3
   # The first pod cannot become ready alone.
   podManagementPolicy: Parallel
-  # A node is ready before it has caught up, so a rolling update allows it time for that.
-  minReadySeconds: 60
   selector:
     matchLabels: { app: flotilla }
   template:
@@ -50,6 +48,8 @@ spec:
     spec:
       automountServiceAccountToken: false
       enableServiceLinks: false
+      # The longest that the preStop hook can wait. After that the pod is killed regardless.
+      terminationGracePeriodSeconds: 3600
       securityContext:
         runAsNonRoot: true
         runAsUser: 7400
@@ -91,6 +91,19 @@ spec:
           readinessProbe:
             httpGet: { path: /readyz, port: http }
             periodSeconds: 2
+          lifecycle:
+            # A node is ready before it has caught up, so the next pod waits here until it may stop.
+            preStop:
+              exec:
+                command:
+                  - bash
+                  - -c
+                  - |
+                    stoppable() (
+                      exec 3<>/dev/tcp/127.0.0.1/7401 && printf 'GET /stoppable HTTP/1.0\r\n\r\n' >&3 &&
+                        read -r _ code _ <&3 && [ "$code" = 200 ]
+                    )
+                    until stoppable; do sleep 2; done
           resources:
             # No limit on CPU: a throttled node stalls all of its shards at once.
             requests: { cpu: "4", memory: 8Gi }

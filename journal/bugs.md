@@ -97,3 +97,8 @@
 | Control calls did not come from the listen address, so the fault runs' partitions never cut them | Review | `control_calls::joins_surveys_and_map_fetches_come_from_the_listen_address`, the fault `isolate-and-survey` |
 | A restored cluster handed out the same positions as the old one had after `recover` | Review | `epochs::a_restore_begins_above_what_the_old_cluster_handed_out_after_a_recovery` |
 | A shard that lost every replica a second time handed out the same positions again | Looking for more of the last | `epochs::a_restored_shard_that_twice_loses_every_replica_begins_higher_each_time` |
+| One bad block, met during a neighbour's refill, made its node give up all its data, and took down up to 366 of 400 shards | A design study, with real processes | `damage_that_a_neighbours_refill_meets_takes_no_shard_down`, in the simulator and with real processes |
+| Stored state that passed its checksum but could not be decoded counted as damage, so one bug could have emptied all three nodes | Review | `damage::a_shard_that_no_replica_can_read_costs_no_node_its_data` |
+| A snapshot read ahead into other shards' rows, so one shard's damage stopped sound replicas, and a shard with two of them stayed down | Simulator seed 4560, before the change was finished | `damage::a_snapshot_is_not_failed_by_damage_to_another_shard` |
+| A repeated `drain` skipped its check, and called a node safe to stop whose shards needed it | Review | `membership::a_repeated_drain_does_not_call_a_needed_node_safe_to_stop` |
+| `drain` took a node that did not answer for one that led nothing | Review | `membership::a_drain_does_not_take_silence_for_leading_nothing` |
