@@ -109,7 +109,10 @@ impl SimDisk {
     /// An independent copy, inodes and unsynced writes included. After a
     /// [`power_loss`](SimDisk::power_loss) it is what a block-level snapshot would hold.
     pub fn image(&self) -> SimDisk {
-        SimDisk(Arc::new(Mutex::new(self.0.lock().clone())))
+        let mut state = self.0.lock();
+        // Real copies do not draw the same salts.
+        let rng = SmallRng::seed_from_u64(state.rng.random());
+        SimDisk(Arc::new(Mutex::new(State { rng, ..state.clone() })))
     }
 
     /// Damage: flips one bit of a file, counted from its start.
