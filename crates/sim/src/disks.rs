@@ -100,7 +100,11 @@ impl Sim {
             true => (&data.disk, "wal/"),
             false => (&data.papers, ""),
         };
-        let names = disk.list(folder.trim_end_matches('/')).expect("the node has run");
+        // A node that has only just joined may never have run.
+        let names = disk.list(folder.trim_end_matches('/')).unwrap_or_default();
+        if names.is_empty() {
+            return;
+        }
         let path = format!("{folder}{}", self.dice.pick(&names));
         let len = disk.open(&path).and_then(|file| file.metadata()).expect("it is listed").len;
         let Some(last) = len.checked_sub(1) else { return };
@@ -180,6 +184,7 @@ impl DataDirectory {
         let (custody, stamps) = Custody::reincarnate(self.papers.clone(), safeguards, salvage)?;
         // Nothing here reads them again, and they would count toward the WAL's cap.
         set_aside::clear(&*self.disk)?;
+        self.disk.sync_dir("")?;
         self.life = custody.life();
         self.wal_model.begin_new_life();
         (self.pledges, self.last_handed_out) = (Pledges::default(), BatchNo(0));
