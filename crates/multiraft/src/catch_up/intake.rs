@@ -280,10 +280,12 @@ impl Intake {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::Life;
+    use flotilla_types::{Life, ShardId};
 
     use super::*;
+    use crate::entries::EntryId;
     use crate::format::frame::LiveHeader;
+    use crate::membership::Membership;
 
     /// What a strained sender that uses all its credit is granted in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {
@@ -304,6 +306,22 @@ mod tests {
     fn a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget() {
         assert!(granted_bytes(Urgency::AtRisk) < 16 << 20);
         assert!(granted_bytes(Urgency::Stalled) > 250 << 20);
+    }
+
+    #[test]
+    fn only_the_disk_that_the_group_admitted_takes_a_snapshot() {
+        let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(1))).into_iter());
+        let [to, from] = [0, 1].map(|member| membership.members[member].id);
+        let applied = EntryId { term: 1, index: 1 };
+        let header = SnapshotHeader { shard: ShardId(0), from, to, term: 1, applied, membership };
+        for (life, is_taken) in [(Life(1), true), (Life(2), false)] {
+            let mut intake = Intake::new(Identity { node: to.node, life }, &Config::default());
+            intake.begin_session(from.node, 0);
+            for (tag, body) in [(SNAPSHOT_BEGIN, header.encode()), (SNAPSHOT_END, Vec::new())] {
+                intake.on_snapshot_section(from.node, tag, body.into(), || Slot(0)).unwrap();
+            }
+            assert_eq!(intake.has_finished_snapshots(), is_taken);
+        }
     }
 
     #[test]

@@ -440,6 +440,27 @@ mod tests {
         assert_eq!(follower.last().index, 6);
     }
 
+    /// Raft is told of a joint configuration in one way when it is entered, and in another at a start.
+    #[test]
+    fn a_replica_that_starts_in_a_joint_configuration_needs_a_majority_of_each_half() {
+        let old = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let grown = old.with_learner(NodeId(4), Life(0));
+        let ids = [0, 1, 2, 3].map(|member| grown.members[member].id);
+        let joint = grown.entering_joint(Some(ids[3]), Some(ids[2]));
+        let (vote, start) = (Vote { term: 1, candidate: None }, EntryId { term: 1, index: 1 });
+        for subset in 0..8 {
+            let grants = |id: ReplicaId| id == ids[0] || subset >> (id.serial - 2) & 1 == 1;
+            let mut replica = Consensus::new(ids[0], vote, 1, &joint, Entries::new(start));
+            replica.campaign();
+            for from in ids[1..].iter().copied().filter(|&id| grants(id)) {
+                let body = Body::Voted { ballot: Ballot::Trial, granted: true, commit: start };
+                replica.step(Message { from, to: ids[0], term: 2, body });
+            }
+            let has_won = replica.standing() == Standing::Candidate;
+            assert_eq!(has_won, joint.has_quorum(|member| grants(member.id)), "{subset:03b}");
+        }
+    }
+
     #[test]
     fn a_pre_vote_for_an_earlier_term_starts_no_election() {
         let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
