@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use clap::{Parser, Subcommand};
+use clap::{Args, Parser, Subcommand};
 use flotilla_sim::{Coverage, Detail, Rare, Seed, Summary, run_seed};
 
 #[global_allocator]
@@ -22,24 +22,30 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     /// Runs many seeds, and reports those that fail and the rare paths reached
-    Run {
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        #[arg(long, default_value_t = 1000)]
-        seeds: u64,
-        /// One for each core if not given
-        #[arg(long)]
-        threads: Option<usize>,
-        /// Starts no more seeds once this many have failed
-        #[arg(long, default_value_t = 10)]
-        max_failures: usize,
-    },
+    Run(Run),
     /// Runs one seed and prints what happens
     Replay {
         seed: u64,
         #[arg(long, value_enum, default_value_t = Detail::Story)]
         detail: Detail,
     },
+}
+
+#[derive(Args)]
+struct Run {
+    #[arg(long, default_value_t = 0)]
+    first: u64,
+    #[arg(long, default_value_t = 1000)]
+    seeds: u64,
+    /// One for each core if not given
+    #[arg(long)]
+    threads: Option<usize>,
+    /// Starts no more seeds once this many have failed
+    #[arg(long, default_value_t = 10)]
+    max_failures: usize,
+    /// Starts no more seeds once a verdict holds one of these texts, separated by |
+    #[arg(long, value_delimiter = '|')]
+    stop_at: Vec<String>,
 }
 
 #[derive(Default)]
@@ -80,13 +86,18 @@ impl Totals {
     }
 }
 
-fn run(first: u64, seeds: u64, threads: usize, max_failures: usize) -> ExitCode {
+fn run(Run { first, seeds, threads, max_failures, stop_at }: Run) -> ExitCode {
+    let threads = threads.unwrap_or(std::thread::available_parallelism().map_or(1, usize::from));
+    let is_sought = |(_, verdict): &(u64, String)| stop_at.iter().any(|it| verdict.contains(it));
+    let is_over = |totals: &Totals| {
+        totals.failed.len() >= max_failures || totals.failed.iter().any(is_sought)
+    };
     let started = Instant::now();
     let next = AtomicU64::new(first);
     let totals = Mutex::new(Totals::default());
     let totals_now = || totals.lock().expect("no seed runs under the lock");
     let work = || {
-        while totals_now().failed.len() < max_failures {
+        while !is_over(&totals_now()) {
             let seed = next.fetch_add(1, Ordering::Relaxed);
             if seed - first >= seeds {
                 return;
@@ -109,10 +120,7 @@ fn run(first: u64, seeds: u64, threads: usize, max_failures: usize) -> ExitCode 
 
 fn main() -> ExitCode {
     match Cli::parse().command {
-        Command::Run { first, seeds, threads, max_failures } => {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            run(first, seeds, threads.unwrap_or(cores), max_failures)
-        }
+        Command::Run(options) => run(options),
         Command::Replay { seed, detail } => {
             let Summary { fingerprint, virtual_time, operations, .. } =
                 run_seed(Seed(seed), detail);
