@@ -1,46 +1,82 @@
 #!/usr/bin/env bash
-# Shows that the simulator can fail: plants each bug, one at a time, in a copy of the tree, and runs
-# seeds. A bug counts as caught only if some seed fails in the way that its patch names after
-# "Caught as:". Fails if a bug escapes, or if the copy fails with no bug in it.
+# Shows that the checks can fail: plants each bug, one at a time, in a copy of the tree. A patch says
+# what must catch it, and any other failure does not count:
 #
-#   faults/planted/run.sh [NAME...]      SEEDS=1000 and THREADS=all can be overridden
+#   Caught as: TEXT|TEXT      some seed fails with one of these in its verdict
+#   Caught by: PACKAGE TEST   that test fails
+#
+# Fails if a bug escapes, or if the copy fails with no bug in it.
+#
+#   faults/planted/run.sh [NAME...]      SEEDS=3000 and THREADS=all can be overridden
 set -euo pipefail
 cd "$(dirname "$0")/../.."
 
-seeds=${SEEDS:-1000}
+seeds=${SEEDS:-3000}
 threads=${THREADS:-$(nproc)}
 patches=$PWD/faults/planted
 # A fixed place, so that later runs reuse what Cargo has built.
 copy=$PWD/target/planted
+# There is a build for each bug, and most are caught in less time than it takes.
+export CARGO_TARGET_DIR=$copy/target CARGO_INCREMENTAL=1
+export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false RUST_BACKTRACE=0
 
+"$patches/check.sh"
 mkdir -p "$copy"
 rm -rf "$copy/crates"
 cp -R .cargo Cargo.toml Cargo.lock crates "$copy"
 cd "$copy"
 
-simulate() {
-    cargo build --quiet --release --package flotilla-sim --target-dir target 2>build.log ||
-        { cat build.log >&2; exit 2; }
-    RUST_BACKTRACE=0 target/release/flotilla-sim run --seeds "$seeds" --threads "$threads" \
-        --max-failures "$seeds" >run.log 2>/dev/null
+build() {
+    cargo "$@" --quiet --release 2>build.log || { cat build.log >&2; exit 2; }
 }
 
-simulate || { echo "With no bug planted:"; grep '^FAILED' run.log; exit 1; }
-echo "With no bug planted, $seeds seeds pass."
+simulate() {
+    build build --package flotilla-sim
+    target/release/flotilla-sim run --seeds "$seeds" --threads "$threads" "$@" >run.log 2>/dev/null
+}
+
+run_test() {
+    build test --package "$1" --no-run
+    cargo test --release --package "$1" -- "$2" >run.log 2>&1
+}
+
+header() {
+    sed -n "s/^$2: //p" "$patches/$1.patch"
+}
+
+# Prints what caught the bug that is planted now, or fails.
+catch() {
+    local verdicts package test
+    verdicts=$(header "$1" 'Caught as')
+    if [ -n "$verdicts" ]; then
+        simulate --max-failures "$seeds" --stop-at "$verdicts" || true
+        grep -F -m 1 "${verdicts//|/$'\n'}" <(sed -n 's/^FAILED //p' run.log)
+    else
+        read -r package test <<<"$(header "$1" 'Caught by')"
+        run_test "$package" "$test" || true
+        grep -q "^test .*$test \.\.\. FAILED" run.log && echo "$package's test $test"
+    fi
+}
 
 [ $# -gt 0 ] || set -- $(basename -s .patch "$patches"/*.patch)
+
+simulate || { echo "With no bug planted:"; grep '^FAILED' run.log; exit 1; }
+for name in "$@"; do header "$name" 'Caught by'; done | sort -u | while read -r package test; do
+    run_test "$package" "$test" || { echo "With no bug planted, $test fails."; exit 1; }
+done
+echo "With no bug planted, $seeds seeds and the named tests pass."
+
 status=0
 for name in "$@"; do
-    patch --quiet --no-backup-if-mismatch -p1 <"$patches/$name.patch"
-    simulate || true
-    verdict=$(sed -n 's/^Caught as: //p' "$patches/$name.patch")
-    if grep -E "^FAILED.*($verdict)" run.log >caught.log; then
-        echo "caught $name: $(grep -c '^FAILED' run.log) seeds fail, $(wc -l <caught.log) as expected"
-        sed -n '1s/^FAILED/   /p' caught.log | cut -c 1-120
+    patch --quiet --force --no-backup-if-mismatch -p1 <"$patches/$name.patch"
+    : >run.log
+    if caught=$(catch "$name"); then
+        printf 'caught %s\n    %.150s\n' "$name" "$caught"
     else
         echo "ESCAPED $name"
+        grep -m 3 '^FAILED' run.log || true
         status=1
     fi
-    patch --quiet --no-backup-if-mismatch -p1 --reverse <"$patches/$name.patch"
+    patch --quiet --force --no-backup-if-mismatch -p1 --reverse <"$patches/$name.patch"
 done
 exit $status
