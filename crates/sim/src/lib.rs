@@ -40,7 +40,7 @@ pub use disaster::Fate;
 pub use disks::{EngineLoss, Restore};
 pub use faults::{Fault, Trap};
 pub use network::Quality;
-pub use scenario::{Summary, run_seed};
+pub use scenario::{Summary, run_seed, run_seed_with_output};
 pub use shape::Shape;
 pub use sim::Sim;
 pub use trace::Detail;

@@ -7,6 +7,7 @@ mod aimed;
 mod resources;
 
 use std::collections::BTreeSet;
+use std::io;
 use std::time::Duration;
 
 use flotilla_multiraft::StopReason;
@@ -21,7 +22,7 @@ use crate::faults::{Fault, Trap};
 use crate::network::Quality;
 use crate::shape::Shape;
 use crate::sim::Sim;
-use crate::trace::Detail;
+use crate::trace::{Detail, Trace};
 use crate::workload::LOGS;
 
 /// What a run that broke no promise did.
@@ -37,9 +38,18 @@ pub struct Summary {
 
 /// Panics if a promise is broken.
 pub fn run_seed(seed: Seed, detail: Detail) -> Summary {
+    run_seed_with_output(seed, detail, io::stdout())
+}
+
+/// As [`run_seed`], but the trace goes to `output`.
+pub fn run_seed_with_output(
+    seed: Seed,
+    detail: Detail,
+    output: impl io::Write + 'static,
+) -> Summary {
     let mut dice = Dice::new(seed);
     let shape = Shape::random(&mut dice);
-    let mut sim = Sim::unstarted(seed, dice, shape, detail);
+    let mut sim = Sim::unstarted(seed, dice, shape, Trace::new(detail, output));
     let mut strikes = STRIKES.to_vec();
     sim.dice.shuffle(&mut strikes);
     strikes.truncate(sim.dice.pick(&[1, 2, 3, 4, 6, STRIKES.len()]));

@@ -77,10 +77,11 @@ impl Sim {
 
     /// A cluster whose nodes are about to learn that they are one.
     pub fn founding(seed: Seed, shape: Shape) -> Sim {
-        Sim::unstarted(seed, Dice::new(seed), shape, Detail::from_environment())
+        let trace = Trace::new(Detail::from_environment(), std::io::stdout());
+        Sim::unstarted(seed, Dice::new(seed), shape, trace)
     }
 
-    pub(crate) fn unstarted(seed: Seed, mut dice: Dice, shape: Shape, detail: Detail) -> Sim {
+    pub(crate) fn unstarted(seed: Seed, mut dice: Dice, shape: Shape, trace: Trace) -> Sim {
         let ids = (1..=shape.nodes).map(NodeId);
         let nodes = ids.map(|id| Machine::new(id, &shape, &mut dice)).collect();
         let machines = Machines { nodes, clone: None };
@@ -103,7 +104,7 @@ impl Sim {
             history: History::default(),
             groups: Groups::default(),
             coverage: Coverage::default(),
-            trace: Trace::new(detail),
+            trace,
             dice,
             shape,
         };

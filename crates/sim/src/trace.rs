@@ -1,5 +1,6 @@
 //! What a run prints, and the fingerprint that shows whether two runs were the same.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -22,11 +23,13 @@ pub(crate) struct Trace {
     /// What was last printed about each replica.
     pub views: BTreeMap<(NodeId, ShardId), Option<String>>,
     fingerprint: DefaultHasher,
+    output: RefCell<Box<dyn Write>>,
 }
 
 impl Trace {
-    pub fn new(detail: Detail) -> Trace {
-        Trace { detail, views: BTreeMap::new(), fingerprint: DefaultHasher::new() }
+    pub fn new(detail: Detail, output: impl Write + 'static) -> Trace {
+        let output = RefCell::new(Box::new(output) as _);
+        Trace { detail, views: BTreeMap::new(), fingerprint: DefaultHasher::new(), output }
     }
 
     pub fn absorb(&mut self, value: impl Hash) {
@@ -36,19 +39,19 @@ impl Trace {
     pub fn fingerprint(&self) -> u64 {
         self.fingerprint.finish()
     }
-}
 
-/// A reader that has seen enough, such as `head`, ends the run. A panic would read as a failed seed.
-pub(crate) fn print(now: Moment, text: Arguments) {
-    if writeln!(std::io::stdout(), "{:10.6} {text}", now.0 as f64 / 1e6).is_err() {
-        std::process::exit(1);
+    /// A reader that has seen enough, such as `head`, ends the run. A panic would read as a failed seed.
+    pub fn print(&self, now: Moment, text: Arguments) {
+        if writeln!(self.output.borrow_mut(), "{:10.6} {text}", now.0 as f64 / 1e6).is_err() {
+            std::process::exit(1);
+        }
     }
 }
 
 macro_rules! trace {
     ($sim:expr, $detail:ident, $($text:tt)*) => {
         if $sim.trace.detail >= $crate::Detail::$detail {
-            $crate::trace::print($sim.agenda.now(), format_args!($($text)*));
+            $sim.trace.print($sim.agenda.now(), format_args!($($text)*));
         }
     };
 }

@@ -1,6 +1,8 @@
 //! A sample of the improvised runs. `flotilla-sim run` does many more.
 
-use flotilla_sim::{Detail, Seed, run_seed};
+use std::io::sink;
+
+use flotilla_sim::{Detail, Seed, run_seed, run_seed_with_output};
 
 #[test]
 fn no_seed_breaks_a_promise() {
@@ -16,7 +18,7 @@ fn no_seed_breaks_a_promise() {
 #[test]
 fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
     for seed in (1000..1020).map(Seed) {
-        let traced = std::thread::spawn(move || run_seed(seed, Detail::Story));
+        let traced = std::thread::spawn(move || run_seed_with_output(seed, Detail::Story, sink()));
         assert_eq!(run_seed(seed, Detail::Nothing), traced.join().unwrap(), "{seed:?}");
     }
 }
