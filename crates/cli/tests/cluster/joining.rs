@@ -75,6 +75,28 @@ async fn moves_do_not_wait_for_ever_for_a_member_that_can_no_longer_be_dialled()
 }
 
 #[tokio::test]
+async fn a_directory_leader_that_can_no_longer_be_dialled_gives_way() {
+    let mut cluster = Cluster::stopped(8, "dead_after = \"3s\"");
+    let mut ports = Vec::new();
+    for node in 0..4 {
+        ports.push(forward_port(&cluster.addr(node + 4), cluster.addr(node)).await);
+        cluster.set_flags(node, &format!("--advertise {}", cluster.addr(node + 4)));
+    }
+    cluster.found(4, 8).await;
+    let mut leader = None;
+    eventually("the directory has a leader", async || {
+        leader = cluster.status().await.directory_leader;
+        leader.is_some()
+    })
+    .await;
+
+    let (leader, mut states) = (leader.unwrap() as usize - 1, ["active"; 4]);
+    ports[leader].abort();
+    states[leader] = "dead";
+    await_settled(&cluster, &states).await;
+}
+
+#[tokio::test]
 async fn a_node_that_would_be_a_third_rack_is_refused_unless_that_is_meant() {
     let mut cluster = Cluster::stopped(6, "");
     (0..4).for_each(|node| cluster.set_flags(node, &format!("--rack zone-{}", node % 2)));
