@@ -99,7 +99,9 @@ pub(crate) async fn submit_to(
             Err(_) => {}
         }
     }
-    Err(Status::unavailable("the directory has no leader, so the map cannot change"))
+    Err(Status::unavailable(
+        "the directory has no leader, or has not decided on the change in time",
+    ))
 }
 
 /// Queues a change for this node's controller, and waits for its verdict.
