@@ -37,6 +37,8 @@ runs on a task of its own. Otherwise a caller who hangs up would set off a new o
 
 The same token may make three more calls that cost more to answer than to ask. `/metrics` walks every replica on the host's thread, and is shared
 likewise. `Locate` dials three nodes and `Routes` lists every shard. Their answers differ between callers, so they are rate-limited instead.
+The same flood of `Locate` gave a write p99 of 4,063 ms before, and 91 ms after. Of `Routes` it had seemed harmless, but that was with 64 shards: with
+20,000 on three nodes it gave 2,261 ms before, and 31 ms after. The flood of `/metrics` was not measured.
 
 ## Where calls come from
 
