@@ -127,14 +127,18 @@ type ClusterStatus struct {
 	Shards     uint32 `protobuf:"varint,3,opt,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that no node that answered leads.
 	Leaderless uint32 `protobuf:"varint,4,opt,name=leaderless,proto3" json:"leaderless,omitempty"`
-	// Shards with a voter that is missing, down or catching up.
+	// Shards with a voter that is missing, down, stopped or catching up.
 	UnderReplicated uint32 `protobuf:"varint,5,opt,name=under_replicated,json=underReplicated,proto3" json:"under_replicated,omitempty"`
 	// Shards on their way to other nodes.
 	Moving uint32 `protobuf:"varint,6,opt,name=moving,proto3" json:"moving,omitempty"`
 	// Without one the map cannot change, but shards serve and fail over as usual.
 	DirectoryLeader *uint32 `protobuf:"varint,7,opt,name=directory_leader,json=directoryLeader,proto3,oneof" json:"directory_leader,omitempty"`
 	// Every node that has not been removed, in order of id.
-	Nodes         []*NodeStatus `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Nodes []*NodeStatus `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	// Shards with a replica to rebuild or move, and no node with room for it.
+	Unplaced uint32 `protobuf:"varint,10,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
+	// Shards with more replicas in one rack than they should have, as the other racks have no room.
+	Crowded       uint32 `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -225,6 +229,20 @@ func (x *ClusterStatus) GetNodes() []*NodeStatus {
 	return nil
 }
 
+func (x *ClusterStatus) GetUnplaced() uint32 {
+	if x != nil {
+		return x.Unplaced
+	}
+	return 0
+}
+
+func (x *ClusterStatus) GetCrowded() uint32 {
+	if x != nil {
+		return x.Crowded
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -246,7 +264,16 @@ type NodeStatus struct {
 	DiskFull    bool   `protobuf:"varint,12,opt,name=disk_full,json=diskFull,proto3" json:"disk_full,omitempty"`
 	DiskStalled bool   `protobuf:"varint,13,opt,name=disk_stalled,json=diskStalled,proto3" json:"disk_stalled,omitempty"`
 	// Set while it is receiving what it missed.
-	CatchUp       *CatchUp `protobuf:"bytes,14,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	CatchUp *CatchUp `protobuf:"bytes,14,opt,name=catch_up,json=catchUp,proto3" json:"catch_up,omitempty"`
+	// Its stored state is damaged. It will be refilled once every shard can do without it.
+	DiskDamaged bool `protobuf:"varint,20,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
+	// Replicas that vote, but neither apply nor answer. The directory's counts too.
+	StoppedReplicas uint32 `protobuf:"varint,21,opt,name=stopped_replicas,json=stoppedReplicas,proto3" json:"stopped_replicas,omitempty"`
+	// Replicas that an old or damaged disk left. They never vote, but `recover` can use their data.
+	QuarantinedReplicas uint32 `protobuf:"varint,22,opt,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
+	// What its replicas take up, and what its disk has free beyond the reserve.
+	DataBytes     uint64 `protobuf:"varint,17,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	FreeBytes     uint64 `protobuf:"varint,18,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,6 +404,41 @@ func (x *NodeStatus) GetCatchUp() *CatchUp {
 		return x.CatchUp
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetDiskDamaged() bool {
+	if x != nil {
+		return x.DiskDamaged
+	}
+	return false
+}
+
+func (x *NodeStatus) GetStoppedReplicas() uint32 {
+	if x != nil {
+		return x.StoppedReplicas
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetQuarantinedReplicas() uint32 {
+	if x != nil {
+		return x.QuarantinedReplicas
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetFreeBytes() uint64 {
+	if x != nil {
+		return x.FreeBytes
+	}
+	return 0
 }
 
 type CatchUp struct {
@@ -675,7 +737,7 @@ var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\xb9\x02\n" +
+	"\rStatusRequest\"\xef\x02\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -687,8 +749,11 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x10under_replicated\x18\x05 \x01(\rR\x0funderReplicated\x12\x16\n" +
 	"\x06moving\x18\x06 \x01(\rR\x06moving\x12.\n" +
 	"\x10directory_leader\x18\a \x01(\rH\x00R\x0fdirectoryLeader\x88\x01\x01\x12-\n" +
-	"\x05nodes\x18\b \x03(\v2\x17.flotilla.v1.NodeStatusR\x05nodesB\x13\n" +
-	"\x11_directory_leader\"\x9a\x03\n" +
+	"\x05nodes\x18\b \x03(\v2\x17.flotilla.v1.NodeStatusR\x05nodes\x12\x1a\n" +
+	"\bunplaced\x18\n" +
+	" \x01(\rR\bunplaced\x12\x18\n" +
+	"\acrowded\x18\v \x01(\rR\acrowdedB\x13\n" +
+	"\x11_directory_leader\"\xd9\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -709,7 +774,14 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"mapVersion\x12\x1b\n" +
 	"\tdisk_full\x18\f \x01(\bR\bdiskFull\x12!\n" +
 	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x12/\n" +
-	"\bcatch_up\x18\x0e \x01(\v2\x14.flotilla.v1.CatchUpR\acatchUp\"\xa2\x01\n" +
+	"\bcatch_up\x18\x0e \x01(\v2\x14.flotilla.v1.CatchUpR\acatchUp\x12!\n" +
+	"\fdisk_damaged\x18\x14 \x01(\bR\vdiskDamaged\x12)\n" +
+	"\x10stopped_replicas\x18\x15 \x01(\rR\x0fstoppedReplicas\x121\n" +
+	"\x14quarantined_replicas\x18\x16 \x01(\rR\x13quarantinedReplicas\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x11 \x01(\x04R\tdataBytes\x12\x1d\n" +
+	"\n" +
+	"free_bytes\x18\x12 \x01(\x04R\tfreeBytes\"\xa2\x01\n" +
 	"\aCatchUp\x12\x1f\n" +
 	"\vshards_left\x18\x01 \x01(\x04R\n" +
 	"shardsLeft\x12\x1d\n" +
