@@ -102,3 +102,5 @@
 | A snapshot read ahead into other shards' rows, so one shard's damage stopped sound replicas, and a shard with two of them stayed down | Simulator seed 4560, before the change was finished | `damage::a_snapshot_is_not_failed_by_damage_to_another_shard` |
 | A repeated `drain` skipped its check, and called a node safe to stop whose shards needed it | Review | `membership::a_repeated_drain_does_not_call_a_needed_node_safe_to_stop` |
 | `drain` took a node that did not answer for one that led nothing | Review | `membership::a_drain_does_not_take_silence_for_leading_nothing` |
+| One wrong clock on the directory's leader stopped every change of the map, since the controller dated its own request ids. Its commits are guarded, and now carry no id | A review | `clocks::the_map_changes_whatever_the_clock_of_the_directorys_leader_says` |
+| After its clock had been ahead, a Rust or Go client, or a node, made ids from the future until it was restarted | A review | `clocks::request_ids_are_dated_rightly_as_soon_as_their_makers_clock_is_right_again`, `TestRequestIDsFollowAClockThatWasSetBack` |

@@ -3,6 +3,7 @@ package flotilla
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
@@ -19,7 +20,7 @@ const maxBatchOperations = 4096
 // A Batch changes one partition, all or nothing. Its guards are checked first, and then its
 // mutations are applied in order.
 type Batch struct {
-	// ID is a UUIDv7, or zero for a new one. Batches with the same id take effect at most once, and
+	// ID is from [NewRequestID], or zero for a new one. Batches with the same id take effect at most once, and
 	// get the same answer, for 10 minutes by default.
 	//
 	// If you repeat a write whose outcome was unknown, it stays unknown until you get success,
@@ -75,10 +76,19 @@ func SetMaxAge(log string, age time.Duration) Mutation {
 	return Mutation{&pb.Mutation{Name: []byte(log), Kind: &pb.Mutation_MaxAgeMs{MaxAgeMs: millis}}}
 }
 
+// NewRequestID returns a UUIDv7 dated by the clock as it is now. Use it and not [uuid.NewV7], whose
+// dates never go back: once the clock has been ahead, its ids are refused until the process restarts.
+func NewRequestID() uuid.UUID {
+	id := uuid.New()
+	copy(id[:6], binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMilli()))[2:])
+	id[6] = 0x70 | id[6]&0x0f
+	return id
+}
+
 // Write applies a batch, and returns the effect of each mutation.
 func (c *Client) Write(ctx context.Context, partition string, batch Batch) ([]Effect, error) {
 	if batch.ID == uuid.Nil {
-		batch.ID = uuid.Must(uuid.NewV7())
+		batch.ID = NewRequestID()
 	}
 	// A node would refuse a far larger batch by breaking the stream that other calls share.
 	if count := len(batch.Guards) + len(batch.Mutations); count > maxBatchOperations {

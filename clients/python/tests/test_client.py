@@ -6,6 +6,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from unittest import mock
 
 import flotilla
 from flotilla import Batch, Record
@@ -29,6 +30,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(caught.exception.reason, reason)
         self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
         return caught.exception
+
+    def test_writes_resume_once_the_clients_clock_is_right_again(self):
+        client = self.connect(self.start().addrs)
+        with mock.patch("time.time_ns", return_value=time.time_ns() + 86_400 * 10**9):
+            self.assert_refused("FUTURE_REQUEST_ID", client.put, "room", "topic", "Boats")
+        client.put("room", "topic", "Boats")
 
     def test_keys_are_guarded_counted_and_scanned_across_pages(self):
         client = self.connect(self.start().addrs)

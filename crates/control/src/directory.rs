@@ -2,6 +2,7 @@
 //!
 //! The key `head` holds the newest version, and every commit is guarded by it, so there is one
 //! line of versions however many nodes think that they lead. Without it the founding map stands.
+//! The guard also stands in for a request id, so no wall clock can stop a commit.
 //! The log `history` leads up to that version. Its records, joined, are:
 //!
 //! ```text
@@ -109,7 +110,7 @@ pub(crate) async fn commit(
         value: Bytes::copy_from_slice(&map.version().to_le_bytes()),
     });
     let write = Write {
-        id: RequestId::generate(),
+        id: RequestId::NONE,
         partition: PARTITION,
         guards: vec![Guard { key: HEAD, condition: head.unchanged }],
         mutations: mutations.into(),

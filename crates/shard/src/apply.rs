@@ -51,7 +51,7 @@ impl Shard {
             return Applied::Done(Err(error));
         }
         let supplied = self.fetched.take().filter(|fetched| fetched.command == command);
-        let id = if let Body::Write(batch) = &body { Some(batch.id) } else { None };
+        let id = if let Body::Write(batch) = &body { batch.id } else { None };
         // Checked first: whether an expired id is still stored differs between replicas.
         let time = self.header.time + stamp.elapsed();
         if id.is_some_and(|id| self.header.ids.refuses(id.time(), stamp, time)) {
@@ -86,7 +86,7 @@ impl Shard {
             if operations > READ_AHEAD_OPERATIONS {
                 break;
             }
-            if let Body::Write(Batch { id, .. }) = body
+            if let Body::Write(Batch { id: Some(id), .. }) = body
                 && self.evicted_ids.contains(id.time())
                 && self.recent_outcome(id).is_none()
             {
@@ -174,8 +174,10 @@ impl Shard {
             }
             self.store_logs(facts);
         }
-        self.header.ids.remember(batch.id.time());
-        self.change().ids.insert(batch.id, Remembered::new(&outcome, &mut Vec::new()));
+        if let Some(id) = batch.id {
+            self.header.ids.remember(id.time());
+            self.change().ids.insert(id, Remembered::new(&outcome, &mut Vec::new()));
+        }
         outcome
     }
 

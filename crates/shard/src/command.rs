@@ -3,7 +3,7 @@
 //! ```text
 //! kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ body
 //!
-//! 1 write   request id │ partition │ count │ guards │ count │ mutations
+//! 1 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
 //!             guard      key │ 0 (absent), or 1 │ version
 //!             mutation   kind u8 │ key or log │ value, or a number
 //! 2 jump    count of versions to skip │ epoch to reach
@@ -133,10 +133,10 @@ impl Command {
         (self.len() + self.growth_bytes as usize).min(limits::BATCH_BYTES).max(self.len())
     }
 
-    /// Chores have none.
+    /// Chores have none, nor has a write with [`RequestId::NONE`].
     pub fn id(&self) -> Option<RequestId> {
         let id = self.bytes[BODY_AT..].first_chunk().filter(|_| self.bytes[0] == WRITE)?;
-        Some(RequestId(*id))
+        Some(RequestId(*id)).filter(|&id| id != RequestId::NONE)
     }
 
     pub fn only_frees_space(&self) -> bool {
@@ -250,7 +250,7 @@ impl Body<'_> {
 
 /// A [`Write`] that borrows from its command.
 pub(crate) struct Batch<'a> {
-    pub id: ScopedId,
+    pub id: Option<ScopedId>,
     pub partition: &'a [u8],
     pub guards: Vec<(&'a [u8], Condition)>,
     /// Each with the name of its key or log.
@@ -310,7 +310,7 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
 fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
     let id = RequestId(decoder.array()?);
     let partition = decode_name(decoder)?;
-    let id = ScopedId::new(id, partition);
+    let id = (id != RequestId::NONE).then(|| ScopedId::new(id, partition));
     let mut batch = Batch { id, partition, guards: Vec::new(), changes: SmallVec::new() };
     for _ in 0..decode_count(decoder)? {
         let key = decode_name(decoder)?;

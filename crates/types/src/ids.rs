@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
-use uuid::Uuid;
+use uuid::{NoContext, Timestamp, Uuid};
 
 use crate::WallTime;
 use crate::codec::Malformed;
@@ -99,9 +99,14 @@ impl BatchNo {
 pub struct RequestId(pub [u8; 16]);
 
 impl RequestId {
-    /// A fresh id, from the system's clock and randomness.
+    /// For a node's own write, if its guards already keep it from taking effect twice. It has no
+    /// date, so no clock can have it refused, and it is not remembered. Clients cannot send it.
+    pub const NONE: RequestId = RequestId([0; 16]);
+
+    /// A fresh id, dated by the clock as it is now. `Uuid::now_v7` never goes back, so after a clock
+    /// had once been ahead, its ids would be refused until the process restarted.
     pub fn generate() -> RequestId {
-        RequestId(Uuid::now_v7().into_bytes())
+        RequestId(Uuid::new_v7(Timestamp::now(NoContext)).into_bytes())
     }
 
     pub fn from_parts(time: WallTime, random: &[u8; 10]) -> RequestId {
