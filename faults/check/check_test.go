@@ -49,6 +49,10 @@ var doctorings = []struct {
 	{AtMostOnce, "a record that appears twice", func(s *story) { reply(s.read).Items[2] = item("log", "second", 15) }},
 	{AtMostOnce, "a failed guard that is tried afresh", func(s *story) { s.attempt(s.guardedPut, done(30)) }},
 	{AtMostOnce, "an id forgotten early", func(s *story) { reply(s.lostAppend).Reason = history.ExpiredID }},
+	{AtMostOnce, "a right id called future", func(s *story) { reply(s.lostAppend).Reason = history.FutureID }},
+	{AtMostOnce, "a right id called future before any clock was behind", func(s *story) {
+		reply(s.lostAppend).Reason, s.Conditions[1].ClocksBehind = history.FutureID, true
+	}},
 
 	{NotAppliedIsTrue, "a refused put that shows", func(s *story) { reply(s.get).Items[0] = item("k", "refused", 3) }},
 	{NotAppliedIsTrue, "a failed guard's put that shows", func(s *story) { reply(s.get).Items[0] = item("k", "guarded", 3) }},

@@ -47,11 +47,23 @@ func checkRetries(record *history.Record, found *findings) {
 			}
 			// The id is a little older than the first attempt, by however long the client was held up.
 			young := a.Received-made < record.IDWindow*9/10
-			if a.Reason == history.ExpiredID && young || a.Reason == history.FutureID && record.IDWindow > 0 {
+			future := a.Reason == history.FutureID && record.IDWindow > 0 && !clocksWereBehind(record, a)
+			if a.Reason == history.ExpiredID && young || future {
 				found.add(AtMostOnce, a.Received, op.Room, "write %s, %v old, got %s", op.ID, a.Received-made, a.Reason)
 			}
 		}
 	}
+}
+
+// clocksWereBehind reports whether a majority's clocks were set back at any time during the attempt.
+func clocksWereBehind(record *history.Record, a history.Attempt) bool {
+	for i, condition := range record.Conditions {
+		endedBefore := i+1 < len(record.Conditions) && record.Conditions[i+1].At < a.Sent
+		if condition.ClocksBehind && condition.At <= a.Received && !endedBefore {
+			return true
+		}
+	}
+	return false
 }
 
 func sameOutcome(a, b *history.Attempt) bool {

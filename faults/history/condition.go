@@ -14,6 +14,7 @@ type Condition struct {
 type Harm struct {
 	Down, Doubtful []string `json:",omitempty"`
 	Cut, Poor      []Pair   `json:",omitempty"`
+	ClocksBehind   bool     `json:",omitempty"` // On a majority, to whom a right id seems to be from the future.
 }
 
 // A Pair is the link between two nodes, in either order.

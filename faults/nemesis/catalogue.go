@@ -35,6 +35,8 @@ var Catalogue = []Fault{
 	{"terminate", terminate, mixes},
 	{"pause", pause, mixes},
 	{"clock-step", stepClock, rigged | mixes},
+	{"clock-step-majority", stepMostClocks, rigged},
+	{"clock-step-all", stepAllClocks, rigged},
 	{"crowd", crowd, 0},
 
 	{"isolate", isolate, rigged | mixes},

@@ -53,6 +53,38 @@ func stepClock(t *turn) {
 	t.note(history.Harm{}, "%v's clock is right", t.victim)
 }
 
+// stepMostClocks leaves one clock right, so that every shard has a majority of wrong ones.
+func stepMostClocks(t *turn) { t.stepClocksTogether(t.others()) }
+
+func stepAllClocks(t *turn) { t.stepClocksTogether(t.Cluster.Members) }
+
+// stepClocksTogether is a bad time server. Clocks that are ahead may not even cost time. Those that
+// are behind may refuse the clients' ids, but only until they are right again.
+func (t *turn) stepClocksTogether(nodes []*cluster.Node) {
+	size := oneOf(t, 11*time.Minute, 24*time.Hour, 400*24*time.Hour, 9000*24*time.Hour)
+	for _, offset := range shuffled(t.dice, []time.Duration{size, -size}) {
+		harm := history.Harm{}
+		if offset < 0 {
+			harm = doubtful(nodes...)
+			harm.ClocksBehind = true
+		}
+		t.note(harm, "the clocks of %v are off by %v", nodes, offset)
+		t.stepClocks(nodes, offset)
+		t.hold()
+		t.stepClocks(nodes, 0)
+		t.note(history.Harm{}, "the clocks of %v are right", nodes)
+		t.hold()
+	}
+}
+
+// stepClocks returns once the nodes have noticed.
+func (t *turn) stepClocks(nodes []*cluster.Node, offset time.Duration) {
+	for _, node := range nodes {
+		t.must(node.StepClock(offset))
+	}
+	time.Sleep(2 * time.Second)
+}
+
 func (t *turn) kill(nodes ...*cluster.Node) {
 	t.note(doubtful(nodes...), "killing %v", nodes)
 	for _, node := range nodes {
