@@ -28,3 +28,19 @@ tests:
         exp_samples:
           - { labels: '{alertname="FlotillaPeersUnreachable"}', value: 1 }
           - { labels: '{alertname="FlotillaShardsLeaderless"}', value: 1 }
+
+  - name: a clock that leaves its neighbours raises an alarm, as does one that goes wrong with them
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_clock_seconds{job="flotilla", instance="right"}', values: 1+60x10 }
+      - { series: 'flotilla_clock_skew_seconds{job="flotilla", instance="right"}', values: 0.1x4 90 0.1x4 }
+      - { series: 'flotilla_clock_seconds{job="flotilla", instance="alone"}', values: -8+60x10 }
+      - { series: 'flotilla_clock_skew_seconds{job="flotilla", instance="alone"}', values: -8+0x10 }
+      - { series: 'flotilla_clock_seconds{job="flotilla", instance="together"}', values: 3600+60x10 }
+      - { series: 'flotilla_clock_skew_seconds{job="flotilla", instance="together"}', values: 0x10 }
+    promql_expr_test:
+      - expr: max by (alertname, instance) (max_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples:
+          - { labels: '{alertname="FlotillaClockWrong", instance="alone"}', value: 1 }
+          - { labels: '{alertname="FlotillaClockWrong", instance="together"}', value: 1 }

@@ -65,6 +65,16 @@ groups:
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} cannot read or decode their state."
 
+      # The second comparison, with Prometheus's own clock, catches all nodes going wrong together.
+      - alert: FlotillaClockWrong
+        expr: >-
+          abs(flotilla_clock_skew_seconds{job="flotilla"}) > 5
+          or abs(flotilla_clock_seconds{job="flotilla"} - timestamp(flotilla_clock_seconds{job="flotilla"})) > 30
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} away from its neighbours' or from Prometheus's."
+
       - alert: FlotillaReplicasDiffer
         expr: increase(flotilla_scrub_mismatches_total{job="flotilla"}[1d]) > 0
         labels: { severity: critical }

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Installs what the build lacks, or says what to install. Does nothing if all is there.
 # With the argument `faults`, it sees to what the fault runs need as well, with `browser` to what
-# the console's tests need, and with `clients` to Go and Python.
+# the tests of the console and of clocks need, and with `clients` to Go and Python.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -21,6 +21,8 @@ have_libclang() {
   [[ -n ${LIBCLANG_PATH:-} ]] || compgen -G '/usr/lib/llvm-*/lib/libclang.so' >/dev/null ||
     compgen -G '/usr/lib*/libclang.so*' >/dev/null
 }
+
+have_faketime() { compgen -G '/usr/lib/*/faketime' >/dev/null; }
 
 have_rust() {
   local found
@@ -56,6 +58,7 @@ have_libclang || packages+=(libclang-dev)
 have rsync || packages+=(rsync) # Tests restore directories with it.
 have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ ${1:-} != browser ]] || have "${CHROMIUM:-chromium}" || packages+=(chromium fonts-inter)
+[[ ${1:-} != browser ]] || have_faketime || packages+=(libfaketime)
 [[ ${1:-} != clients ]] || python3 -c 'import ensurepip' 2>/dev/null || packages+=(python3-venv)
 ! needs_go || have go || packages+=(golang-go)
 if [[ ${1:-} == faults ]]; then
@@ -63,7 +66,7 @@ if [[ ${1:-} == faults ]]; then
     have nft || packages+=(nftables)
     have ip || packages+=(iproute2)
     have mkfs.ext4 || packages+=(e2fsprogs)
-    compgen -G '/usr/lib/*/faketime' >/dev/null || packages+=(libfaketime)
+    have_faketime || packages+=(libfaketime)
   fi
 fi
 if ((${#packages[@]} > 0)); then

@@ -10,7 +10,7 @@ use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
 use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
 use flotilla_security::Dialer;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{NodeId, ShardId, WallTime};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
@@ -153,6 +153,8 @@ impl Survey {
             quarantined_replicas: report.quarantined_replicas,
             data_bytes: report.disk.unwrap_or_default().data_bytes,
             free_bytes: report.disk.unwrap_or_default().free_bytes,
+            clock_ms: report.clock_ms,
+            clock_skew_ms: report.clock_skew_ms,
             ..planned
         }
     }
@@ -178,6 +180,8 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         hottest: overview::hottest(&report.loads),
         activity: Some(local.activity()),
         disk: local.disk_usage(),
+        clock_ms: WallTime::now().0,
+        clock_skew_ms: condition.clock_skew_ms,
         disk_full: condition.disk_full,
         disk_stalled: condition.disk_stalled,
         disk_damaged: condition.damaged,

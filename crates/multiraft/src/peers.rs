@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{Life, Moment, NodeId};
+use flotilla_types::{Life, Moment, NodeId, WallTime};
 
 use crate::Map;
 use crate::format::frame::{Beat, LiveHeader};
@@ -129,6 +129,17 @@ impl Peers {
     /// Of those that are up.
     pub fn paces(&self) -> impl Iterator<Item = Pace> {
         self.peers.values().filter(|peer| peer.up_since.is_some()).map(|peer| peer.beat.pace)
+    }
+
+    /// How far `wall` is ahead of the median clock, give or take a beat. Of two in the middle, the
+    /// further counts.
+    pub fn clock_skew_ms(&self, wall: WallTime, awake: Moment) -> i64 {
+        let up = self.peers.values().filter(|peer| peer.up_since.is_some());
+        let clocks = up.map(|peer| peer.beat.wall + (awake - peer.heard_at)).chain([wall]);
+        let mut leads: Vec<_> = clocks.map(|clock| wall.0.wrapping_sub(clock.0) as i64).collect();
+        leads.sort_unstable();
+        let (low, high) = (leads[(leads.len() - 1) / 2], leads[leads.len() / 2]);
+        std::cmp::max_by_key(low, high, |lead| lead.unsigned_abs())
     }
 
     pub fn take_changed(&mut self) -> bool {

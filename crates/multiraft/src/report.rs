@@ -103,6 +103,8 @@ pub struct Condition {
     pub stoppable: StoppableVerdict,
     /// How many sixteenths of its leadership it has given up for being slow.
     pub yielded_lots: u8,
+    /// How far its wall clock is ahead of the median of its own and its neighbours'.
+    pub clock_skew_ms: i64,
     pub catch_up: Option<CatchUpReport>,
     /// A peer that is kept out because a second process runs under its id.
     pub duplicate: Option<Duplicate>,

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{Condition, Counters, Host};
 use flotilla_shard::RocksEngine;
+use flotilla_types::WallTime;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
@@ -146,6 +147,8 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;
     out.gauge("flotilla_disk_damaged", "1 while the state engine is damaged and the node waits to be refilled", condition.damaged.into())?;
     out.gauge("flotilla_yielded_sixteenths", "How much of its leadership the node has given up for being slow", condition.yielded_lots.into())?;
+    out.add("flotilla_clock_seconds", "This node's wall clock", &ConstGauge::new(WallTime::now().0 as f64 / 1e3))?;
+    out.add("flotilla_clock_skew_seconds", "How far that is ahead of its neighbours' median", &ConstGauge::new(condition.clock_skew_ms as f64 / 1e3))?;
     out.gauge("flotilla_catch_up_shards", "Replicas on this node that are catching up", catch_up.shards_left)?;
     out.gauge("flotilla_catch_up_remaining_bytes", "What they have yet to receive, roughly", catch_up.bytes_left)
 }

@@ -5,8 +5,12 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 use flotilla_proto::v1::{CatchUp, ClusterStatus, NodeStatus};
+use flotilla_types::WallTime;
 
 use crate::ClientOptions;
+
+/// A smaller difference between clocks is harmless, and may be only the time that an answer took.
+const NOTABLE_SKEW_MS: u64 = 5000;
 
 #[derive(clap::Args)]
 pub struct StatusArgs {
@@ -24,7 +28,8 @@ pub struct LocateArgs {
 
 pub async fn status(StatusArgs { client }: StatusArgs) -> anyhow::Result<()> {
     let status = client.admin().status().await?;
-    client.print(&status, format_args!("{}\n\n{}", summary(&status), table(&status).trim_fmt()))
+    let summary = summary(&status) + &skew_from_here(&status).unwrap_or_default();
+    client.print(&status, format_args!("{summary}\n\n{}", table(&status).trim_fmt()))
 }
 
 pub async fn locate(LocateArgs { partition, client }: LocateArgs) -> anyhow::Result<()> {
@@ -104,6 +109,7 @@ fn notes(node: &NodeStatus) -> String {
         node.disk_stalled.then(|| "disk stalled".into()),
         node.disk_damaged.then(|| "disk damaged".into()),
         (node.stopped_replicas > 0).then(|| format!("{} replicas stopped", node.stopped_replicas)),
+        skew(node.clock_skew_ms).map(|skew| format!("clock {skew} its neighbours'")),
         (node.replicas != node.target_replicas)
             .then(|| format!("moving to {} replicas", node.target_replicas)),
         (node.quarantined_replicas > 0)
@@ -111,6 +117,22 @@ fn notes(node: &NodeStatus) -> String {
         node.catch_up.as_ref().map(catch_up),
     ];
     notes.into_iter().flatten().collect::<Vec<String>>().join("; ")
+}
+
+/// Nodes whose clocks are all wrong see no skew among themselves.
+fn skew_from_here(status: &ClusterStatus) -> Option<String> {
+    let mut clocks: Vec<_> = status.nodes.iter().filter(|it| it.up).map(|it| it.clock_ms).collect();
+    clocks.sort_unstable();
+    let median = clocks.get(clocks.len() / 2)?;
+    let skew = skew(median.wrapping_sub(WallTime::now().0) as i64)?;
+    Some(format!("\nthe nodes' clocks are {skew} this machine's"))
+}
+
+fn skew(lead_ms: i64) -> Option<String> {
+    let size =
+        humantime::format_duration(Duration::from_secs((lead_ms.unsigned_abs() + 500) / 1000));
+    let direction = if lead_ms > 0 { "ahead of" } else { "behind" };
+    (lead_ms.unsigned_abs() >= NOTABLE_SKEW_MS).then(|| format!("{size} {direction}"))
 }
 
 fn catch_up(progress: &CatchUp) -> String {

@@ -5,6 +5,7 @@
 mod backup;
 mod bad_input;
 mod bench;
+mod clocks;
 mod commands;
 mod console;
 mod control_calls;

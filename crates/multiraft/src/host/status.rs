@@ -36,6 +36,7 @@ impl Host {
             damaged: self.refill != Refill::NotNeeded,
             stoppable: self.stoppable.verdict,
             yielded_lots: self.vitals.stopwatch.pace.yielded_lots,
+            clock_skew_ms: self.peers.clock_skew_ms(self.vitals.now.wall, self.vitals.awake.now()),
             catch_up: self.intake.report(),
             duplicate: self.gate.check.duplicates().next(),
         }

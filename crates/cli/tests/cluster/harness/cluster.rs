@@ -11,13 +11,13 @@ use flotilla_client::{Client, Dialer, Options};
 use flotilla_control::Admin;
 use flotilla_proto::v1::ClusterStatus;
 use flotilla_proto::v1::change_nodes_request::Action;
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, WallTime};
 use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{BINARY, Outcome, PATIENCE, eventually, flotilla, run};
+use super::{BINARY, Outcome, PATIENCE, eventually, faketime, flotilla, run};
 
 /// Nodes are named by their index, which need not be their id.
 pub struct Cluster {
@@ -30,6 +30,7 @@ pub struct Cluster {
     /// Added to these nodes' command lines.
     flags: BTreeMap<usize, String>,
     secured: bool,
+    has_fake_clocks: bool,
     env: Vec<(&'static str, &'static str)>,
 }
 
@@ -60,6 +61,7 @@ impl Cluster {
             seeds: 3,
             flags: BTreeMap::new(),
             secured: false,
+            has_fake_clocks: false,
             env: Vec::new(),
         };
         cluster.configure(config);
@@ -108,6 +110,26 @@ impl Cluster {
     /// Takes effect as the node restarts. `flags` is split at spaces.
     pub fn set_flags(&mut self, node: usize, flags: &str) {
         self.flags.insert(node, flags.into());
+    }
+
+    /// Gives each node a wall clock of its own, as it restarts.
+    pub fn fake_clocks(&mut self) {
+        self.has_fake_clocks = true;
+        self.nodes().for_each(|node| faketime::set_offset(&self.clock_file(node), 0));
+    }
+
+    /// Returns once the running node's clock is off by this much.
+    pub async fn set_clock(&self, node: usize, seconds: i64) {
+        faketime::set_offset(&self.clock_file(node), seconds);
+        eventually("the clock steps", async || {
+            let expected = (WallTime::now().0 / 1000) as i64 + seconds;
+            (self.gauge(node, "flotilla_clock_seconds").await - expected as f64).abs() < 60.0
+        })
+        .await;
+    }
+
+    fn clock_file(&self, node: usize) -> PathBuf {
+        self.data_dir(node).with_extension("clock")
     }
 
     pub fn with_one_seed(nodes: usize, config: &str) -> Cluster {
@@ -168,6 +190,9 @@ impl Cluster {
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
         command.args(self.flags.get(&node).into_iter().flat_map(|flags| flags.split(' ')));
         command.args(["--config", "config.toml", "--data-dir"]).arg(self.data_dir(data_dir_of));
+        if self.has_fake_clocks {
+            command.envs(faketime::environment(&self.clock_file(node)));
+        }
         if self.secured {
             command.arg("--certs").arg(self.certs()).env("FLOTILLA_LOG", "debug");
         }
@@ -322,6 +347,10 @@ impl Cluster {
     }
 
     pub async fn metric(&self, node: usize, name: &str) -> u64 {
+        self.gauge(node, name).await as u64
+    }
+
+    pub async fn gauge(&self, node: usize, name: &str) -> f64 {
         let page = self.http_get(node, "/metrics").await;
         let value = page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
         value.unwrap_or_else(|| panic!("node {node} has no metric {name}")).parse().unwrap()
