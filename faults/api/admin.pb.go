@@ -272,8 +272,12 @@ type NodeStatus struct {
 	// Replicas that an old or damaged disk left. They never vote, but `recover` can use their data.
 	QuarantinedReplicas uint32 `protobuf:"varint,22,opt,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
 	// What its replicas take up, and what its disk has free beyond the reserve.
-	DataBytes     uint64 `protobuf:"varint,17,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
-	FreeBytes     uint64 `protobuf:"varint,18,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	DataBytes uint64 `protobuf:"varint,17,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	FreeBytes uint64 `protobuf:"varint,18,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// Its wall clock when it answered, in milliseconds since 1970.
+	ClockMs uint64 `protobuf:"varint,24,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
+	// How far that is ahead of the median of its own and its neighbours', give or take 250 ms.
+	ClockSkewMs   int64 `protobuf:"zigzag64,25,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -437,6 +441,20 @@ func (x *NodeStatus) GetDataBytes() uint64 {
 func (x *NodeStatus) GetFreeBytes() uint64 {
 	if x != nil {
 		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockMs() uint64 {
+	if x != nil {
+		return x.ClockMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
 	}
 	return 0
 }
@@ -753,7 +771,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\bunplaced\x18\n" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
 	"\acrowded\x18\v \x01(\rR\acrowdedB\x13\n" +
-	"\x11_directory_leader\"\xd9\x04\n" +
+	"\x11_directory_leader\"\x98\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -781,7 +799,9 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"data_bytes\x18\x11 \x01(\x04R\tdataBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x12 \x01(\x04R\tfreeBytes\"\xa2\x01\n" +
+	"free_bytes\x18\x12 \x01(\x04R\tfreeBytes\x12\x19\n" +
+	"\bclock_ms\x18\x18 \x01(\x04R\aclockMs\x12\"\n" +
+	"\rclock_skew_ms\x18\x19 \x01(\x12R\vclockSkewMs\"\xa2\x01\n" +
 	"\aCatchUp\x12\x1f\n" +
 	"\vshards_left\x18\x01 \x01(\x04R\n" +
 	"shardsLeft\x12\x1d\n" +
