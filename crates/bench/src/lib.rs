@@ -8,15 +8,19 @@
 //! schedule ─► traffic ─► transport ─► the cluster ─► judge, followers, sample ─► stats
 //! ```
 
+mod counters;
+mod deletes;
 mod followers;
 mod html;
 mod judge;
 mod pacer;
+mod preload;
 mod probes;
 mod report;
 mod rooms;
 mod run;
 mod sample;
+mod scans;
 mod schedule;
 mod search;
 mod servers;

@@ -27,6 +27,8 @@ pub struct Report {
     pub warmup_errors: u64,
     pub reads_answered: u64,
     pub reads_found: u64,
+    /// Guarded writes that rightly found their key changed. They count as writes, not as errors.
+    pub guards_failed: u64,
     pub records_followed: u64,
     pub probes: u64,
     pub read_back: ReadBack,
@@ -50,6 +52,10 @@ pub struct Conditions {
     pub warmup_s: f64,
     pub transport: &'static str,
     pub probe_interval_ms: u64,
+    /// The clients that carried the load.
+    pub connections: usize,
+    /// Of values, by this run or an earlier one.
+    pub preloaded_bytes: u64,
     pub generator_threads: usize,
     pub generator_cores: f64,
 }
@@ -143,6 +149,7 @@ impl Report {
             warmup_errors: stats.warmup_errors,
             reads_answered: stats.reads_answered,
             reads_found: stats.reads_found,
+            guards_failed: stats.guards_failed,
             records_followed: stats.records_followed,
             probes: stats.probes,
             read_back,
@@ -211,6 +218,9 @@ impl fmt::Display for Report {
             write!(f, "reads      {reads_per_s:.0}/s, p50 {read_p50_ms:.2} ms, ")?;
             writeln!(f, "p99 {read_p99_ms:.2} ms, {found:.0}% found data")?;
         }
+        if self.guards_failed > 0 {
+            writeln!(f, "guards     {} failed", self.guards_failed)?;
+        }
         if self.records_followed > 0 {
             writeln!(f, "followed   {} records", self.records_followed)?;
         }
@@ -261,6 +271,8 @@ mod tests {
             warmup_s: 5.0,
             transport: "stream",
             probe_interval_ms: 0,
+            connections: 1,
+            preloaded_bytes: 0,
             generator_threads: 1,
             generator_cores: 0.0,
         };

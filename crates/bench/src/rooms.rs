@@ -42,19 +42,25 @@ impl FromStr for Slice {
     }
 }
 
-/// The thread that owns each shard, or `None` for a shard of another slice.
-pub fn owners(routes: &Routes, slice: Slice, threads: usize) -> Vec<Option<usize>> {
+/// The thread that owns each shard, or `None` for a shard of another slice. With `spread`, every
+/// thread gets shards of every node.
+pub fn owners(routes: &Routes, slice: Slice, threads: usize, spread: bool) -> Vec<Option<usize>> {
     let leaders = (0..routes.shard_count()).map(|shard| routes.replicas(ShardId(shard))[0]);
-    owners_by_leader(&leaders.collect::<Vec<_>>(), slice, threads)
+    owners_by_leader(&leaders.collect::<Vec<_>>(), slice, threads, spread)
 }
 
-fn owners_by_leader(leaders: &[NodeId], slice: Slice, threads: usize) -> Vec<Option<usize>> {
+fn owners_by_leader(
+    leaders: &[NodeId],
+    slice: Slice,
+    threads: usize,
+    spread: bool,
+) -> Vec<Option<usize>> {
     let mut nodes = leaders.to_vec();
     nodes.sort_unstable();
     nodes.dedup();
     let ours: Vec<NodeId> = nodes.into_iter().skip(slice.index).step_by(slice.count).collect();
     // One thread for each node makes fewer, larger messages, if the nodes can be shared fairly.
-    let by_node = ours.len().is_multiple_of(threads) || ours.len() >= 4 * threads;
+    let by_node = !spread && (ours.len().is_multiple_of(threads) || ours.len() >= 4 * threads);
     let mut shards_so_far = vec![0; ours.len()];
     let owner = |leader| {
         let node = ours.binary_search(leader).ok()?;
@@ -68,10 +74,10 @@ fn owners_by_leader(leaders: &[NodeId], slice: Slice, threads: usize) -> Vec<Opt
 #[derive(Debug, Default)]
 pub struct Rooms {
     pub shards: Vec<ShardId>,
-    /// The busiest first.
-    pub rooms: Vec<u32>,
+    /// Of the rooms, or of their keys. The busiest first.
+    pub ranks: Vec<u32>,
     pub weight: f64,
-    /// Runs of `rooms` that are about equally popular, and the weight of each run.
+    /// Runs of `ranks` that are about equally popular, and the weight of each run.
     bands: Vec<(Range<usize>, f64)>,
 }
 
@@ -84,15 +90,16 @@ impl Rooms {
             }
         }
         let (mut name, mut start) = (Vec::new(), 0);
-        while start < spec.count {
+        let ranks = spec.ranks() as u32;
+        while start < ranks {
             let width = (f64::from(start) + spec.offset) / BAND_FINENESS;
-            let end = start.saturating_add((width as u32).max(1)).min(spec.count);
-            for room in start..end {
+            let end = start.saturating_add((width as u32).max(1)).min(ranks);
+            for rank in start..end {
                 name.clear();
-                write_room_name(room, &mut name);
+                write_room_name(spec.room(rank), &mut name);
                 let shard = ShardId::of(&name, owners.len() as u32);
                 if let Some(owner) = owners[shard.0 as usize] {
-                    all[owner].rooms.push(room);
+                    all[owner].ranks.push(rank);
                 }
             }
             let weight = spec.weight(f64::from(start + end - 1) / 2.0);
@@ -102,6 +109,11 @@ impl Rooms {
         all
     }
 
+    /// The numbers of the rooms below `end`.
+    pub fn below(&self, end: u32, spec: &RoomSpec) -> &[u32] {
+        &self.ranks[..self.ranks.partition_point(|&rank| rank < end.min(spec.count))]
+    }
+
     /// `None` if there are no rooms here.
     pub fn popularity(&self) -> Option<Popularity<'_>> {
         let band = WeightedIndex::new(self.bands.iter().map(|(_, weight)| weight)).ok()?;
@@ -109,7 +121,7 @@ impl Rooms {
     }
 
     fn end_band(&mut self, weight_of_each: f64) {
-        let band = self.bands.last().map_or(0, |(band, _)| band.end)..self.rooms.len();
+        let band = self.bands.last().map_or(0, |(band, _)| band.end)..self.ranks.len();
         let weight = weight_of_each * band.len() as f64;
         self.weight += weight;
         if !band.is_empty() {
@@ -125,15 +137,21 @@ pub struct Popularity<'a> {
 }
 
 impl Popularity<'_> {
+    /// A rank, whatever its popularity.
+    pub fn draw_any(&self, rng: &mut impl Rng) -> u32 {
+        self.rooms.ranks[rng.random_range(0..self.rooms.ranks.len())]
+    }
+
+    /// A rank.
     pub fn draw(&mut self, rng: &mut impl Rng) -> u32 {
         if self.drawn.is_empty() {
             // Many at once, so that the cache misses in the long list of rooms overlap.
-            let Rooms { bands, rooms, .. } = self.rooms;
+            let Rooms { bands, ranks, .. } = self.rooms;
             let indexes: [usize; 64] = std::array::from_fn(|_| {
                 let (band, _) = &bands[rng.sample(&self.band)];
                 rng.random_range(band.clone())
             });
-            self.drawn.extend(indexes.map(|index| rooms[index]));
+            self.drawn.extend(indexes.map(|index| ranks[index]));
         }
         self.drawn.pop().expect("just refilled")
     }
@@ -150,7 +168,7 @@ mod tests {
     fn every_shard_belongs_to_exactly_one_slice() {
         let leaders: Vec<NodeId> = (0..100).map(|shard| NodeId(1 + shard % 7)).collect();
         let slices = ["1/3", "2/3", "3/3"]
-            .map(|slice| owners_by_leader(&leaders, slice.parse().unwrap(), 2));
+            .map(|slice| owners_by_leader(&leaders, slice.parse().unwrap(), 2, false));
         assert!(
             (0..100).all(|shard| slices.iter().filter_map(|owners| owners[shard]).count() == 1)
         );
@@ -162,6 +180,7 @@ mod tests {
             count: 100_000,
             zipf: 1.0,
             offset: 40.0,
+            skew: Default::default(),
             keys: 1,
             followed: 0,
             followers_per_room: 1,

@@ -1,8 +1,9 @@
 //! One run at one rate: starts the threads together, watches them, and sums them up.
 
+use std::io::IsTerminal;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
@@ -18,10 +19,12 @@ use tokio::time::sleep_until;
 use crate::report::{Conditions, Report};
 use crate::rooms::{self, Rooms, Slice};
 use crate::sample::Sample;
+use crate::scans::KeyOrder;
 use crate::servers::{Scrape, Servers};
 use crate::stats::Stats;
 use crate::worker::{Outcome, Progress, Worker};
-use crate::{Workload, probes};
+use crate::workload::WriteOp;
+use crate::{Workload, preload, probes};
 
 /// By default, probes are spaced so as to add no more than this many writes a second.
 const PROBES_PER_S: f64 = 2000.0;
@@ -37,6 +40,10 @@ pub struct Settings {
     /// Leave out the shards that have a replica on this node.
     pub avoid_node: Option<NodeId>,
     pub threads: usize,
+    /// How many separate clients share the load. By default, each thread is one.
+    pub connections: Option<usize>,
+    /// An earlier run has done the workload's preload.
+    pub skip_preload: bool,
     /// One gRPC call for each request, instead of the stream.
     pub unary: bool,
     /// How long a shard may go without a write before it is probed.
@@ -54,8 +61,11 @@ pub struct Plan {
     /// By shard.
     pub probe_partitions: Vec<Bytes>,
     pub probe_interval: Duration,
+    pub key_order: KeyOrder,
     /// By thread.
     rooms: Vec<Rooms>,
+    /// Every key is known to have a value.
+    preloaded: AtomicBool,
 }
 
 impl Plan {
@@ -63,15 +73,32 @@ impl Plan {
     pub fn quiet_options(&self) -> Options {
         Options { keep_warm: false, ..self.settings.client.clone() }
     }
+
+    fn connections(&self) -> usize {
+        self.settings.connections.unwrap_or(self.rooms.len())
+    }
+
+    /// For the run that is about to start. What one run deletes, the next cannot know.
+    fn take_preloaded(&self) -> bool {
+        self.preloaded.fetch_and(!deletes(&self.workload), Ordering::Relaxed)
+    }
+}
+
+fn deletes(workload: &Workload) -> bool {
+    workload.single_writes().any(|op| matches!(op, WriteOp::Delete {}))
 }
 
 pub struct Bench(Arc<Plan>);
 
 impl Bench {
-    pub async fn connect(workload: Workload, settings: Settings) -> anyhow::Result<Bench> {
+    /// Also preloads.
+    pub async fn connect(workload: Workload, mut settings: Settings) -> anyhow::Result<Bench> {
+        settings.threads = settings.threads.min(settings.connections.unwrap_or(usize::MAX));
         ensure!(settings.threads > 0 && !settings.duration.is_zero(), "there is nothing to run");
         let routes = Routes::discover(&settings.addrs, &settings.client).await?;
-        let mut owners = rooms::owners(&routes, settings.slice, settings.threads);
+        // A separate client talks to every node.
+        let spread = settings.connections.is_some();
+        let mut owners = rooms::owners(&routes, settings.slice, settings.threads, spread);
         for (shard, owner) in (0..).map(ShardId).zip(&mut owners) {
             if settings.avoid_node.is_some_and(|node| routes.replicas(shard).contains(&node)) {
                 *owner = None;
@@ -81,12 +108,21 @@ impl Bench {
         rooms.retain(|rooms| !rooms.shards.is_empty());
         ensure!(rooms.iter().any(|rooms| rooms.weight > 0.0), "this slice has no rooms");
 
+        if let Some(spec) = workload.preload.filter(|_| !settings.skip_preload) {
+            let client = Client::new(routes.clone(), settings.client.clone());
+            preload::run(&client, spec, &workload.rooms, &rooms).await?;
+        }
+        let preloaded =
+            workload.preload.is_some() && !(settings.skip_preload && deletes(&workload));
+
         let spaced = Duration::from_secs_f64(owners.iter().flatten().count() as f64 / PROBES_PER_S);
         let probe_interval = settings
             .probe_interval
             .unwrap_or(spaced.max(MIN_PROBE_INTERVAL).min(settings.duration));
         let probe_partitions = probes::partitions(routes.shard_count());
         Ok(Bench(Arc::new(Plan {
+            key_order: KeyOrder::new(workload.rooms.keys),
+            preloaded: preloaded.into(),
             workload,
             settings,
             routes,
@@ -101,6 +137,10 @@ impl Bench {
         let progress = Arc::new(Progress::default());
         let (mut threads, start) = self.start_threads(writes_per_s, &progress).await?;
         let started = WallTime::now() + settings.warmup;
+        if !std::io::stderr().is_terminal() {
+            // In place of the progress bar, for a script that times a fault or a profile.
+            eprintln!("measuring from {} (Unix time in ms)", started.0);
+        }
         let (servers, generator_cores) = tokio::select! {
             measured = self.measure_cpu(start) => measured,
             never = self.show_progress(writes_per_s, start, &progress) => match never {},
@@ -129,6 +169,8 @@ impl Bench {
             warmup_s: settings.warmup.as_secs_f64(),
             transport: if settings.unary { "unary" } else { "stream" },
             probe_interval_ms: self.0.probe_interval.as_millis() as u64,
+            connections: self.0.connections(),
+            preloaded_bytes: self.0.workload.preloaded_bytes(),
             generator_threads: self.0.rooms.len(),
             generator_cores,
         };
@@ -145,14 +187,15 @@ impl Bench {
         let (go, started) = watch::channel(Instant::now());
         let (ready, mut readiness) = mpsc::channel(self.0.rooms.len());
         let mut threads = JoinSet::new();
+        let preloaded = self.0.take_preloaded();
         for index in 0..self.0.rooms.len() {
             let (plan, progress) = (self.0.clone(), progress.clone());
             let (ready, mut started) = (ready.clone(), started.clone());
             let work = async move {
                 let rooms = &plan.rooms[index];
-                let worker =
-                    Worker::prepare(&plan, rooms, writes_per_s * rooms.weight / total_weight)
-                        .await?;
+                let rate = writes_per_s * rooms.weight / total_weight;
+                let clients = (plan.connections() + index) / plan.rooms.len();
+                let worker = Worker::prepare(&plan, rooms, rate, clients, preloaded).await?;
                 ready.send(()).await?;
                 started.changed().await?;
                 let start = *started.borrow();

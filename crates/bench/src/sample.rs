@@ -12,8 +12,9 @@ use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::{Deserialize, Serialize};
 
+use crate::counters;
 use crate::judge::Ack;
-use crate::value::{Place, Slot, room_name};
+use crate::value::{Place, Slot, Stamp, room_name};
 
 /// For each thread: this many from the whole run, and this many of the very last.
 const SAMPLE_SIZE: usize = 2500;
@@ -123,12 +124,20 @@ async fn fate(client: &Client, place: Place, ack: Ack) -> Result<Fate, Error> {
     } else {
         client.get(partition, name).await?.map(|item| (item.version, item.value))
     };
-    let found =
-        found.and_then(|(version, value)| Some(Ack { version, stamp: place.stamp_of(&value)? }));
-    let overwrites = |later: Ack| later.version > ack.version && later.stamp != ack.stamp;
+    // A counter's count stands in for a stamp.
+    let stamp_of = |value: &[u8]| match place.slot {
+        Slot::Counter(_) => counters::parse(value).map(|count| Stamp(count as u64)),
+        _ => place.stamp_of(value),
+    };
+    let found = found.and_then(|(version, value)| Some(Ack { version, stamp: stamp_of(&value)? }));
+    let supersedes = |later: Ack| match place.slot {
+        Slot::Key(_) => later.stamp != ack.stamp,
+        Slot::Counter(_) => later.stamp.0 > ack.stamp.0,
+        _ => false,
+    };
     Ok(match found {
         Some(found) if found == ack => Fate::Intact,
-        Some(found) if matches!(place.slot, Slot::Key(_)) && overwrites(found) => Fate::Superseded,
+        Some(found) if found.version > ack.version && supersedes(found) => Fate::Superseded,
         _ => Fate::Lost,
     })
 }

@@ -113,6 +113,7 @@ pub struct Stats {
     pub wrong: BTreeMap<Wrong, u64>,
     pub reads_answered: u64,
     pub reads_found: u64,
+    pub guards_failed: u64,
     pub probes: u64,
     pub records_followed: u64,
     /// Acknowledged, but not delivered to a follower within the timeout after the run.
@@ -168,6 +169,7 @@ impl Stats {
         self.warmup_errors += other.warmup_errors;
         self.reads_answered += other.reads_answered;
         self.reads_found += other.reads_found;
+        self.guards_failed += other.guards_failed;
         self.probes += other.probes;
         self.records_followed += other.records_followed;
         self.records_undelivered += other.records_undelivered;

@@ -1,4 +1,4 @@
-//! The two ways to reach the cluster.
+//! The ways to reach the cluster: by stream or by unary calls, as one client or as many.
 
 use flotilla_client::{Completion, Options, Pipeline, Request, Response, Routes};
 use flotilla_proto::v1::store_client::StoreClient;
@@ -7,6 +7,9 @@ use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_security::Channel;
 use flotilla_types::{Error, NodeId};
 use foldhash::HashMap;
+use rand::RngExt;
+use rand::rngs::SmallRng;
+use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tonic::Status;
 
@@ -16,10 +19,25 @@ const MOST_UNARY_CALLS: usize = 16_384;
 pub enum Transport<T> {
     Stream(Box<Pipeline<T>>),
     Unary(Box<Unary<T>>),
+    Many(Box<Clients<T>>),
 }
 
 impl<T: Send + 'static> Transport<T> {
-    pub fn new(routes: Routes, options: Options, unary: bool) -> anyhow::Result<Transport<T>> {
+    pub fn new(
+        routes: &Routes,
+        options: &Options,
+        unary: bool,
+        clients: usize,
+    ) -> anyhow::Result<Transport<T>> {
+        let one = || Transport::one(routes.clone(), options.clone(), unary);
+        if clients == 1 {
+            return one();
+        }
+        let clients = (0..clients).map(|_| one()).collect::<Result<_, _>>()?;
+        Ok(Transport::Many(Box::new(Clients::start(clients))))
+    }
+
+    fn one(routes: Routes, options: Options, unary: bool) -> anyhow::Result<Transport<T>> {
         if !unary {
             return Ok(Transport::Stream(Box::new(Pipeline::new(routes, options))));
         }
@@ -39,6 +57,18 @@ impl<T: Send + 'static> Transport<T> {
         match self {
             Transport::Stream(pipeline) => pipeline.submit(request, token),
             Transport::Unary(unary) => unary.submit(request, token),
+            Transport::Many(clients) => {
+                let client = clients.rng.random_range(0..clients.queues.len());
+                clients.submit(client, request, token);
+            }
+        }
+    }
+
+    /// Like `submit`, but not from a client chosen at random.
+    pub fn submit_from(&mut self, client: usize, request: Request, token: T) {
+        match self {
+            Transport::Many(clients) => clients.submit(client, request, token),
+            only => only.submit(request, token),
         }
     }
 
@@ -46,6 +76,7 @@ impl<T: Send + 'static> Transport<T> {
         match self {
             Transport::Stream(pipeline) => pipeline.pending(),
             Transport::Unary(unary) => unary.calls.len(),
+            Transport::Many(clients) => clients.pending,
         }
     }
 
@@ -57,6 +88,56 @@ impl<T: Send + 'static> Transport<T> {
                 Some(joined) => completions.push(joined.expect("a call does not panic")),
                 None => std::future::pending().await,
             },
+            Transport::Many(clients) => {
+                clients.pending -= clients.completions.recv_many(completions, usize::MAX).await;
+            }
+        }
+    }
+}
+
+/// Separate clients, each a task on this thread with its own routes and connections. The queues
+/// need no bound of their own, as each client takes a request at once or refuses it.
+pub struct Clients<T> {
+    queues: Vec<mpsc::UnboundedSender<(Request, T)>>,
+    completions: mpsc::UnboundedReceiver<Completion<T>>,
+    pending: usize,
+    rng: SmallRng,
+}
+
+impl<T: Send + 'static> Clients<T> {
+    fn start(clients: Vec<Transport<T>>) -> Clients<T> {
+        let (done, completions) = mpsc::unbounded_channel();
+        let start = |client| {
+            let (queue, requests) = mpsc::unbounded_channel();
+            tokio::spawn(serve(client, requests, done.clone()));
+            queue
+        };
+        let queues = clients.into_iter().map(start).collect();
+        Clients { queues, completions, pending: 0, rng: rand::make_rng() }
+    }
+
+    fn submit(&mut self, client: usize, request: Request, token: T) {
+        self.pending += 1;
+        self.queues[client].send((request, token)).expect("a client runs until it is dropped");
+    }
+}
+
+async fn serve<T: Send + 'static>(
+    mut client: Transport<T>,
+    mut requests: mpsc::UnboundedReceiver<(Request, T)>,
+    done: mpsc::UnboundedSender<Completion<T>>,
+) {
+    let mut completions = Vec::new();
+    loop {
+        tokio::select! {
+            biased;
+            request = requests.recv() => {
+                let Some((request, token)) = request else { return };
+                client.submit(request, token);
+            }
+            () = client.drive(&mut completions) => {
+                completions.drain(..).for_each(|completion| drop(done.send(completion)));
+            }
         }
     }
 }

@@ -17,6 +17,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 pub const MIN_VALUE_BYTES: usize = 24;
 const PROOF_BYTES: usize = 16;
 pub const LOG: Bytes = Bytes::from_static(b"messages");
+/// Sorts just after every `Key` and `NewKeyAfter`.
+pub const END_OF_KEYS: Bytes = Bytes::from_static(b"cursor.");
 
 /// Where a value goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +34,9 @@ pub enum Slot {
     Key(u16),
     /// A key of its own, named after the value's stamp.
     NewKey,
+    /// Likewise, but sorted just after one of the keys, where scans come across it.
+    NewKeyAfter(u16),
+    Counter(u16),
 }
 
 /// Names one write: its writer, drawn at random, above a serial number.
@@ -40,6 +45,7 @@ pub struct Stamp(pub u64);
 
 impl Stamp {
     const SERIAL_BITS: u32 = 34;
+    pub const PRELOADED: Stamp = Stamp(0);
 
     pub fn first(rng: &mut impl Rng) -> Stamp {
         Stamp(rng.random::<u64>() << Self::SERIAL_BITS)
@@ -67,8 +73,25 @@ impl Place {
             Slot::Log => 1,
             Slot::NewKey => 2,
             Slot::Key(key) => 3 + u64::from(key),
+            Slot::NewKeyAfter(key) => 1 << 17 | u64::from(key),
+            Slot::Counter(key) => 1 << 18 | u64::from(key),
         };
         u64::from(self.room) << 32 | slot
+    }
+
+    /// Its cell in a table of `2^bits`.
+    pub fn cell(self, bits: u32) -> usize {
+        (xxh3_64(&self.id().to_le_bytes()) >> (64 - bits)) as usize
+    }
+
+    /// The place of a key that a scan returned.
+    pub fn of_key(room: u32, name: &[u8]) -> Option<Place> {
+        let name = str::from_utf8(name).ok()?.strip_prefix("cursor-")?;
+        let slot = match name.split_once('+') {
+            Some((key, _)) => Slot::NewKeyAfter(key.parse().ok()?),
+            None => Slot::Key(name.parse().ok()?),
+        };
+        Some(Place { room, slot })
     }
 
     /// The name of the log or key.
@@ -77,6 +100,8 @@ impl Place {
             Slot::Log => LOG,
             Slot::Key(key) => format!("cursor-{key}").into(),
             Slot::NewKey => [u64::from(self.room), stamp.0].map(u64::to_be_bytes).concat().into(),
+            Slot::NewKeyAfter(key) => format!("cursor-{key}+{:016x}", stamp.0).into(),
+            Slot::Counter(key) => format!("counter-{key}").into(),
         }
     }
 

@@ -41,3 +41,4 @@ mod workers;
 
 pub use config::{Config, ConfigError};
 pub use node::{Options, run};
+pub use process::raise_file_limit;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use bytesize::ByteSize;
 use flotilla_bench::{Bench, Report, Sample, Settings, Slice, Workload, find_rate, html};
 use flotilla_client::Options;
 use flotilla_types::NodeId;
@@ -23,7 +24,7 @@ const MOST_DEFAULT_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// `chat`, `puts`, or a TOML file
+    /// `chat`, `puts`, `ycsb-a`, `ycsb-b`, `ycsb-e`, `ycsb-f`, or a TOML file
     #[arg(long, value_name = "NAME|FILE", required_unless_present = "verify")]
     workload: Option<String>,
     /// Writes/s from this load generator. With --find-rate, where to start
@@ -45,6 +46,15 @@ pub struct Args {
     /// Load only the shards that have no replica on this node
     #[arg(long, value_name = "ID")]
     avoid_node: Option<u32>,
+    /// Share the rate among this many separate clients, each with its own connections [default: one for each thread]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..))]
+    connections: Option<u16>,
+    /// Scale the workload's rooms so that its preload is this large, such as 500MiB
+    #[arg(long, value_name = "SIZE")]
+    preload: Option<ByteSize>,
+    /// An earlier run has done the preload, at this size or a larger one
+    #[arg(long)]
+    skip_preload: bool,
     /// Write a page of charts
     #[arg(long, value_name = "FILE.html")]
     report: Option<PathBuf>,
@@ -86,8 +96,10 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
     if let Some(path) = &args.verify {
         return verify(path, &args.options).await;
     }
-    let workload = Workload::load(args.workload.as_deref().expect("clap requires it"))
-        .map_err(|error| Failure::Usage(format!("{error:#}")))?;
+    let workload = args.workload().map_err(|error| Failure::Usage(format!("{error:#}")))?;
+    if args.connections.is_some() {
+        flotilla_node::raise_file_limit();
+    }
     let settings = args.settings(&workload)?;
     let bench = Bench::connect(workload, settings).await?;
 
@@ -102,16 +114,25 @@ pub async fn run(mut args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
+    fn workload(&self) -> anyhow::Result<Workload> {
+        let mut workload = Workload::load(self.workload.as_deref().expect("clap requires it"))?;
+        if let Some(size) = self.preload {
+            workload.resize(size.as_u64()).context("cannot apply --preload")?;
+        }
+        Ok(workload)
+    }
+
     fn settings(&self, workload: &Workload) -> Result<Settings, Failure> {
         let duration = self.duration.or(workload.cycle()).unwrap_or(DEFAULT_DURATION);
         if duration.is_zero() || duration.saturating_add(self.warmup) > LONGEST_RUN {
             return Err(Failure::Usage("a run must last more than 0s, and at most a day".into()));
         }
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        // Unbatched, a request costs the generator many times as much.
+        let is_batched = !self.unary && self.connections.is_none();
         let needed = match self.rate {
-            Some(rate) if !self.find_rate && !self.unary => {
-                (f64::from(rate) * workload.requests_per_write() / REQUESTS_PER_THREAD).ceil()
-                    as usize
+            Some(rate) if !self.find_rate && is_batched => {
+                (f64::from(rate) * workload.cost_per_write() / REQUESTS_PER_THREAD).ceil() as usize
             }
             _ => cores,
         };
@@ -129,6 +150,8 @@ impl Args {
             threads: self
                 .threads
                 .map_or(needed.clamp(1, cores.min(MOST_DEFAULT_THREADS)), usize::from),
+            connections: self.connections.map(usize::from),
+            skip_preload: self.skip_preload,
             unary: self.unary,
             probe_interval: self.probe_interval,
             metrics: self.metrics.clone(),

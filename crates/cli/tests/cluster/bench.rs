@@ -41,3 +41,49 @@ async fn bench_passes_right_answers_and_notices_a_write_that_is_gone() {
     let outcome = cluster.run(&verify).await;
     assert!(outcome.status == Some(1) && outcome.stderr.contains("are lost"), "{outcome:?}");
 }
+
+/// So few keys that writes to one of them often overlap.
+const KEY_WORKLOAD: &str = r#"
+reads_per_write = 1
+rooms = { count = 5, zipf = 1.0, keys = 12, skew = "keys" }
+preload = { size = 100 }
+writes = [
+    { op = "overwrite", size = 32 },
+    { op = "guarded", size = 32 },
+    { op = "insert", size = 32, scattered = true, weight = 0.1 },
+    { op = "increment" },
+    { op = "delete" },
+    { op = "batch", writes = [{ op = "delete" }, { op = "overwrite", size = 32 }, { op = "increment" }] },
+]
+reads = [{ op = "get" }, { op = "counter" }, { op = "scan", min = 1, max = 20 }]
+"#;
+
+#[tokio::test]
+async fn bench_passes_right_answers_to_every_operation_on_keys_from_many_clients() {
+    let cluster = Cluster::start().await;
+    let workload = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&workload, KEY_WORKLOAD).unwrap();
+
+    let path = workload.path().display();
+    let bench = format!("bench --workload {path} --rate 1000 --duration 1s --json");
+    for flags in ["--connections 21 --threads 2", "--connections 21 --skip-preload --unary"] {
+        let report = cluster.run(&format!("{bench} {flags}")).await.json();
+        assert_eq!((&report["wrong_answers"], &report["connections"]), (&0.into(), &21.into()));
+        assert!(report["reads_found"].as_u64() > Some(0));
+    }
+}
+
+#[tokio::test]
+async fn the_ycsb_mixes_share_a_preload_and_notice_a_key_that_is_gone() {
+    let cluster = Cluster::start().await;
+    let bench = "bench --preload 200KB --rate 50 --duration 1s --json --workload";
+    cluster.run(&format!("{bench} ycsb-a")).await.text();
+    for mix in ["ycsb-b", "ycsb-e", "ycsb-f"] {
+        let report = cluster.run(&format!("{bench} {mix} --skip-preload")).await.json();
+        assert_eq!(report["reads_found"], report["reads_answered"], "{mix}");
+    }
+
+    cluster.run("delete bench-0 cursor-0").await.text();
+    let outcome = cluster.run(&format!("{bench} ycsb-e --skip-preload")).await;
+    assert!(outcome.stdout.contains("a preloaded key is missing"), "{outcome:?}");
+}
