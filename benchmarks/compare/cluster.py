@@ -1,4 +1,4 @@
-"""Three Flotilla nodes on cores of their own, and `flotilla bench` on others."""
+"""Flotilla nodes on cores of their own, and `flotilla bench` on others."""
 
 import contextlib
 import json
@@ -14,9 +14,9 @@ START_LIMIT_S = 180
 MB = 1e6
 
 
-def split_cores(per_node, most_for_load):
+def split_cores(per_node, most_for_load, nodes=NODES):
     """The nodes' cores and the load generator's, as ranges for `taskset`."""
-    cores, split = sorted(os.sched_getaffinity(0)), NODES * per_node
+    cores, split = sorted(os.sched_getaffinity(0)), nodes * per_node
     cores = cores[: split + most_for_load]
     if len(cores) <= split or cores[-1] - cores[0] >= len(cores):
         raise RuntimeError(f"this needs over {split} consecutive cores: see --cores-per-node")
@@ -52,12 +52,13 @@ def peak_rss_kib(pid):
 class Cluster(contextlib.ExitStack):
     """Starts on entry. On exit, nothing is left running and the data is gone."""
 
-    def __init__(self, options, shards, binary=None, cores_per_node=None, secure=False, config=""):
+    def __init__(self, options, shards, binary=None, cores_per_node=None, secure=False, config="",
+                 size=NODES):
         super().__init__()
         self.options, self.shards, self.secure, self.config = options, shards, secure, config
-        self.binary = binary or options.binary
+        self.binary, self.size = binary or options.binary, size
         per_node = cores_per_node or options.cores_per_node
-        self.node_cores, self.load_cores = split_cores(per_node, options.load_cores)
+        self.node_cores, self.load_cores = split_cores(per_node, options.load_cores, size)
 
     def __enter__(self):
         try:
@@ -73,7 +74,7 @@ class Cluster(contextlib.ExitStack):
         self.manifest = self.dir / "cluster.json"
         (self.dir / "node.toml").write_text(self.config)
         command = [self.binary, "local", "--dir", self.dir, "--shards", self.shards]
-        command += ["--port", self.options.port, "--cpus", self.node_cores]
+        command += ["--port", self.options.port, "--cpus", self.node_cores, "--nodes", self.size]
         command += ["--config", self.dir / "node.toml"] + ["--secure"] * self.secure
         self.local = subprocess.Popen(list(map(str, command)), stderr=self.options.log)
         self.callback(stop, self.local)
@@ -107,9 +108,14 @@ class Cluster(contextlib.ExitStack):
             time.sleep(0.5)
         self.settle()
 
+    def status(self):
+        """Empty if no node answers."""
+        addrs = ",".join(node["addr"] for node in self.nodes)
+        command = [self.binary, "status", "--json", "--addr", addrs]
+        return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
+
     def is_ready(self):
-        command = [self.binary, "status", "--json", "--addr", self.nodes[0]["addr"]]
-        status = json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
+        status = self.status()
         return status.get("leaderless") == 0 and all(node["up"] for node in status["nodes"])
 
     def bench(self, workload, rate, warmup_s, duration_s, *flags):
