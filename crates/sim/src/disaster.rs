@@ -60,7 +60,9 @@ impl Sim {
         for &(node, fate) in fates {
             self.write_to_every_shard();
             if matches!(fate, Fate::Restored(_) | Fate::EngineRestored) {
-                held.insert(node, self.await_synced(node));
+                let mut copy = self.await_synced(node);
+                self.forget_moved_off(node, &mut copy);
+                held.insert(node, copy);
                 self.back_up(node);
             }
         }
@@ -72,8 +74,11 @@ impl Sim {
                 Fate::Wiped | Fate::Damaged | Fate::EngineRestored => held.remove(&node),
             };
         }
-        held.retain(|&node, _| !self.machines[node].removed);
         let written: Held = self.map.clone().shards().map(|it| (it, self.read_log(it))).collect();
+        held.retain(|&node, _| !self.machines[node].removed);
+        for (&node, copy) in held.iter_mut().filter(|it| fates.contains(&(*it.0, Fate::Spared))) {
+            self.forget_moved_off(node, copy);
+        }
 
         self.strike_all(fates);
         self.recover_through_crashes();
@@ -106,6 +111,12 @@ impl Sim {
         let batch = self.machines[node].data.last_handed_out;
         self.run_until(ms(1), secs(5), |sim| sim.machines[node].data.pledges.batch >= batch);
         held
+    }
+
+    /// A replica that has lost its vote to a move is gone, or may be at any moment.
+    fn forget_moved_off(&self, node: NodeId, held: &mut Held) {
+        let report = |shard| self.host(node)?.shard_report(shard);
+        held.retain(|&shard, _| report(shard).is_some_and(|it| it.voters.contains(&node)));
     }
 
     fn peek_log(&self, node: NodeId, shard: ShardId) -> Option<Vec<Bytes>> {
