@@ -6,7 +6,6 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use rustix::process::Signal;
-use tokio::process::Command;
 
 use crate::harness::{Acknowledged, Cluster, Load, append, eventually, run};
 
@@ -26,16 +25,9 @@ enum Copied {
 }
 use Copied::*;
 
-/// Runs `script` beside the data directories.
-async fn shell(cluster: &Cluster, script: &str) {
-    let dir = cluster.data_dir(0).with_file_name("");
-    let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status().await.unwrap();
-    assert!(status.success(), "`{script}` failed");
-}
-
 async fn copy_b(cluster: &mut Cluster) {
     cluster.signal(B, Signal::STOP);
-    shell(cluster, "cp -a node-1 copy").await;
+    cluster.shell("cp -a node-1 copy").await;
     cluster.signal(B, Signal::CONT);
 }
 
@@ -65,7 +57,7 @@ async fn the_shards_wait_for_a(config: &str, copied: Copied, restore: &str) -> C
     cluster.run("put lobby topic news").await.text();
     cluster.kill([A, B]);
 
-    shell(&cluster, restore).await;
+    cluster.shell(restore).await;
     cluster.restart(B);
     cluster.restart(C);
     eventually("B and C are linked", async || {
@@ -158,7 +150,7 @@ async fn crashes_raise_no_suspicion_and_moving_every_directory_costs_none_its_li
         |cluster: &Cluster, text| cluster.nodes().any(|n| cluster.log_text(n).contains(text));
     assert!(!any_logged(&cluster, "restored"));
 
-    shell(&cluster, "for n in node-?; do cp -a $n copy; rm -r $n; mv copy $n; done").await;
+    cluster.shell("for n in node-?; do cp -a $n copy; rm -r $n; mv copy $n; done").await;
     cluster.restart_all();
     load.progress(10).await;
     for node in cluster.nodes() {
@@ -273,7 +265,7 @@ async fn heals_after_losing_only_its_engine(lose: &str) {
     cluster.await_whole().await;
 
     cluster.stop(B).await;
-    shell(&cluster, lose).await;
+    cluster.shell(lose).await;
     cluster.restart(B);
     eventually("it is noticed", async || cluster.log_text(B).contains("state/ ")).await;
     await_healed(&cluster).await;
@@ -349,10 +341,10 @@ async fn a_lone_node_keeps_a_damaged_directory_as_it_is() {
     cluster.run("init --shards 2").await.text();
     cluster.run("put lobby topic news").await.text();
     cluster.kill([0]);
-    shell(&cluster, "mv node-0/wal wal").await;
+    cluster.shell("mv node-0/wal wal").await;
     cluster.try_node(0, 0).await.fails(1, "left untouched");
 
-    shell(&cluster, "rm -rf node-0/wal; mv wal node-0").await;
+    cluster.shell("rm -rf node-0/wal; mv wal node-0").await;
     cluster.restart(0);
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }
