@@ -45,7 +45,7 @@ impl CrossCheck {
 
     /// Forgets every reply, so that the peer must pass again.
     pub fn restart(&mut self) {
-        *self = CrossCheck::new(CheckNo(self.number.0 + 1));
+        *self = CrossCheck::new(CheckNo { restarts: self.number.restarts + 1, ..self.number });
     }
 
     pub fn number(&self) -> CheckNo {

@@ -28,6 +28,7 @@ pub struct Gate {
     unsaved: BTreeSet<(NodeId, Life)>,
     save_by: Moment,
     next_round: Moment,
+    sessions_begun: u64,
 }
 
 impl Gate {
@@ -48,7 +49,14 @@ impl Gate {
             unsaved: BTreeSet::new(),
             save_by: Moment::NEVER,
             next_round: now + ROUND,
+            sessions_begun: 0,
         }
+    }
+
+    /// No frame of an earlier session may be given after this.
+    pub fn link_up(&mut self, peer: NodeId, life: Life) {
+        self.sessions_begun += 1;
+        self.check.link_up(peer, life, self.sessions_begun);
     }
 
     /// Takes a frame from the live channel, and returns the host's part if it may pass.
@@ -168,8 +176,8 @@ mod tests {
     }
 
     fn link(x: &mut Node, y: &mut Node) {
-        x.gate.check.link_up(y.id, Life(0));
-        y.gate.check.link_up(x.id, Life(0));
+        x.gate.link_up(y.id, Life(0));
+        y.gate.link_up(x.id, Life(0));
         converse(Moment(0), x, y);
     }
 

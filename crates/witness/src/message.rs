@@ -1,11 +1,12 @@
 //! What the rollback checks of two nodes say to each other, on the live channel.
 //!
 //! ```text
-//! greeting   0, boot: 8 bytes, stamp, check, then to the end: (witness, stamp)*
+//! greeting   0, boot: 8 bytes, stamp, [check], then to the end: (witness, stamp)*
 //! stamped    1, the sender's own stamp, then the host's frame
-//! honoured   2, check
+//! honoured   2, [check]
 //! query      3, check, node, life: 8 bytes, boot: 8 bytes
 //! reply      4, check, node, stamp, other process: 1 byte
+//! check      session, restarts. In brackets: 0, or 1 and a check
 //! ```
 
 use bytes::Bytes;
@@ -20,9 +21,12 @@ const HONOURED: u8 = 2;
 const QUERY: u8 = 3;
 const REPLY: u8 = 4;
 
-/// Numbers one node's cross-checks of one peer, from 1, so that a late answer is not taken for new.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct CheckNo(pub(crate) u64);
+/// Names one cross-check of a peer, so that a late answer to another is not taken for new.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CheckNo {
+    pub(crate) session: u64,
+    pub(crate) restarts: u64,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum Message {
@@ -84,9 +88,9 @@ impl LiveFrame<'_> {
         let message = match input.byte()? {
             STAMPED => return Ok(LiveFrame::Stamped(Stamp::decode(input)?, input.0)),
             GREETING => Message::Greeting(Greeting::decode(input)?),
-            HONOURED => Message::Honoured(optional_check(input)?),
+            HONOURED => Message::Honoured(decode_optional(input)?),
             QUERY => Message::Query(Query {
-                check: CheckNo(input.varint()?),
+                check: CheckNo::decode(input)?,
                 node: NodeId(input.varint32()?),
                 life: Life(input.fixed()?),
                 boot: BootId(input.fixed()?),
@@ -114,7 +118,7 @@ impl Message {
                 out.push(GREETING);
                 out.fixed(boot.0);
                 stamp.encode(&mut out);
-                out.varint(passed.unwrap_or_default().0);
+                encode_optional(*passed, &mut out);
                 for (witness, stamp) in relayed {
                     out.varint(witness.0.into());
                     stamp.encode(&mut out);
@@ -122,18 +126,18 @@ impl Message {
             }
             Message::Honoured(check) => {
                 out.push(HONOURED);
-                out.varint(check.unwrap_or_default().0);
+                encode_optional(*check, &mut out);
             }
             Message::Query(Query { check, node, life, boot }) => {
                 out.push(QUERY);
-                out.varint(check.0);
+                check.encode(&mut out);
                 out.varint(node.0.into());
                 out.fixed(life.0);
                 out.fixed(boot.0);
             }
             Message::Reply(Reply { check, node, stamp, other }) => {
                 out.push(REPLY);
-                out.varint(check.0);
+                check.encode(&mut out);
                 out.varint(node.0.into());
                 stamp.encode(&mut out);
                 out.push(*other as u8);
@@ -146,7 +150,7 @@ impl Message {
 impl Greeting {
     fn decode(input: &mut Decoder) -> Result<Greeting, Malformed> {
         let (boot, stamp) = (BootId(input.fixed()?), Stamp::decode(input)?);
-        let passed = optional_check(input)?;
+        let passed = decode_optional(input)?;
         let mut relayed = Vec::new();
         while !input.is_empty() {
             relayed.push((NodeId(input.varint32()?), Stamp::decode(input)?));
@@ -160,7 +164,7 @@ impl Reply {
         const OTHERS: [OtherProcess; 3] =
             [OtherProcess::None, OtherProcess::Waiting, OtherProcess::Passed];
         Ok(Reply {
-            check: CheckNo(input.varint()?),
+            check: CheckNo::decode(input)?,
             node: NodeId(input.varint32()?),
             stamp: Stamp::decode(input)?,
             other: *OTHERS.get(usize::from(input.byte()?)).ok_or(Malformed("bad reply"))?,
@@ -168,6 +172,52 @@ impl Reply {
     }
 }
 
-fn optional_check(input: &mut Decoder) -> Result<Option<CheckNo>, Malformed> {
-    Ok(Some(CheckNo(input.varint()?)).filter(|check| check.0 > 0))
+impl CheckNo {
+    fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.session);
+        out.varint(self.restarts);
+    }
+
+    fn decode(input: &mut Decoder) -> Result<CheckNo, Malformed> {
+        Ok(CheckNo { session: input.varint()?, restarts: input.varint()? })
+    }
+}
+
+fn encode_optional(check: Option<CheckNo>, out: &mut Vec<u8>) {
+    out.push(check.is_some().into());
+    if let Some(check) = check {
+        check.encode(out);
+    }
+}
+
+fn decode_optional(input: &mut Decoder) -> Result<Option<CheckNo>, Malformed> {
+    (input.byte()? != 0).then(|| CheckNo::decode(input)).transpose()
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::BatchNo;
+
+    use super::*;
+
+    #[test]
+    fn each_message_decodes_as_it_was_sent() {
+        let (check, node, boot) = (CheckNo { session: 300, restarts: 1 }, NodeId(4), BootId(5));
+        let stamp = Stamp { boot, batch: BatchNo(600) };
+        for message in [
+            Message::Greeting(Greeting { boot, stamp, passed: None, relayed: vec![] }),
+            Message::Greeting(Greeting {
+                boot,
+                stamp,
+                passed: Some(check),
+                relayed: vec![(node, stamp); 2],
+            }),
+            Message::Honoured(None),
+            Message::Honoured(Some(check)),
+            Message::Query(Query { check, node, life: Life(7), boot }),
+            Message::Reply(Reply { check, node, stamp, other: OtherProcess::Passed }),
+        ] {
+            assert_eq!(LiveFrame::decode(&message.encode()), Ok(LiveFrame::Check(message)));
+        }
+    }
 }

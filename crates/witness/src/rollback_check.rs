@@ -50,7 +50,8 @@ pub struct RollbackCheck {
     /// A peer that has said nothing for this many rounds is no longer heard.
     silence_rounds: u32,
     sessions: BTreeMap<NodeId, Session>,
-    ended: BTreeMap<NodeId, EndedSessions>,
+    /// For each peer that was admitted and is no longer, how far our log was synced at the end.
+    last_told: BTreeMap<NodeId, BatchNo>,
     /// The neighbours that have not greeted this boot, once it is known who they are.
     awaited: Option<BTreeSet<NodeId>>,
     rounds_left: u8,
@@ -76,14 +77,6 @@ struct Session {
     admitted: bool,
 }
 
-/// What this boot remembers of its earlier sessions with one peer.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-struct EndedSessions {
-    last_check: CheckNo,
-    /// The peer was sent no stamp beyond this batch.
-    told: BatchNo,
-}
-
 impl Session {
     fn is_heard(&self) -> bool {
         self.rounds_until_silent > 0
@@ -105,7 +98,7 @@ impl RollbackCheck {
             synced: last,
             silence_rounds,
             sessions: BTreeMap::new(),
-            ended: BTreeMap::new(),
+            last_told: BTreeMap::new(),
             awaited: None,
             rounds_left: PATIENCE_ROUNDS,
             is_stale: false,
@@ -123,14 +116,14 @@ impl RollbackCheck {
         }
     }
 
-    /// No message of an earlier session may be given after this.
-    pub fn link_up(&mut self, peer: NodeId, life: Life) {
+    /// No earlier session had this `number`, and none of their messages may be given after this.
+    pub fn link_up(&mut self, peer: NodeId, life: Life, number: u64) {
         self.link_down(peer);
         let session = Session {
             life,
             boot: None,
             rounds_until_silent: self.silence_rounds,
-            cross_check: CrossCheck::new(CheckNo(self.ended_with(peer).last_check.0 + 1)),
+            cross_check: CrossCheck::new(CheckNo { session: number, restarts: 0 }),
             greeting_due: true,
             peer_honoured: None,
             we_honoured: false,
@@ -140,10 +133,8 @@ impl RollbackCheck {
     }
 
     pub fn link_down(&mut self, peer: NodeId) {
-        let told = self.told(peer);
-        if let Some(session) = self.sessions.remove(&peer) {
-            let last_check = session.cross_check.number();
-            self.ended.insert(peer, EndedSessions { last_check, told });
+        if self.sessions.remove(&peer).is_some_and(|session| session.admitted) {
+            self.last_told.insert(peer, self.synced);
         }
         self.outbox.retain(|(to, _)| *to != peer);
         self.is_stale = true;
@@ -157,6 +148,7 @@ impl RollbackCheck {
         self.conviction.is_none().then_some(())?;
         let (&peer, session) = self.sessions.iter_mut().find(|(_, session)| is_ready(session))?;
         session.admitted = true;
+        self.last_told.remove(&peer);
         Some((peer, session.life))
     }
 
@@ -219,13 +211,8 @@ impl RollbackCheck {
     fn told(&self, witness: NodeId) -> BatchNo {
         match self.sessions.get(&witness) {
             Some(session) if session.admitted => self.synced,
-            _ => self.ended_with(witness).told,
+            _ => self.last_told.get(&witness).copied().unwrap_or(self.recovered),
         }
-    }
-
-    fn ended_with(&self, peer: NodeId) -> EndedSessions {
-        let none = EndedSessions { last_check: CheckNo::default(), told: self.recovered };
-        self.ended.get(&peer).copied().unwrap_or(none)
     }
 
     fn on_query(&mut self, asker: NodeId, Query { check, node, life, boot }: Query) {

@@ -26,7 +26,7 @@ pub enum Healing {
 impl Host {
     pub(super) fn on_link_up(&mut self, peer: NodeId, life: Life) {
         self.end_session(peer);
-        self.gate.check.link_up(peer, life);
+        self.gate.link_up(peer, life);
     }
 
     pub(super) fn on_link_down(&mut self, peer: NodeId) {
