@@ -2,11 +2,12 @@
 //!
 //! A leader writes one entry, when it wins, so a log is a set of terms. Any message may be lost or
 //! never sent, which covers every partition. Only B's disk is ever restored, so only B is
-//! witnessed, by A and C, and only B's replies linger in the network. Stamps are judged by the
-//! production [`Boots`].
+//! witnessed, by A and C, and only B's replies linger in the network. Who may talk to whom,
+//! and how a replica rejoins, is decided by the production code: see [`Links`] and [`Rejoin`].
 
-use flotilla_types::BatchNo;
-use flotilla_witness::{BootId, Boots, Stamp};
+use flotilla_witness::{BootId, Stamp, StrictRejoin};
+
+use crate::links::Links;
 
 pub const A: usize = 0;
 pub const B: usize = 1;
@@ -51,15 +52,10 @@ pub enum Role {
     },
 }
 
-/// Strict rejoin. Only the fact that it is under way survives a restart.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Rejoin {
-    pub reported: [bool; 3],
-    /// The last term of the best log reported.
-    pub floor: u8,
-}
+/// A peer is its index, and a log is known by its last term.
+pub type Rejoin = StrictRejoin<u8, u8>;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Node {
     pub disk: Durable,
     pub role: Role,
@@ -76,22 +72,6 @@ impl Node {
     }
 }
 
-/// B's shared log, without its contents.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Batches {
-    pub boots: Boots,
-    pub synced: BatchNo,
-}
-
-impl Batches {
-    pub fn sync_one(&mut self, boot: BootId) {
-        self.synced = self.synced.next();
-        if self.boots.stamp(self.synced).boot != boot {
-            self.boots.begin(Stamp { boot, batch: self.synced });
-        }
-    }
-}
-
 /// A stamp, and the truth about it, which only the properties may look at.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Evidence {
@@ -102,10 +82,9 @@ pub struct Evidence {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Witness {
-    pub held: Evidence,
-    /// B's present boot has checked what this witness holds.
-    pub greeted: bool,
-    /// B's gate stays shut until this witness has answered.
+    /// It has acted on a frame that is newer than the copy. Only the properties may look at this.
+    pub knows_better: bool,
+    /// It will answer B before B's wait at the start runs out.
     pub awaited: bool,
 }
 
@@ -127,10 +106,7 @@ pub struct InFlight {
 pub enum Backup {
     #[default]
     NotTaken,
-    Taken {
-        disk: Durable,
-        batches: Batches,
-    },
+    Taken(Durable),
     Restored,
 }
 
@@ -140,7 +116,9 @@ pub struct Cluster {
     /// Indexed like `nodes`; B's own is unused.
     pub witnesses: [Witness; 3],
     pub boot: BootId,
-    pub batches: Batches,
+    pub links: Links,
+    /// Whether A and C answer each other's questions about B.
+    pub confer: bool,
     pub backup: Backup,
     pub in_flight: Option<InFlight>,
     /// B has begun a new life and counts toward nothing. Refilling it is ordinary Raft.

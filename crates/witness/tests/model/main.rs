@@ -1,11 +1,17 @@
-//! Checks the protocol of `docs/disks.md` in every interleaving of a small cluster.
+//! Runs the production rules of `docs/disks.md` in every interleaving of a small cluster.
 //!
 //! `MODEL_TERMS` and `MODEL_POWER_LOSSES` raise the bounds; `--nocapture` shows the state counts
 //! and the counterexample found for each missing rule.
 
+mod clones;
 mod cluster;
+mod links;
 mod protocol;
 
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use clones::*;
 use protocol::*;
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -19,10 +25,36 @@ fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, |cores| cores.get().min(6))
 }
 
-fn holds_under(fault: Fault) {
-    let checker = bounded(fault, None).checker().threads(threads()).spawn_dfs().join();
-    println!("{fault:?}: {} states", checker.unique_state_count());
+/// What the checker needs of a model, to search it on several threads and print what it finds.
+trait Searchable:
+    Model<State: Clone + Debug + Eq + Hash + Send + Sync, Action: Clone + Debug + PartialEq>
+    + Copy
+    + Debug
+    + Send
+    + Sync
+    + 'static
+{
+}
+
+impl Searchable for Protocol {}
+impl Searchable for Clones {}
+
+fn assert_holds(model: impl Searchable) {
+    let checker = model.checker().threads(threads()).spawn_dfs().join();
+    println!("{model:?}: {} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+fn assert_breaks(model: impl Searchable, property: &'static str) {
+    let checker = model.checker().threads(threads());
+    let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into())).spawn_dfs().join();
+    let path = checker.discovery(property);
+    let path = path.unwrap_or_else(|| panic!("in {model:?}, it still holds that {property}"));
+    println!("in {model:?}, not \"{property}\": {:?}", path.into_actions());
+}
+
+fn holds_under(fault: Fault) {
+    assert_holds(bounded(fault, None));
 }
 
 #[test]
@@ -63,6 +95,7 @@ fn every_rule_is_needed() {
         (Rule::StampsNameTheirBoot, Fault::SilentRestore, WITNESSES_PREVAIL),
         (Rule::TheGateWaitsAtStart, Fault::SilentRestore, NO_LOST_WRITE),
         (Rule::EveryLinkIsChecked, Fault::NoticedRestore, NOT_COUNTED),
+        (Rule::WitnessesRelayStamps, Fault::SilentRestore, NO_LOST_WRITE),
         (Rule::AGreetingDropsOlderFrames, Fault::NoticedRestore, NOT_COUNTED),
         (Rule::TheStampFileIsSyncedFirst, Fault::SilentRestoreWithStampFile, NO_LOST_WRITE),
         (Rule::RejoinHearsBothPeers, Fault::NoticedRestore, NO_LOST_WRITE),
@@ -73,11 +106,24 @@ fn every_rule_is_needed() {
         (Rule::RejoinSurvivesARestart, Fault::NoticedRestore, NO_LOST_WRITE),
         (Rule::ReportsAreSyncedFirst, Fault::MoveAll, ELECTABLE),
     ] {
-        let checker = bounded(fault, Some(rule)).checker().threads(threads());
-        let checker =
-            checker.finish_when(HasDiscoveries::AnyOf([broken].into())).spawn_bfs().join();
-        let path = checker.discovery(broken);
-        let path = path.unwrap_or_else(|| panic!("without {rule:?}, it still holds that {broken}"));
-        println!("without {rule:?}, not \"{broken}\": {:?}", path.into_actions());
+        assert_breaks(bounded(fault, Some(rule)), broken);
+    }
+}
+
+const CLONES: Clones = Clones { without: None, connections: 3, rounds: 2 };
+
+#[test]
+fn witnesses_that_answer_each_other_deal_with_only_one_copy_of_a_node() {
+    assert_holds(CLONES);
+}
+
+#[test]
+fn every_rule_against_clones_is_needed() {
+    for (rule, broken) in [
+        (CloneRule::AWitnessObjectsToASecondProcess, ONE_COPY),
+        (CloneRule::ASilentProcessMustPassAgain, ONE_COPY),
+        (CloneRule::StampsAreRelayed, PROMISES_ARE_KEPT),
+    ] {
+        assert_breaks(Clones { without: Some(rule), ..CLONES }, broken);
     }
 }

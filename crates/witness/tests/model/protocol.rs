@@ -1,10 +1,10 @@
 //! What the cluster can do next, and what must always be true.
 
-use flotilla_types::BatchNo;
-use flotilla_witness::BootId;
+use flotilla_witness::{BootId, Voters};
 use stateright::{Model, Property};
 
 use crate::cluster::*;
+use crate::links::Step;
 
 /// What goes wrong, besides partitions and power losses.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,7 +22,8 @@ pub enum Fault {
     MoveAll,
 }
 
-/// The parts of the protocol, so that each can be taken out.
+/// The parts of the protocol, so that each can be taken out. The production code has no switches:
+/// the model takes a rule out by misleading that code, or by ignoring what it says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
     AnEmptyDiskIsANewLife,
@@ -30,6 +31,7 @@ pub enum Rule {
     StampsNameTheirBoot,
     TheGateWaitsAtStart,
     EveryLinkIsChecked,
+    WitnessesRelayStamps,
     AGreetingDropsOlderFrames,
     TheStampFileIsSyncedFirst,
     RejoinHearsBothPeers,
@@ -78,6 +80,7 @@ pub enum Action {
     Copy,
     Restore {
         reachable: [bool; 3],
+        confer: bool,
     },
     Wipe,
     MoveAll,
@@ -90,39 +93,28 @@ impl Protocol {
 
     fn linked(&self, s: &Cluster, x: usize, y: usize) -> bool {
         let Some(witness) = witness_between(x, y) else { return true };
-        let open = !self.has(Rule::TheGateWaitsAtStart) || s.witnesses.iter().all(|w| !w.awaited);
-        let checked = s.witnesses[witness].greeted || !self.has(Rule::EveryLinkIsChecked);
-        open && checked && !s.convicted
-    }
-
-    fn takes_part(&self, node: &Node) -> bool {
-        let needed = if self.has(Rule::RejoinHearsBothPeers) { 2 } else { 1 };
-        node.rejoin.is_none_or(|rejoin| rejoin.reported.iter().filter(|&&r| r).count() >= needed)
-    }
-
-    fn would_vote_for(&self, node: &Node, log: Log) -> bool {
-        let rejoin = node.rejoin.filter(|_| self.has(Rule::RejoinVotesOnlyForTheBestLog));
-        log.last_term() >= node.disk.log.last_term().max(rejoin.map_or(0, |rejoin| rejoin.floor))
+        let checked =
+            s.links.is_connected(witness) && s.links.accepts(x, y) && s.links.accepts(y, x);
+        (checked || !self.has(Rule::EveryLinkIsChecked)) && !s.convicted
     }
 
     fn evidence(&self, s: &Cluster) -> Evidence {
-        let mut stamp = s.batches.boots.stamp(s.batches.synced);
+        let mut stamp = s.links.stamp();
         let writing = s.nodes[B].log() != s.nodes[B].disk.log;
         if writing && !self.has(Rule::StampsNameOnlySyncedBatches) {
             stamp.batch = stamp.batch.next();
         }
-        let newer_than_copy =
-            matches!(&s.backup, Backup::Taken { batches, .. } if *batches != s.batches);
-        Evidence { stamp, newer_than_copy }
+        Evidence { stamp, newer_than_copy: s.links.batches_since_copy() > Some(0) }
     }
 
     /// A frame goes from `from` to `to`. Returns whether Raft acts on it.
     fn send(&self, s: &mut Cluster, from: usize, to: usize) -> bool {
         if from == B {
             let evidence = self.evidence(s);
-            hold(s, to, evidence);
+            receive(s, to, evidence);
         }
-        self.takes_part(&s.nodes[to]) && s.nodes[from].disk.term >= s.nodes[to].disk.term
+        let is_asking = s.nodes[to].rejoin.as_ref().is_some_and(Rejoin::is_asking);
+        !is_asking && s.nodes[from].disk.term >= s.nodes[to].disk.term
     }
 
     fn reply(&self, s: &mut Cluster, from: usize, to: usize, reply: Reply) {
@@ -135,10 +127,9 @@ impl Protocol {
     }
 
     fn campaign(&self, s: &mut Cluster, id: usize) -> Option<()> {
-        let node = s.nodes[id];
-        let allowed = self.takes_part(&node) && self.would_vote_for(&node, node.disk.log);
-        (allowed && node.disk.term < self.terms).then(|| {
-            write(s, id, Durable { term: node.disk.term + 1, vote: Some(id as u8), ..node.disk });
+        let disk = s.nodes[id].disk;
+        (s.nodes[id].rejoin.is_none() && disk.term < self.terms).then(|| {
+            write(s, id, Durable { term: disk.term + 1, vote: Some(id as u8), ..disk });
             s.nodes[id].role = Role::Candidate;
         })
     }
@@ -148,7 +139,7 @@ impl Protocol {
         let candidate = s.nodes[from].disk;
         let mut disk = in_term(&mut s.nodes[to], candidate.term);
         let grants = disk.vote.is_none_or(|vote| vote == from as u8)
-            && self.would_vote_for(&s.nodes[to], candidate.log);
+            && would_vote_for(&s.nodes[to], candidate.log);
         if grants {
             disk.vote = Some(from as u8);
         }
@@ -161,42 +152,47 @@ impl Protocol {
 
     fn append(&self, s: &mut Cluster, from: usize, to: usize) -> Option<()> {
         self.send(s, from, to).then_some(())?;
-        let leader = s.nodes[from];
-        let disk = in_term(&mut s.nodes[to], leader.disk.term);
+        let (term, log) = (s.nodes[from].disk.term, s.nodes[from].log());
+        let disk = in_term(&mut s.nodes[to], term);
         s.nodes[to].role = Role::Follower;
-        write(s, to, Durable { log: leader.log(), ..disk });
+        write(s, to, Durable { log, ..disk });
         self.reply(s, to, from, Reply::Ack);
         Some(())
     }
 
     fn greet(&self, s: &mut Cluster, witness: usize) {
-        let Witness { held, .. } = s.witnesses[witness];
-        let honoured = match self.has(Rule::StampsNameTheirBoot) {
-            true => s.batches.boots.honours(held.stamp, s.batches.synced),
-            false => held.stamp.batch <= s.batches.synced,
-        };
-        s.witnesses[witness] = Witness { held, greeted: true, awaited: false };
+        let confer = s.confer && self.has(Rule::WitnessesRelayStamps);
+        s.links.take(Step::Link { witness, confer });
+        s.witnesses[witness].awaited = false;
         if self.has(Rule::AGreetingDropsOlderFrames) {
             s.in_flight.take_if(|frame| frame.to == witness);
         }
-        if !honoured {
+        if s.links.is_b_convicted() {
             convict(s);
         }
     }
 
+    /// `to` asks, and `from` reports.
     fn report(&self, s: &mut Cluster, from: usize, to: usize) -> Option<()> {
-        let peer = s.nodes[from];
-        let mut rejoin = s.nodes[to].rejoin.filter(|rejoin| !rejoin.reported[from])?;
-        (peer.log() == peer.disk.log || !self.has(Rule::ReportsAreSyncedFirst)).then_some(())?;
-        let both_linked = NODES.into_iter().all(|peer| peer == to || self.linked(s, peer, to));
-        let impatient = [Rule::RejoinAsksOnceBothAreLinked, Rule::RejoinHearsBothPeers];
-        (both_linked || !impatient.into_iter().all(|rule| self.has(rule))).then_some(())?;
+        let mut rejoin = s.nodes[to].rejoin.clone().filter(Rejoin::is_asking)?;
+        let (disk, log) = (s.nodes[from].disk, s.nodes[from].log());
+        (log == disk.log || !self.has(Rule::ReportsAreSyncedFirst)).then_some(())?;
+        let group =
+            Group { me: to as u8, needed: 1 + usize::from(self.has(Rule::RejoinHearsBothPeers)) };
+        let is_in_reach = |&peer: &u8| {
+            self.linked(s, peer.into(), to) || !self.has(Rule::RejoinAsksOnceBothAreLinked)
+        };
+        let in_reach = Vec::from_iter(group.others().filter(is_in_reach));
+        let (asked, round) = rejoin.ask(&in_reach);
+        asked.contains(&(from as u8)).then_some(())?;
+        // With nothing forgotten, a report that comes too early would only add states.
+        (self.fault != Fault::MoveAll || in_reach.len() == 2).then_some(())?;
         self.send(s, from, to);
-        rejoin.reported[from] = true;
-        rejoin.floor = rejoin.floor.max(peer.log().last_term());
+        rejoin.on_report(from as u8, round, disk.term.into(), log.last_term());
+        let term = rejoin.conclude(&group);
         s.nodes[to].rejoin = Some(rejoin);
-        if self.has(Rule::RejoinAdoptsTheirTerm) {
-            let mut disk = in_term(&mut s.nodes[to], peer.disk.term);
+        if let Some(term) = term.filter(|_| self.has(Rule::RejoinAdoptsTheirTerm)) {
+            let mut disk = in_term(&mut s.nodes[to], term as u8);
             if self.has(Rule::RejoinGivesUpItsVote) {
                 disk.vote.get_or_insert(to as u8);
             }
@@ -205,46 +201,49 @@ impl Protocol {
         Some(())
     }
 
-    fn restart(&self, s: &mut Cluster, id: usize) {
+    fn restart(&self, s: &mut Cluster, id: usize, forgets: bool) {
         let node = &mut s.nodes[id];
         node.role = Role::Follower;
         let still_rejoining = node.rejoin.is_some() && self.has(Rule::RejoinSurvivesARestart);
         node.rejoin = still_rejoining.then(Rejoin::default);
         s.in_flight.take_if(|frame| frame.to == id);
-        for witness in WITNESSES.into_iter().filter(|&witness| id == witness || id == B) {
-            s.witnesses[witness].greeted = false;
+        if s.convicted {
+            return;
         }
-        if id == B {
-            s.boot = BootId(s.boot.0 + 1);
+        if id != B {
+            return s.links.take(Step::RestartWitness { witness: id, forgets });
         }
+        s.boot.0 += u64::from(self.has(Rule::StampsNameTheirBoot));
+        let awaited = s.witnesses.map(|it| it.awaited && self.has(Rule::TheGateWaitsAtStart));
+        s.links.take(Step::RestartB { boot: s.boot, awaited });
     }
 
     fn power_loss(&self, s: &mut Cluster, id: usize, forgets: bool) {
         s.power_losses += 1;
-        self.restart(s, id);
+        self.restart(s, id, forgets);
         if forgets {
-            s.witnesses[id].held = Evidence::default();
-            s.history.undetectable |= s.witnesses[id].awaited && !exposed(s);
+            let was_exposed = exposed(s);
+            s.witnesses[id].knows_better = false;
+            s.history.undetectable |=
+                self.fault == Fault::SilentRestore && was_exposed && !exposed(s);
         }
     }
 
-    fn restore(&self, s: &mut Cluster, reachable: [bool; 3]) -> Option<()> {
-        let Backup::Taken { disk, batches } = std::mem::replace(&mut s.backup, Backup::Restored)
-        else {
+    fn restore(&self, s: &mut Cluster, reachable: [bool; 3], confer: bool) -> Option<()> {
+        let Backup::Taken(disk) = std::mem::replace(&mut s.backup, Backup::Restored) else {
             return None;
         };
-        (batches != s.batches).then_some(())?;
-        let lag = u64::from(!self.has(Rule::TheStampFileIsSyncedFirst));
-        let stamp_file = BatchNo(s.batches.synced.0 - lag);
-        (s.nodes[B].disk, s.batches) = (disk, batches);
-        self.restart(s, B);
+        let lost_batches = s.links.batches_since_copy().filter(|&batches| batches > 0)?;
+        let unstamped_batches = u64::from(!self.has(Rule::TheStampFileIsSyncedFirst));
+        s.nodes[B].disk = disk;
+        s.links.take(Step::Restore);
+        s.confer = confer;
+        WITNESSES.into_iter().for_each(|w| s.witnesses[w].awaited = reachable[w]);
+        self.restart(s, B, false);
         match self.fault {
             Fault::NoticedRestore => s.nodes[B].rejoin = Some(Rejoin::default()),
-            Fault::SilentRestoreWithStampFile if s.batches.synced < stamp_file => convict(s),
-            Fault::SilentRestore => {
-                WITNESSES.into_iter().for_each(|w| s.witnesses[w].awaited = reachable[w]);
-                s.history.undetectable = !exposed(s);
-            }
+            Fault::SilentRestoreWithStampFile if lost_batches > unstamped_batches => convict(s),
+            Fault::SilentRestore => s.history.undetectable = !exposed(s),
             _ => {}
         }
         Some(())
@@ -252,8 +251,9 @@ impl Protocol {
 
     fn wipe(&self, s: &mut Cluster) {
         s.backup = Backup::Restored;
-        (s.nodes[B].disk, s.batches) = Default::default();
-        self.restart(s, B);
+        s.nodes[B].disk = Durable::default();
+        s.links.take(Step::Wipe);
+        self.restart(s, B, false);
         if self.has(Rule::AnEmptyDiskIsANewLife) {
             convict(s);
         }
@@ -262,23 +262,39 @@ impl Protocol {
     fn move_all(&self, s: &mut Cluster) {
         s.backup = Backup::Restored;
         for id in NODES {
-            self.restart(s, id);
+            self.restart(s, id, false);
             s.nodes[id].rejoin = Some(Rejoin::default());
         }
     }
 
+    /// Acknowledges what a majority holds, and ends each strict rejoin that has caught up.
+    fn settle(&self, s: &mut Cluster) {
+        for node in &mut s.nodes {
+            if let Role::Leader { synced, acked } = node.role
+                && acked.iter().filter(|&&acked| acked).count() + usize::from(synced) >= 2
+            {
+                s.history.acknowledge(node.log());
+            }
+            let has_floor = self.has(Rule::RejoinVotesOnlyForTheBestLog);
+            let last = if has_floor { node.disk.log.last_term() } else { u8::MAX };
+            node.rejoin.take_if(|rejoin| rejoin.is_good_enough(last));
+        }
+    }
+
     fn fault_actions(&self, s: &Cluster, actions: &mut Vec<Action>) {
-        let restore = |a, c| Action::Restore { reachable: [a, false, c] };
+        let restore = |a, c, confer| Action::Restore { reachable: [a, false, c], confer };
         match (self.fault, &s.backup) {
             (Fault::None, _) | (_, Backup::Restored) => {}
             (Fault::Wipe, _) => actions.push(Action::Wipe),
             (Fault::MoveAll, _) => actions.push(Action::MoveAll),
             (_, Backup::NotTaken) => actions.push(Action::Copy),
-            // A and C are alike, so one case of a single reachable witness is enough.
+            // A and C are alike, so one case of a single reachable witness is enough. Two that
+            // confer expose the copy even if it waits for neither.
             (Fault::SilentRestore, _) => {
-                actions.extend([restore(false, true), restore(true, true)]);
+                actions.extend([restore(false, true, false), restore(true, true, false)]);
+                actions.push(restore(false, false, true));
             }
-            _ => actions.push(restore(false, false)),
+            _ => actions.push(restore(false, false, false)),
         }
         if s.power_losses < self.power_losses {
             actions.extend(NODES.map(|node| Action::PowerLoss { node, forgets: false }));
@@ -291,21 +307,53 @@ fn witness_between(x: usize, y: usize) -> Option<usize> {
     (x == B).then_some(y).or((y == B).then_some(x))
 }
 
-/// Whether B's gate is waiting for a witness that truly knows better.
-fn exposed(s: &Cluster) -> bool {
-    s.witnesses.iter().any(|witness| witness.awaited && witness.held.newer_than_copy)
+/// The two peers of `me`, of which `needed` are a majority.
+struct Group {
+    me: u8,
+    needed: usize,
 }
 
-fn hold(s: &mut Cluster, witness: usize, evidence: Evidence) {
-    let held = &mut s.witnesses[witness].held;
-    if evidence.stamp.batch > held.stamp.batch {
-        *held = evidence;
+impl Voters<u8> for Group {
+    fn others(&self) -> impl Iterator<Item = u8> {
+        (0..3).filter(|&peer| peer != self.me)
     }
+
+    fn is_quorum(&self, agrees: impl Fn(u8) -> bool) -> bool {
+        self.others().filter(|&peer| agrees(peer)).count() >= self.needed
+    }
+
+    fn is_excused(&self, _: u8) -> bool {
+        false
+    }
+}
+
+/// Once it has stopped asking, if it is rejoining.
+fn would_vote_for(node: &Node, log: Log) -> bool {
+    let rejoin = node.rejoin.as_ref().filter(|rejoin| !rejoin.is_asking());
+    log.last_term() >= node.disk.log.last_term()
+        && rejoin.is_none_or(|rejoin| rejoin.is_good_enough(log.last_term()))
+}
+
+/// Whether a witness that truly knows better will be heard, at first or second hand, before B is.
+fn exposed(s: &Cluster) -> bool {
+    s.witnesses.iter().any(|witness| witness.knows_better && (witness.awaited || s.confer))
+}
+
+/// A frame of B's reaches `witness`. Returns whether it is acted on.
+fn receive(s: &mut Cluster, witness: usize, evidence: Evidence) -> bool {
+    // Once B is gone, nobody need remember what it said.
+    if s.convicted {
+        return true;
+    }
+    s.links.take(Step::Frame { witness, stamp: evidence.stamp });
+    let is_accepted = s.links.accepts(witness, B);
+    s.witnesses[witness].knows_better |= is_accepted && evidence.newer_than_copy;
+    is_accepted
 }
 
 fn convict(s: &mut Cluster) {
     s.convicted = true;
-    (s.nodes[B], s.batches, s.witnesses, s.boot) = Default::default();
+    (s.nodes[B], s.links, s.witnesses, s.boot, s.confer) = Default::default();
 }
 
 /// What the node's disk will hold once it has heard of `term`.
@@ -320,10 +368,8 @@ fn in_term(node: &mut Node, term: u8) -> Durable {
 
 fn write(s: &mut Cluster, id: usize, disk: Durable) {
     // To keep the model small, only the first batch after a boot or a copy gets a number.
-    let first = s.batches.boots.stamp(s.batches.synced).boot != s.boot
-        || matches!(&s.backup, Backup::Taken { batches, .. } if *batches == s.batches);
-    if id == B && disk != s.nodes[B].disk && first {
-        s.batches.sync_one(s.boot);
+    if id == B && disk != s.nodes[B].disk && s.links.is_next_batch_a_first() {
+        s.links.take(Step::Write);
     }
     s.nodes[id].disk = disk;
 }
@@ -341,35 +387,20 @@ fn on_reply(s: &mut Cluster, from: usize, to: usize, reply: Reply) {
 }
 
 fn sync(s: &mut Cluster, id: usize) -> Option<()> {
-    let node = s.nodes[id];
+    let node = &mut s.nodes[id];
     let Role::Leader { synced: false, acked } = node.role else { return None };
-    s.nodes[id].role = Role::Leader { synced: true, acked };
-    write(s, id, Durable { log: node.log(), ..node.disk });
+    node.role = Role::Leader { synced: true, acked };
+    let disk = Durable { log: node.log(), ..node.disk };
+    write(s, id, disk);
     Some(())
 }
 
 fn deliver(s: &mut Cluster) -> Option<()> {
     let frame = s.in_flight.take()?;
-    hold(s, frame.to, frame.evidence);
-    if frame.term == s.nodes[frame.to].disk.term {
+    if receive(s, frame.to, frame.evidence) && frame.term == s.nodes[frame.to].disk.term {
         on_reply(s, B, frame.to, frame.reply);
     }
     Some(())
-}
-
-/// Acknowledges what a majority holds, and ends each strict rejoin that has caught up.
-fn settle(s: &mut Cluster) {
-    for node in &mut s.nodes {
-        if let Role::Leader { synced, acked } = node.role
-            && acked.iter().filter(|&&acked| acked).count() + usize::from(synced) >= 2
-        {
-            s.history.acknowledge(node.log());
-        }
-        node.rejoin.take_if(|rejoin| {
-            rejoin.reported.iter().filter(|&&reported| reported).count() == 2
-                && node.disk.log.last_term() >= rejoin.floor
-        });
-    }
 }
 
 impl Model for Protocol {
@@ -377,8 +408,9 @@ impl Model for Protocol {
     type Action = Action;
 
     fn init_states(&self) -> Vec<Cluster> {
-        let witnesses = [Witness { greeted: true, ..Witness::default() }; 3];
-        vec![Cluster { boot: BootId(1), witnesses, ..Cluster::default() }]
+        // Stamps that are relayed must not convict an honest disk either.
+        let confer = matches!(self.fault, Fault::None | Fault::MoveAll);
+        vec![Cluster { boot: BootId(1), confer, ..Cluster::default() }]
     }
 
     fn actions(&self, s: &Cluster, actions: &mut Vec<Action>) {
@@ -402,7 +434,7 @@ impl Model for Protocol {
         }
         actions.push(Action::DeliverReply);
         if !s.convicted {
-            let strangers = WITNESSES.into_iter().filter(|&w| !s.witnesses[w].greeted);
+            let strangers = WITNESSES.into_iter().filter(|&w| !s.links.is_connected(w));
             actions.extend(strangers.map(Action::Greet));
         }
         self.fault_actions(s, actions);
@@ -417,18 +449,19 @@ impl Model for Protocol {
             Action::Append { from, to } => self.append(s, from, to)?,
             Action::Sync(id) => sync(s, id)?,
             Action::DeliverReply => deliver(s)?,
-            Action::Beat(to) => hold(s, to, self.evidence(last)),
+            Action::Beat(to) => _ = receive(s, to, self.evidence(last)),
             Action::Greet(witness) => self.greet(s, witness),
             Action::Report { from, to } => self.report(s, from, to)?,
             Action::PowerLoss { node, forgets } => self.power_loss(s, node, forgets),
             Action::Copy => {
-                s.backup = Backup::Taken { disk: s.nodes[B].disk, batches: s.batches.clone() };
+                s.backup = Backup::Taken(s.nodes[B].disk);
+                s.links.take(Step::Copy);
             }
-            Action::Restore { reachable } => self.restore(s, reachable)?,
+            Action::Restore { reachable, confer } => self.restore(s, reachable, confer)?,
             Action::Wipe => self.wipe(s),
             Action::MoveAll => self.move_all(s),
         }
-        settle(s);
+        self.settle(s);
         (next != *last).then_some(next)
     }
 
@@ -444,19 +477,18 @@ impl Model for Protocol {
                 !s.convicted || (s.backup == Backup::Restored && protocol.fault != Fault::MoveAll)
             }),
             Property::<Self>::always(WITNESSES_PREVAIL, |protocol, s| {
-                let fooled =
-                    |w: usize| s.witnesses[w].held.newer_than_copy && protocol.linked(s, B, w);
+                let fooled = |w: usize| s.witnesses[w].knows_better && protocol.linked(s, B, w);
                 s.backup != Backup::Restored || !WITNESSES.into_iter().any(fooled)
             }),
             Property::<Self>::always(NOT_COUNTED, |protocol, s| {
                 WITNESSES.into_iter().filter(|&w| protocol.linked(s, B, w)).all(|w| {
-                    let (leader, disk) = (s.nodes[w], s.nodes[B].disk);
+                    let (leader, disk) = (&s.nodes[w], s.nodes[B].disk);
                     let counts_b = matches!(leader.role, Role::Leader { acked: [_, true, _], .. });
                     !counts_b || disk.term > leader.disk.term || disk.log == leader.log()
                 })
             }),
             Property::<Self>::always(ELECTABLE, |protocol, s| {
-                let wins = |log| s.nodes.iter().all(|node| protocol.would_vote_for(node, log));
+                let wins = |log| s.nodes.iter().all(|node| would_vote_for(node, log));
                 protocol.fault != Fault::MoveAll || s.nodes.iter().any(|node| wins(node.log()))
             }),
         ];
