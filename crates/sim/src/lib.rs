@@ -28,7 +28,6 @@ mod shape;
 mod sim;
 mod storage;
 mod trace;
-mod witnessed;
 mod workload;
 
 pub use check::WriteNo;

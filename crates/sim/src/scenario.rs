@@ -5,6 +5,7 @@
 
 mod aimed;
 mod resources;
+mod witnessed;
 
 use std::collections::BTreeSet;
 use std::io;
@@ -184,7 +185,7 @@ impl Sim {
         }
     }
 
-    pub(crate) fn run_up_to(&mut self, longest: Duration) {
+    fn run_up_to(&mut self, longest: Duration) {
         let shortest = self.dice.pick(&[us(100), longest / 32]);
         let span = self.dice.span(shortest, longest);
         self.run_for(span);
@@ -197,7 +198,7 @@ impl Sim {
         self.run_for(span / 2);
     }
 
-    pub(crate) fn busy_shard(&mut self) -> ShardId {
+    fn busy_shard(&mut self) -> ShardId {
         let room = self.dice.pick(&self.workload.rooms);
         self.shard_of(&room)
     }
@@ -208,13 +209,13 @@ impl Sim {
         leader.unwrap_or_else(|| self.dice.pick(&self.nodes()))
     }
 
-    pub(crate) fn crash(&mut self, node: NodeId) -> Fault {
+    fn crash(&mut self, node: NodeId) -> Fault {
         let fault = self.dice.pick(&[Fault::Kill(node), Fault::PowerLoss(node)]);
         self.inject(fault)
     }
 
     /// Any way for `node` to be gone.
-    pub(crate) fn take_away(&mut self, node: NodeId) -> Fault {
+    fn take_away(&mut self, node: NodeId) -> Fault {
         let faults =
             [Fault::Kill(node), Fault::PowerLoss(node), Fault::Pause(node), self.isolation(node)];
         let fault = self.dice.pick(&faults);
@@ -356,7 +357,7 @@ impl Sim {
     }
 
     /// No group can survive the loss of two disks out of three, nor rejoin with a peer lost.
-    pub(crate) fn can_lose_a_disk(&self) -> bool {
+    fn can_lose_a_disk(&self) -> bool {
         self.shape.nodes >= 3
             && self.has_every_disk()
             && self.machines.iter().all(|it| !it.data.suspected)

@@ -1,6 +1,6 @@
 //! A and C cannot reach each other, and B reaches both. An image of A's disk starts on C's side.
 
-use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::{ROOM, append, cast, tell};
@@ -103,4 +103,61 @@ fn a_clone_that_has_been_found_out_stays_out_when_the_witness_is_lost() {
         cut(sim, b, c);
         run_both(sim);
     });
+}
+
+#[test]
+fn a_paused_original_that_wakes_after_its_clone_took_over_is_the_one_kept_out() {
+    for seed in (0..5).map(Seed) {
+        let mut sim = Sim::new(seed, Shape::plain(3, 3));
+        let [a, b, c] = cast(&sim, ROOM);
+        cut(&mut sim, a, c);
+        let pause = sim.inject(Fault::Pause(a));
+        sim.back_up(a);
+        sim.inject(Fault::Clone(a, vec![c]));
+        sim.run_for(secs(3));
+        append(&mut sim, ROOM, "without the original");
+
+        sim.heal(&pause);
+        run_both(&mut sim);
+        let duplicate = sim.host(b).unwrap().condition().duplicate;
+        assert_eq!(duplicate.map(|it| (it.node, it.witness)), Some((a, c)));
+        assert_eq!(sim.read_log(ROOM)[0], "without the original");
+    }
+}
+
+/// C is cut off from B too, so no node hears of both copies. Returns whether C and the clone elect
+/// a leader of their own.
+fn splits_behind_a_full_cut(shape: Shape) -> bool {
+    let mut sim = Sim::new(Seed(0), shape);
+    let [a, b, c] = cast(&sim, ROOM);
+    cut(&mut sim, a, c);
+    cut(&mut sim, b, c);
+    sim.back_up(a);
+    sim.inject(Fault::Clone(a, vec![c]));
+    sim.run_for(secs(10));
+    sim.host(c).unwrap().shard_report(ROOM).unwrap().leader.is_some()
+}
+
+/// A limit that `docs/disks.md` states.
+#[test]
+fn only_a_setting_stops_a_clone_that_no_witness_hears_of() {
+    let shape = Shape::plain(3, 1);
+    assert!(splits_behind_a_full_cut(shape.clone()));
+    assert!(!splits_behind_a_full_cut(Shape { strict_rejoin: true, ..shape.clone() }));
+    assert!(!splits_behind_a_full_cut(Shape { stamp_file: true, ..shape }));
+}
+
+/// The other limit. A acknowledges a write and stops, before any frame has said that A synced it.
+/// So B has the write, but no stamp that the image lacks.
+#[test]
+fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_goes_unnoticed() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
+    let [a, _, c] = cast(&sim, ROOM);
+    cut(&mut sim, a, c);
+    sim.back_up(a);
+    append(&mut sim, ROOM, "on a and b");
+    sim.inject(Fault::Kill(a));
+    sim.inject(Fault::Clone(a, vec![c]));
+    sim.run_for(secs(3));
+    assert_eq!(sim.coverage().count(Rare::Convicted), 0);
 }

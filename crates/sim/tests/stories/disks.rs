@@ -1,9 +1,9 @@
 //! Disks that come back old, moved or damaged.
 
-use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
-use crate::{ROOM, append, cast, tell};
+use crate::{ROOM, append, append_many, cast, tell};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Copied {
@@ -115,6 +115,61 @@ fn a_rejoining_replica_enters_the_latest_term_with_its_vote_spent() {
 }
 
 #[test]
+fn a_rejoining_replica_confirms_no_read_until_it_knows_the_latest_term() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [_, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::partition(&[b], &[c]));
+        bounce(sim, Fault::Move(b));
+        sim.run_for(secs(3));
+        assert!(sim.read(sim.whole_log(ROOM)).is_ok());
+
+        // For all that A can tell, C leads a later term with a vote that B has forgotten.
+        sim.inject(sim.isolation(c));
+        assert!(sim.read(sim.whole_log(ROOM)).is_err());
+    });
+}
+
+/// A loses power before it has saved B's stamp, so nobody can convict B. It returns for just long
+/// enough to tell B of its log, at some of these moments.
+#[test]
+fn a_rejoining_replica_votes_only_for_the_best_log_that_it_was_told_of() {
+    for moment in 0..100 {
+        let mut sim = Sim::new(Seed(moment), Shape::plain(3, 1));
+        let [a, b, c] = cast(&sim, ROOM);
+        let cut = cut_off(&mut sim, c);
+        sim.run_for(secs(2));
+        sim.back_up(b);
+        append(&mut sim, ROOM, "on a and b");
+        let outage = sim.inject(Fault::PowerLoss(a));
+        bounce(&mut sim, Fault::Restore(b, Restore::Files));
+        sim.heal(&cut);
+        sim.run_for(secs(3));
+        sim.heal(&outage);
+        sim.run_for(ms(moment) / 10);
+        sim.inject(Fault::Kill(a));
+        // The end of the run judges this read, if it is answered.
+        _ = sim.read(sim.whole_log(ROOM));
+        sim.finish();
+    }
+}
+
+#[test]
+fn a_witness_still_convicts_once_its_stamp_is_in_a_checkpoint_alone() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [a, b, c] = cast(sim, ROOM);
+        sim.back_up(b);
+        append(sim, ROOM, "on all three");
+        sim.run_for(ms(500));
+        let restore = sim.inject(Fault::Restore(b, Restore::Blocks));
+        append_many(sim, ROOM, 100);
+        [a, c].into_iter().for_each(|node| bounce(sim, Fault::Kill(node)));
+        sim.heal(&restore);
+        sim.run_for(secs(5));
+        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+    });
+}
+
+#[test]
 fn strict_rejoin_makes_a_rollback_safe_without_a_witness() {
     let shape = Shape { strict_rejoin: true, ..Shape::plain(3, 2) };
     the_shard_waits_for_a(shape, Copied::AfterTheCut, Restore::Blocks);
@@ -129,7 +184,7 @@ fn a_stamp_file_makes_a_rollback_safe_without_a_witness() {
 /// The limit that `docs/disks.md` states. It also shows that the stories above can fail.
 #[test]
 fn without_either_a_rollback_that_nobody_in_reach_witnessed_goes_unnoticed() {
-    let mut sim = Sim::new(flotilla_sim::Seed(0), Shape::plain(3, 2));
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 2));
     sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
     let [a, b, c] = cast(&sim, ROOM);
     let cut = cut_off(&mut sim, c);

@@ -13,7 +13,7 @@ use crate::sim::Sim;
 
 impl Sim {
     /// A's disk is rolled back while B or C, or both, are in reach. They may have restarted since.
-    pub(crate) fn roll_back_blocks(&mut self, _: NodeId) {
+    pub(super) fn roll_back_blocks(&mut self, _: NodeId) {
         let Some((shard, [a, b, c])) = self.healthy_group() else { return };
         self.back_up(a);
         if !self.outdate_backup(a, shard) {
@@ -41,7 +41,7 @@ impl Sim {
     }
 
     /// A and C cannot reach each other, and an image of A starts on C's side.
-    pub(crate) fn clone_across_a_cut(&mut self, _: NodeId) {
+    pub(super) fn clone_across_a_cut(&mut self, _: NodeId) {
         let Some((shard, [a, b, c])) = self.healthy_group() else { return };
         self.back_up(a);
         let cut = self.inject(Fault::partition(&[a], &[c]));
