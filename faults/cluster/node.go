@@ -22,6 +22,7 @@ type Node struct {
 	DataDir        string
 	Join           []string
 	Settings       string       // Added to the cluster's configuration from the next start.
+	Advertise      string       // If set, the address that it claims from the next start.
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
 	cluster *Cluster
@@ -62,6 +63,9 @@ func (n *Node) Start() error {
 
 	cmd := exec.Command(options.Binary, "node", "--data-dir", n.DataDir, "--listen", n.Addr,
 		"--http", n.IP+":"+httpPort, "--join", strings.Join(n.Join, ","), "--config", config)
+	if n.Advertise != "" {
+		cmd.Args = append(cmd.Args, "--advertise", n.Advertise)
+	}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1")
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}

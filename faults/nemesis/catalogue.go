@@ -66,6 +66,7 @@ var Catalogue = []Fault{
 	{"rolled-back-majority", rolledBackMajority, rigged | grave},
 	{"damaged-majority", damagedMajority, rigged | grave},
 	{"clone", cloneNode, grave},
+	{"clone-across-a-cut", cloneAcrossACut, rigged | grave | extra},
 
 	{"drain", drain, 0},
 	{"replace-node", replaceNode, grave},

@@ -10,6 +10,7 @@ import (
 
 	"flotilla/faults/cluster"
 	"flotilla/faults/history"
+	"flotilla/faults/network"
 	"flotilla/faults/shell"
 )
 
@@ -84,6 +85,35 @@ func cloneNode(t *turn) {
 	clone.MayExit(false)
 	t.wipe(clone)
 	clone.NewSuspicion() // It had cause.
+	if suspicion := t.victim.NewSuspicion(); suspicion != "" {
+		t.Load.Lapse(fmt.Sprintf("its clone made %v suspect an honest disk: %s", t.victim, suspicion))
+	}
+}
+
+// cloneAcrossACut cuts the victim off from one peer, and starts an image of the victim's drive, under
+// the victim's address, where only that peer can reach it. The peer must not make a majority with it.
+func cloneAcrossACut(t *turn) {
+	clone, others := t.Cluster.Spare, t.others()
+	cutOff, rest := others[:1], append(others[1:len(others):len(others)], t.victim)
+	t.partition(bothWays(t.alone(), cutOff), func() {
+		time.Sleep(3 * time.Second) // Any sooner, and the peer could expose the image by itself.
+		image := t.victim.Disk.AfterPowerCut()
+		t.hold()
+		lift := t.apply(bothWays([]*cluster.Node{clone}, rest), network.Rule{LossPercent: 100})
+		t.must(clone.Disk.Boot(image))
+		clone.Join, clone.Advertise = cluster.Addrs(t.Cluster.Members), t.victim.Addr
+		clone.MayExit(true)
+		t.must(clone.Start())
+		time.Sleep(6 * time.Second)
+		t.hold()
+		clone.Kill()
+		clone.MayExit(false)
+		clone.Advertise = ""
+		clone.NewSuspicion() // It had cause.
+		t.wipe(clone)
+		lift()
+	})
+	t.hold()
 	if suspicion := t.victim.NewSuspicion(); suspicion != "" {
 		t.Load.Lapse(fmt.Sprintf("its clone made %v suspect an honest disk: %s", t.victim, suspicion))
 	}
