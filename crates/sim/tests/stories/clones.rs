@@ -161,3 +161,16 @@ fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_goes_unnoticed()
     sim.run_for(secs(3));
     assert_eq!(sim.coverage().count(Rare::Convicted), 0);
 }
+
+#[test]
+fn a_clone_is_kept_out_among_many_neighbours_which_then_fall_quiet() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(20, 120));
+    let [a, _, c] = cast(&sim, ROOM);
+    assert!(sim.host(c).unwrap().neighbours().len() >= 12);
+    cut(&mut sim, a, c);
+    sim.back_up(a);
+    sim.inject(Fault::Clone(a, vec![c]));
+    run_both(&mut sim);
+    assert!(sim.host(c).unwrap().condition().duplicate.is_some());
+    sim.finish();
+}
