@@ -41,9 +41,9 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Slow nodes](slow-nodes.md) | A node that commits much more slowly than its neighbours gives leadership away | Eager rules `ef36592`; none: still `yield_when_slow = false` |
 | [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
 | [Lives](lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
-| [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and any damage refills the node | Always waiting for both peers `46fefd6^` |
 | [Quarantine](quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |
 | [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and damage to the log refills the node | Always waiting for both peers `46fefd6^` |
+| [Clones](clones.md) | A node asks its other neighbours about each peer that it meets | Asking only the peer `d949b89`; stamps of others in every frame, or leases: on paper |
 | [Damage](damage.md) | Damage stops one replica, and its node is refilled only once it is stoppable | Giving up the node at once `d949b89`; dropping the entries that it cannot apply: on paper |
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
 | [Epochs](epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |

@@ -104,3 +104,5 @@
 | `drain` took a node that did not answer for one that led nothing | Review | `membership::a_drain_does_not_take_silence_for_leading_nothing` |
 | One wrong clock on the directory's leader stopped every change of the map, since the controller dated its own request ids. Its commits are guarded, and now carry no id | A review | `clocks::the_map_changes_whatever_the_clock_of_the_directorys_leader_says` |
 | After its clock had been ahead, a Rust or Go client, or a node, made ids from the future until it was restarted | A review | `clocks::request_ids_are_dated_rightly_as_soon_as_their_makers_clock_is_right_again`, `TestRequestIDsFollowAClockThatWasSetBack` |
+| A block-level clone across a partial cut made a majority of its own. Acknowledged writes were lost, and the original was convicted | Review, with real processes | The stories in `clones`, and the fault `clone-across-a-cut` |
+| A machine reverted with its memory could write its way past a witness's stamp, under its old boot id | Review, by reading | `gate::tests::a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` |

@@ -8,7 +8,7 @@ records how it differs from the proposal, and why. All figures are measured, on 
 
 `crates/witness/tests/model` is a stateright model of one group of three. A leader writes one entry, and sends it while
 its own sync is under way. Any message may be lost, any node may lose power, and a witness may forget its stamp when it
-does. B may be wiped, or restored from a copy taken at any moment. Stamps are judged by the production code.
+does. B may be wiped, or restored from a copy taken at any moment. At first only stamps were judged by the production code. [Now all of it is](#the-model-now-runs-the-real-rules).
 
 As designed, a strictly rejoining replica waits for a report from each peer. That loses a write:
 
@@ -42,6 +42,28 @@ witnesses less evidence, never more, and is what made it quick.
 
 It leaves out membership changes, snapshots, reads and the exception for `strict_rejoin` below. Only the simulator
 covers those.
+
+## The model now runs the real rules
+
+The model above had its own copy of the gate and of strict rejoin. A review put the very hole that it had found back into the host, and
+no test noticed. So the decisions moved into two types with no clock and no I/O, `RollbackCheck` and `StrictRejoin`, which both use.
+Raft itself, the stamp file, and what the host does with each decision are still the model's own, and the simulator guards those.
+
+- A `RollbackCheck` is large, but takes few distinct values. Each trio is kept once, and each step from it is computed once.
+- The production code has no switches. The model takes a rule out by misleading it, for instance by giving every boot one id.
+- The first try had 16.8 million states for a block-level restore, because a counter of sessions remembered who had lost power. Now the caller
+  numbers the sessions. Counterexamples are sought depth first, which took 7 s instead of 54.
+
+| Fault, with 2 terms and 1 power loss | States |
+|---|---|
+| Power loss alone; wipe | 294,658; 181,308 |
+| Restore, then strict rejoin | 4,665,201 |
+| Block-level restore, now also with stamps relayed; with a stamp file | 9,667,296; 1,458,949 |
+| All three directories moved | 7,616,729 |
+| A second model: two copies of a node and two witnesses, with 3 connections and 2 silences | 1,346,336 |
+
+All the tests together took 71 s where the old ones took 49, on six threads of a busy machine. The known gap is still found, and so is a
+counterexample without each of 18 rules. The larger bounds in the first table were run only on the old model.
 
 ## What changed from the proposal
 

@@ -1,0 +1,55 @@
+# Clones, and machines that are reverted with their memory
+
+A review cut A off from C, left B linked to both, and started an image of A's disk on C's side. C and the clone made a majority
+beside A and B. `make faults DURATION=0 FAULT_FLAGS='-only clone-across-a-cut'` tells that story. At `d949b89` it failed in three runs of
+three (measured): two of them lost acknowledged writes, and all three convicted the true A and left shards without a leader.
+
+B knew better all along. The missing principle was that **a witness spoke only to the suspect**, and a clone need not be able to hear it.
+
+## Options
+
+| | Steady cost | Why not |
+|---|---|---|
+| Every frame passes on the sender's stamps of common neighbours | Projected: about 11 bytes for each of up to 15 neighbours, on a prefix of 12 | A clone of an idle node honours every stamp, and splits the brain just the same |
+| The same, once a beat | Projected: 165 bytes a beat on each link | The same, and C may act before the beat arrives |
+| Always rejoin strictly | None | Two nodes no longer resume a shard without the third |
+| A lease on each node id, from the directory | A renewal for each node | A restart would need the directory, and a clock would be trusted |
+| **Ask the other neighbours when a session opens** | None | Chosen |
+
+A node asks two things: the witness's stamp of the peer, and whether it hears *another boot* under that id. The first exposes an image
+of a node that has stopped, and the second a clone of one that runs. Two witnesses that meet different copies each ask after meeting
+their own, so one at least learns of the other's. A witness whose copy is silent lets the asker go ahead, and stops acting on that copy
+until it has passed again: it may only be paused.
+
+Frames and batches keep their bytes, and an idle node sends and syncs nothing more. By count, a session now opens in five one-way
+trips instead of two, and a node with 16 neighbours sends 240 questions of about 21 bytes when it starts. If a neighbour has only just
+fallen silent, a new session waits for it, for at most a second.
+
+## Choices within it
+
+- **Nobody is convicted at second hand while two copies run.** The one that came later is kept out, and its peer logs an error. We
+  meant to have it exit. But a dead process's frames can trickle in over a slow link, and an honest restart must not die of that.
+- **Relayed stamps are never saved.** A witness keeps one stamp for each life. One from another fork could displace its own, and a leader
+  must always be able to convict a follower that it has counted.
+- **A copy that is kept out leaves no stamp.** The clone's stamps, held by C, were what convicted the true A.
+- **The peer must confirm that it honoured the stamps** before its frames count. Otherwise a paused original that woke after
+  its clone had gone would be heard again for one round trip before it convicted itself.
+- **An objection outlives its witness only after four seconds.** Sooner, it may be about a process that has just died, and holding
+  on to it would keep a restarted node from a majority.
+
+## What is left
+
+A leader sends an entry before its own sync, and tells of that sync only with its next frame. If it stops in between, an image from just
+before honours every stamp, although a follower that is up holds the write. An honest power loss leaves the very same bytes, so no stamp
+can convict it. The documents had said that a rollback loses a write only if the other copy is unavailable, and that was wrong here too.
+[docs/disks.md](../docs/disks.md#clones) lists every case.
+
+## Reverting a machine with its memory
+
+The reverted process keeps its boot id. It could write new batches under the numbers that it had lost, and then honour a stamp of the
+old ones. A test of the gate showed that.
+
+Its connections do not survive, though. So a node now notes how far its log was synced when each session ended, and honours no stamp
+from that witness beyond there. That costs nothing while links are up. Only what it writes before it notices that they are dead still counts.
+
+Closing that too would take a stamp that hashes the log, and a hash kept for every batch that a peer might hold. We did not build it.
