@@ -106,3 +106,4 @@
 | After its clock had been ahead, a Rust or Go client, or a node, made ids from the future until it was restarted | A review | `clocks::request_ids_are_dated_rightly_as_soon_as_their_makers_clock_is_right_again`, `TestRequestIDsFollowAClockThatWasSetBack` |
 | A block-level clone across a partial cut made a majority of its own. Acknowledged writes were lost, and the original was convicted | Review, with real processes | The stories in `clones`, and the fault `clone-across-a-cut` |
 | A machine reverted with its memory could write its way past a witness's stamp, under its old boot id | Review, by reading | `gate::tests::a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` |
+| A committed command that a replica could not decode was skipped, so that replica differed from the others and went on answering | Review | `stopped::a_replica_that_cannot_decode_a_committed_command_stops_rather_than_skip_it`, `undecodable::a_command_from_a_later_version_stops_one_replica_and_says_so` |

@@ -64,6 +64,7 @@ impl Replica {
         loop {
             match self.shard.apply(&command, &self.view, &mut |_, _, _, _| {}) {
                 Applied::Done(outcome) => return outcome,
+                Applied::Malformed(error) => panic!("a client could stop a replica: {error}"),
                 Applied::Needs(fetch) => self.shard.supply(fetch.run().unwrap()),
             }
         }

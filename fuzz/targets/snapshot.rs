@@ -28,7 +28,7 @@ fn seeds() -> Vec<Vec<u8>> {
 }
 
 fn restore(replica: &mut Replica, step: RestoreStep) -> bool {
-    replica.apply(Command::restore(1, step), START).is_ok()
+    step.check().is_ok() && replica.apply(Command::restore(1, step), START).is_ok()
 }
 
 /// A restart and a snapshot must both keep the state as it is.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Command, Lookup};
+use flotilla_types::codec::Malformed;
 use flotilla_types::{
     Answer, BatchNo, Epoch, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
 };
@@ -92,6 +93,14 @@ pub enum StopReason {
     Malformed,
 }
 
+/// A committed command that has stopped its replica here.
+#[derive(Debug)]
+pub struct MalformedCommand {
+    pub shard: ShardId,
+    pub index: u64,
+    pub error: Malformed,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Channel {
     Live,
@@ -147,6 +156,8 @@ pub struct Output {
     /// one fails, reply `NotLeader` and give [`Input::ReadFailed`].
     pub lookups: Vec<(Ticket, ShardId, Lookup)>,
     pub jobs: Vec<Job>,
+    /// For the operator's log.
+    pub malformed: Vec<MalformedCommand>,
     /// [`Host::neighbours`](crate::Host::neighbours) has a new answer.
     pub neighbours_changed: bool,
     /// A peer has proved that the disk is an old copy. The host does nothing more: the node must

@@ -45,8 +45,8 @@ mod syncs;
 mod unsafe_recovery;
 
 pub use api::{
-    Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, OneCore, Operation, Output, Release,
-    Reply, Request, StopReason, Ticket,
+    Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, MalformedCommand, OneCore, Operation,
+    Output, Release, Reply, Request, StopReason, Ticket,
 };
 pub use config::Config;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};

@@ -8,7 +8,7 @@ use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
 use crate::report::Counters;
-use crate::{Job, Map, Reply, Ticket};
+use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
 #[derive(Default)]
 pub struct Outbox {
@@ -23,6 +23,7 @@ pub struct Outbox {
     /// The stored data that this turn's reads have copied.
     pub read_bytes: usize,
     pub jobs: Vec<Job>,
+    pub malformed: Vec<MalformedCommand>,
     /// What followers now need from catch-up, or `None` when they no longer do.
     pub needs: Vec<(ShardId, ReplicaId, Option<Need>)>,
     /// Other members' answers, for the check of whether this node is stoppable.

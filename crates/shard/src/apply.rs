@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_types::codec::Malformed;
 use flotilla_types::{Condition, Effect, Effects, Error};
 
 use crate::command::{self, Batch, Body, Change, Stamp};
@@ -30,11 +31,13 @@ pub enum Applied {
     /// Nothing has changed. Run the fetch, [supply](Shard::supply) its result, and apply the same
     /// command again before any other. It may need several fetches.
     Needs(Fetch),
+    /// Nothing has changed, and no later command may be applied: a replica that runs another
+    /// version may understand this one.
+    Malformed(Malformed),
 }
 
 impl Shard {
-    /// Runs a stamped command, and never waits for the disk. A malformed one fails as
-    /// [`Error::Invalid`] and changes nothing.
+    /// Runs a stamped command, and never waits for the disk.
     pub fn apply(
         &mut self,
         command: &[u8],
@@ -43,8 +46,13 @@ impl Shard {
     ) -> Applied {
         let (stamp, body) = match command::decode(command) {
             Ok(decoded) => decoded,
-            Err(malformed) => return Applied::Done(Err(Error::Invalid(malformed.to_string()))),
+            Err(malformed) => return Applied::Malformed(malformed),
         };
+        if let Body::Restore(_, step) = &body
+            && let Err(malformed) = step.check()
+        {
+            return Applied::Malformed(malformed);
+        }
         if let Err(error) = self.check_serving()
             && matches!(body, Body::Write(_) | Body::Sweep(_))
         {

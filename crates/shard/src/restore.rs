@@ -29,6 +29,16 @@ pub enum RestoreStep<'a> {
     },
 }
 
+impl RestoreStep<'_> {
+    /// A step that fails this must not be proposed, since it would stop every replica.
+    pub fn check(self) -> Result<(), Malformed> {
+        match self {
+            RestoreStep::Chunk(chunk) => open_chunk(chunk)?.check_entries(),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// How far a shard has been restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RestoreProgress {

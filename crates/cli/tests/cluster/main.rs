@@ -26,4 +26,5 @@ mod recover;
 mod security;
 mod shared_log;
 mod strangers;
+mod undecodable;
 mod upgrades;

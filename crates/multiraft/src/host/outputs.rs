@@ -18,6 +18,7 @@ impl Host {
         for (lane, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
             out.replies.append(&mut lane.replies);
             out.lookups.append(&mut lane.lookups);
+            out.malformed.append(&mut lane.malformed);
             let fetches = lane.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
             self.vitals.fetches.begin(fetches.count(), awake);
             out.jobs.append(&mut lane.jobs);

@@ -9,7 +9,7 @@ use crate::format::message::Body;
 use crate::format::run::EntryKind;
 use crate::membership::Membership;
 use crate::outbox::Outbox;
-use crate::{Job, Reply};
+use crate::{Job, MalformedCommand, Reply, StopReason};
 
 /// One visit applies or stores no more, so that a shard with a backlog does not hold up the turn.
 const BYTES_PER_VISIT: usize = 256 << 10;
@@ -48,6 +48,10 @@ impl Replica {
                 };
                 match self.state.apply(entry.data, env.view, &mut appended) {
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),
+                    Applied::Malformed(error) => {
+                        out.malformed.push(MalformedCommand { shard: self.shard, index, error });
+                        return self.stop(StopReason::Malformed, env, out);
+                    }
                     Applied::Needs(mut fetch) => {
                         let later = self.consensus.entries().from(index + 1).iter();
                         let later = later.filter(|entry| entry.kind == EntryKind::Command);

@@ -64,12 +64,10 @@ impl BackupService {
         let step = match step {
             None | Some(Step::Claim(false)) => RestoreStep::Ask,
             Some(Step::Claim(true)) => RestoreStep::Claim(epoch),
-            Some(Step::Chunk(chunk)) if chunk.len() > MAX_CHUNK_BYTES => {
-                return Err(Error::Invalid("the chunk is too large".into()));
-            }
             Some(Step::Chunk(chunk)) => RestoreStep::Chunk(chunk),
             &Some(Step::Finish(chunks)) => RestoreStep::Finish { chunks },
         };
+        step.check().map_err(|malformed| Error::Invalid(malformed.to_string()))?;
         let shard = ShardId(*shard);
         let context = self.context(request, shard)?;
         if let RestoreStep::Claim(epoch) = step {

@@ -14,7 +14,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::{Host, Output};
+use flotilla_multiraft::{Host, MalformedCommand, Output};
 use flotilla_types::Now;
 use mio::{Events, Poll};
 
@@ -143,6 +143,9 @@ impl HostThread {
     fn carry_out(&mut self, began: Instant, out: &mut Output, callers: &mut Callers) {
         if let Some(conviction) = out.convicted {
             failure::stop(conviction);
+        }
+        for MalformedCommand { shard, index, error } in out.malformed.drain(..) {
+            tracing::error!(%shard, index, %error, "a committed command cannot be decoded");
         }
         if out.refill_due {
             failure::stop(Failure::RefillDue);

@@ -65,6 +65,7 @@ fn send_metered(
         let mut fetch = match replica.shard.apply(&command, &view, &mut |_, _, _, _| {}) {
             Applied::Done(outcome) => return (outcome, total),
             Applied::Needs(fetch) => fetch,
+            Applied::Malformed(error) => panic!("{error}"),
         };
         replica.shard.read_ahead(&mut fetch, later.iter().map(|command| &command[..]));
         replica.shard.supply(fetch.run().unwrap());

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::{Command, MemEngine, Shard, Slot};
+use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
 use flotilla_types::{Condition, Guard, LogRange, Mutation, Query, Write};
 use proptest::collection::vec;
 use proptest::prelude::*;
-use proptest::sample::Index;
+use proptest::sample::{Index, select};
 
 use crate::replica::*;
 
@@ -62,6 +63,52 @@ fn mangle(bytes: &[u8], edits: Vec<(Index, Vec<u8>, usize)>) -> Vec<u8> {
     bytes
 }
 
+/// Writes on and just beyond each limit.
+fn extreme_writes() -> impl Strategy<Value = Write> {
+    let name = || select(&[0, 127, 128, NAME_BYTES, NAME_BYTES + 1][..]).prop_map(zeros);
+    let value = || select(&[0, 128, VALUE_BYTES, VALUE_BYTES + 1][..]).prop_map(zeros);
+    let number = || select(&[0, 1, 1 << 63, u64::MAX][..]);
+    let count =
+        || select(&[0, 1, 2, BATCH_OPERATIONS - 1, BATCH_OPERATIONS, BATCH_OPERATIONS + 1][..]);
+    let age = select(&[None, Some(Duration::ZERO), Some(Duration::MAX)][..]);
+    let mutation = prop_oneof![
+        (name(), value()).prop_map(|(key, value)| Mutation::Put { key, value }),
+        name().prop_map(|key| Mutation::Delete { key }),
+        (name(), number()).prop_map(|(key, n)| Mutation::Increment { key, delta: n as i64 }),
+        (name(), value()).prop_map(|(log, record)| Mutation::Append { log, record }),
+        (name(), number()).prop_map(|(log, before)| Mutation::Trim { log, before }),
+        (name(), age).prop_map(|(log, max_age)| Mutation::SetMaxAge { log, max_age }),
+    ];
+    let condition = prop_oneof![Just(Condition::Absent), number().prop_map(Condition::Version)];
+    let guard = (name(), condition).prop_map(|(key, condition)| Guard { key, condition });
+    (name(), guard, count(), mutation, count()).prop_map(
+        |(partition, guard, guards, mutation, mutations)| Write {
+            id: request_id(START, 1),
+            partition,
+            guards: vec![guard; guards],
+            mutations: vec![mutation; mutations].into(),
+        },
+    )
+}
+
+fn zeros(length: usize) -> Bytes {
+    vec![0; length].into()
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases * 4))]
+
+    /// Otherwise a client could stop every replica of a shard.
+    #[test]
+    fn every_write_that_a_node_accepts_can_be_decoded(write in extreme_writes()) {
+        if write.validate().is_ok() {
+            let mut replica = Replica::in_memory();
+            let command = replica.stamp(Command::write(&write));
+            prop_assert!(replica.try_apply(&command).is_ok());
+        }
+    }
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases * 20))]
 
@@ -73,7 +120,12 @@ proptest! {
             true => replica.find_chores().remove(0),
             false => Command::write(&Write { id: request_id(START, 98), ..write.clone() }),
         };
-        _ = replica.apply(&mangle(&command.stamp(stamp(Duration::from_secs(5), replica.now)), edits).into());
+        let command = command.stamp(stamp(Duration::from_secs(5), replica.now));
+        let digest = |it: &mut Replica<_>| it.shard.snapshot(&it.view).digest().unwrap();
+        let before = digest(&mut replica);
+        if replica.try_apply(&mangle(&command, edits).into()).is_err() {
+            assert_eq!(digest(&mut replica), before);
+        }
         exercise(replica, &write);
     }
 

@@ -59,9 +59,14 @@ impl<E: Engine> Replica<E> {
     }
 
     pub fn apply(&mut self, command: &Bytes) -> Outcome {
+        self.try_apply(command).unwrap()
+    }
+
+    pub fn try_apply(&mut self, command: &Bytes) -> Result<Outcome, codec::Malformed> {
         loop {
             match self.shard.apply(command, &self.view, &mut |_, _, _, _| {}) {
-                Applied::Done(outcome) => return outcome,
+                Applied::Done(outcome) => return Ok(outcome),
+                Applied::Malformed(error) => return Err(error),
                 Applied::Needs(fetch) => self.shard.supply(fetch.run().unwrap()),
             }
             self.fetches += 1;

@@ -73,7 +73,8 @@ fn is_restorable(chunks: &[Bytes]) -> bool {
     let mut copy = Replica::in_memory();
     step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
     (0..).zip(chunks).all(|(number, chunk)| {
-        let is_taken = step(&mut copy, RestoreStep::Chunk(chunk)).is_ok();
+        let command = copy.stamp(Command::restore(BACKUP, RestoreStep::Chunk(chunk)));
+        let is_taken = matches!(copy.try_apply(&command), Ok(Ok(_)));
         assert_eq!(check_chunk(chunk, number).is_ok(), is_taken, "chunk {number}");
         is_taken
     })

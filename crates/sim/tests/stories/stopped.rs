@@ -1,8 +1,8 @@
 //! Replicas that vote and acknowledge, but neither apply nor answer.
 
 use flotilla_multiraft::{ShardReport, StopReason};
-use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
-use flotilla_types::NodeId;
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{Mutation, NodeId, ShardId, limits};
 
 use crate::{ROOM, append, append_many, cast, tell};
 
@@ -103,4 +103,52 @@ fn a_damaged_replica_is_repaired_without_the_third() {
             append(sim, ROOM, "after");
         });
     }
+}
+
+#[test]
+fn a_replica_that_cannot_decode_a_committed_command_stops_rather_than_skip_it() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [leader, victim, _] = cast(sim, ROOM);
+        // The kind of mutation and the log's name. It reads a trim, with bytes left over.
+        sim.garble(victim, "\x04\x04chat");
+        append(sim, ROOM, "misread");
+        sim.run_for(secs(2));
+        sim.garble(victim, "nothing more");
+        let applied = report(sim, victim).applied;
+
+        for _ in 0..2 {
+            append(sim, ROOM, "later");
+            restart(sim, leader);
+            sim.run_for(secs(5));
+            let report = report(sim, victim);
+            assert_eq!((report.stopped, report.applied), (Some(StopReason::Malformed), applied));
+            assert_ne!(sim.leader(ROOM), Some(victim));
+            restart(sim, victim);
+        }
+        assert_eq!(sim.read_log(ROOM), ["misread", "later", "later"]);
+        assert_eq!(sim.coverage().count(Rare::SnapshotInstalled), 0);
+        let wipe = sim.inject(Fault::Wipe(victim));
+        sim.heal(&wipe);
+    });
+}
+
+/// No client can send this write, since a node checks the limits first.
+#[test]
+fn a_command_that_no_replica_can_decode_stops_its_shard_and_nothing_else() {
+    let sim = &mut Sim::new(Seed(1), Shape::plain(3, 2));
+    let delete = Mutation::Delete { key: vec![0; limits::NAME_BYTES + 1].into() };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![delete]);
+    sim.send_to(sim.leader(ROOM).unwrap(), write);
+    sim.run_for(secs(5));
+
+    for node in sim.nodes() {
+        restart(sim, node);
+        sim.run_for(secs(10));
+        append(sim, ShardId(1), "elsewhere");
+        let stopped: Vec<_> = sim.replicas(ROOM).map(|(_, report)| report.stopped).collect();
+        assert_eq!(stopped, [Some(StopReason::Malformed); 3]);
+        assert!(!sim.host(node).unwrap().condition().damaged);
+    }
+    assert!(sim.read(sim.whole_log(ROOM)).is_err());
+    sim.wait_until_quiet();
 }

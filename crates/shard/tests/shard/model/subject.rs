@@ -96,6 +96,7 @@ impl<'a> Subject<'a> {
             let mut fetch = match self.shard.apply(command, &self.view, &mut note) {
                 Applied::Done(outcome) => return (outcome, appends),
                 Applied::Needs(fetch) => fetch,
+                Applied::Malformed(error) => panic!("{error}"),
             };
             // Later commands are not known yet, but they use the same keys and ids as these.
             self.shard.read_ahead(&mut fetch, self.log.iter().rev().map(|(past, _)| &past[..]));
