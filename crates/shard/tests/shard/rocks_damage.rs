@@ -23,6 +23,7 @@ fn read_everything(directory: &Path) -> Result<(Vec<Answer>, u128), EngineError>
     Ok((answers, shard.snapshot(&view).digest()?))
 }
 
+/// The engine must be closed, or a file may vanish before it is read.
 fn files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
     paths.map(|path| (path.file_name().unwrap().into(), fs::read(&path).unwrap())).collect()
@@ -112,10 +113,13 @@ fn damage_that_only_a_merge_meets_is_reported_and_neither_fails_nor_stalls_a_com
     replica.checkpoint();
     (0..100).for_each(|_| _ = replica.write(append(4000)));
     replica.checkpoint();
-    let (name, mut content) =
-        files(directory.path()).into_iter().max_by_key(|f| f.1.len()).unwrap();
+    // The open engine deletes other files in the background, but two tables are too few to merge.
+    let paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
+    let tables = paths.filter(|path| path.extension().is_some_and(|it| it == "sst"));
+    let largest = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
+    let mut content = fs::read(&largest).unwrap();
     content[200_000] ^= 1;
-    fs::write(directory.path().join(name), content).unwrap();
+    fs::write(largest, content).unwrap();
 
     (0..100).for_each(|_| _ = replica.engine.commit(Default::default()).unwrap());
     let damage = replica.engine.damage();
