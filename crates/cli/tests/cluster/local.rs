@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process, test_kill_process};
 use serde_json::Value;
+use tempfile::NamedTempFile;
 use tokio::process::{Child, Command};
 
 use crate::harness::{BINARY, eventually, flotilla, run};
@@ -13,6 +14,8 @@ use crate::harness::{BINARY, eventually, flotilla, run};
 /// Stops its nodes even if the test fails.
 struct Local {
     process: Child,
+    /// Shown only if the test fails.
+    output: NamedTempFile,
     nodes: Vec<Value>,
 }
 
@@ -20,9 +23,11 @@ impl Local {
     async fn start(dir: &Path, arguments: &str) -> Local {
         let manifest = dir.join("cluster.json");
         _ = std::fs::remove_file(&manifest);
-        let process =
-            flotilla(&format!("local --dir {}{arguments}", dir.display())).spawn().unwrap();
-        let mut local = Local { process, nodes: Vec::new() };
+        let output = NamedTempFile::new().unwrap();
+        let mut command = flotilla(&format!("local --dir {}{arguments}", dir.display()));
+        let file = || output.as_file().try_clone().unwrap();
+        let process = command.stdout(file()).stderr(file()).spawn().unwrap();
+        let mut local = Local { process, output, nodes: Vec::new() };
         eventually("cluster.json appears", async || {
             assert_eq!(local.process.try_wait().unwrap(), None);
             manifest.exists()
@@ -49,6 +54,9 @@ impl Local {
 impl Drop for Local {
     fn drop(&mut self) {
         self.signal(Signal::TERM);
+        if std::thread::panicking() {
+            eprintln!("{}", std::fs::read_to_string(&self.output).unwrap_or_default());
+        }
     }
 }
 
@@ -100,6 +108,7 @@ async fn a_local_cluster_can_be_scripted_stopped_and_resumed() {
     let mut restarted = Command::new(&argv[0])
         .args(&argv[1..])
         .current_dir("/")
+        .stderr(local.output.as_file().try_clone().unwrap())
         .kill_on_drop(true)
         .spawn()
         .unwrap();
