@@ -62,7 +62,19 @@ refuse them, since applying a retry twice is the worse error.
 
 With only two clocks in reach, the id's own date picks between them. That replaces undated writes, and so the leak.
 
-The stamp is 16 bytes, as before. A shard's fixed memory grew from 128 bytes to under 256.
+The directory's controller needs no id at all, since each of its commits is guarded by the version before it.
+
+## Measured
+
+| | Before | After |
+|---|---|---|
+| Writes that succeed, of 32, after two clocks were a year ahead; and in a cluster restored from that one | 0; 0 | 32; 32 |
+| Resident MiB of a node over 203 s at 40,000 writes/s, with one node down and two clocks 3 s apart | 131 to 383 | 95 to 111 |
+| Applying a write, in µs: four runs of the `chat` example of `crates/shard`, 400 shards, on a busy machine | 0.65 to 0.75 | 0.64 to 0.78 |
+| The stamp; a shard's fixed memory | 16 B; up to 128 B | 16 B; up to 256 B |
+
+The simulator guards both halves of the rule for a new leader. If it ignores unapplied commands, 5 seeds of 1,000 fail, and if it ignores
+those that it applied as a follower, 183 do.
 
 ## Wrong guesses
 
