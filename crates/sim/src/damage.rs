@@ -66,7 +66,7 @@ impl Sim {
         for shard in self.map.shards().filter(|&it| self.replicas(it).any(|(n, _)| n == node)) {
             let may_hold = |other: &NodeId| match self.host(*other) {
                 Some(host) => host.shard_report(shard).is_some(),
-                None => !self.machines[*other].rebuilding,
+                None => self.machines[*other].data.pledges.has_replica(shard),
             };
             let copies = self.nodes().into_iter().filter(|&it| it != node).filter(may_hold).count();
             assert!(copies >= 2, "node {node} gave up its data, which shard {shard} still needs");
