@@ -62,6 +62,7 @@ var Catalogue = []Fault{
 	{"old-files", restoreOldFiles, grave},
 	{"old-blocks", restoreOldBlocks, rigged | grave},
 	{"damaged-disk", damageDisk, grave},
+	{"damage-in-refill", damageDuringRefill, grave | extra},
 	{"forgetful-majority", forgetfulMajority, rigged | grave},
 	{"rolled-back-majority", rolledBackMajority, rigged | grave},
 	{"damaged-majority", damagedMajority, rigged | grave},

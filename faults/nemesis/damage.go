@@ -35,6 +35,25 @@ func damageDisk(t *turn) {
 	t.replaceDamagedDisk()
 }
 
+// damageDuringRefill gives a neighbour an empty disk, whose refill reads the victim's bad blocks.
+// The neighbour is down first, or the victim might rightly give up its own data just before.
+func damageDuringRefill(t *turn) {
+	neighbour := t.others()[0]
+	harm := doubtful(t.victim, neighbour)
+	t.kill(neighbour)
+	t.note(harm, "pausing %v", t.victim)
+	t.victim.Pause()
+	path, size := t.largestFile(filepath.Join(t.victim.DataDir, "state"), "*.sst")
+	for range 8 {
+		t.flipBit(harm, path, size/4+t.dice.Int64N(size/2))
+	}
+	t.victim.Signal(syscall.SIGCONT)
+	t.wipe(neighbour)
+	t.startLeaving(harm, neighbour)
+	t.hold()
+	t.replaceDamagedDisk()
+}
+
 // Damage that the node never came across could lie in wait until another disk is lost too, which
 // no promise covers. So once it has had its chance to spread, the disk is replaced.
 func (t *turn) replaceDamagedDisk() {
@@ -52,14 +71,25 @@ func (t *turn) cutFile(harm history.Harm) {
 func (t *turn) flipBits(harm history.Harm) {
 	path, size := t.pickFile(t.victim.DataDir)
 	for range oneOf(t, 1, 8) {
-		offset := t.dice.Int64N(size)
-		t.note(harm, "flipping a bit of byte %d in %s", offset, path)
-		old, err := shell.Pipe("", "dd", "if="+path, "bs=1", "count=1", fmt.Sprint("skip=", offset))
-		t.must(err)
-		flipped := []byte{old[0] ^ 1<<t.dice.IntN(8)}
-		_, err = shell.Pipe(string(flipped), "dd", "of="+path, "bs=1", "conv=notrunc,fsync", fmt.Sprint("seek=", offset))
-		t.must(err)
+		t.flipBit(harm, path, t.dice.Int64N(size))
 	}
+}
+
+func (t *turn) flipBit(harm history.Harm, path string, offset int64) {
+	t.note(harm, "flipping a bit of byte %d in %s", offset, path)
+	old, err := shell.Pipe("", "dd", "if="+path, "bs=1", "count=1", fmt.Sprint("skip=", offset))
+	t.must(err)
+	flipped := []byte{old[0] ^ 1<<t.dice.IntN(8)}
+	_, err = shell.Pipe(string(flipped), "dd", "of="+path, "bs=1", "conv=notrunc,fsync", fmt.Sprint("seek=", offset))
+	t.must(err)
+}
+
+func (t *turn) largestFile(dir, pattern string) (path string, size int64) {
+	largest, err := shell.Pipe("", "sh", "-c", `find "$1" -name "$2" -printf '%s %p\n' | sort -n | tail -1`, "sh", dir, pattern)
+	t.must(err)
+	_, err = fmt.Sscan(largest, &size, &path)
+	t.must(err)
+	return path, size
 }
 
 var digits = regexp.MustCompile(`[0-9]+`)
