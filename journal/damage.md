@@ -48,6 +48,14 @@ checkpoints' worth of log, and the refill that it waits for could never commit. 
 - That a snapshot reads only its own shard. It read trim marks ahead into the next slots, and one seed in 8,000 stopped both
   remaining replicas of an undamaged shard.
 
+## Results
+
+All measured, on a busy machine.
+
+- The study's script, with 400 shards and 300 MB: B met the bad bit in 6 runs of 15, and was refilled each time. No run left a shard down.
+- 12,000 simulator seeds in which a third or more of the faults were this damage passed. A read failed during a neighbour's refill in 2,404.
+- With 40,000 replicas on each of three nodes, `/stoppable` said yes in 0.5 s. A no that followed other checks took 4.8 s.
+
 ## What is left
 
 - The whole node is still refilled, because RocksDB cannot drop a bad block without reading it.
