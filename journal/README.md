@@ -23,6 +23,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
 | [The scope of a request id](request-id-scope.md) | An id is remembered with its partition's token and a second hash | The token alone, the whole hash or the name: on paper |
 | [Wrong clocks](clocks.md) | Data ages by monotonic time alone, and a step of the wall clock is believed only after an hour | A majority's wall time `d949b89`; a floor of limited speed, or an operator's reset: on paper |
+| [The work of one command](bounded-fetches.md) | A batch may find 16 MiB, and reads it in short fetches | Fewer guards, or versions stored apart: on paper |
 | [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
 | [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
 | [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
