@@ -7,6 +7,7 @@ use flotilla_types::{ClusterId, Epoch, NodeId};
 use crate::balance::Balancer;
 use crate::budget::Budget;
 use crate::layout::{Layout, Rule};
+use crate::plan::repair;
 use crate::shares::{Capacities, Shares};
 use crate::{ClusterMap, NodeInfo, NodeState, REPLICAS, leaders};
 
@@ -77,5 +78,7 @@ fn draw(nodes: &[NodeInfo], shards: usize, neighbours: usize) -> Layout {
     let budget = Budget::new(STEPS);
     Balancer::new(&mut layout, TOLERANCE, &budget).run(&[neighbours]);
     Balancer::new(&mut layout, TOLERANCE, &budget).with_elbow_room().run(&[neighbours]);
+    // Balancing may have made room in a small rack.
+    repair(&mut layout, [neighbours; 3], &budget);
     layout
 }

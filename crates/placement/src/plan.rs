@@ -122,8 +122,11 @@ fn place(map: &ClusterMap, capacities: &Capacities, steps: Steps) -> Placement {
         let holds = |&node: &usize| map.nodes[node].state.holds_replicas();
         layout.put(shard, nodes.iter().copied().filter(holds).collect());
     }
-    repair(&mut layout, limits, &Budget::new(steps.repair));
-    Balancer::new(&mut layout, TOLERANCE, &Budget::new(steps.balance)).run(&limits);
+    let (repair_budget, balance_budget) = (Budget::new(steps.repair), Budget::new(steps.balance));
+    repair(&mut layout, limits, &repair_budget);
+    Balancer::new(&mut layout, TOLERANCE, &balance_budget).run(&limits);
+    // Balancing may have made room on nodes that were at their limit.
+    repair(&mut layout, limits, &repair_budget);
 
     // With no node to replace it, an absent node keeps its place: a group never shrinks.
     let mut placement = layout.into_placement();
@@ -138,7 +141,7 @@ fn place(map: &ClusterMap, capacities: &Capacities, steps: Steps) -> Placement {
 }
 
 /// Gives shards the replicas that they lack, and then spreads those that have too many in one rack.
-fn repair(layout: &mut Layout, limits: [usize; 3], budget: &Budget) {
+pub(crate) fn repair(layout: &mut Layout, limits: [usize; 3], budget: &Budget) {
     // The directory goes first, while there is still room for the neighbours that it brings.
     let (short, whole): (Vec<_>, Vec<_>) = (0..=layout.shard_count())
         .rev()

@@ -265,6 +265,17 @@ fn when_most_of_a_zone_dies_replicas_go_only_where_there_is_room() {
 }
 
 #[test]
+fn room_that_balancing_makes_in_a_small_rack_is_used_to_keep_racks_apart() {
+    let founders =
+        [1, 1, 4, 2, 2, 3].into_iter().zip(1..).map(|(rack, id)| in_rack(id, rack, Active));
+    let mut map = found(ClusterId(7), founders.collect(), 802, 16).unwrap();
+    change(&mut map, [7, 8].map(|id| in_rack(id, 1, Active)));
+    let newcomers = [9, 10, 11].map(|id| in_rack(id, 3, Active));
+    change(&mut map, newcomers.into_iter().chain([in_rack(4, 2, Leaving)]));
+    assert_eq!(map.crowded(), 0);
+}
+
+#[test]
 fn a_node_with_a_small_disk_gets_a_small_share() {
     let mut map = cluster(6, 0, 600);
     let mut planner = Planner::new([(NodeId(7), 40), (NodeId(8), 0)].into());
