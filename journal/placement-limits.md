@@ -39,20 +39,23 @@ with no rack are what `--new-rack` now allows; without it, the join is refused. 
 | Nodes, shards, zones | Change | Before: most on a node; copies; CPU-s | After |
 |---|---|---|---|
 | 300, 40,000, 2 | A join in a zone | 405; 398; 0.09 | 405; 398; 0.08 |
-| 300, 40,000, 3 | A join with no rack, which is accepted | 402; 398; 0.10 | 402; 398; 0.06 |
+| 300, 40,000, 3 | A join with no rack, which is accepted | 402; 398; 0.10 | 402; 398; 0.07 |
 | 60, 8,000, 2 | A join with no rack | 8,000; 18,132; 15 | 787; 788; 0.03 |
-| 100, 13,000, 2 | The same | 13,000; 33,589; 146 | 773; 774; 0.09 |
-| 300, 40,000, 1 | The same | Not finished in 600 s | 735; 797; 0.86 |
-| 300, 40,000, 2 | The same | Not finished in 600 s | 798; 799; 0.81 |
-| 300, 40,000, 3 | 70 of a zone die | 1,440; 43,887; 0.72 | 1,044; 33,813; 0.65, and 11,949 shards have two in a rack |
-| The same | 75 die | 1,728; 50,099; 36 | 1,067; 34,311; 0.50, and 15,679 |
+| 100, 13,000, 2 | The same | 13,000; 33,589; 146 | 773; 774; 0.13 |
+| 300, 40,000, 1 | The same | Not finished in 600 s | 735; 797; 1.09 |
+| 300, 40,000, 2 | The same | Not finished in 600 s | 798; 799; 0.98 |
+| 300, 40,000, 3 | 70 of a zone die | 1,440; 43,887; 0.72 | 1,044; 33,813; 0.54, and 9,051 shards have two in a rack |
+| The same | 75 die | 1,728; 50,099; 36 | 1,067; 34,311; 0.52, and 13,481 |
 | The same | 75 die, with room for 600 on each | Room was ignored | 600; 30,004; 0.24 s, and 25,000 |
 | The same | 75 die, with room for 480 | | 480; 18,148; 0.22 s, and 16,000; 12,000 stay short |
 
-## A wrong guess
+## Wrong guesses
 
 The first budget for balancing was 400 million steps, about 5 s. It stopped growth from 3 nodes to 300 halfway, with 22,723 replicas on one node.
 At 1,500 million that plan ends as it did with no budget, in 17 s, and so does growth from 500 nodes to 1,000. That is too long to hold up a drain, hence the second queue.
+
+One pass of repair, and then balancing, seemed enough. In about one random history in 1,600, repair took a small rack's nodes to their limit
+and left a few shards with two replicas in one rack, although balancing then made room. So repair runs again at the end.
 
 ## What is left
 
