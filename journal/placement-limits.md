@@ -38,14 +38,14 @@ with no rack are what `--new-rack` now allows; without it, the join is refused. 
 
 | Nodes, shards, zones | Change | Before: most on a node; copies; CPU-s | After |
 |---|---|---|---|
-| 300, 40,000, 2 | A join in a zone | 405; 398; 0.09 | 405; 398; 0.08 |
-| 300, 40,000, 3 | A join with no rack, which is accepted | 402; 398; 0.10 | 402; 398; 0.07 |
-| 60, 8,000, 2 | A join with no rack | 8,000; 18,132; 15 | 787; 788; 0.03 |
-| 100, 13,000, 2 | The same | 13,000; 33,589; 146 | 773; 774; 0.13 |
-| 300, 40,000, 1 | The same | Not finished in 600 s | 735; 797; 1.09 |
-| 300, 40,000, 2 | The same | Not finished in 600 s | 798; 799; 0.98 |
-| 300, 40,000, 3 | 70 of a zone die | 1,440; 43,887; 0.72 | 1,044; 33,813; 0.54, and 9,051 shards have two in a rack |
-| The same | 75 die | 1,728; 50,099; 36 | 1,067; 34,311; 0.52, and 13,481 |
+| 300, 40,000, 2 | A join in a zone | 405; 398; 0.09 | 405; 398; 0.09 |
+| 300, 40,000, 3 | A join with no rack, which is accepted | 402; 398; 0.10 | 402; 398; 0.08 |
+| 60, 8,000, 2 | A join with no rack | 8,000; 18,132; 15 | 787; 788; 0.04 |
+| 100, 13,000, 2 | The same | 13,000; 33,589; 146 | 773; 908; 0.10 |
+| 300, 40,000, 1 | The same | Not finished in 600 s | 735; 797; 1.30 |
+| 300, 40,000, 2 | The same | Not finished in 600 s | 798; 799; 0.81 |
+| 300, 40,000, 3 | 70 of a zone die | 1,440; 43,887; 0.72 | 1,044; 35,232; 0.37, and 9,051 shards have two in a rack |
+| The same | 75 die | 1,728; 50,099; 36 | 1,067; 35,377; 0.50, and 13,481 |
 | The same | 75 die, with room for 600 on each | Room was ignored | 600; 30,004; 0.24 s, and 25,000 |
 | The same | 75 die, with room for 480 | | 480; 18,148; 0.22 s, and 16,000; 12,000 stay short |
 
