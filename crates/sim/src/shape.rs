@@ -107,7 +107,8 @@ impl Shape {
         self.with_checkpoints_of(8192 * KIB)
     }
 
-    fn with_checkpoints_of(mut self, bytes: usize) -> Shape {
+    /// And the smallest log that they allow.
+    pub fn with_checkpoints_of(mut self, bytes: usize) -> Shape {
         self.config.checkpoint_bytes = bytes;
         (_, self.log) = settings(bytes);
         self

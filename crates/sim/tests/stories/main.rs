@@ -12,6 +12,7 @@ mod known_stalls;
 mod membership;
 mod regressions;
 mod requests;
+mod resources;
 mod seeds;
 mod slow_nodes;
 mod stoppable;

@@ -1,0 +1,69 @@
+//! Nodes that are short of space or bandwidth, and values as large as they come.
+
+use flotilla_sim::{Fault, Rare, Shape, Sim, secs};
+use flotilla_types::{Answer, limits};
+
+use crate::{ROOM, append, append_many, cast, tell};
+
+#[test]
+fn a_node_that_runs_out_of_space_stops_and_loses_nothing() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [leader, ..] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        sim.inject(Fault::NoSpace(leader));
+        append_many(sim, ROOM, 20);
+        sim.run_for(secs(5));
+        assert!(sim.coverage().count(Rare::OutOfSpace) > 0);
+        assert_eq!(sim.read_log(ROOM).len(), 21);
+    });
+}
+
+#[test]
+fn a_cluster_whose_disks_all_filled_up_comes_back_once_there_is_room() {
+    tell(Shape::plain(3, 2), |sim| {
+        append(sim, ROOM, "before");
+        sim.start_load();
+        sim.nodes().into_iter().for_each(|node| drop(sim.inject(Fault::NoSpace(node))));
+        sim.run_for(secs(10));
+        sim.heal_all();
+        assert!(sim.expect_progress());
+        assert_eq!(sim.read_log(ROOM)[0], "before");
+    });
+}
+
+#[test]
+fn a_critically_full_follower_is_left_behind_until_it_has_room() {
+    tell(Shape::plain(3, 2), |sim| {
+        let [.., follower] = cast(sim, ROOM);
+        let last = |sim: &Sim| sim.host(follower).unwrap().shard_report(ROOM).unwrap().last_index;
+        let full = sim.inject(Fault::CriticalDisk(follower));
+        sim.run_for(secs(2));
+        let before = last(sim);
+        append_many(sim, ROOM, 10);
+        assert_eq!(last(sim), before);
+        sim.heal(&full);
+        sim.wait_until_settled();
+        assert!(last(sim) >= before + 10);
+    });
+}
+
+#[test]
+fn a_follower_behind_a_slow_link_trails_and_holds_up_no_write() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [.., follower] = cast(sim, ROOM);
+        sim.inject(Fault::SlowLink(follower, 2000));
+        append_many(sim, ROOM, 50);
+        assert!(sim.host(follower).unwrap().shard_report(ROOM).unwrap().last_index < 25);
+    });
+}
+
+#[test]
+fn a_page_ends_with_the_record_that_takes_it_past_a_mebibyte() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(8 << 20), |sim| {
+        for bytes in [limits::VALUE_BYTES, 1, 1] {
+            append(sim, ROOM, &".".repeat(bytes));
+        }
+        let Ok(Answer::Log(page)) = sim.read(sim.whole_log(ROOM)) else { panic!("no page") };
+        assert_eq!((page.records.len(), page.more), (2, true));
+    });
+}
