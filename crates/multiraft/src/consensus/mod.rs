@@ -461,6 +461,22 @@ mod tests {
         }
     }
 
+    /// Its members could be two changes old, and a majority of those need not meet the present one.
+    #[test]
+    fn a_replica_does_not_campaign_until_it_has_applied_every_committed_change_of_membership() {
+        let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let data = &membership.with_learner(NodeId(4), Life(0)).to_entry();
+        let vote = Vote { term: 1, candidate: None };
+        for (commit, standing) in [(1, Standing::Sounding), (2, Standing::Follower)] {
+            let mut entries = Entries::new(EntryId { term: 1, index: 1 });
+            entries.push(Entry { term: 1, kind: EntryKind::Membership, data });
+            let id = membership.members[0].id;
+            let mut replica = Consensus::new(id, vote, commit, &membership, entries);
+            replica.campaign();
+            assert_eq!(replica.standing(), standing);
+        }
+    }
+
     #[test]
     fn a_pre_vote_for_an_earlier_term_starts_no_election() {
         let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));

@@ -299,3 +299,26 @@ fn leadership_goes_home_after_one_stall_but_not_between_many() {
         assert!(stall_and_lead_again(sim, secs(35)));
     });
 }
+
+#[test]
+fn catch_up_from_the_wal_leaves_out_entries_that_were_replaced() {
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(1 << 20);
+    shape.config.entry_cache_bytes = 0;
+    tell(shape, |sim| {
+        let [a, b, c] = cast(sim, ROOM);
+        let cut = sim.inject(sim.isolation(a));
+        let write = sim.new_append(ROOM, "only in a's WAL");
+        sim.send_to(a, write);
+        // The voter goes before it hears from the winner, so its log ends where a's went astray.
+        while sim.leader(ROOM).is_none_or(|leader| leader == a) {
+            sim.run_to_change(secs(5), |host| host.shard_report(ROOM).map(|it| it.leader));
+        }
+        let absence = sim.inject(Fault::Kill(if sim.leader(ROOM) == Some(b) { c } else { b }));
+        sim.heal(&cut);
+        append(sim, ROOM, "in its place");
+        assert!(sim.run_until(ms(100), secs(10), |sim| sim.leader(ROOM) == Some(a)));
+        sim.heal(&absence);
+        sim.wait_until_settled();
+        assert_eq!(sim.read_log(ROOM), ["in its place"]);
+    });
+}

@@ -1,5 +1,6 @@
 //! Nodes that come, go, die and lose their disks.
 
+use flotilla_multiraft::Host;
 use flotilla_sim::{Change, Fault, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
@@ -119,5 +120,26 @@ fn a_drained_node_still_leads_when_only_its_log_can_win() {
         sim.inject(Fault::Kill(leader));
         sim.heal(&absence);
         assert!(sim.expect_progress());
+    });
+}
+
+#[test]
+fn a_leader_that_reaches_only_a_learner_answers_no_read() {
+    tell(Shape::plain(4, 1), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        assert!(sim.change(Change::Leave(c)));
+        let has_replica = |host: &Host| host.shard_report(ROOM).is_some();
+        let learner = sim.run_to_change(secs(5), has_replica).expect("it is sent a snapshot");
+        sim.inject(Fault::partition(&[leader, learner], &[b, c]));
+        // The others know at once, while the leader has yet to miss their beats.
+        [b, c].into_iter().for_each(|node| drop(sim.inject(Fault::Reset(node, leader))));
+        assert!(sim.run_until(ms(1), ms(500), |sim| sim.leader(ROOM) != Some(leader)));
+        let write = sim.new_append(ROOM, "after the cut");
+        sim.send_to(sim.leader(ROOM).unwrap(), write);
+        assert!(sim.run_until(ms(1), ms(100), |sim| sim.is_acknowledged(write)));
+
+        assert_eq!(sim.host(leader).unwrap().shard_report(ROOM).unwrap().leader, Some(leader));
+        sim.ask(leader, sim.whole_log(ROOM));
+        sim.run_for(ms(100));
     });
 }
