@@ -13,6 +13,7 @@ build: tools
 test: tools
 	@scripts/install-tools.sh browser
 	cargo fmt --all --check
+	faults/planted/check.sh
 	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then promtool test rules deploy/alerts.test.yml; \
@@ -24,7 +25,7 @@ test: tools
 sim: tools
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
 
-# Plants known bugs in a copy of the tree, and fails unless the simulator catches each.
+# Plants known bugs in a copy of the tree, and fails unless the simulator or a named test catches each.
 planted: tools
 	faults/planted/run.sh
 
