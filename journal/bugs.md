@@ -107,3 +107,4 @@
 | A block-level clone across a partial cut made a majority of its own. Acknowledged writes were lost, and the original was convicted | Review, with real processes | The stories in `clones`, and the fault `clone-across-a-cut` |
 | A machine reverted with its memory could write its way past a witness's stamp, under its old boot id | Review, by reading | `gate::tests::a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` |
 | A committed command that a replica could not decode was skipped, so that replica differed from the others and went on answering | Review | `stopped::a_replica_that_cannot_decode_a_committed_command_stops_rather_than_skip_it`, `undecodable::a_command_from_a_later_version_stops_one_replica_and_says_so` |
+| Two nodes with different maps passed a leadership back and forth every millisecond until the maps agreed, and the votes took a third node's small WAL over its cap | Simulator seed 5007114 | `regressions::two_nodes_with_different_maps_do_not_pass_a_leadership_back_and_forth` |

@@ -78,7 +78,8 @@ disasters included. Those seeds are 40% longer, and the machine was busier. A se
 large values 0.6 s, so each kind is one seed in a hundred. Three of the first eight planted bugs now fail an invariant before they can lose a write. That
 the check of the history would notice a lost write is shown by its doctored histories.
 
-The wider seeds found no bug in the system. 30,000 passed, as did 400 with many shards only and 400 with large values only. Earlier runs, and 4,000 seeds
+The wider seeds found one bug in the system, in one of 54,000: two nodes with different maps passed a leadership back and forth
+([bugs.md](bugs.md)). 400 seeds with many shards only passed, as did 400 with large values only. Earlier runs, and 4,000 seeds
 rich in the new faults, raised five false alarms: the second below, and four in the simulator's own handling of damaged, copied and departed disks.
 
 ## Wrong guesses

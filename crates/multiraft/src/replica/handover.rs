@@ -124,8 +124,13 @@ impl Replica {
         {
             Some(to)
         } else if misplaced && self.is_in_the_way(env) {
+            // By another map the successor may be the one in the way, or take us for its own successor.
+            let shares_our_map = |member: &Member| {
+                env.peers.holding(member).is_some_and(|it| it.beat.map_version == env.map_version())
+            };
             self.successor(env, |member, _| {
-                target.contains(&member.id.node) || self.membership.is_joint()
+                (target.contains(&member.id.node) && shares_our_map(member))
+                    || self.membership.is_joint()
             })
         } else {
             None

@@ -426,3 +426,19 @@ fn a_follower_catches_up_when_its_leader_forgets_the_terms_that_it_is_scanning_f
         (0..40).for_each(|_| append(sim, ROOM, &"x".repeat(2000)));
     });
 }
+
+#[test]
+fn two_nodes_with_different_maps_do_not_pass_a_leadership_back_and_forth() {
+    at_each_moment(20, Shape { map_delay: secs(2), ..Shape::plain(5, 1) }, |sim, _| {
+        let [leader, drained, absent] = cast(sim, ROOM);
+        assert!(sim.change(Change::Drain(drained)));
+        sim.inject(Fault::Kill(absent));
+        sim.run_for(secs(3));
+        // By the new map the leader is in the way. By the old one it is the only node fit to lead.
+        assert!(sim.change(Change::Dead(leader)));
+        let term = |sim: &Sim| sim.replicas(ROOM).map(|(_, report)| report.term).max().unwrap();
+        let before = term(sim);
+        sim.run_for(secs(3));
+        assert!(term(sim) <= before + 3, "the term went from {before} to {}", term(sim));
+    });
+}
