@@ -108,3 +108,5 @@
 | A machine reverted with its memory could write its way past a witness's stamp, under its old boot id | Review, by reading | `gate::tests::a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` |
 | A committed command that a replica could not decode was skipped, so that replica differed from the others and went on answering | Review | `stopped::a_replica_that_cannot_decode_a_committed_command_stops_rather_than_skip_it`, `undecodable::a_command_from_a_later_version_stops_one_replica_and_says_so` |
 | Two nodes with different maps passed a leadership back and forth every millisecond until the maps agreed, and the votes took a third node's small WAL over its cap | Simulator seed 5007114 | `regressions::two_nodes_with_different_maps_do_not_pass_a_leadership_back_and_forth` |
+| `recover` left a shard down for ever if damaged replicas could still win its elections, although a sound copy was left | By reading | `recover::a_quarantined_copy_is_used_when_the_majority_is_damaged`, `recover::a_sound_copy_is_used_when_a_damaged_leader_has_no_log_to_bring_it_up_to_date` |
+| `recover` passed over an intact replica that was stopped at something that it could not decode, and so lost writes that an upgrade would have kept | By reading | `recover::a_replica_that_awaits_an_upgrade_is_not_passed_over` |

@@ -105,7 +105,7 @@ impl Recovery {
     }
 
     fn judge(&mut self, shard: ShardId, remains: &Remains, survey: &Survey) {
-        if remains.can_elect() {
+        if !remains.needs_rescue() {
             return;
         }
         let mut absent: BTreeSet<_> =
@@ -283,7 +283,8 @@ fn remnant(node: NodeId, report: wire::ShardReport) -> Result<Remnant, Status> {
         committed: report.committed,
         rejoining: report.rejoining,
         quarantined: report.quarantined,
-        stopped: report.stopped,
+        damaged: report.damaged,
+        beyond_log: report.beyond_log.into_iter().map(NodeId).collect(),
     })
 }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_multiraft::Report;
+use flotilla_multiraft::{Report, StopReason};
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
 use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
@@ -213,7 +213,8 @@ pub(crate) async fn own_shard_reports(
         rejoining: report.rejoining,
         quarantined: report.quarantined,
         committed: report.committed,
-        stopped: report.stopped.is_some(),
+        damaged: report.stopped == Some(StopReason::Damaged),
+        beyond_log: ids(&report.beyond_log),
         last_term: report.last_term,
         last_index: report.last_index,
     });

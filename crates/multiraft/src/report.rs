@@ -130,9 +130,11 @@ pub struct ShardReport {
     /// It may have been restored from a copy, and waits for its peers before it votes.
     pub rejoining: bool,
     pub stopped: Option<StopReason>,
+    /// If it leads while stopped, the followers that need a snapshot, which it cannot send.
+    pub beyond_log: Vec<NodeId>,
     /// Where its state lies in the engine.
     pub slot: Slot,
-    /// An earlier life of its node left it. It never votes, and only a rescue can use its data.
+    /// An earlier life of its node left it, or its group has gone on without it. It never votes, and only a rescue can use its data.
     pub quarantined: bool,
     pub last_term: u64,
     pub last_index: u64,

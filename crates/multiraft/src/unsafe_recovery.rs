@@ -1,10 +1,10 @@
-//! Decides what `flotilla recover` does with a shard that has no leader, from the replicas that
+//! Decides what `flotilla recover` does with a shard that has no leader able to serve, from the replicas that
 //! are left. Quarantined and rejoining ones cannot vote, but their data is as good as any.
 
 use flotilla_types::NodeId;
 
-use crate::ShardReport;
 use crate::membership::{Member, Membership, ReplicaId};
+use crate::{ShardReport, StopReason};
 
 /// The highest term and replica serial that any replica of a shard knows of. A rescue leaps from
 /// here, so that the replicas that it leaves behind can never outrank it.
@@ -21,7 +21,7 @@ pub struct Survivor {
     pub last_term: u64,
     pub last_index: u64,
     pub quarantined: bool,
-    /// A node whose log ends later, but which lacks committed entries or is stopped. Whatever only
+    /// A node whose log ends later, but which lacks committed entries or is damaged. Whatever only
     /// that one holds is lost.
     pub passed_over: Option<NodeId>,
     pub high_water: HighWater,
@@ -39,8 +39,10 @@ pub struct Remnant {
     pub committed: u64,
     pub rejoining: bool,
     pub quarantined: bool,
-    /// Its state cannot be read or applied to.
-    pub stopped: bool,
+    /// Its state cannot be read. One that is stopped for any other reason still has all its data.
+    pub damaged: bool,
+    /// See [`ShardReport::beyond_log`].
+    pub beyond_log: Vec<NodeId>,
 }
 
 impl Remnant {
@@ -55,7 +57,8 @@ impl Remnant {
             committed: report.committed,
             rejoining: report.rejoining,
             quarantined: report.quarantined,
-            stopped: report.stopped.is_some(),
+            damaged: report.stopped == Some(StopReason::Damaged),
+            beyond_log: report.beyond_log,
         }
     }
 
@@ -73,10 +76,29 @@ impl Remnant {
 pub struct Remains(pub Vec<Remnant>);
 
 impl Remains {
-    /// Whether some replica could win an election, so that the group needs no help.
-    pub fn can_elect(&self) -> bool {
+    /// Whether the group will never serve again without help. A majority needs none if every copy
+    /// is damaged, since a rescue could do no better.
+    pub fn needs_rescue(&self) -> bool {
+        let can_serve = |it: &Remnant| !it.damaged || self.can_pass_log_on(it);
+        !self.electable().any(|it| can_serve(it) || self.are_all_damaged())
+    }
+
+    fn are_all_damaged(&self) -> bool {
+        self.0.iter().all(|it| it.damaged)
+    }
+
+    /// Whether a damaged `leader`, which can send no snapshot, has a sound voter to hand over to.
+    fn can_pass_log_on(&self, leader: &Remnant) -> bool {
+        self.0.iter().filter(|it| !it.damaged && !it.quarantined).any(|it| {
+            leader.membership.get(it.id()).is_some_and(Member::votes)
+                && !leader.beyond_log.contains(&it.node)
+        })
+    }
+
+    /// The replicas that could win an election.
+    fn electable(&self) -> impl Iterator<Item = &Remnant> {
         let trusted = || self.0.iter().filter(|it| !it.rejoining && !it.quarantined);
-        trusted().any(|candidate| {
+        trusted().filter(move |candidate| {
             let would_grant = |voter: &Member| {
                 trusted().any(|it| it.id() == voter.id && it.last() <= candidate.last())
             };
@@ -92,10 +114,9 @@ impl Remains {
 
     /// The log that would win an election, among those that reach every index known to be committed.
     /// That passes over a replica that an earlier recovery began afresh, for all its high term.
-    /// A stopped replica could serve nobody, so it is the last resort.
+    /// A damaged replica could serve nobody, so it is the last resort.
     pub fn survivor(&self) -> Option<Survivor> {
-        let are_all_stopped = self.0.iter().all(|it| it.stopped);
-        let usable = || self.0.iter().filter(|it| !it.stopped || are_all_stopped);
+        let usable = || self.0.iter().filter(|it| !it.damaged || self.are_all_damaged());
         let committed = usable().map(|it| it.committed).max()?;
         let complete = usable().filter(|it| it.last_index >= committed);
         let best = complete.max_by_key(|it| (it.last(), !it.quarantined))?;
@@ -135,16 +156,17 @@ mod tests {
             committed: last_index,
             rejoining: false,
             quarantined: false,
-            stopped: false,
+            damaged: false,
+            beyond_log: Vec::new(),
         }
     }
 
     #[test]
     fn a_quarantined_replica_makes_no_majority_but_may_be_the_best() {
         let mut remains = Remains(vec![replica(1, 2, 8), replica(2, 2, 9)]);
-        assert!(remains.can_elect());
+        assert!(!remains.needs_rescue());
         remains.0[1].quarantined = true;
-        assert!(!remains.can_elect());
+        assert!(remains.needs_rescue());
         assert_eq!(remains.survivor().unwrap().node, NodeId(2));
     }
 
@@ -155,7 +177,18 @@ mod tests {
         let mut remains = Remains(vec![replica(1, 2, 9), replica(2, 2, 9)]);
         remains.0[1].serial = 4;
         remains.0.iter_mut().for_each(|it| it.membership = joint.clone());
-        assert!(!remains.can_elect());
+        assert!(remains.needs_rescue());
+    }
+
+    #[test]
+    fn a_damaged_majority_is_given_up_only_for_a_sound_copy() {
+        let mut remains = Remains(vec![replica(1, 2, 9), replica(2, 2, 9)]);
+        remains.0.iter_mut().for_each(|it| it.damaged = true);
+        assert!(!remains.needs_rescue());
+        remains.0.push(Remnant { quarantined: true, ..replica(3, 2, 5) });
+        assert!(remains.needs_rescue());
+        let survivor = remains.survivor().unwrap();
+        assert_eq!((survivor.node, survivor.passed_over), (NodeId(3), Some(NodeId(1))));
     }
 
     #[test]

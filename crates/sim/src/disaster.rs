@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_multiraft::{Input, Remains, Remnant};
+use flotilla_multiraft::{Input, Remains, Remnant, ShardReport};
 use flotilla_shard::Read;
 use flotilla_types::{Answer, NodeId, ShardId};
 
@@ -178,7 +178,9 @@ impl Sim {
         for shard in self.map.clone().shards() {
             let remains =
                 Remains(self.replicas(shard).map(|(node, it)| Remnant::new(node, it)).collect());
-            if self.leader(shard).is_some() || remains.can_elect() {
+            let serves =
+                |(node, it): (_, ShardReport)| it.leader == Some(node) && it.stopped.is_none();
+            if self.replicas(shard).any(serves) || !remains.needs_rescue() {
                 continue;
             }
             touched += 1;

@@ -96,7 +96,7 @@ impl Replica {
 
     fn begin_lag(&mut self, lag: Lag, env: &Env, out: &mut Outbox) {
         if !lag.from_log && self.stopped.is_some() {
-            return self.consensus.pause(lag.to);
+            return self.withhold_snapshot(lag.to);
         }
         self.consensus.suspend(lag.to);
         out.needs.push((self.shard, lag.to, Some(self.need(&lag, env))));

@@ -29,7 +29,7 @@ const PAST_A_SURVIVOR: Leap = Leap { terms: 1 << 20, serials: 1 << 16 };
 const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
 
 impl Replica {
-    /// Does nothing to a group that has a leader.
+    /// Does nothing to a group that has elected a leader since the rescue was planned.
     pub(super) fn rescue(
         &mut self,
         high_water: HighWater,
@@ -37,7 +37,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
-        if self.consensus.leader().is_none() {
+        if self.consensus.leader().is_none() || self.consensus.term() <= high_water.term {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
             self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);

@@ -128,6 +128,7 @@ impl Replica {
             membership: self.committed_membership(),
             rejoining: self.rejoin.is_some(),
             stopped: self.stop_reason(),
+            beyond_log: self.beyond_log(),
             slot: self.state.slot(),
             quarantined: self.quarantined,
             last_term: self.consensus.last().term,

@@ -8,6 +8,8 @@
 //!
 //! None of this is durable. After a restart the replica runs until it meets the cause again.
 
+use flotilla_types::NodeId;
+
 use super::Replica;
 use crate::StopReason;
 use crate::env::Env;
@@ -24,6 +26,8 @@ pub struct Stopped {
     obeyed: u64,
     /// Unapplied entries stay in memory, and the node has no room for more of them.
     is_full: bool,
+    /// Followers that needed a snapshot from it, each with the term in which it led them.
+    beyond_log: Vec<(u64, NodeId)>,
 }
 
 /// What a leader has been told by a follower that is stopped.
@@ -46,6 +50,7 @@ impl Replica {
             applied_membership: self.membership.clone(),
             obeyed: self.consensus.entries().applied(),
             is_full: false,
+            beyond_log: Vec::new(),
         }));
         match self.consensus.leader() {
             Some(leader) if leader == self.id => {
@@ -90,6 +95,19 @@ impl Replica {
         let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
         let body = Body::Stopped { reason, applied: self.consensus.entries().applied(), is_full };
         out.send(route, self.shard, &self.message(leader, body));
+    }
+
+    /// A stopped leader has no snapshot to send. `recover` must know that waiting will not help.
+    pub(super) fn withhold_snapshot(&mut self, follower: ReplicaId) {
+        self.consensus.pause(follower);
+        let beyond_log = &mut self.stopped.as_mut().expect("it is stopped").beyond_log;
+        beyond_log.retain(|&(_, node)| node != follower.node);
+        beyond_log.push((self.consensus.term(), follower.node));
+    }
+
+    pub(super) fn beyond_log(&self) -> Vec<NodeId> {
+        let noted = self.stopped.iter().flat_map(|stopped| &stopped.beyond_log);
+        noted.filter(|(term, _)| *term == self.consensus.term()).map(|&(_, node)| node).collect()
     }
 
     pub(super) fn on_follower_stopped(&mut self, follower: StoppedFollower) {

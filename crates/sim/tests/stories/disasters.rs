@@ -1,13 +1,9 @@
 //! Several disks in doubt at once. [`Sim::suffer_disaster`] checks that what they held survives.
 
-use flotilla_sim::{EngineLoss, Fate, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{EngineLoss, Fate, Fault, Rare, Restore, Shape, ms, secs};
 use flotilla_types::NodeId;
 
-use crate::{ROOM, append, cast};
-
-fn each_seed(shape: Shape, story: impl Fn(&mut Sim)) {
-    (0..5).for_each(|seed| story(&mut Sim::new(Seed(seed), shape.clone())));
-}
+use crate::{ROOM, append, cast, each_seed};
 
 #[test]
 fn nine_nodes_restored_from_different_moments_keep_what_their_disks_held() {

@@ -10,6 +10,7 @@ mod disks;
 mod failover;
 mod known_stalls;
 mod membership;
+mod recover;
 mod regressions;
 mod requests;
 mod resources;
@@ -31,6 +32,11 @@ fn tell(shape: Shape, story: impl Fn(&mut Sim)) {
         story(&mut sim);
         sim.finish();
     }
+}
+
+/// The same without the final check, for a story in which `recover` may lose writes.
+fn each_seed(shape: Shape, story: impl Fn(&mut Sim)) {
+    (0..5).for_each(|seed| story(&mut Sim::new(Seed(seed), shape.clone())));
 }
 
 /// The leader of `shard`, and its two followers.
