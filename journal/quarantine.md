@@ -49,6 +49,14 @@ term and serial of any copy. Otherwise the one passed over would take the surviv
 Two copies can hold different committed entries, if stale replicas elected a leader before a witness reached them. No choice then
 keeps both. `recover` names the node when it can tell, and otherwise says that this may be so.
 
+Damage is known only once it is met, so the chosen copy may fail during the refill. A sound replica that was passed over used to be
+deleted when it campaigned, since that was the only way to silence it. It is now *fenced*: silent, and kept until the group is whole.
+A durable mark would need a new record, and would matter only if two damaged replicas restart, out of the survivor's reach, during the refill.
+
+A damaged replica may have the longest log, and a sound one an older state. If the first can be elected and its log reaches back far
+enough, the group joins the two by itself, and `recover` leaves it alone. Otherwise the later entries are lost, and `recover` says so.
+Joining them there would mean taking entries from a replica outside the group, which nothing else does.
+
 ## The map could fork
 
 The same review suspected this, and a test with real processes proved it. A rescued directory went on from the newest map that it

@@ -211,7 +211,7 @@ pub(crate) async fn own_shard_reports(
         serial: report.serial,
         membership: report.membership.to_entry().into(),
         rejoining: report.rejoining,
-        quarantined: report.quarantined,
+        quarantined: report.quarantined || report.fenced,
         committed: report.committed,
         damaged: report.stopped == Some(StopReason::Damaged),
         beyond_log: ids(&report.beyond_log),

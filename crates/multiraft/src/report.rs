@@ -56,7 +56,7 @@ counters! {
     /// Replicas here that vote but neither apply nor answer, and the entries that they hold for that.
     stopped,
     stopped_bytes,
-    /// Replicas here that an earlier life left, and that nothing has replaced yet.
+    /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.
     quarantined,
     /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
     unflushed_bytes,
@@ -134,8 +134,10 @@ pub struct ShardReport {
     pub beyond_log: Vec<NodeId>,
     /// Where its state lies in the engine.
     pub slot: Slot,
-    /// An earlier life of its node left it, or its group has gone on without it. It never votes, and only a rescue can use its data.
+    /// An earlier life of its node left it. It never votes, and only a rescue can use its data.
     pub quarantined: bool,
+    /// Its group has gone on without it, and it is kept as if it were quarantined.
+    pub fenced: bool,
     pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,

@@ -56,7 +56,7 @@ impl Remnant {
             last_index: report.last_index,
             committed: report.committed,
             rejoining: report.rejoining,
-            quarantined: report.quarantined,
+            quarantined: report.quarantined || report.fenced,
             damaged: report.stopped == Some(StopReason::Damaged),
             beyond_log: report.beyond_log,
         }

@@ -132,7 +132,7 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_leaders", "Shards that this node leads", host.leaders)?;
     out.gauge("flotilla_leaderless", "Replicas on this node that know no leader", host.leaderless)?;
     out.gauge("flotilla_rejoining", "Replicas on this node whose strict rejoin is not over", host.rejoining)?;
-    out.gauge("flotilla_quarantined", "Replicas on this node that an old or damaged disk left, and that never vote", host.quarantined)?;
+    out.gauge("flotilla_quarantined", "Replicas on this node that an old or damaged disk left or that recover passed over, and that never vote", host.quarantined)?;
     out.gauge("flotilla_stopped_replicas", "Replicas on this node that vote, but neither apply nor answer", host.stopped)?;
     out.gauge("flotilla_buffered_bytes", "State that the next checkpoint will take", host.buffered_bytes)?;
     out.gauge("flotilla_cached_entry_bytes", "Applied entries kept for followers", host.cached_bytes)?;

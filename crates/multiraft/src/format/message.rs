@@ -77,6 +77,8 @@ pub enum Body {
     Absent,
     /// The receiver's removal from the group has committed.
     Removed,
+    /// The same, but the group is short of copies, so the receiver must keep its own.
+    Fenced,
     /// The sender is rejoining strictly, and asks where the receiver stands.
     Enquire {
         round: u64,
@@ -175,6 +177,7 @@ impl Message {
             Body::Confirmed { round } => put(10, &[round]),
             Body::Absent => put(11, &[]),
             Body::Removed => put(12, &[]),
+            Body::Fenced => put(21, &[]),
             Body::Enquire { round } => put(13, &[round]),
             Body::Attest { round, last, commit, ref membership } => {
                 put(14, &[round, last.term, last.index, commit]);
@@ -240,6 +243,7 @@ impl Message {
             10 => Body::Confirmed { round: input.varint()? },
             11 => Body::Absent,
             12 => Body::Removed,
+            21 => Body::Fenced,
             13 => Body::Enquire { round: input.varint()? },
             14 => Body::Attest {
                 round: input.varint()?,
@@ -334,6 +338,7 @@ mod tests {
             Body::Confirmed { round: 5 },
             Body::Absent,
             Body::Removed,
+            Body::Fenced,
             Body::Enquire { round: 6 },
             Body::Attest {
                 round: 6,

@@ -59,7 +59,7 @@ impl Replica {
         if self.lead.is_some() {
             return;
         }
-        if self.quarantined {
+        if self.is_quarantined() {
             self.election.campaign_at = None;
             return self.ask_if_removed(env, out);
         }

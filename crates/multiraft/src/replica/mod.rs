@@ -81,6 +81,8 @@ pub struct Replica {
     rejoin: Option<Box<Rejoin>>,
     /// It belongs to an earlier life of this node, and takes no part in its group.
     quarantined: bool,
+    /// Its group has gone on without it. It is treated as quarantined, until a restart.
+    fenced: bool,
     scrub: Option<Box<Scrub>>,
     stopped: Option<Box<Stopped>>,
 }
@@ -149,6 +151,7 @@ impl Replica {
             waiting: Waiting::default(),
             rejoin: None,
             quarantined: false,
+            fenced: false,
             scrub: None,
             stopped: None,
         }
@@ -245,13 +248,11 @@ impl Replica {
     }
 
     fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
-        if self.quarantined {
+        if self.is_quarantined() {
             return self.on_message_in_quarantine(message, env, out);
         }
-        if message.body == Body::Removed {
-            // After a rescue, the lost replicas' idea of the group counts for nothing.
-            self.removed |= message.to == self.id && !self.membership.has_removed(message.from);
-            return;
+        if matches!(message.body, Body::Removed | Body::Fenced) {
+            return self.on_removed(&message, env, out);
         }
         // After a rescue, a replica that was passed over may take its own successor's leader for removed.
         let is_for_successor = message.to.serial >= self.membership.next_serial();
@@ -293,7 +294,7 @@ impl Replica {
                 self.on_ask_status(message.from, round, &membership, env, out)
             }
             Body::Status(status) => out.statuses.push((self.shard, message.from, *status)),
-            Body::Removed => unreachable!("handled above"),
+            Body::Removed | Body::Fenced => unreachable!("handled above"),
         }
         self.track_leadership(env, out);
     }

@@ -8,6 +8,10 @@
 //! - A leader's snapshot for the new life is durable here, and takes its place.
 //! - The shard has moved away, and its group says that it has a leader and all its voters.
 //! - An operator chooses it to carry on from: see `rescue`.
+//!
+//! A replica that a rescue has passed over is *fenced*, and kept on the same terms: the copy that
+//! was chosen may yet turn out to be damaged. That is not durable. If it campaigns after a restart,
+//! it is fenced again.
 
 use flotilla_types::Life;
 
@@ -23,7 +27,7 @@ impl Replica {
     }
 
     pub fn is_quarantined(&self) -> bool {
-        self.quarantined
+        self.quarantined || self.fenced
     }
 
     pub(super) fn on_message_in_quarantine(
@@ -42,15 +46,34 @@ impl Replica {
         }
     }
 
-    /// `message` is from a replica that the group has removed, which deletes its data when told so.
-    /// One that merely asks can do no harm meanwhile, so it keeps its copy until the group is whole.
+    pub(super) fn on_removed(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
+        // After a rescue, only a later rescue can overrule our idea of the group.
+        let is_stale =
+            self.membership.has_removed(message.from) && message.term <= self.consensus.term();
+        if message.to != self.id || is_stale {
+            return;
+        }
+        if message.body == Body::Removed {
+            self.removed = true;
+        } else {
+            self.fenced = true;
+            self.rejoin = None;
+            self.consensus.stand_down();
+            self.track_leadership(env, out);
+        }
+    }
+
+    /// `message` is from a replica that the group has removed. It keeps its copy until the group is
+    /// whole, and is fenced meanwhile unless it merely asks, which does no harm.
     pub(super) fn on_message_from_removed(&self, message: &Message, env: &Env, out: &mut Outbox) {
         let merely_asks = message.to.serial == 0
             || matches!(message.body, Body::Enquire { .. } | Body::AskStatus { .. });
         let is_whole = self.consensus.leader().is_some()
             && self.membership.voters().count() >= env.target(self.shard).len();
-        if is_whole || !merely_asks {
+        if is_whole {
             self.tell(message.from, Body::Removed, out);
+        } else if !merely_asks {
+            self.tell(message.from, Body::Fenced, out);
         }
     }
 }

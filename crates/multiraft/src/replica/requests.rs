@@ -84,7 +84,7 @@ impl Replica {
         if deadline <= env.now {
             return out.fail(ticket, Error::DeadlinePassed);
         }
-        if self.quarantined {
+        if self.is_quarantined() {
             return out.fail(ticket, Error::NotLeader { leader: env.likely_holder(self.shard) });
         }
         let Some(lead) = &mut self.lead else { return self.waiting.push(request, env.now, out) };

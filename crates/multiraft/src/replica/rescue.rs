@@ -40,6 +40,7 @@ impl Replica {
         if self.consensus.leader().is_none() || self.consensus.term() <= high_water.term {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
+            self.fenced = false;
             self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
             self.track_leadership(env, out);
         }

@@ -38,7 +38,7 @@ impl Replica {
             stopped: self.stopped.is_some(),
             stopped_bytes: (self.stopped.as_ref())
                 .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
-            quarantined: self.quarantined,
+            quarantined: self.is_quarantined(),
             buffered_bytes: self.state.buffered_bytes(),
             cached_bytes: self.consensus.entries().applied_bytes(),
         }
@@ -131,6 +131,7 @@ impl Replica {
             beyond_log: self.beyond_log(),
             slot: self.state.slot(),
             quarantined: self.quarantined,
+            fenced: self.fenced,
             last_term: self.consensus.last().term,
             last_index: self.consensus.last().index,
             committed: self.consensus.commit(),

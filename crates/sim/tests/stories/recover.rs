@@ -88,3 +88,30 @@ fn a_replica_that_awaits_an_upgrade_is_not_passed_over() {
         assert_eq!(sim.read_log(ROOM), ["old", "on a alone"]);
     });
 }
+
+#[test]
+fn a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let [a, b, c] = fill(sim);
+        sim.inject(Fault::Kill(c));
+        append(sim, ROOM, "on a alone");
+        // A waits for B for ever, so the group cannot elect although A and C are left.
+        sim.inject(Fault::Move(a));
+        sim.inject(Fault::Wipe(b));
+        sim.heal_all();
+        sim.run_for(secs(5));
+        sim.spoil(a, ROOM, Damaged);
+
+        // Nobody knows of the damage until the refill meets it.
+        recover(sim);
+        assert!(sim.host(a).unwrap().shard_report(ROOM).unwrap().stopped.is_some());
+        for _ in 0..2 {
+            assert!(sim.host(c).unwrap().shard_report(ROOM).is_some(), "the sound copy is gone");
+            sim.inject(Fault::Kill(c));
+            sim.heal_all();
+            sim.run_for(secs(10));
+        }
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
