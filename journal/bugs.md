@@ -111,3 +111,4 @@
 | `recover` left a shard down for ever if damaged replicas could still win its elections, although a sound copy was left | By reading | `recover::a_quarantined_copy_is_used_when_the_majority_is_damaged`, `recover::a_sound_copy_is_used_when_a_damaged_leader_has_no_log_to_bring_it_up_to_date` |
 | `recover` passed over an intact replica that was stopped at something that it could not decode, and so lost writes that an upgrade would have kept | By reading | `recover::a_replica_that_awaits_an_upgrade_is_not_passed_over` |
 | A sound replica that `recover` passed over was deleted as soon as it campaigned, before the refill had shown that the chosen copy could be read | By reading | `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read` |
+| A restored replica that was its group's only voter led, and answered, before any witness had reached it | By reading | The stories in `sole_voter` |

@@ -29,6 +29,8 @@ pub struct Env<'a> {
     pub synced: BatchNo,
     /// Why the disk may have been restored from a copy.
     pub suspicion: Option<Suspicion>,
+    /// The node has just started, and a neighbour may yet prove its disk old.
+    pub awaits_witnesses: bool,
     pub health: Health,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,

@@ -29,6 +29,7 @@ pub struct Gate {
     save_by: Moment,
     next_round: Moment,
     sessions_begun: u64,
+    was_open: bool,
 }
 
 impl Gate {
@@ -50,6 +51,7 @@ impl Gate {
             save_by: Moment::NEVER,
             next_round: now + ROUND,
             sessions_begun: 0,
+            was_open: false,
         }
     }
 
@@ -88,6 +90,12 @@ impl Gate {
             self.check.on_round();
         }
         self.check.poll().into_iter().for_each(|(peer, message)| send(peer, message.encode()));
+    }
+
+    /// True once, when the wait for the neighbours has ended.
+    pub fn take_opened(&mut self) -> bool {
+        let is_open = self.check.is_open();
+        !std::mem::replace(&mut self.was_open, is_open) && is_open
     }
 
     /// What goes before each of the host's live frames, as of now.

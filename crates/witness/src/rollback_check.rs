@@ -283,7 +283,8 @@ impl RollbackCheck {
         }
     }
 
-    fn is_open(&self) -> bool {
+    /// Whether every neighbour has greeted this boot, or has had its time to.
+    pub fn is_open(&self) -> bool {
         self.rounds_left == 0 || self.awaited.as_ref().is_some_and(BTreeSet::is_empty)
     }
 

@@ -11,7 +11,7 @@ use flotilla_types::{BatchNo, Life, Moment, NodeId};
 
 use super::Host;
 use crate::format::lane_of;
-use crate::{Channel, Frame, Output};
+use crate::{Channel, Frame, Output, Suspicion};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
@@ -55,8 +55,17 @@ impl Host {
             });
         });
         self.admit_peers();
+        self.needs_review |= self.gate.take_opened();
         out.convicted = self.gate.check.conviction();
         out.convicted.is_none()
+    }
+
+    /// A copy from when the cluster had one node names no neighbour. If there is any sign of a copy,
+    /// nodes that have joined since are given the gate's whole time to dial in.
+    pub(super) fn await_witnesses(&mut self, neighbours: &[NodeId]) {
+        if !neighbours.is_empty() || self.suspicion.is_none_or(|it| it == Suspicion::Policy) {
+            self.gate.check.await_neighbours(neighbours.iter().copied());
+        }
     }
 
     fn admit_peers(&mut self) {
@@ -90,7 +99,8 @@ impl Host {
         let me = self.me.node;
         let is_seated =
             |shard| self.lanes[lane_of(shard)].replica(shard).is_some_and(|it| it.is_seated());
-        self.peers().iter().all(|peer| peer.map_version <= map.version())
+        self.gate.check.is_open()
+            && self.peers().iter().all(|peer| peer.map_version <= map.version())
             && self.counters().rejoining == 0
             && self.counters().quarantined == 0
             && map.shards_on(me).all(is_seated)

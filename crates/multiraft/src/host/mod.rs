@@ -221,6 +221,7 @@ impl Host {
             log: self.checkpointer.log_span(self.syncs.issued.next()),
             synced: self.syncs.synced,
             suspicion: self.suspicion,
+            awaits_witnesses: !self.gate.check.is_open(),
             health: self.vitals.health,
             backlogged: self.is_backlogged(),
             buffers_full: self.vitals.buffers_full,

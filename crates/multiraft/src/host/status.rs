@@ -97,7 +97,7 @@ impl Host {
         let found: Vec<_> =
             nodes.into_iter().filter(|&it| it != self.me.node && !is_gone(it)).collect();
         self.neighbours_are_stale = false;
-        self.gate.check.await_neighbours(found.iter().copied());
+        self.await_witnesses(&found);
         let has_changed = found != self.neighbours;
         self.neighbours = found;
         has_changed

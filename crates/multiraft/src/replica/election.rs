@@ -85,7 +85,8 @@ impl Replica {
         // Each of these changes only with an event that brings another visit.
         // A congested node could not serve, and each campaign would add to a log that is full.
         let is_able = !env.health.disk_stalled && !env.health.congested;
-        if !self.may_lead() || !is_able || !self.reaches_quorum(env) {
+        // The gate holds back the votes of others, but a sole voter needs none.
+        if !self.may_lead() || !is_able || !self.reaches_quorum(env) || env.awaits_witnesses {
             self.election.campaign_at = None;
             self.election.tries = 0;
             return;

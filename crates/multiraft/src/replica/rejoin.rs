@@ -5,7 +5,8 @@
 
 use std::time::Duration;
 
-use flotilla_types::Moment;
+use flotilla_placement::NodeState;
+use flotilla_types::{Moment, NodeId};
 use flotilla_witness::{StrictRejoin, Voters};
 
 use super::Replica;
@@ -105,7 +106,8 @@ impl Replica {
         let Some(mut rejoin) = self.rejoin.take() else { return };
         if rejoin.rules.is_asking() {
             let group = Group { membership: &rejoin.membership, me: self.id, env };
-            if let Some(term) = rejoin.rules.conclude(&group) {
+            let may_conclude = group.others().next().is_some() || self.reaches_targets(env);
+            if may_conclude && let Some(term) = rejoin.rules.conclude(&group) {
                 self.consensus.enter_term_without_vote(term);
                 rejoin.ask_at = Moment::NEVER;
                 out.dropped_messages = true;
@@ -116,6 +118,16 @@ impl Replica {
         if !rejoin.rules.is_good_enough(self.consensus.last()) {
             self.rejoin = Some(rejoin);
         }
+    }
+
+    /// A sole voter has nobody to ask, but its group may have grown since the copy was made. It would
+    /// have grown to the nodes that the map names, and any of those could then convict this disk.
+    fn reaches_targets(&self, env: &Env) -> bool {
+        let Some(map) = env.map else { return false };
+        let is_gone = |node| map.node(node).is_none_or(|it| it.state == NodeState::Removed);
+        let is_awaited =
+            |&node: &NodeId| node != env.me.node && !is_gone(node) && env.peers.up(node).is_none();
+        !env.target(self.shard).iter().any(is_awaited)
     }
 
     fn ask(&self, rejoin: &mut Rejoin, env: &Env, out: &mut Outbox) {

@@ -16,6 +16,7 @@ mod requests;
 mod resources;
 mod seeds;
 mod slow_nodes;
+mod sole_voter;
 mod stoppable;
 mod stopped;
 mod storage;
