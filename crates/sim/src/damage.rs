@@ -64,9 +64,9 @@ impl Sim {
 
     pub(crate) fn on_refill_due(&mut self, node: NodeId) {
         for shard in self.map.shards().filter(|&it| self.replicas(it).any(|(n, _)| n == node)) {
-            let may_hold = |other: &NodeId| match self.host(*other) {
-                Some(host) => host.shard_report(shard).is_some(),
-                None => self.machines[*other].data.pledges.has_replica(shard),
+            let may_hold = |&other: &NodeId| match (self.host(other), &self.machines[other].data) {
+                (Some(host), _) => host.shard_report(shard).is_some_and(|it| !it.quarantined),
+                (None, data) => !data.condemned && data.wal_model.has_replica(shard),
             };
             let copies = self.nodes().into_iter().filter(|&it| it != node).filter(may_hold).count();
             assert!(copies >= 2, "node {node} gave up its data, which shard {shard} still needs");

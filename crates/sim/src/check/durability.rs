@@ -18,10 +18,6 @@ impl Pledges {
         Pledges { batch, replicas: map.shards().map(|shard| (shard, host.pledge(shard))).collect() }
     }
 
-    pub fn has_replica(&self, shard: ShardId) -> bool {
-        self.replicas.iter().any(|(id, pledge)| *id == shard && pledge.is_some())
-    }
-
     pub fn check(&self, node: NodeId, recovered: &Pledges) {
         assert!(
             recovered.batch >= self.batch,

@@ -27,6 +27,7 @@ type Replicas = BTreeMap<ShardId, ReplicaLog>;
 pub(super) struct ReplicaLog {
     pub serial: Serial,
     removed: bool,
+    quarantined: bool,
     hard_state: HardState,
     /// The last entry of the snapshot that it began from.
     pub start: EntryId,
@@ -99,6 +100,7 @@ impl WalModel {
             let log = ReplicaLog {
                 serial,
                 removed: false,
+                quarantined: true,
                 hard_state: HardState { term: pledge.term, vote: pledge.voted_for.map(|_| serial) },
                 start: EntryId { term, index: report.applied },
                 entries: vec![unknown; (report.last_index - report.applied) as usize],
@@ -106,6 +108,11 @@ impl WalModel {
             self.synced.insert(shard, log);
         }
         self.written = self.synced.clone();
+    }
+
+    /// Whether a restart would find a replica that can take part in its group.
+    pub fn has_replica(&self, shard: ShardId) -> bool {
+        self.synced.get(&shard).is_some_and(|log| !log.removed && !log.quarantined)
     }
 
     pub(super) fn written(&self, shard: ShardId) -> Option<&ReplicaLog> {
@@ -203,7 +210,14 @@ fn check_hard_state(old: HardState, new: HardState) -> Result<(), String> {
 
 fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
     if let Change::Start { after, hard_state, entries, .. } = change.clone() {
-        let log = ReplicaLog { serial: *serial, removed: false, hard_state, start: after, entries };
+        let log = ReplicaLog {
+            serial: *serial,
+            removed: false,
+            quarantined: false,
+            hard_state,
+            start: after,
+            entries,
+        };
         replicas.insert(*shard, log);
         return;
     }
