@@ -1,11 +1,16 @@
 //! What wall clocks read. Each node's has an error of its own, and a wrong time source adds the same
 //! error to several of them. Monotonic clocks are always right.
 
-use flotilla_types::{Moment, NodeId, Now, WallTime};
+use std::time::Duration;
+
+use flotilla_types::{Moment, NodeId, Now, WallTime, limits};
 
 use crate::dice::secs;
 use crate::faults::Fault;
 use crate::sim::Sim;
+
+/// Less than an id may lead by, since a peer's reading is some seconds old when it is used.
+const FAR_BEHIND: Duration = limits::REQUEST_ID_LEAD.saturating_sub(secs(15));
 
 /// A time server that some nodes follow, and perhaps the clients.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,9 +23,12 @@ pub struct TimeSource {
 impl Sim {
     /// What `node`'s clocks read, for a process that began at `started`.
     pub(crate) fn clocks(&self, node: NodeId, started: Moment) -> Now {
+        Now { moment: Moment(self.now().0 - started.0), wall: self.wall_clock(node) }
+    }
+
+    fn wall_clock(&self, node: NodeId) -> WallTime {
         let wall = self.time_from(|source| source.nodes.contains(&node));
-        let wall = wall.0.saturating_add_signed(self.machines[node].clock_error_ms);
-        Now { moment: Moment(self.now().0 - started.0), wall: WallTime(wall) }
+        WallTime(wall.0.saturating_add_signed(self.machines[node].clock_error_ms))
     }
 
     pub(crate) fn client_time(&self) -> WallTime {
@@ -30,15 +38,20 @@ impl Sim {
     /// Whether servers may rightly say that an id from a right clock is from the future. They get as
     /// long to notice that their clocks are right again as they get after any other failure.
     pub(crate) fn servers_may_be_behind(&self) -> bool {
-        self.servers_are_behind() || self.now() < self.servers_behind_until
+        self.are_behind(self.nodes()) || self.now() < self.servers_behind_until
     }
 
-    pub(crate) fn servers_are_behind(&self) -> bool {
-        self.wrong_sources().any(TimeSource::sets_servers_back)
+    /// Whether these nodes' clocks may refuse a right id. One among several must never do that.
+    pub(crate) fn are_behind(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
+        let limit = self.true_time() - FAR_BEHIND;
+        let (behind, others): (Vec<_>, Vec<_>) =
+            nodes.into_iter().partition(|&node| self.wall_clock(node) < limit);
+        behind.len() >= 2 || others.is_empty()
     }
 
-    pub(crate) fn note_source_righted(&mut self, source: &TimeSource) {
-        if source.sets_servers_back() {
+    /// Call before any clock is stepped.
+    pub(crate) fn note_clocks(&mut self) {
+        if self.are_behind(self.nodes()) {
             self.servers_behind_until = self.now() + secs(5);
         }
     }
@@ -67,11 +80,5 @@ impl Sim {
             Fault::TimeSource(source) => Some(source),
             _ => None,
         })
-    }
-}
-
-impl TimeSource {
-    fn sets_servers_back(&self) -> bool {
-        self.error_ms < 0 && !self.nodes.is_empty()
     }
 }

@@ -98,6 +98,7 @@ fn directions(from: &[NodeId], to: &[NodeId]) -> impl Iterator<Item = (NodeId, N
 impl Sim {
     /// The fault lasts until it is healed. It is returned for that purpose.
     pub fn inject(&mut self, fault: Fault) -> Fault {
+        self.note_clocks();
         trace!(self, Story, "FAULT {fault:?}");
         self.coverage.hit(Rare::Fault);
         self.disturbed_at = self.now();
@@ -146,6 +147,7 @@ impl Sim {
     }
 
     pub fn heal(&mut self, fault: &Fault) {
+        self.note_clocks();
         trace!(self, Story, "HEAL {fault:?}");
         self.disturbed_at = self.now();
         self.faults.retain(|active| active != fault);
@@ -185,8 +187,7 @@ impl Sim {
             Fault::SlowLink(node, _) => self.network.lift_bandwidth_limit(node, self.agenda.now()),
             Fault::NoSpace(node) => self.boot(node),
             Fault::SlowReads(..) | Fault::FullDisk(_) | Fault::CriticalDisk(_) => {}
-            Fault::TimeSource(ref source) => self.note_source_righted(source),
-            Fault::Reset(..) | Fault::Clock(..) => {}
+            Fault::Reset(..) | Fault::Clock(..) | Fault::TimeSource(_) => {}
         }
         self.flush_pipes();
     }

@@ -125,7 +125,7 @@ impl Sim {
         let can_spare_one = self.shape.nodes >= 3;
         has_room
             && !members.iter().any(|node| self.may_stall_its_shards(*node))
-            && !self.servers_are_behind()
+            && !self.are_behind(members.iter().copied())
             && !self.has_lossy_leader(shard)
             && (works_without(None)
                 || can_spare_one && members.iter().any(|node| works_without(Some(*node))))
