@@ -36,6 +36,10 @@ impl MemEngine {
         !self.0.lock().1.lock().is_empty()
     }
 
+    pub fn is_slot_spoiled(&self, slot: Slot) -> bool {
+        self.0.lock().1.lock().contains_key(&slot)
+    }
+
     /// Of all the keys and values.
     pub fn stored_bytes(&self) -> u64 {
         self.0.lock().0.iter().map(|(key, value)| (key.len() + value.len()) as u64).sum()

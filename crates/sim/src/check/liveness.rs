@@ -94,12 +94,22 @@ impl Sim {
     }
 
     pub(crate) fn is_healthy(&self, node: NodeId) -> bool {
+        self.is_working(node) && !self.machines[node].data.engine.is_spoiled()
+    }
+
+    /// Damage to another shard's data is no excuse.
+    fn is_healthy_for(&self, node: NodeId, shard: ShardId) -> bool {
+        let replica = self.host(node).and_then(|host| host.shard_report(shard));
+        let engine = &self.machines[node].data.engine;
+        self.is_working(node) && !replica.is_some_and(|it| engine.is_slot_spoiled(it.slot))
+    }
+
+    fn is_working(&self, node: NodeId) -> bool {
         let machine = &self.machines[node];
         machine.process.as_ref().is_some_and(|process| process.retire_by.is_none())
             && !(machine.paused
                 || machine.rebuilding
                 || machine.data.suspected
-                || machine.data.engine.is_spoiled()
                 || machine.hung_disk)
             && machine.slow_disk.is_none()
             && !self.may_stall_its_shards(node)
@@ -118,7 +128,9 @@ impl Sim {
         let members = self.members(shard);
         let works_without = |spare: Option<NodeId>| {
             let rest = || members.iter().copied().filter(move |node| Some(*node) != spare);
-            rest().all(|a| self.is_healthy(a) && rest().all(|b| self.network.connects(a, b)))
+            rest().all(|a| {
+                self.is_healthy_for(a, shard) && rest().all(|b| self.network.connects(a, b))
+            })
         };
         let reserve = self.shape.config.disk_reserve_bytes;
         let has_room = members.iter().all(|node| self.free_bytes(*node) >= reserve);
