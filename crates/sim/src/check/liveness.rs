@@ -136,7 +136,7 @@ impl Sim {
         let has_room = members.iter().all(|node| self.free_bytes(*node) >= reserve);
         let can_spare_one = self.shape.nodes >= 3;
         has_room
-            && !members.iter().any(|node| self.may_stall_its_shards(*node))
+            && !self.leaders(shard).any(|node| self.may_stall_its_shards(node))
             && !self.are_behind(members.iter().copied())
             && !self.has_lossy_leader(shard)
             && (works_without(None)
@@ -149,10 +149,13 @@ impl Sim {
         self.leader_links(shard).any(|quality| quality.loss > SLIGHT_LOSS)
     }
 
-    /// The bad networks of the node that leads `shard`, and of the one that is preferred to.
+    /// The node that leads `shard`, and the one that is preferred to.
+    fn leaders(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        self.leader(shard).into_iter().chain([self.map.replicas(shard)[0]])
+    }
+
     fn leader_links(&self, shard: ShardId) -> impl Iterator<Item = &Quality> {
-        let leaders = self.leader(shard).into_iter().chain([self.map.replicas(shard)[0]]);
-        leaders.filter_map(|node| self.network.degraded.get(&node))
+        self.leaders(shard).filter_map(|node| self.network.degraded.get(&node))
     }
 
     /// Runs until every shard is on the nodes that the map names, caught up, and led by the first of them.
