@@ -115,8 +115,11 @@ impl Sim {
 
     /// A replica that has lost its vote to a move is gone, or may be at any moment.
     fn forget_moved_off(&self, node: NodeId, held: &mut Held) {
-        let report = |shard| self.host(node)?.shard_report(shard);
-        held.retain(|&shard, _| report(shard).is_some_and(|it| it.voters.contains(&node)));
+        held.retain(|&shard, _| {
+            let report = self.host(node).and_then(|host| host.shard_report(shard));
+            let is_wanted = self.map.replicas(shard).contains(&node);
+            report.is_some_and(|it| is_wanted || it.voters.contains(&node))
+        });
     }
 
     fn peek_log(&self, node: NodeId, shard: ShardId) -> Option<Vec<Bytes>> {
