@@ -19,6 +19,8 @@ pub struct Reference {
     pub time: ShardTime,
     /// The earliest wall time that any stamp so far implies. An id a window older has expired.
     earliest: Option<WallTime>,
+    /// The wall times stamped within the probation, each with the shard's time.
+    readings: Vec<(ShardTime, WallTime)>,
     /// No id from this date on has expired.
     highest_floor: WallTime,
     outcomes: BTreeMap<(Bytes, RequestId), Outcome>,
@@ -44,7 +46,10 @@ impl Reference {
         self.time = self.time + elapsed;
         let earliest = self.earliest.map_or(wall, |earliest| wall.min(earliest + elapsed));
         self.earliest = Some(earliest);
-        let believed = if self.time < ShardTime(0) + PROBATION { earliest } else { wall };
+        self.readings.retain(|&(at, _)| at + PROBATION > self.time);
+        let implied = self.readings.iter().map(|&(at, wall)| wall + (self.time - at));
+        let believed = implied.fold(wall, WallTime::min);
+        self.readings.push((self.time, wall));
         self.highest_floor = self.highest_floor.max(believed - window);
     }
 
