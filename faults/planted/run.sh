@@ -3,6 +3,7 @@
 # what must catch it, and any other failure does not count:
 #
 #   Caught as: TEXT|TEXT      some seed fails with one of these in its verdict
+#   Within: COUNT             and it is one of the first COUNT, if that is fewer than SEEDS
 #   Caught by: PACKAGE TEST   that test fails
 #
 # Fails if a bug escapes, or if the copy fails with no bug in it.
@@ -46,9 +47,11 @@ header() {
 
 # Prints what caught the bug that is planted now, or fails.
 catch() {
-    local verdicts package test
+    local verdicts within package test
     verdicts=$(header "$1" 'Caught as')
     if [ -n "$verdicts" ]; then
+        within=$(header "$1" Within)
+        local seeds=$((${within:-seeds} < seeds ? ${within:-seeds} : seeds))
         simulate --max-failures "$seeds" --stop-at "$verdicts" || true
         grep -F -m 1 "${verdicts//|/$'\n'}" <(sed -n 's/^FAILED //p' run.log)
     else
