@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{Moment, NodeId, Now, WallTime, limits};
+use flotilla_types::{Moment, NodeId, Now, ShardId, WallTime, limits};
 
 use crate::dice::secs;
 use crate::faults::Fault;
@@ -39,6 +39,12 @@ impl Sim {
     /// long to notice that their clocks are right again as they get after any other failure.
     pub(crate) fn servers_may_be_behind(&self) -> bool {
         self.are_behind(self.nodes()) || self.now() < self.servers_behind_until
+    }
+
+    /// Until its group has grown, such a shard has no other clock, whatever nodes have joined.
+    pub(crate) fn is_sole_voter_behind(&self, node: NodeId, shard: ShardId) -> bool {
+        let report = self.host(node).and_then(|host| host.shard_report(shard));
+        report.is_some_and(|it| it.voters == [node]) && self.are_behind([node])
     }
 
     /// Whether these nodes' clocks may refuse a right id. One among several must never do that.
