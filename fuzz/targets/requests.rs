@@ -2,6 +2,7 @@
 //!
 //! The input is a `StreamRequest`. Two replicas serve it, and must agree although only one of
 //! them restarts. Each call's tag says how much time passes first, and whether it does.
+//! If the message is plain, parsing it in place must give what prost gives.
 
 #![no_main]
 
@@ -9,19 +10,21 @@ use std::time::Duration;
 
 use flotilla_fuzz::replica::{Replica, START, queries, write};
 use flotilla_fuzz::sow;
-use flotilla_proto::{Request, v1};
+use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_shard::Command;
 use flotilla_types::{Error, NodeId, ShardId, WallTime, Write, Written};
 use prost::Message;
 
 fn seeds() -> impl Iterator<Item = Vec<u8>> {
-    (0..7).map(|first| {
+    (0..7).flat_map(|first| {
         let batch = v1::call::Request::Batch(write(20 + first).into());
         let writes = (first..first + 7).map(|serial| write(serial).into());
         let requests = writes.chain([batch]).chain(queries().map(Into::into));
         let call = |(tag, request)| v1::Call { tag, request: Some(request) };
-        let calls = (0..).zip(requests).map(call).collect();
-        v1::StreamRequest { calls, ..Default::default() }.encode_to_vec()
+        let calls: Vec<_> = (0..).zip(requests).map(call).collect();
+        let encode = |calls: &[_]| v1::StreamRequest { timeout_ms: 1, calls: calls.into() }.encode_to_vec();
+        // One unusual call keeps a whole message from being plain.
+        Vec::from_iter(calls.chunks(1).chain([&calls[..]]).map(encode))
     })
 }
 
@@ -40,7 +43,13 @@ fn apply(replicas: &mut [Replica; 2], write: &Write, now: WallTime, tag: u64) ->
 }
 
 libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
-    let Ok(message) = v1::StreamRequest::decode(input) else { return };
+    let decoded = v1::StreamRequest::decode(input);
+    if let Some(plain) = PlainMessage::check(input) {
+        let calls: Vec<_> = plain.calls().collect();
+        assert_eq!(calls.len(), plain.call_count());
+        assert_eq!(decoded, Ok(v1::StreamRequest { timeout_ms: plain.timeout_ms(), calls }));
+    }
+    let Ok(message) = decoded else { return };
     let (mut replicas, mut now) = (<[Replica; 2]>::default(), START);
     for call in message.calls {
         let tag = call.tag;

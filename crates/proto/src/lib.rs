@@ -7,6 +7,7 @@ mod codec;
 mod error;
 pub mod latency;
 pub mod metadata;
+mod plain;
 mod reply;
 mod request;
 
@@ -18,6 +19,7 @@ mod generated {
 pub use codec::decode;
 pub use error::{error_from_status, status_from_error};
 pub use generated::flotilla::*;
+pub use plain::PlainMessage;
 pub use reply::Response;
 pub use request::{Request, prefix_end};
 
