@@ -3,6 +3,7 @@ package flotilla
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"time"
 
@@ -19,9 +20,7 @@ const (
 	dialLimit    = 3 * time.Second
 	redialPause  = 100 * time.Millisecond
 
-	// Calls leave at once while few are in flight, and otherwise gather for this long.
-	fewCalls   = 8
-	linger     = time.Millisecond
+	// A message ends with the call that takes it past this size.
 	batchBytes = 4 << 20
 	// Callers wait when this many calls are queued for one node.
 	queueLength = 4096
@@ -196,16 +195,12 @@ func (l *link) send(stream pb.Store_StreamClient) {
 		if stream.Send(message) != nil {
 			return
 		}
-		l.mu.Lock()
-		busy := len(l.pending) >= fewCalls
-		l.mu.Unlock()
-		if busy {
-			time.Sleep(linger)
-		}
 	}
 }
 
+// gather takes the calls that are ready, and waits for no others.
 func (l *link) gather(first *pb.Call) []*pb.Call {
+	runtime.Gosched() // Lets callers that can already run add theirs.
 	calls := []*pb.Call{first}
 	for size := proto.Size(first); size < batchBytes && len(l.queue) > 0; {
 		call := <-l.queue

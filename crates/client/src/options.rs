@@ -13,6 +13,7 @@ pub struct Options {
     /// Talk only to this cluster. By default, only to the first that answers.
     pub cluster: Option<ClusterId>,
     /// The least time between two messages to a busy node. Calls to a quiet one leave at once.
+    /// With none, the calls that are ready together still share a message. Some saves CPU at both ends.
     pub linger: Duration,
     /// Connect to a shard's followers too, so that a failover need not wait for a handshake.
     pub keep_warm: bool,
@@ -29,7 +30,7 @@ impl Default for Options {
         Options {
             timeout: Duration::from_secs(10),
             cluster: None,
-            linger: Duration::from_millis(1),
+            linger: Duration::ZERO,
             keep_warm: false,
             max_pending_calls: 250_000,
             max_pending_bytes: 256 << 20,

@@ -79,7 +79,7 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
     /// The least time between two messages from a thread to a busy node
-    #[arg(long, default_value = "1ms", value_parser = parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = parse_duration)]
     linger: Duration,
     /// Probe a shard that has had no write for this long [default: by the number of shards]
     #[arg(long, value_parser = parse_duration)]
