@@ -122,7 +122,26 @@ impl Share {
         };
         let requests = room(self.node.request_limit.load(Relaxed), node.requests, held.requests);
         let bytes = room(self.node.byte_limit, node.bytes, held.bytes);
-        Gate { share: self, room: Load { requests, bytes }, taken: Load::default() }
+        let (taken, reserved) = Default::default();
+        Gate { share: self, room: Load { requests, bytes }, taken, reserved }
+    }
+
+    /// Admits all of `load` or none of it, for requests whose exact costs are not known yet.
+    pub fn reserve(&self, load: Load) -> Option<Reservation> {
+        let mut gate = self.gate();
+        let fits = load.requests <= gate.room.requests && load.bytes <= gate.room.bytes;
+        fits.then(|| {
+            gate.taken = load;
+            Reservation(load)
+        })
+    }
+
+    /// A gate that has the reserved room, and whatever is free besides. What it does not use goes back.
+    pub fn redeem(&self, Reservation(reserved): Reservation) -> Gate<'_> {
+        let mut gate = self.gate();
+        gate.room += reserved;
+        gate.reserved = reserved;
+        gate
     }
 
     /// Gives back what a gate admitted.
@@ -135,12 +154,18 @@ impl Share {
     }
 }
 
+/// Room that is counted as in flight until it is redeemed.
+#[must_use]
+pub struct Reservation(Load);
+
 /// Counts locally, and touches the shared counters once, when it is dropped. Gates that are open
 /// at the same time do not see each other, so each thread can overshoot by one message.
 pub struct Gate<'a> {
     share: &'a Share,
     room: Load,
     taken: Load,
+    /// Already in the shared counters.
+    reserved: Load,
 }
 
 impl Gate<'_> {
@@ -159,9 +184,10 @@ impl Gate<'_> {
 
 impl Drop for Gate<'_> {
     fn drop(&mut self) {
-        for in_flight in [&self.share.in_flight, &self.share.node.in_flight] {
-            in_flight.requests.fetch_add(self.taken.requests, Relaxed);
-            in_flight.bytes.fetch_add(self.taken.bytes, Relaxed);
+        let Gate { share, taken, reserved, .. } = self;
+        for in_flight in [&share.in_flight, &share.node.in_flight] {
+            in_flight.requests.fetch_add(taken.requests.wrapping_sub(reserved.requests), Relaxed);
+            in_flight.bytes.fetch_add(taken.bytes.wrapping_sub(reserved.bytes), Relaxed);
         }
     }
 }
@@ -191,6 +217,20 @@ mod tests {
             let load = node.in_flight();
             assert!(load.requests <= node.request_limit.load(Relaxed) && load.bytes <= 64 << 20);
         }
+    }
+
+    #[test]
+    fn a_reservation_outlasts_a_flood_and_what_is_left_of_it_goes_back() {
+        let (node, [client]) = clients(1 << 20);
+        let reservation = client.reserve(Load { requests: 3, bytes: 3000 }).unwrap();
+        let flooded = flood(&client, 1000);
+        assert!(client.reserve(Load::one(1000)).is_none());
+
+        let mut gate = client.redeem(reservation);
+        assert!(gate.admit(1000) && gate.admit(1000) && !gate.admit(5000));
+        drop(gate);
+        client.release(Load { requests: flooded + 2, bytes: (flooded + 2) * 1000 });
+        assert_eq!(node.in_flight(), Load::default());
     }
 
     #[test]

@@ -11,7 +11,9 @@ use std::time::Duration;
 use axum::serve::Listener as _;
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
 use hyper_util::service::TowerToHyperService;
+use rand::seq::IndexedRandom;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -69,6 +71,8 @@ pub fn bind(address: SocketAddr) -> io::Result<Door> {
 }
 
 pub struct Listener {
+    /// Each connection is served by one of them.
+    pub threads: Vec<Handle>,
     pub routes: Routes,
     pub admission: Arc<Admission>,
     pub transit: Arc<Transit>,
@@ -92,9 +96,12 @@ impl Listener {
     pub async fn run(self, mut door: Door) {
         let listener = Arc::new(self);
         while let Some((stream, from)) = listener.closing.run_until_cancelled(door.accept()).await {
-            let listener = listener.clone();
-            tokio::spawn(async move {
-                if let Err(error) = listener.serve(stream).await {
+            // Not in turn, as clients that each open two connections would then load one thread.
+            let thread = listener.threads.choose(&mut rand::rng()).expect("there is a thread");
+            let (listener, stream) = (listener.clone(), stream.into_std());
+            thread.spawn(async move {
+                let serve = async { listener.serve(TcpStream::from_std(stream?)?).await };
+                if let Err(error) = serve.await {
                     tracing::debug!(%from, %error, "connection ended");
                 }
             });

@@ -22,9 +22,9 @@ use tonic::Status;
 
 use super::forward::Hop;
 use super::tail::Tail;
-use super::{Context, DEFAULT_TIMEOUT, Front, authorise};
+use super::{Context, DEFAULT_TIMEOUT, Front};
 use crate::clock;
-use crate::host::Call;
+use crate::host::{Call, authorise};
 use crate::occupancy::Occupant;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
@@ -82,7 +82,7 @@ impl Front {
             .boxed();
         }
         let farewell = futures::stream::iter([Err(status_from_error(GO_ELSEWHERE))]);
-        Ok(replies.take_until(self.closing.clone().cancelled_owned()).chain(farewell).boxed())
+        Ok(replies.take_until(self.closing.child_token().cancelled_owned()).chain(farewell).boxed())
     }
 
     async fn follow_leader(

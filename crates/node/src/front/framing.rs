@@ -42,13 +42,13 @@ impl Messages {
     }
 
     /// Cancelling it loses nothing.
-    pub async fn next<M: Message + Default + 'static>(&mut self) -> Result<Option<M>, Status> {
+    pub async fn next(&mut self) -> Result<Option<Bytes>, Status> {
         loop {
             match (self.take(self.length.unwrap_or(PREFIX_BYTES)), self.length) {
                 (Some(prefix), None) => self.length = Some(length_in(prefix)?),
                 (Some(message), Some(_)) => {
                     self.length = None;
-                    return flotilla_proto::decode(message).map(Some);
+                    return Ok(Some(message));
                 }
                 (None, _) => match self.body.next().await {
                     Some(Ok(piece)) => self.unread = piece,
@@ -89,12 +89,12 @@ fn length_in(mut prefix: Bytes) -> Result<usize, Status> {
     }
 }
 
-/// Sends `replies` up to the first error, which becomes the call's status.
-pub fn respond<M: Message>(
-    replies: Result<impl Stream<Item = Result<M, Status>> + Send + 'static, Status>,
+/// Sends `replies`, which are already framed, up to the first error, which becomes the call's status.
+pub fn respond(
+    replies: Result<impl Stream<Item = Result<Bytes, Status>> + Send + 'static, Status>,
 ) -> Response {
     let replies = match replies {
-        Ok(replies) => replies.map(|reply| reply.map(|reply| encode(&reply))),
+        Ok(replies) => replies,
         Err(status) => return status.into_http(),
     };
     // Trailers end a body, so nothing is asked for after the first.
@@ -106,7 +106,7 @@ pub fn respond<M: Message>(
     response
 }
 
-fn encode(message: &impl Message) -> Bytes {
+pub fn encode(message: &impl Message) -> Bytes {
     let length = message.encoded_len();
     let mut bytes = Vec::with_capacity(PREFIX_BYTES + length);
     bytes.put_u8(0);
@@ -137,16 +137,16 @@ mod tests {
         for size in 1..=bytes.len() {
             let mut messages = in_pieces(&bytes, size);
             for message in &sent {
-                assert_eq!(messages.next().await.unwrap().as_ref(), Some(message));
+                assert_eq!(messages.next().await.unwrap().unwrap(), message.encode_to_vec());
             }
-            assert_eq!(messages.next::<String>().await.unwrap(), None);
+            assert_eq!(messages.next().await.unwrap(), None);
         }
     }
 
     #[tokio::test]
     async fn a_message_that_is_cut_short_compressed_or_too_long_is_an_error() {
         for bytes in [&[0, 0][..], &[0, 0, 0, 0, 9], &[1, 0, 0, 0, 0], &[0, 255, 0, 0, 0]] {
-            assert!(in_pieces(bytes, 3).next::<String>().await.is_err());
+            assert!(in_pieces(bytes, 3).next().await.is_err());
         }
     }
 }

@@ -17,11 +17,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_control::{Control, Membership};
-use flotilla_multiraft::Operation;
-use flotilla_proto::{Request, metadata};
-use flotilla_security::{Dialer, Pass, Role};
-use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, ShardId};
+use flotilla_proto::metadata;
+use flotilla_security::{Dialer, Pass};
+use flotilla_types::{Error, Moment};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -29,7 +27,7 @@ pub use self::service::services;
 use self::{forward::Forwarder, tail::Tails};
 use crate::admission::Share;
 use crate::clock;
-use crate::host::{Call, HostHandle};
+use crate::host::HostHandle;
 use crate::local::Local;
 use crate::metrics::Metrics;
 use crate::occupancy::Occupancy;
@@ -109,6 +107,10 @@ impl Front {
         self.membership.borrow().clone().ok_or(Error::NotLeader { leader: None })
     }
 
+    fn routes_version(&self) -> u64 {
+        self.membership.borrow().as_ref().map_or(0, |membership| membership.map.version())
+    }
+
     /// Every call comes through here first.
     fn context<T>(&self, request: &tonic::Request<T>) -> Result<(Context, Membership), Error> {
         let (headers, membership) = (request.metadata(), self.membership()?);
@@ -131,22 +133,6 @@ impl Front {
         self.metrics.overloaded.inc();
         Error::Overloaded
     }
-}
-
-/// Comes before any forwarding, since the leader then sees only this node's certificate.
-fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
-    let role = if matches!(request, Request::Write(_)) { Role::Write } else { Role::Read };
-    pass.map_or(Ok(()), |pass| pass.check(role, request.partition()))
-}
-
-/// Encodes a write here, to spare the host thread.
-fn call_for(tag: u64, request: Request, shard_count: u32) -> Call {
-    let shard = ShardId::of(request.partition(), shard_count);
-    let operation = match request {
-        Request::Write(write) => Operation::Write(Command::write(&write)),
-        Request::Read(query) => Operation::Read(query),
-    };
-    Call { tag, shard, operation }
 }
 
 /// gRPC's format: up to eight digits and a letter for the unit.

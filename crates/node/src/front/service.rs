@@ -6,6 +6,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{Request as Call, State};
 use axum::routing::any;
+use bytes::Bytes;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server::{Store, StoreServer};
 use flotilla_proto::{
@@ -21,7 +22,7 @@ use tonic_health::server::HealthReporter;
 
 use super::Front;
 use super::backup::BackupService;
-use super::framing::{Messages, respond};
+use super::framing::{Messages, encode, respond};
 
 type Outcome<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -68,24 +69,23 @@ async fn tend(front: Arc<Front>, health: HealthReporter) {
     }
 }
 
-async fn follow(
-    State(front): State<Arc<Front>>,
-    call: Call,
-) -> Result<Replies<v1::FollowReply>, Status> {
+async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
     let call = Request::from_http(call);
     let (context, membership) = front.context(&call).map_err(status_from_error)?;
     let wanted = Messages::new(call.into_inner()).next().await?;
     let wanted = wanted.ok_or_else(|| Status::internal("the request has no message"))?;
+    let wanted = proto::decode(wanted)?;
     let replies = front.follow(&context, &membership, wanted).await.map_err(status_from_error);
     let count_refusal = move |status: &Status| {
         if error_from_status(status) == Some(Error::Overloaded) {
             front.metrics.follows_refused.inc();
         }
     };
-    Ok(replies.inspect_err(&count_refusal)?.inspect_err(count_refusal).boxed())
+    let replies = replies.inspect_err(&count_refusal)?.inspect_err(count_refusal);
+    Ok(replies.map_ok(|reply| encode(&reply)).boxed())
 }
 
-fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<v1::StreamReply>, Status> {
+fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
     let call = Request::from_http(call);
     let (context, _) = front.context(&call).map_err(status_from_error)?;
     Ok(front.stream(context, Messages::new(call.into_inner())))

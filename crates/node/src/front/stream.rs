@@ -1,34 +1,41 @@
 //! The batched stream. A message of calls becomes one submission to the host, and the replies of
-//! a turn become one message, with no task, timer or lock for each call.
+//! a turn come back as one buffer, with no task, timer or lock for each call.
+//!
+//! A plain message that has room goes to the host as its bytes. Any other is decoded and admitted
+//! here, so that neither a hostile message nor an overload costs the host's thread anything extra.
 //!
 //! Requests are read only while replies are being sent, so a client that stops reading stops
 //! being served, and holds a bounded amount of memory.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_multiraft::Reply;
-use flotilla_proto::{Request, v1};
-use flotilla_security::Pass;
+use bytes::Bytes;
+use flotilla_proto::{PlainMessage, v1};
 use flotilla_types::Error;
 use futures::stream::{BoxStream, StreamExt};
+use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::Status;
 
 use super::framing::Messages;
-use super::{Context, DEFAULT_TIMEOUT, Front, authorise, call_for};
-use crate::admission::{Gate, Share};
+use super::{Context, DEFAULT_TIMEOUT, Front};
 use crate::clock;
-use crate::host::{Call, Mailbox, Submission};
+use crate::encoded_replies::EncodedReplies;
+use crate::host::{Calls, Client, Mailbox, Submission};
 
 /// Calls can be two bytes long, and their refusals must fit in a message too.
 const CALLS_PER_MESSAGE: usize = 100_000;
 
 struct Exchange {
     front: Arc<Front>,
-    share: Arc<Share>,
-    pass: Option<Arc<Pass>>,
+    client: Arc<Client>,
     mailbox: Arc<Mailbox>,
     requests: Messages,
+    /// Of a token of its own, since each poll takes the token's lock.
+    closing: Pin<Box<WaitForCancellationFutureOwned>>,
+    /// Known once the host runs, and never changes.
+    shard_count: Option<u32>,
     taking_requests: bool,
     unanswered: usize,
 }
@@ -38,23 +45,20 @@ impl Front {
         self: &Arc<Self>,
         Context { share, allowance, pass, .. }: Context,
         requests: Messages,
-    ) -> BoxStream<'static, Result<v1::StreamReply, Status>> {
-        let mailbox = Arc::new(Mailbox::charged_to(share.clone()).within(&allowance));
-        let front = self.clone();
+    ) -> BoxStream<'static, Result<Bytes, Status>> {
         let exchange = Exchange {
-            front,
-            share,
-            pass,
-            mailbox,
+            front: self.clone(),
+            mailbox: Arc::new(Mailbox::for_stream(share.clone(), &allowance)),
+            client: Arc::new(Client { share, pass, metrics: self.metrics.clone() }),
             requests,
+            closing: Box::pin(self.closing.child_token().cancelled_owned()),
+            shard_count: None,
             taking_requests: true,
             unanswered: 0,
         };
         futures::stream::try_unfold(Box::new(exchange), |mut exchange| async {
             let Some(replies) = exchange.next_replies().await? else { return Ok(None) };
-            let membership = exchange.front.membership();
-            let routes_version = membership.map_or(0, |membership| membership.map.version());
-            Ok(Some((v1::StreamReply { replies, routes_version }, exchange)))
+            Ok(Some((replies.finish(exchange.front.routes_version()), exchange)))
         })
         .boxed()
     }
@@ -62,78 +66,83 @@ impl Front {
 
 impl Exchange {
     /// `None` once no more calls will be taken and all are answered.
-    async fn next_replies(&mut self) -> Result<Option<Vec<v1::Reply>>, Status> {
+    async fn next_replies(&mut self) -> Result<Option<EncodedReplies>, Status> {
         loop {
             tokio::select! {
                 biased;
-                replies = self.mailbox.collect(), if self.unanswered > 0 => {
-                    self.unanswered -= replies.len();
-                    return Ok(Some(replies.into_iter().map(encode).collect()));
+                replies = self.mailbox.collect_encoded(), if self.unanswered > 0 => {
+                    self.unanswered -= replies.count();
+                    return Ok(Some(replies));
                 }
-                message = self.requests.next::<v1::StreamRequest>(), if self.taking_requests => match message? {
+                message = self.requests.next(), if self.taking_requests => match message? {
                     None => self.taking_requests = false,
-                    Some(ping) if ping.calls.is_empty() => return Ok(Some(Vec::new())),
-                    Some(message) if message.calls.len() > CALLS_PER_MESSAGE => {
-                        return Err(Status::invalid_argument("a message holds too many calls"));
-                    }
-                    Some(message) => {
-                        let refusals = self.submit(message);
-                        if !refusals.is_empty() {
-                            return Ok(Some(refusals));
-                        }
-                    }
+                    Some(message) => if let Some(replies) = self.on_message(message)? {
+                        return Ok(Some(replies));
+                    },
                 },
-                () = self.front.closing.cancelled(), if self.taking_requests => {
-                    self.taking_requests = false;
-                }
+                () = &mut self.closing, if self.taking_requests => self.taking_requests = false,
                 else => return Ok(None),
             }
         }
     }
 
-    /// Returns the replies to the calls that never reach the host.
-    fn submit(&mut self, message: v1::StreamRequest) -> Vec<v1::Reply> {
-        let timeout = match message.timeout_ms {
-            0 => DEFAULT_TIMEOUT,
-            milliseconds => Duration::from_millis(milliseconds.into()),
-        };
-        let membership = self.front.host.check_running().and_then(|()| self.front.membership());
-        let shard_count = membership.map(|membership| membership.map.shard_count());
+    /// Returns what is to be said at once: refusals, or the empty answer to a ping.
+    fn on_message(&mut self, message: Bytes) -> Result<Option<EncodedReplies>, Status> {
+        if self.submit_plain(&message).is_some() {
+            return Ok(None);
+        }
+        let message: v1::StreamRequest = flotilla_proto::decode(message)?;
+        if message.calls.len() > CALLS_PER_MESSAGE {
+            return Err(Status::invalid_argument("a message holds too many calls"));
+        }
+        let is_ping = message.calls.is_empty();
+        let refusals = self.submit_decoded(message);
+        Ok((is_ping || refusals.count() > 0).then_some(refusals))
+    }
 
-        let (mut calls, mut refusals) = (Vec::with_capacity(message.calls.len()), Vec::new());
-        let mut gate = self.share.gate();
+    fn submit_plain(&mut self, message: &[u8]) -> Option<()> {
+        let shard_count = self.shard_count().ok()?;
+        let message = PlainMessage::check(message).filter(|message| message.call_count() > 0)?;
+        let (count, timeout_ms) = (message.call_count(), message.timeout_ms());
+        self.submit(Calls::plain(message, &self.client, shard_count)?, count, timeout_ms);
+        Some(())
+    }
+
+    /// Returns the replies to the calls that never reach the host.
+    fn submit_decoded(&mut self, message: v1::StreamRequest) -> EncodedReplies {
+        let shard_count = self.shard_count();
+        let (mut calls, mut refusals) = (Vec::new(), EncodedReplies::default());
+        let mut gate = self.client.share.gate();
         for call in message.calls {
-            let tag = call.tag;
-            match shard_count.clone().and_then(|shards| self.admit(call, shards, &mut gate)) {
+            let shard_count = shard_count.clone().map_err(|error| (call.tag, error));
+            match shard_count.and_then(|shards| self.client.admit(call, shards, &mut gate)) {
                 Ok(call) => calls.push(call),
-                Err(error) => refusals.push(v1::Reply::new(tag, error)),
+                Err((tag, error)) => refusals.push(&v1::Reply::new(tag, error)),
             }
         }
         // The calls must be charged before the host can repay them.
         drop(gate);
-
-        self.unanswered += calls.len();
-        let (deadline, reply_to) = (clock::moment() + timeout, self.mailbox.clone());
-        self.front.host.submit(Submission { calls, deadline, reply_to });
+        if let count @ 1.. = calls.len() {
+            self.submit(Calls::Admitted(calls), count, message.timeout_ms);
+        }
         refusals
     }
 
-    fn admit(&self, call: v1::Call, shard_count: u32, gate: &mut Gate) -> Result<Call, Error> {
-        if gate.is_full() {
-            return Err(self.front.overloaded());
-        }
-        let (tag, request) = (call.tag, Request::try_from(call)?);
-        authorise(self.pass.as_deref(), &request)?;
-        let call = call_for(tag, request, shard_count);
-        if gate.admit(call.cost()) { Ok(call) } else { Err(self.front.overloaded()) }
+    fn submit(&mut self, calls: Calls, count: usize, timeout_ms: u32) {
+        let timeout = match timeout_ms {
+            0 => DEFAULT_TIMEOUT,
+            milliseconds => Duration::from_millis(milliseconds.into()),
+        };
+        self.unanswered += count;
+        let (deadline, reply_to) = (clock::moment() + timeout, self.mailbox.clone());
+        self.front.host.submit(Submission { calls, deadline, reply_to });
     }
-}
 
-fn encode((tag, reply): (u64, Reply)) -> v1::Reply {
-    match reply {
-        Reply::Written(written) => v1::Reply::new(tag, written),
-        Reply::Answer(answer) => v1::Reply::new(tag, answer),
-        Reply::Failed(error) => v1::Reply::new(tag, error),
-        Reply::Watching | Reply::Appended(_) => unreachable!("the stream has no watches"),
+    fn shard_count(&mut self) -> Result<u32, Error> {
+        if let Some(count) = self.shard_count {
+            return Ok(count);
+        }
+        self.front.host.check_running()?;
+        Ok(*self.shard_count.insert(self.front.membership()?.map.shard_count()))
     }
 }

@@ -86,8 +86,8 @@ impl Tails {
     async fn feed(self: Arc<Self>, shard: ShardId, name: Name, tail: watch::Sender<Tail>) {
         let mailbox = Arc::new(Mailbox::default());
         let operation = Operation::Watch { partition: name.0.clone(), log: name.1.clone() };
-        let calls = vec![Call { tag: 0, shard, operation }];
-        self.host.submit(Submission { calls, deadline: Moment::NEVER, reply_to: mailbox.clone() });
+        let call = Call { tag: 0, shard, operation };
+        self.host.submit(Submission::of(call, Moment::NEVER, mailbox.clone()));
         loop {
             tokio::select! {
                 replies = mailbox.collect() => tail.send_modify(|tail| self.extend(tail, replies)),

@@ -9,9 +9,9 @@ use prost::Message;
 use tonic::Status;
 
 use super::forward::Hop;
-use super::{Context, Front, authorise, call_for};
+use super::{Context, Front};
 use crate::admission::{Load, Share};
-use crate::host::{Call, Mailbox, OVERHEAD_BYTES};
+use crate::host::{Call, Mailbox, OVERHEAD_BYTES, authorise};
 
 impl Front {
     pub(super) async fn unary(
@@ -20,9 +20,10 @@ impl Front {
         membership: &Membership,
         request: Request,
     ) -> Result<Response, Error> {
+        // Before any forwarding, since the leader then sees only this node's certificate.
         authorise(context.pass.as_deref(), &request)?;
         let shard_count = membership.map.shard_count();
-        let here = || self.call_host(context, call_for(0, request.clone(), shard_count));
+        let here = || self.call_host(context, Call::new(0, request.clone(), shard_count));
         let there = |hop| self.call_peer(hop, &context.share, request.clone());
         let shard = ShardId::of(request.partition(), shard_count);
         match self.at_leader(&self.forwarder, context, membership, shard, here, there).await {

@@ -10,9 +10,10 @@ use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_types::ShardId;
 use foldhash::HashMap;
 
-use super::mailbox::{Mailbox, Submission};
+use super::handle::HostHandle;
+use super::mailbox::Mailbox;
+use super::submission::{Call, OVERHEAD_BYTES, Submission};
 use crate::admission::Load;
-use crate::latency::Latencies;
 
 /// The low bits of `Ticket::caller` are the cost, and the rest the entry's number.
 const COST_BITS: u32 = 23;
@@ -39,37 +40,48 @@ struct Entry {
     finished: Load,
 }
 
+impl Entry {
+    fn new(mailbox: Arc<Mailbox>, submitted: Instant) -> Entry {
+        let (replies, finished) = Default::default();
+        Entry { mailbox, submitted, unanswered: 0, watch: None, replies, finished }
+    }
+}
+
 impl Callers {
-    /// Gives each call a ticket, and passes it to `host`.
+    /// Gives each admitted call a ticket, and passes it to `host`. Returns what they all cost.
     pub fn enter(
         &mut self,
         submission: Submission,
         submitted: Instant,
         mut host: impl FnMut(Input),
-    ) {
+    ) -> usize {
         let Submission { calls, deadline, reply_to: mailbox } = submission;
-        let (unanswered, mut watch) = (calls.len(), None);
-        self.last_number = (self.last_number + 1) % (1 << (64 - COST_BITS));
-        for call in calls {
-            assert!(call.cost() < 1 << COST_BITS, "a request is within the published limits");
-            let caller = self.last_number << COST_BITS | call.cost() as u64;
-            let (ticket, shard) = (Ticket { caller, tag: call.tag }, call.shard);
-            if matches!(call.operation, Operation::Watch { .. }) {
-                watch = Some((shard, ticket));
+        let number = (self.last_number + 1) % (1 << (64 - COST_BITS));
+        let (mut entry, mut total_cost) = (Entry::new(mailbox, submitted), 0);
+        calls.for_each(|call| match call {
+            Ok(call) => {
+                let cost = call.cost();
+                assert!(cost < 1 << COST_BITS, "a request is within the published limits");
+                let Call { tag, shard, operation } = call;
+                let ticket = Ticket { caller: number << COST_BITS | cost as u64, tag };
+                if matches!(operation, Operation::Watch { .. }) {
+                    entry.watch = Some((shard, ticket));
+                }
+                entry.unanswered += 1;
+                total_cost += cost;
+                host(Input::Request(Request { ticket, shard, deadline, operation }));
             }
-            host(Input::Request(Request { ticket, shard, deadline, operation: call.operation }));
+            Err((tag, error)) => {
+                entry.replies.push((tag, Reply::Failed(error)));
+                total_cost += OVERHEAD_BYTES;
+            }
+        });
+        if !entry.replies.is_empty() {
+            self.touched.push(number);
         }
-        self.entries.insert(
-            self.last_number,
-            Entry {
-                mailbox,
-                submitted,
-                unanswered,
-                watch,
-                replies: Vec::new(),
-                finished: Load::default(),
-            },
-        );
+        self.entries.insert(number, entry);
+        self.last_number = number;
+        total_cost
     }
 
     /// Keeps a reply for the next `deliver`.
@@ -93,20 +105,25 @@ impl Callers {
         !self.touched.is_empty()
     }
 
-    pub fn deliver(&mut self, latencies: &Latencies) {
-        let now = Instant::now();
+    /// Wakes nobody until all is delivered, so that each client's replies leave together.
+    pub fn deliver(&mut self, handle: &HostHandle) {
+        let (now, mut to_notify) = (Instant::now(), Vec::new());
         for number in self.touched.drain(..) {
             let Some(Entry { mailbox, submitted, unanswered, replies, finished, .. }) =
                 self.entries.get_mut(&number)
             else {
                 continue;
             };
-            latencies.record(replies, now - *submitted);
-            mailbox.deliver(std::mem::take(replies), std::mem::take(finished));
+            handle.latencies.record(replies, now - *submitted);
+            if mailbox.deliver(std::mem::take(replies), std::mem::take(finished)) {
+                to_notify.push(mailbox.clone());
+            }
             if *unanswered == 0 {
                 self.entries.remove(&number);
             }
         }
+        to_notify.iter().for_each(|mailbox| mailbox.notify());
+        handle.front_pause.end();
     }
 
     /// Ends the watches whose mailbox nobody else holds.

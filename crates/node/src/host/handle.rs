@@ -14,10 +14,12 @@ use mio::{Registry, Token, Waker};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::mailbox::{Call, Mailbox, Submission};
+use super::mailbox::Mailbox;
+use super::submission::{Call, Submission};
 use crate::clock;
 use crate::latency::Latencies;
 use crate::link::Established;
+use crate::runtime::Pause;
 
 /// No socket has this token, since node ids start at 1.
 const WAKE: Token = Token(0);
@@ -65,6 +67,7 @@ pub struct HostHandle {
     waker: Waker,
     status: Mutex<Option<Status>>,
     pub latencies: Latencies,
+    pub(super) front_pause: Arc<Pause>,
 }
 
 #[derive(Default)]
@@ -76,12 +79,13 @@ struct Inbox {
 }
 
 impl HostHandle {
-    pub fn new(registry: &Registry) -> io::Result<HostHandle> {
+    pub fn new(registry: &Registry, front_pause: Arc<Pause>) -> io::Result<HostHandle> {
         Ok(HostHandle {
             inbox: Mutex::default(),
             waker: Waker::new(registry, WAKE)?,
             status: Mutex::default(),
             latencies: Latencies::default(),
+            front_pause,
         })
     }
 
@@ -94,10 +98,8 @@ impl HostHandle {
     }
 
     pub fn submit(&self, submission: Submission) {
-        if !submission.calls.is_empty() {
-            let now = Instant::now();
-            self.post(|inbox| inbox.submissions.push_back((submission, now)));
-        }
+        let now = Instant::now();
+        self.post(|inbox| inbox.submissions.push_back((submission, now)));
     }
 
     /// Makes one call. If the deadline passes first, a write's outcome is unknown.
@@ -112,7 +114,7 @@ impl HostHandle {
             _ => Error::DeadlinePassed,
         };
         let mailbox = Arc::new(mailbox);
-        self.submit(Submission { calls: vec![call], deadline, reply_to: mailbox.clone() });
+        self.submit(Submission::of(call, deadline, mailbox.clone()));
         let replies = tokio::time::timeout(clock::until(deadline), mailbox.collect()).await;
         match replies.or(Err(late))?.remove(0) {
             (_, Reply::Failed(error)) => Err(error),

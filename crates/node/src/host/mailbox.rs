@@ -1,60 +1,35 @@
-//! How requests reach the host in batches, and how their replies come back in batches.
+//! The replies that wait for one client.
+//!
+//! A stream's short replies are encoded as the host delivers them, so that all their objects are
+//! freed on the thread that made them, and the front end collects one buffer. Copying the long ones
+//! is left to the front end.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flotilla_multiraft::{Operation, Reply};
-use flotilla_types::{Answer, Error, Item, Moment, Query, Record, ShardId};
+use flotilla_multiraft::Reply;
+use flotilla_proto::v1;
+use flotilla_types::{Answer, Error, Item, Record};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use super::submission::OVERHEAD_BYTES;
 use crate::admission::{Load, Share};
+use crate::encoded_replies::EncodedReplies;
 use crate::transit::{Allowance, Claim, FREE_BYTES};
 
-/// About what a request, reply, item or record takes beyond its own bytes.
-pub const OVERHEAD_BYTES: usize = 128;
-/// A read that may return more than this many items is a scan.
-const SCAN_ITEMS: u32 = 100;
-/// What a scan is charged. Whatever costs this much is kept off the threads of the short reads.
-pub const SCAN_COST: usize = 64 << 10;
 /// While this much waits uncollected, data is turned away.
 const MAILBOX_BYTES: usize = 8 << 20;
 /// One collection ends with the reply that takes it past this size.
 const COLLECTION_BYTES: usize = 1 << 20;
+/// The longest reply that the host's thread encodes.
+const SHORT_REPLY_BYTES: usize = 8 << 10;
 
-/// One request. Its reply carries the same tag.
-pub struct Call {
-    pub tag: u64,
-    pub shard: ShardId,
-    pub operation: Operation,
-}
-
-pub struct Submission {
-    pub calls: Vec<Call>,
-    pub deadline: Moment,
-    pub reply_to: Arc<Mailbox>,
-}
-
-impl Call {
-    /// The bytes that admission charges for it.
-    pub fn cost(&self) -> usize {
-        match &self.operation {
-            Operation::Write(command) => OVERHEAD_BYTES + command.footprint(),
-            Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
-                if !(1..=SCAN_ITEMS).contains(limit) =>
-            {
-                SCAN_COST
-            }
-            Operation::Read(_) | Operation::Watch { .. } => OVERHEAD_BYTES,
-        }
-    }
-}
-
-/// Replies waiting for one caller. The host never waits for it to collect them: once it is full,
-/// answers and records become `Overloaded`. The outcome of a write is always kept.
+/// The host never waits for a client to collect: once its mailbox is full, answers and records
+/// become `Overloaded`. The outcome of a write is always kept.
 #[derive(Default)]
 pub struct Mailbox {
-    /// Where the caller's requests were admitted, unless they are exempt.
+    /// Where the client's requests were admitted, unless they are exempt.
     share: Option<Arc<Share>>,
     waiting: Mutex<Waiting>,
     arrived: Notify,
@@ -63,9 +38,15 @@ pub struct Mailbox {
 #[derive(Default)]
 struct Waiting {
     replies: VecDeque<(u64, Reply)>,
-    bytes: usize,
-    /// For `bytes`, if the caller collects only as fast as its client reads.
-    claim: Option<Claim>,
+    /// Of `replies`.
+    reply_bytes: usize,
+    stream: Option<StreamState>,
+}
+
+struct StreamState {
+    encoded: EncodedReplies,
+    /// For all that waits, since a stream is collected only as fast as its client reads.
+    claim: Claim,
 }
 
 impl Mailbox {
@@ -73,40 +54,60 @@ impl Mailbox {
         Mailbox { share: Some(share), ..Mailbox::default() }
     }
 
-    /// Makes it full as soon as its connection has no more room in transit.
-    pub fn within(mut self, allowance: &Arc<Allowance>) -> Mailbox {
-        self.waiting.get_mut().claim = Some(allowance.count(0));
-        self
+    /// It is also full as soon as its connection has no more room in transit.
+    pub fn for_stream(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
+        let stream = StreamState { encoded: EncodedReplies::default(), claim: allowance.count(0) };
+        let waiting = Mutex::new(Waiting { stream: Some(stream), ..Waiting::default() });
+        Mailbox { waiting, ..Mailbox::charged_to(share) }
     }
 
-    /// `finished` is what the requests were charged.
-    pub(super) fn deliver(&self, replies: Vec<(u64, Reply)>, finished: Load) {
+    /// `finished` is what the requests were charged. Returns whether the mailbox was empty, in which
+    /// case [`Self::notify`] must follow.
+    pub(super) fn deliver(
+        &self,
+        replies: impl IntoIterator<Item = (u64, Reply)>,
+        finished: Load,
+    ) -> bool {
         if let Some(share) = &self.share {
             share.release(finished);
         }
         let mut waiting = self.waiting.lock();
-        let room = waiting.claim.as_ref().map_or(usize::MAX, Claim::room);
-        let most_bytes = waiting.bytes.saturating_add(room).max(FREE_BYTES);
+        let before = waiting.bytes();
+        let room = waiting.stream.as_ref().map_or(usize::MAX, |stream| stream.claim.room());
+        let most_bytes = before.saturating_add(room).max(FREE_BYTES);
         for (tag, mut reply) in replies {
-            let mut bytes = size_of_reply(&reply);
-            let is_full = waiting.bytes > MAILBOX_BYTES || waiting.bytes + bytes > most_bytes;
+            let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
+            let is_full = held > MAILBOX_BYTES || held + bytes > most_bytes;
             if is_full && matches!(reply, Reply::Answer(_) | Reply::Appended(_)) {
                 (reply, bytes) = (Reply::Failed(Error::Overloaded), OVERHEAD_BYTES);
             }
-            waiting.bytes += bytes;
-            waiting.replies.push_back((tag, reply));
+            waiting.push(tag, reply, bytes);
         }
         waiting.update_claim();
-        drop(waiting);
+        before == 0
+    }
+
+    pub(super) fn notify(&self) {
         self.arrived.notify_one();
     }
 
-    /// Waits for at least one reply. Cancelling it loses none.
+    /// Waits for at least one reply to calls that did not come on a stream. Cancelling it loses none.
     pub async fn collect(&self) -> Vec<(u64, Reply)> {
+        self.take().await.1
+    }
+
+    /// The same for a stream.
+    pub async fn collect_encoded(&self) -> EncodedReplies {
+        let (mut encoded, rest) = self.take().await;
+        encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
+        rest.into_iter().for_each(|(tag, reply)| encoded.push(&to_wire(tag, reply)));
+        encoded
+    }
+
+    async fn take(&self) -> (EncodedReplies, Vec<(u64, Reply)>) {
         loop {
-            let replies = self.waiting.lock().take();
-            if !replies.is_empty() {
-                return replies;
+            if let Some(taken) = self.waiting.lock().take() {
+                return taken;
             }
             self.arrived.notified().await;
         }
@@ -114,23 +115,50 @@ impl Mailbox {
 }
 
 impl Waiting {
-    fn take(&mut self) -> Vec<(u64, Reply)> {
-        if self.bytes <= COLLECTION_BYTES {
-            self.bytes = 0;
-            self.update_claim();
-            return std::mem::take(&mut self.replies).into();
+    fn bytes(&self) -> usize {
+        self.reply_bytes + self.stream.as_ref().map_or(0, |stream| stream.encoded.byte_count())
+    }
+
+    fn push(&mut self, tag: u64, reply: Reply, bytes: usize) {
+        if let Some(StreamState { encoded, .. }) = &mut self.stream
+            && bytes <= SHORT_REPLY_BYTES
+            && encoded.byte_count() < COLLECTION_BYTES / 2
+        {
+            encoded.push(&to_wire(tag, reply));
+        } else {
+            self.reply_bytes += bytes;
+            self.replies.push_back((tag, reply));
         }
-        let (mut replies, stop_at) = (Vec::new(), self.bytes - COLLECTION_BYTES);
-        while let Some(reply) = self.replies.pop_front_if(|_| self.bytes > stop_at) {
-            self.bytes -= size_of_reply(&reply.1);
+    }
+
+    fn take(&mut self) -> Option<(EncodedReplies, Vec<(u64, Reply)>)> {
+        let stop_at =
+            Some(self.bytes()).filter(|&bytes| bytes > 0)?.saturating_sub(COLLECTION_BYTES);
+        let encoded = self.stream.as_mut().map(|stream| std::mem::take(&mut stream.encoded));
+        let mut replies = Vec::new();
+        while let Some(reply) = self.replies.pop_front_if(|_| self.reply_bytes > stop_at) {
+            self.reply_bytes -= size_of_reply(&reply.1);
             replies.push(reply);
         }
+        if self.replies.is_empty() {
+            self.replies = VecDeque::new();
+        }
         self.update_claim();
-        replies
+        Some((encoded.unwrap_or_default(), replies))
     }
 
     fn update_claim(&mut self) {
-        self.claim.iter_mut().for_each(|claim| claim.resize(self.bytes));
+        let bytes = self.bytes();
+        self.stream.iter_mut().for_each(|stream| stream.claim.resize(bytes));
+    }
+}
+
+fn to_wire(tag: u64, reply: Reply) -> v1::Reply {
+    match reply {
+        Reply::Written(written) => v1::Reply::new(tag, written),
+        Reply::Answer(answer) => v1::Reply::new(tag, answer),
+        Reply::Failed(error) => v1::Reply::new(tag, error),
+        Reply::Watching | Reply::Appended(_) => unreachable!("a stream has no watches"),
     }
 }
 
@@ -150,9 +178,36 @@ fn size_of_reply(reply: &Reply) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::{NodeId, Written};
+    use flotilla_types::{NodeId, ShardId, Written};
+    use prost::Message;
 
     use super::*;
+    use crate::admission::Admission;
+    use crate::transit::{Allowances, PREFIX_BYTES, Transit};
+
+    #[tokio::test]
+    async fn a_stream_gets_each_reply_once_whichever_thread_encodes_it_and_then_holds_nothing() {
+        let allowance = Allowances::new(Arc::new(Transit::new(64 << 20))).of(None);
+        let share = Arc::new(Share::new(Arc::new(Admission::new(0))));
+        let (mailbox, room) = (Mailbox::for_stream(share, &allowance), allowance.count(0).room());
+        let answer = |tag| {
+            let value = vec![7; tag as usize * 40].into();
+            (tag, Reply::Answer(Answer::Item(Some(Item { key: "".into(), value, version: 1 }))))
+        };
+        assert!(mailbox.deliver((0..200).map(answer), Load::default()));
+        assert!(!mailbox.deliver((200..400).map(answer), Load::default()));
+
+        let mut replies = Vec::new();
+        while replies.len() < 400 {
+            let message = mailbox.collect_encoded().await.finish(0);
+            assert!(message.len() < 2 * COLLECTION_BYTES);
+            replies.extend(v1::StreamReply::decode(&message[PREFIX_BYTES..]).unwrap().replies);
+        }
+        replies.sort_by_key(|reply| reply.tag);
+        let wanted = (0..400).map(answer).map(|(tag, reply)| to_wire(tag, reply));
+        assert!(replies.into_iter().eq(wanted));
+        assert_eq!(allowance.count(0).room(), room);
+    }
 
     #[tokio::test]
     async fn a_caller_that_stops_collecting_loses_answers_but_no_outcome_of_a_write() {
@@ -165,7 +220,7 @@ mod tests {
             leader: NodeId(1),
         };
         let mailbox = Mailbox::default();
-        mailbox.deliver(answers.chain([(99, Reply::Written(written))]).collect(), Load::default());
+        mailbox.deliver(answers.chain([(99, Reply::Written(written))]), Load::default());
 
         let mut replies = Vec::new();
         while replies.len() < 100 {

@@ -9,6 +9,7 @@ mod callers;
 mod handle;
 mod mailbox;
 mod pacing;
+mod submission;
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -20,8 +21,9 @@ use mio::{Events, Poll};
 
 use self::callers::Callers;
 pub use self::handle::{HostHandle, Message, Status};
-pub use self::mailbox::{Call, Mailbox, OVERHEAD_BYTES, Submission};
+pub use self::mailbox::Mailbox;
 pub use self::pacing::Pacer;
+pub use self::submission::{Call, Calls, Client, OVERHEAD_BYTES, Submission, authorise};
 use crate::admission::Admission;
 use crate::chronicle::Chronicle;
 use crate::failure::Failure;
@@ -74,9 +76,10 @@ impl HostThread {
 
             self.host.space_frames(gaps.frame);
             self.host.turn(now, &self.crew, &mut out);
+            self.handle.front_pause.allow(gaps.turn);
             self.carry_out(began, &mut out, &mut callers);
             if callers.are_owed() && began >= next_replies {
-                callers.deliver(&self.handle.latencies);
+                callers.deliver(&self.handle);
                 next_replies = began + gaps.replies;
             }
 
@@ -126,8 +129,7 @@ impl HostThread {
         while cost < TURN_COST
             && let Some((submission, submitted)) = self.handle.take_submission()
         {
-            cost += submission.calls.iter().map(Call::cost).sum::<usize>();
-            callers.enter(submission, submitted, |request| self.host.handle(now, request));
+            cost += callers.enter(submission, submitted, |request| self.host.handle(now, request));
         }
     }
 
@@ -166,7 +168,7 @@ impl HostThread {
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
 
         let is_scan =
-            |(ticket, ..): &mut (_, _, _)| callers::cost_of(*ticket) >= mailbox::SCAN_COST;
+            |(ticket, ..): &mut (_, _, _)| callers::cost_of(*ticket) >= submission::SCAN_COST;
         self.workers.scan(out.lookups.extract_if(.., is_scan));
         self.workers.look_up(out.lookups.drain(..));
         self.workers.run(&mut out.jobs);

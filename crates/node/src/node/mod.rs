@@ -15,6 +15,7 @@ use flotilla_multiraft::{Host, Input};
 use flotilla_security::{Dialer, Security};
 use flotilla_shard::RocksEngine;
 use mio::Poll;
+use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -31,6 +32,7 @@ use crate::listener::Listener;
 use crate::local::{Local, Storage};
 use crate::metrics::{Exporter, Metrics};
 use crate::occupancy::Occupancy;
+use crate::runtime::{self, Pause};
 use crate::transit::Transit;
 use crate::workers::Log;
 use crate::{Config, allocator, http, process, rebirth, security};
@@ -80,20 +82,18 @@ pub fn run(options: Options) -> ! {
     allocator::postpone_huge_pages();
     let logging = process::log_to_stderr();
     allocator::keep_within(options.config.memory.as_u64());
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads((process::cores() + 2).div_ceil(4).min(4))
-        .max_blocking_threads(4)
-        .thread_name("front")
-        .enable_all()
-        .build()
+    let pause = Arc::new(Pause::default());
+    let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
+    let threads = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
+    runtimes[0]
+        .block_on(serve(options, threads, pause))
         .unwrap_or_else(|error| failure::stop(error));
-    runtime.block_on(serve(options)).unwrap_or_else(|error| failure::stop(error));
     drop(logging);
     process::exit(0)
 }
 
 /// Returns once the node has been asked to stop, and has retired.
-async fn serve(options: Options) -> Result<(), Failure> {
+async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Result<(), Failure> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
 
@@ -109,7 +109,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
     let doors = addresses.bind()?;
 
     let poll = Poll::new()?;
-    let host = Arc::new(HostHandle::new(poll.registry())?);
+    let host = Arc::new(HostHandle::new(poll.registry(), pause)?);
     let advertise = addresses.advertise.clone();
     let settings = Settings {
         advertise,
@@ -137,7 +137,7 @@ async fn serve(options: Options) -> Result<(), Failure> {
         host,
     });
 
-    let (front, clients) = node.open(doors, &control, security);
+    let (front, clients) = node.open(doors, threads, &control, security);
     control.confirm_seat().await?;
     tokio::spawn(async move { failure::stop(control.run().await) });
     tokio::spawn(node.clone().host_when_member(poll, stamps));
@@ -157,6 +157,7 @@ impl Node {
     fn open(
         &self,
         doors: Doors,
+        threads: Vec<Handle>,
         control: &Control<Local>,
         security: Option<Arc<Security>>,
     ) -> (Arc<Front>, TaskTracker) {
@@ -170,6 +171,7 @@ impl Node {
         ));
         let clients = TaskTracker::new();
         let listener = Listener {
+            threads,
             routes: control.add_services(front::services(front.clone())).prepare(),
             admission: self.admission.clone(),
             transit: Arc::new(Transit::new(self.config.transit_bytes())),

@@ -117,6 +117,57 @@ async fn prefixes_hold_at_the_leader_through_a_forwarder_and_on_the_stream() {
     assert_eq!(admin.get("chat/b", "k").await, Ok(None));
 }
 
+/// A `Call` in which fields may repeat.
+#[derive(Clone, prost::Message)]
+struct LooseCall {
+    #[prost(message, repeated, tag = 4)]
+    puts: Vec<LoosePut>,
+}
+
+#[derive(Clone, prost::Message)]
+struct LoosePut {
+    #[prost(string, repeated, tag = 1)]
+    partitions: Vec<String>,
+}
+
+#[derive(Clone, prost::Message)]
+struct LooseRequest {
+    #[prost(message, required, tag = 2)]
+    call: LooseCall,
+    #[prost(bool, tag = 15)]
+    unknown: bool,
+}
+
+#[tokio::test]
+async fn a_call_that_names_two_partitions_is_judged_by_the_one_that_it_writes_to() {
+    let secured = Secured::start().await;
+    let (admin, writer) = (secured.cluster.client().await, secured.token(&secured.writer));
+    // The first form is parsed in place, and the others by prost.
+    for (form, puts, unknown) in [(0, 1, false), (1, 2, false), (2, 1, true)] {
+        for prefixes in [["bank", "chat"], ["chat", "bank"]] {
+            let names = prefixes.map(|prefix| format!("{prefix}/{form}/{}", prefixes[0]));
+            let puts = names.chunks(2 / puts).map(|names| LoosePut { partitions: names.into() });
+            let request = LooseRequest { call: LooseCall { puts: puts.collect() }, unknown };
+            let wanted = if prefixes[1] == "chat" { None } else { Some(Error::Denied) };
+            let is_judged = async || {
+                let leader = secured.cluster.leader_of(&names[1]).await;
+                let mut grpc = tonic::client::Grpc::new(secured.channel(&writer, leader));
+                grpc.ready().await.unwrap();
+                let path = "/flotilla.v1.Store/Stream".parse().unwrap();
+                let codec = tonic_prost::ProstCodec::<_, v1::StreamReply>::default();
+                let reply = grpc.unary(tonic::Request::new(request.clone()), path, codec).await;
+                let result = reply.unwrap().into_inner().replies.remove(0).result.unwrap();
+                flotilla_proto::Response::try_from(result).err() == wanted
+            };
+            eventually("the last partition decides", is_judged).await;
+
+            for (name, is_written) in names.into_iter().zip([false, wanted.is_none()]) {
+                assert_eq!(admin.get(name, "").await.unwrap().is_some(), is_written);
+            }
+        }
+    }
+}
+
 async fn exchange(mut stream: impl AsyncRead + AsyncWrite + Unpin, bytes: &[u8]) -> String {
     let mut answer = Vec::new();
     _ = stream.write_all(bytes).await;
