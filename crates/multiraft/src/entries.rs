@@ -24,10 +24,17 @@ const MAX_MARKS: usize = 48;
 const SMALL_CACHE_BYTES: usize = 1 << 10;
 
 /// Names an entry in every replica of its group. Ordered as Raft compares logs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
     pub term: u64,
     pub index: u64,
+}
+
+/// As `term/index`.
+impl std::fmt::Debug for EntryId {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{}/{}", self.term, self.index)
+    }
 }
 
 /// Entries from `index` on lie in the shared log at or after `batch`.

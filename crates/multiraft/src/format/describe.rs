@@ -31,7 +31,14 @@ pub fn describe_frame(channel: Channel, payload: &[u8]) -> Result<Vec<String>, M
     }
     for (tag, section) in sections(input.0)? {
         match tag {
-            SNAPSHOT_BEGIN => lines.push(format!("{:?}", SnapshotHeader::decode(section)?)),
+            SNAPSHOT_BEGIN => {
+                let SnapshotHeader { shard, from, to, term, applied, .. } =
+                    SnapshotHeader::decode(section)?;
+                let (from, to) = (from.serial, to.serial);
+                lines.push(format!(
+                    "s{shard} #{from} to #{to} in term {term}: Snapshot at {applied:?}"
+                ));
+            }
             SNAPSHOT_CHUNK => lines.push(format!("{} bytes of the snapshot", section.len())),
             SNAPSHOT_END => lines.push("the end of the snapshot".into()),
             lane if usize::from(lane) < LANES => describe_messages(section, &mut lines)?,
