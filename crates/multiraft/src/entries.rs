@@ -102,6 +102,10 @@ impl Entries {
         self.first_held + self.offsets.len() as u64 - 2
     }
 
+    pub fn last_id(&self) -> EntryId {
+        EntryId { term: self.terms[self.terms.len() - 1].term, index: self.last() }
+    }
+
     pub fn applied_bytes(&self) -> usize {
         self.offset(self.applied + 1) - self.offset(self.first_cached)
     }

@@ -29,29 +29,6 @@ pub fn prefetch_end<T>(items: &[T]) {
     [end.wrapping_sub(1), end.wrapping_add(CACHE_LINE - 1)].into_iter().for_each(line);
 }
 
-/// Remembers where some values that lie together were. It does no harm once they have moved.
-#[derive(Clone, Copy, Default)]
-pub struct Hint {
-    start: usize,
-    end: usize,
-}
-
-impl Hint {
-    #[inline]
-    pub fn cover<T>(&mut self, value: &T) {
-        let start = std::ptr::from_ref(value).addr();
-        self.start = if self.end == 0 { start } else { self.start.min(start) };
-        self.end = self.end.max(start + size_of::<T>() + CACHE_LINE);
-    }
-
-    #[inline]
-    pub fn prefetch(self) {
-        (self.start..self.end)
-            .step_by(CACHE_LINE)
-            .for_each(|at| line(std::ptr::without_provenance(at)));
-    }
-}
-
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
 fn line(address: *const u8) {

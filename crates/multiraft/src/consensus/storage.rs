@@ -10,7 +10,10 @@ use crate::entries::Entries;
 use crate::format::run::{Entry, EntryKind};
 
 pub struct Storage {
+    /// Lent for the length of a call.
     pub entries: Entries,
+    /// The first entry that the call has changed.
+    pub first_new: Option<u64>,
     /// Asked for once, so not worth keeping in each of 40,000 replicas.
     pub initial: Cell<Option<Box<RaftState>>>,
 }

@@ -19,7 +19,6 @@ use smallvec::SmallVec;
 pub use self::births::{Birth, Grave};
 use self::seat::Seat;
 use crate::checkpoint::LaneChanges;
-use crate::consensus::Scratch;
 use crate::env::Env;
 use crate::format::message::Message;
 use crate::format::record::Saved;
@@ -49,7 +48,6 @@ pub struct Lane {
     /// Stale entries are left in, and skipped when they differ from the seat's `wake_at`.
     timers: BinaryHeap<Reverse<(Moment, ShardId)>>,
     awaiting_sync: BinaryHeap<Reverse<(BatchNo, ShardId)>>,
-    scratch: Scratch,
     pub changes: LaneChanges,
     pub out: Outbox,
 }
@@ -207,9 +205,9 @@ impl Lane {
             replica.advance_reads(env, out);
         } else {
             let progress = replica.progress();
-            replica.begin_visit(&mut self.scratch, env, out);
+            replica.begin_visit(env, out);
             events.for_each(|event| replica.handle(event, env, out));
-            replica.advance(&mut self.scratch, env, out);
+            replica.advance(env, out);
             let has_changed = replica.progress() != progress;
             self.changes.note(shard, has_changed && !std::mem::replace(&mut seat.unsaved, true));
             self.awaiting_sync.extend(seat.newly_awaited_sync().map(|it| Reverse((it, shard))));

@@ -50,7 +50,7 @@ use self::scrub::Scrub;
 pub use self::status::Footprint;
 use self::stopped::{Stopped, StoppedFollower};
 use self::time::Uncounted;
-use crate::consensus::{Consensus, Scratch};
+use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
@@ -180,8 +180,7 @@ impl Replica {
         self.lead.is_some()
     }
 
-    pub fn begin_visit(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
-        self.consensus.swap_scratch(scratch);
+    pub fn begin_visit(&mut self, env: &Env, out: &mut Outbox) {
         // A follower logs a whole append at once, and that must fit a small log too.
         self.consensus.limit_appends(env.config.checkpoint_bytes / 2);
         self.note_synced(env.synced);
@@ -215,7 +214,7 @@ impl Replica {
     }
 
     /// Ends a visit.
-    pub fn advance(&mut self, scratch: &mut Scratch, env: &Env, out: &mut Outbox) {
+    pub fn advance(&mut self, env: &Env, out: &mut Outbox) {
         self.continue_rejoin(env, out);
         self.keep_quorum(env, out);
         self.seek_leader(env, out);
@@ -231,7 +230,6 @@ impl Replica {
         }
         self.send_messages(env, out);
         self.consensus.evict(self.replicated, env.entry_window_bytes);
-        self.consensus.swap_scratch(scratch);
     }
 
     /// When to visit next, if nothing happens before.
