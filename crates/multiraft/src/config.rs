@@ -12,6 +12,11 @@ pub struct Config {
     pub disk_stall_after: Duration,
     /// Whether a node that commits much more slowly than its neighbours gives leadership away.
     pub yield_when_slow: bool,
+    /// The longest that a busy node lets requests gather. `None` to go by its neighbours and `cores`.
+    pub batch_delay: Option<Duration>,
+    pub cores: usize,
+    /// How many replicas each lane visits in a turn, when all must look at their surroundings again.
+    pub review_stride: usize,
     pub request_id_window: Duration,
     /// This much log or buffered state starts a checkpoint. Two and a half times as much stops
     /// writes, and three times stops entries from other leaders. That bounds both memory and
@@ -74,6 +79,9 @@ impl Default for Config {
             suspect_after: Duration::from_millis(750),
             disk_stall_after: Duration::from_secs(1),
             yield_when_slow: true,
+            batch_delay: None,
+            cores: 4,
+            review_stride: 32,
             request_id_window: Duration::from_secs(600),
             checkpoint_bytes: 64 << 20,
             checkpoint_interval: Duration::from_secs(30),

@@ -13,15 +13,16 @@
 use std::ops::Range;
 
 use flotilla_types::BatchNo;
-use flotilla_types::prefetch::{prefetch, prefetch_end};
+use flotilla_types::prefetch::prefetch;
 use smallvec::{SmallVec, smallvec};
 
 use crate::format::run::{Entry, Run};
+use crate::pool::Pool;
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
 const MAX_MARKS: usize = 48;
-/// A cache this small keeps its memory when it empties.
-const SMALL_CACHE_BYTES: usize = 1 << 10;
+/// A cache this small goes back to the pool when it empties.
+const SMALL_CACHE_BYTES: usize = 2 << 10;
 
 /// Names an entry in every replica of its group. Ordered as Raft compares logs.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -143,12 +144,18 @@ impl Entries {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)
     }
 
-    /// The next entry to apply is usually the last, and a new one will follow it.
+    /// Gets ready to apply the next entry.
     #[inline]
     pub fn prefetch(&self) {
         let unapplied = &self.bytes[self.offset(self.applied + 1)..];
         prefetch(&unapplied[..unapplied.len().min(256)]);
-        prefetch_end(&self.bytes);
+    }
+
+    #[inline]
+    pub fn borrow_from(&mut self, spare: &mut Pool<Vec<u8>>) {
+        if self.bytes.capacity() == 0 {
+            self.bytes = spare.take();
+        }
     }
 
     #[inline]
@@ -204,7 +211,14 @@ impl Entries {
 
     /// Lets go of applied entries that no follower lacks, and of the oldest beyond `window_bytes`.
     /// Entries after `durable` stay: a scan of the shared log could not find them yet.
-    pub fn evict(&mut self, replicated: u64, durable: u64, window_bytes: usize) {
+    #[inline]
+    pub fn evict(
+        &mut self,
+        replicated: u64,
+        durable: u64,
+        window_bytes: usize,
+        spare: &mut Pool<Vec<u8>>,
+    ) {
         while self.first_cached <= self.applied.min(durable)
             && (self.first_cached <= replicated || self.applied_bytes() > window_bytes)
         {
@@ -212,7 +226,14 @@ impl Entries {
         }
         // Moving what is left only once it is the smaller part keeps the cost for each byte fixed.
         let evicted = self.offset(self.first_cached);
-        if evicted > 0 && evicted >= self.bytes.len() / 2 {
+        if evicted > 0 && evicted == self.bytes.len() {
+            let mut bytes = std::mem::take(&mut self.bytes);
+            (self.offsets, self.first_held) = (smallvec![0], self.first_cached);
+            if bytes.capacity() <= SMALL_CACHE_BYTES {
+                bytes.clear();
+                spare.give_back(bytes);
+            }
+        } else if evicted > 0 && evicted >= self.bytes.len() / 2 {
             self.bytes.drain(..evicted);
             self.offsets.drain(..(self.first_cached - self.first_held) as usize);
             self.offsets.iter_mut().for_each(|offset| *offset -= evicted);
@@ -266,7 +287,7 @@ mod tests {
         let mut entries = Entries::new(EntryId { term: 1, index: 1 });
         write(&mut entries, 2, &[1, 1, 1], 1);
         entries.mark_next_applied();
-        entries.evict(u64::MAX, u64::MAX, 0);
+        entries.evict(u64::MAX, u64::MAX, 0, &mut Pool::default());
         assert_eq!((entries.first_cached(), entries.last()), (3, 4));
     }
 }

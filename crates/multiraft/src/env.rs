@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
@@ -16,6 +17,7 @@ use crate::quota::Quota;
 use crate::{Config, Identity, Suspicion};
 
 /// The same for all lanes, and fixed for the turn.
+#[derive(Clone, Copy)]
 pub struct Env<'a> {
     pub config: &'a Config,
     pub me: Identity,
@@ -42,16 +44,19 @@ pub struct Env<'a> {
     pub checkpoint_stride: usize,
     /// How many bytes of applied entries each replica may cache.
     pub entry_window_bytes: usize,
+    /// The time between the ticks of a leader that has nothing but routine work.
+    pub routine_tick: Duration,
     /// Requests that this node serves in a second.
     pub load: u64,
     pub quota: Quota,
     pub pace: Pace,
     /// Whoever takes this may move its leadership to even out load. One at a time avoids overshoot.
     pub shed_permit: &'a AtomicBool,
-    /// Set when peers, health or the map have changed, and every replica must look again.
+    /// Set for one visit to every replica, after peers, health or the map have changed.
     pub review: Option<&'a Review>,
 }
 
+#[derive(Default)]
 pub struct Review {
     /// Peers that must be told where each shared group stands.
     pub resync: Vec<NodeId>,

@@ -3,6 +3,8 @@
 //! This is all that the simulator's invariants know about the formats. When a format changes,
 //! change how it is read here, and leave the rules alone.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Life, NodeId, ShardId};
@@ -11,6 +13,9 @@ use flotilla_witness::LiveFrame;
 pub use crate::entries::EntryId;
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
+use crate::format::multi_append::{
+    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, ListReply, Number, decode_list,
+};
 use crate::format::record::{Record, Vote, for_each_record};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{LANES, sections};
@@ -90,24 +95,83 @@ pub struct Voters {
     pub new: Vec<Serial>,
 }
 
-pub fn frame(frame: &Frame) -> Result<Vec<Sent>, Malformed> {
-    let payload = Bytes::from(frame.parts.concat());
-    let mut sent = Vec::new();
-    for (tag, section) in sections(after_header(frame.channel, &payload)?)? {
-        if tag == SNAPSHOT_BEGIN {
-            let SnapshotHeader { shard, from, term, applied, .. } =
-                SnapshotHeader::decode(section)?;
-            sent.push(Sent { shard, from: from.serial, term, claim: Claim::Leads(applied) });
-        } else if usize::from(tag) < LANES {
-            let mut input = Decoder(section);
-            while !input.is_empty() {
-                let (shard, message) = Message::decode(&mut input, &payload, NodeId(0), NodeId(0))?;
-                let (from, term) = (message.from.serial, message.term);
-                sent.push(Sent { shard, from, term, claim: claim(&message) });
+/// Reads the frames that one process sends, and spells out the replies that only give a number.
+#[derive(Default)]
+pub struct Frames {
+    /// What each list of appends asked of this node, by its sender, its reply's tag and its number.
+    received: BTreeMap<(NodeId, u8, Number), Vec<Sent>>,
+}
+
+impl Frames {
+    /// Call with every frame that the process is given.
+    pub fn on_received(
+        &mut self,
+        peer: NodeId,
+        channel: Channel,
+        payload: &[u8],
+    ) -> Result<(), Malformed> {
+        let reply = if channel == Channel::Live { ACKNOWLEDGED } else { CATCH_UP_ACKNOWLEDGED };
+        for (tag, section) in sections(after_header(channel, payload)?)? {
+            if tag == APPENDS {
+                let (number, appends) = decode_list(section, Append::decode)?;
+                let acknowledgement = |append: &Append| {
+                    let Address { shard, follower_serial: from, term, .. } = append.address;
+                    Sent { shard, from, term, claim: Claim::Acknowledges(append.last_index()) }
+                };
+                let acknowledgements = appends.iter().map(acknowledgement).collect();
+                self.received.insert((peer, reply, number), acknowledgements);
             }
         }
+        Ok(())
     }
-    Ok(sent)
+
+    pub fn read(&mut self, frame: &Frame) -> Result<Vec<Sent>, Malformed> {
+        let payload = Bytes::from(frame.parts.concat());
+        let mut sent = Vec::new();
+        for (tag, section) in sections(after_header(frame.channel, &payload)?)? {
+            match tag {
+                SNAPSHOT_BEGIN => {
+                    let SnapshotHeader { shard, from, term, applied, .. } =
+                        SnapshotHeader::decode(section)?;
+                    sent.push(Sent {
+                        shard,
+                        from: from.serial,
+                        term,
+                        claim: Claim::Leads(applied),
+                    });
+                }
+                APPENDS => {
+                    for append in decode_list(section, Append::decode)?.1 {
+                        let message = append.to_message(NodeId(0), NodeId(0), &payload);
+                        sent.push(Sent::of(append.address.shard, &message));
+                    }
+                }
+                ACKNOWLEDGED | CATCH_UP_ACKNOWLEDGED => {
+                    let ListReply { number, exceptions } = ListReply::decode(section)?;
+                    let list = self.received.remove(&(frame.peer, tag, number));
+                    let list = list.ok_or(Malformed("a reply names no list that was received"))?;
+                    let accepted = (0..).zip(list).filter(|(at, _)| !exceptions.contains(at));
+                    sent.extend(accepted.map(|(_, acknowledgement)| acknowledgement));
+                }
+                lane if usize::from(lane) < LANES => {
+                    let mut input = Decoder(section);
+                    while !input.is_empty() {
+                        let (shard, message) =
+                            Message::decode(&mut input, &payload, NodeId(0), NodeId(0))?;
+                        sent.push(Sent::of(shard, &message));
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(sent)
+    }
+}
+
+impl Sent {
+    fn of(shard: ShardId, message: &Message) -> Sent {
+        Sent { shard, from: message.from.serial, term: message.term, claim: claim(message) }
+    }
 }
 
 fn after_header(channel: Channel, payload: &[u8]) -> Result<&[u8], Malformed> {

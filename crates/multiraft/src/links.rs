@@ -12,19 +12,20 @@ use flotilla_types::{BatchNo, Moment};
 
 use crate::MAX_FRAME_BYTES;
 use crate::format::frame::{Beat, Grant, LiveHeader, Want};
+use crate::format::multi_append::Number;
 use crate::health::Health;
 
 /// A resync is as large as the groups are many, so it must not be what overflows a link again.
 const RESYNC_GAP: Duration = Duration::from_millis(250);
 /// Of messages that wait for a hung disk. More are dropped, and repaired by a resync.
 const MAX_HELD_BYTES: usize = 16 << 20;
-/// A frame this large gains nothing by waiting for more.
-const FULL_FRAME_BYTES: usize = 48 << 10;
 
 #[derive(Default)]
 pub struct Link {
     /// Sections for the next frame.
     pub outgoing: Vec<u8>,
+    /// Sections that go with the next frame, or else when the batching timer fires.
+    pub unhurried: Vec<u8>,
     pub want: Option<Want>,
     pub grant: Option<Grant>,
     /// Sections that may go once their batch is synced.
@@ -32,8 +33,6 @@ pub struct Link {
     held_bytes: usize,
     sent: u64,
     sent_at: Moment,
-    /// News waits until then, so that more can share its frame.
-    rests_until: Moment,
     /// What the last frame said. A change is news, and goes at once.
     told: Option<(bool, Health)>,
     received: u64,
@@ -105,13 +104,8 @@ impl Link {
             || self.told != Some((hears_you, health))
     }
 
-    /// When the sections that wait for the link to end its rest may go.
-    pub fn frame_due(&self) -> Moment {
-        if self.outgoing.is_empty() { Moment::NEVER } else { self.rests_until }
-    }
-
-    pub fn rest_until(&mut self, moment: Moment) {
-        self.rests_until = moment;
+    pub fn hurry(&mut self) {
+        self.outgoing.append(&mut self.unhurried);
     }
 
     /// Makes a frame if there is anything to say, or nothing was said since `quiet_since`.
@@ -121,15 +115,14 @@ impl Link {
         quiet_since: Option<Moment>,
         hears_you: bool,
         beat: Beat,
+        settled: Number,
     ) -> Option<Vec<Bytes>> {
         let telling = Some((hears_you, beat.health));
         let has_news = self.has_news(hears_you, beat.health);
         if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
             return None;
         }
-        if now < self.rests_until && (1..FULL_FRAME_BYTES).contains(&self.outgoing.len()) {
-            return None;
-        }
+        self.hurry();
         let mut sections = std::mem::take(&mut self.outgoing);
         if sections.len() > MAX_FRAME_BYTES - 1024 {
             sections.clear();
@@ -141,7 +134,8 @@ impl Link {
         let (want, grant) = (self.want.take(), self.grant.take());
         let resync = std::mem::take(&mut self.ask_resync);
         let mut header = Vec::with_capacity(32);
-        LiveHeader { number: self.sent, hears_you, resync, beat, want, grant }.encode(&mut header);
+        LiveHeader { number: self.sent, hears_you, resync, beat, settled, want, grant }
+            .encode(&mut header);
         Some(vec![header.into(), sections.into()])
     }
 }

@@ -82,6 +82,18 @@ impl Membership {
         self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
     }
 
+    /// `None` unless there are exactly three voters, `me` is one, and the configuration is not joint.
+    #[inline]
+    pub fn other_two_voters(&self, me: ReplicaId) -> Option<[ReplicaId; 2]> {
+        let mut voters = self.voters().map(|voter| voter.id);
+        let three = [voters.next()?, voters.next()?, voters.next()?];
+        if voters.next().is_some() || self.is_joint() {
+            return None;
+        }
+        let place = three.iter().position(|&id| id == me)?;
+        Some([three[(place + 1) % 3], three[(place + 2) % 3]])
+    }
+
     /// Whether `id` once belonged and never will again.
     pub fn has_removed(&self, id: ReplicaId) -> bool {
         id.serial < self.next_serial && self.get(id).is_none()

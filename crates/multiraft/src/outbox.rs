@@ -1,5 +1,7 @@
 //! What one lane's replicas produce in a turn, for the host to merge with the other lanes'.
 
+use std::collections::VecDeque;
+
 use flotilla_shard::Lookup;
 use flotilla_types::{Error, NodeId, ShardId};
 
@@ -7,6 +9,8 @@ use crate::catch_up::Need;
 use crate::format::message::{Message, ReplicaStatus};
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
+use crate::pool::Pool;
+use crate::replica::Proposal;
 use crate::report::Counters;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
@@ -15,7 +19,7 @@ pub struct Outbox {
     /// For this turn's batch of the shared log.
     pub records: Vec<u8>,
     /// Encoded messages, by peer and then by [`Route`].
-    pub messages: Map<NodeId, [Vec<u8>; 3]>,
+    pub messages: Map<NodeId, [Vec<u8>; 2]>,
     /// The peers that `messages` holds anything for.
     pub addressed: Vec<NodeId>,
     pub replies: Vec<(Ticket, Reply)>,
@@ -32,6 +36,8 @@ pub struct Outbox {
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,
     pub counters: Counters,
+    pub spare_entries: Pool<Vec<u8>>,
+    pub spare_proposals: Pool<VecDeque<Proposal>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,7 +45,6 @@ pub enum Route {
     Now,
     /// Only once everything written so far, this turn's records included, is durable.
     AfterSync,
-    Bulk,
 }
 
 impl Outbox {
@@ -60,6 +65,12 @@ impl Outbox {
             self.addressed.push(message.to.node);
         }
         message.encode(shard, lent, &mut routes[route as usize]);
+    }
+
+    /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a lane has copied
+    /// this much in a turn, each of its replicas answers only one.
+    pub fn has_read_enough(&self) -> bool {
+        self.read_bytes >= 1 << 20
     }
 
     pub fn fail(&mut self, ticket: Ticket, error: Error) {

@@ -142,6 +142,10 @@ impl Peers {
         std::cmp::max_by_key(low, high, |lead| lead.unsigned_abs())
     }
 
+    pub fn has_changed(&self) -> bool {
+        self.changed
+    }
+
     pub fn take_changed(&mut self) -> bool {
         std::mem::take(&mut self.changed)
     }

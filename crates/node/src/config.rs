@@ -157,6 +157,8 @@ impl Config {
             checkpoint_interval: self.checkpoint_interval,
             scrub_interval: Some(self.scrub_interval).filter(|interval| !interval.is_zero()),
             yield_when_slow: self.yield_when_slow,
+            batch_delay: self.batch_delay,
+            cores: crate::process::cores(),
             unsynced_bytes: self.memory_share(16).max(16 << 20),
             entry_cache_bytes: self.memory_share(64),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),

@@ -86,7 +86,9 @@ impl Sim {
     }
 
     pub(crate) fn give(&mut self, node: NodeId, mut input: Input) {
-        if let Input::Frame { payload, .. } = &mut input {
+        if let Input::Frame { peer, channel, payload } = &mut input {
+            let frames = &mut self.machines[node].running().frames;
+            frames.on_received(*peer, *channel, payload).expect("the host reads its own frames");
             *payload = self.as_received(node, std::mem::take(payload));
         }
         if let Input::Rescue(shard, ..) | Input::StartAfresh(shard, _) = input {
@@ -117,7 +119,6 @@ impl Sim {
         let now = self.read_beats(node);
         let mut out = Output::default();
         let process = self.machines[node].running();
-        process.host.space_frames(self.shape.frame_gap);
         process.host.turn(now, &OneCore, &mut out);
         process.turns += 1;
         process.turn_at = Moment::NEVER;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::SimDisk;
-use flotilla_multiraft::{Counters, Host, Identity, Input, OneCore, Recovery, RecoveryError};
+use flotilla_multiraft::{
+    Counters, Host, Identity, Input, OneCore, Recovery, RecoveryError, inspect,
+};
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Engine, MemEngine};
 use flotilla_types::{BatchNo, Life, Moment, NodeId};
@@ -181,6 +183,7 @@ pub(crate) struct Process {
     pub held: VecDeque<ProcessEvent>,
     /// Mere beats, which do not wake the host.
     pub unread: Vec<Input>,
+    pub frames: inspect::Frames,
     pub checkpointing: bool,
     /// As of the last turn.
     pub counters: Counters,
@@ -244,6 +247,7 @@ impl Sim {
             pending: BTreeMap::new(),
             held: VecDeque::new(),
             unread: Vec::new(),
+            frames: inspect::Frames::default(),
             checkpointing: false,
             counters: Counters::default(),
             turns: 0,

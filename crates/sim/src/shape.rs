@@ -34,8 +34,6 @@ pub struct Shape {
     pub checkpoint_time: Duration,
     /// The longest that an input waits for a turn.
     pub turn_time: Duration,
-    /// The least time between two small frames to one peer.
-    pub frame_gap: Duration,
     /// The longest that a new map takes to reach a node.
     pub map_delay: Duration,
     /// The most that an ordinary wall clock is off.
@@ -71,7 +69,6 @@ impl Shape {
             job_time: ms(5),
             checkpoint_time: ms(5),
             turn_time: us(200),
-            frame_gap: Duration::ZERO,
             map_delay: ms(200),
             clock_skew: ms(100),
             wild_clock: None,
@@ -120,6 +117,8 @@ impl Shape {
         config.request_id_window = dice.pick(&[secs(4), secs(12), secs(600), secs(600)]);
         config.entry_cache_bytes = dice.pick(&[0, KIB, 16 * KIB, 1024 * KIB]);
         config.checkpoint_interval = dice.pick(&[secs(1), secs(5), secs(30)]);
+        config.review_stride = dice.pick(&[1, 32]);
+        config.batch_delay = dice.chance(0.4).then(|| dice.span(us(100), ms(20)));
         config.shard_backlog_bytes = dice.pick(&[2, 16, 2048]) * KIB;
         config.catch_up_bytes_per_s = dice.pick(&[None, Some(512 << 10), Some(64 << 20)]);
         let shards = dice.pick(&[1, 1, 2, 3, 4, 6, 8, 20]);
@@ -142,7 +141,6 @@ impl Shape {
             job_time: dice.span(us(100), ms(60)),
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
-            frame_gap: if dice.chance(0.4) { dice.span(us(100), ms(4)) } else { Duration::ZERO },
             map_delay: dice.span(ms(1), secs(2)),
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),
             wild_clock: (nodes >= 3).then(|| NodeId(dice.within(1..=nodes.into()) as u32)),

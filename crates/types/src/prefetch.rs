@@ -17,7 +17,13 @@ pub enum Reach {
 /// Starts loading all of `value` into the cache, and does not wait.
 #[inline(always)]
 pub fn prefetch<T: ?Sized>(value: &T) {
-    let (start, length) = (std::ptr::from_ref(value).cast::<u8>(), size_of_val(value));
+    prefetch_start(value, size_of_val(value));
+}
+
+/// The same for its first `length` bytes.
+#[inline(always)]
+pub fn prefetch_start<T: ?Sized>(value: &T, length: usize) {
+    let start = std::ptr::from_ref(value).cast::<u8>();
     (0..length).step_by(CACHE_LINE).for_each(|offset| line(start.wrapping_add(offset)));
     line(start.wrapping_add(length.saturating_sub(1)));
 }

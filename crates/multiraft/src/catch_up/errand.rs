@@ -30,7 +30,8 @@ pub enum Errand {
 
 pub enum ErrandDone {
     Scanned {
-        found: Map<ShardId, Vec<(u64, Run)>>,
+        /// In the order of the WAL, each with its first index.
+        found: Vec<(ShardId, u64, Run)>,
         next: BatchNo,
         at_head: bool,
     },
@@ -77,7 +78,7 @@ fn scan(
     wanted: &Map<ShardId, u64>,
     chunk_bytes: usize,
 ) -> Result<ErrandDone, JobError> {
-    let mut found = Map::<_, Vec<_>>::default();
+    let mut found = Vec::new();
     let (mut next, mut found_bytes, mut scanned_bytes, mut at_head) = (from, 0, 0, false);
     while found_bytes < chunk_bytes && scanned_bytes < MAX_SCAN_BYTES && !at_head {
         let batches = match log.read(next, chunk_bytes) {
@@ -95,7 +96,7 @@ fn scan(
                         .is_some_and(|&lowest| first + entries.len() as u64 > lowest)
                 {
                     found_bytes += entries.byte_len();
-                    found.entry(shard).or_default().push((first, entries.share(&batch)));
+                    found.push((shard, first, entries.share(&batch)));
                 }
             })?;
         }

@@ -12,7 +12,7 @@ use flotilla_types::{BatchNo, Moment, ShardId};
 
 use super::errand::{Errand, ErrandDone, Outgoing};
 use super::stream::Stream;
-use super::{Need, Source};
+use super::{Need, Scanned, Source};
 use crate::Map;
 use crate::format::frame::{Urgency, Want};
 use crate::format::lane_of;
@@ -239,16 +239,22 @@ impl Feed {
         self.snapshots_urgency = urgency;
     }
 
-    /// Returns how many snapshots this finished sending.
-    pub fn on_errand_done(&mut self, done: ErrandDone, now: Moment, lanes: &mut [Lane]) -> usize {
+    /// Adds what is to be repacked to `scanned`. Returns how many snapshots this finished sending.
+    pub fn on_errand_done(
+        &mut self,
+        done: ErrandDone,
+        now: Moment,
+        lanes: &mut [Lane],
+        scanned: &mut Vec<Scanned>,
+    ) -> usize {
         self.on_errand = false;
         match done {
             ErrandDone::Scanned { found, next, at_head } => {
-                for (shard, entries) in found {
+                for (shard, first, entries) in found {
                     if let Some(task) =
                         self.tasks.get(&shard).filter(|it| it.stage == Stage::Sending)
                     {
-                        lanes[lane_of(shard)].push(shard, Event::Scanned { to: task.to, entries });
+                        scanned.push(Scanned { shard, to: task.to, first, entries });
                     }
                 }
                 if let Some(pass) = &mut self.pass {

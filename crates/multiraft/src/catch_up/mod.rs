@@ -4,7 +4,7 @@
 //! sender                                            receiver
 //!   Feed ── Want: how much, how urgent ──(live)──►  Intake, Budget
 //!        ◄─ Grant: up to this many bytes ─(live)──
-//!        ── log entries, snapshot chunks ─(bulk)──► replicas, staged shards
+//!        ── multi-appends, snapshots ─────(bulk)──► replicas, staged shards
 //! ```
 //!
 //! The receiver grants one budget for both kinds, since it is the one that many senders can swamp.
@@ -15,12 +15,14 @@ mod feed;
 mod intake;
 mod stream;
 
-use flotilla_types::BatchNo;
+use flotilla_types::{BatchNo, ShardId};
 
 pub use self::errand::{Errand, ErrandDone};
 pub use self::feed::Feed;
 pub use self::intake::Intake;
 use crate::format::frame::Urgency;
+use crate::format::run::Run;
+use crate::membership::ReplicaId;
 
 /// What one follower of one group lacks.
 #[derive(Clone, Copy, Debug)]
@@ -39,4 +41,12 @@ pub enum Source {
         batch: BatchNo,
     },
     Snapshot,
+}
+
+/// Entries that a scan of the WAL has found for a follower that lags.
+pub struct Scanned {
+    pub shard: ShardId,
+    pub to: ReplicaId,
+    pub first: u64,
+    pub entries: Run,
 }

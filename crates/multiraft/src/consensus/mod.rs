@@ -2,19 +2,20 @@
 //!
 //! Each fact has one home: the *row*, which is [`Consensus`]'s own fields. Nothing reads a fact from
 //! `raft`. One function, in `sync`, loads `raft` from the row, calls it, and stores the facts back.
-//! `operations` has everything that is done that way.
+//! `operations` has everything that is done that way, and `routine` the little that is not.
 //!
 //! We drive `Raft` itself, without `RawNode`, `Ready` or ticks. The caller therefore owns every
 //! timer, and the order of writing and sending, which is all in `replica/durability.rs`.
 
 mod operations;
+mod routine;
 mod storage;
 mod sync;
 #[cfg(test)]
 mod tests;
 mod translate;
 
-use flotilla_types::prefetch::{Reach, prefetch};
+use flotilla_types::prefetch::prefetch;
 use raft::Raft;
 use smallvec::SmallVec;
 
@@ -22,7 +23,10 @@ use self::storage::Storage;
 use crate::entries::{Entries, EntryId, LogSpan};
 use crate::format::record::Vote;
 use crate::membership::{Membership, ReplicaId};
+use crate::pool::Pool;
 
+/// The first three fields say whom it follows, and come first so that they share a cache line.
+#[repr(C)]
 pub struct Consensus {
     vote: Vote,
     standing: Standing,
@@ -66,6 +70,8 @@ pub struct Progress {
 }
 
 impl Consensus {
+    pub const TERM_BYTES: usize = std::mem::offset_of!(Consensus, entries);
+
     pub fn new(
         id: ReplicaId,
         vote: Vote,
@@ -138,11 +144,8 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn prefetch(&self, reach: Reach) {
-        if reach == Reach::Near {
-            self.entries.prefetch();
-            prefetch(&*self.raft);
-        }
+    pub fn prefetch_raft(&self) {
+        prefetch(&*self.raft);
     }
 
     /// The first index that has changed since the last call. The caller must log from there on.
@@ -169,8 +172,9 @@ impl Consensus {
         self.obeyed = self.commit;
     }
 
-    pub fn evict(&mut self, replicated: u64, window_bytes: usize) {
-        self.entries.evict(replicated, self.durable, window_bytes);
+    #[inline]
+    pub fn evict(&mut self, replicated: u64, window_bytes: usize, spare: &mut Pool<Vec<u8>>) {
+        self.entries.evict(replicated, self.durable, window_bytes, spare);
     }
 
     fn note_new_entries(&mut self, first: u64) {

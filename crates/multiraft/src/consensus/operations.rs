@@ -165,6 +165,14 @@ impl Consensus {
         })
     }
 
+    /// Sends `id` the entries that it has yet to be sent, unless it is paused.
+    pub fn send_unsent(&mut self, id: ReplicaId) {
+        let follower = self.follower(id);
+        if !follower.paused && follower.next <= self.entries.last() {
+            self.with_raft(|raft| raft.send_append(raft_id(id)));
+        }
+    }
+
     /// Sends `id` nothing more until it answers something.
     pub fn pause(&mut self, id: ReplicaId) {
         self.with_raft(|raft| {

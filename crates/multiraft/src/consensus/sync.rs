@@ -58,7 +58,7 @@ impl Consensus {
     /// Only `raft` changes the term, the vote, the role and how a follower is fed. The rest is here.
     fn load(&mut self) {
         let log = &mut self.raft.r.raft_log;
-        log.committed = self.commit;
+        let committed_by_raft = std::mem::replace(&mut log.committed, self.commit);
         log.persisted = self.durable;
         log.applied = self.entries.applied().max(self.obeyed);
         log.unstable.offset = self.entries.last() + 1;
@@ -76,6 +76,11 @@ impl Consensus {
             progress.committed_index = follower.commit;
             progress.ins.free_to(follower.matched);
         }
+        assert!(
+            self.commit == committed_by_raft
+                || self.commit <= self.raft.mut_prs().maximal_committed_index().0,
+            "the fast path committed what Raft would not have"
+        );
     }
 
     pub(super) fn store(&mut self) {

@@ -1,17 +1,20 @@
 //! What nodes say to each other. The link adds a length and a checksum.
 //!
 //! ```text
-//! live frame   number, flags, health, wall clock, load, map version, [want], [grant], sections
+//! live frame   number, flags, health, wall clock, load, map version, settled,
+//!              [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
 //! flags        from the lowest bit: 8 flags, yielded lots: 4 bits, commit time: 32 bits
 //! ```
 //!
-//! Every live frame is also a beat. Bulk frames hold lanes' sections and snapshots.
+//! Every live frame is also a beat. Bulk frames hold multi-appends and snapshots.
 
+use flotilla_placement::MAX_SHARDS;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{ShardId, WallTime};
 
 use super::counter;
+use super::multi_append::Number;
 use crate::entries::EntryId;
 use crate::health::Health;
 use crate::membership::{Membership, ReplicaId};
@@ -32,6 +35,8 @@ pub struct LiveHeader {
     /// The sender may have missed something, and asks to hear about all shared groups again.
     pub resync: bool,
     pub beat: Beat,
+    /// The sender has synced its own copy of its multi-appends up to this one.
+    pub settled: Number,
     pub want: Option<Want>,
     pub grant: Option<Grant>,
 }
@@ -106,6 +111,7 @@ impl LiveHeader {
             beat.wall.0,
             beat.load,
             beat.map_version,
+            self.settled.0,
         ];
         fields.into_iter().for_each(|field| out.varint(field));
         if let Some(Want { shards, bytes, urgency, growth_bytes_per_s, strained }) = self.want {
@@ -135,9 +141,10 @@ impl LiveHeader {
             },
             map_version: input.varint()?,
         };
+        let settled = Number(input.varint()?);
         let want = wants.then(|| Want::decode(input)).transpose()?;
         let grant = grants.then(|| Grant::decode(input)).transpose()?;
-        Ok(LiveHeader { number, hears_you, resync, beat, want, grant })
+        Ok(LiveHeader { number, hears_you, resync, beat, settled, want, grant })
     }
 }
 
@@ -183,6 +190,9 @@ impl SnapshotHeader {
             applied: EntryId::decode(input)?,
             membership: Membership::decode(input)?,
         };
+        if header.shard.0 >= MAX_SHARDS && header.shard != ShardId::DIRECTORY {
+            return Err(Malformed("a snapshot's shard is impossible"));
+        }
         let sound = header.applied.index > 0 && (1..=header.term).contains(&header.applied.term);
         sound.then_some(header).ok_or(Malformed("a snapshot's position is impossible"))
     }
@@ -220,6 +230,7 @@ mod tests {
                 map_version: 6,
                 ..Beat::default()
             },
+            settled: Number(13),
             want: Some(Want {
                 shards: 7,
                 bytes: 8,

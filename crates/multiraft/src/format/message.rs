@@ -283,11 +283,16 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body
     let commit = counter(input)?;
     let replicated = counter(input)?;
     let entries = Run::decode(input)?;
-    let terms = entries.iter().map(|entry| entry.term);
-    if ![1, previous.term].into_iter().chain(terms).chain([term]).is_sorted() {
-        return Err(Malformed("an append's terms are out of order"));
-    }
+    check_terms(previous, entries, term)?;
     Ok(Body::Append { previous, commit, replicated, entries: entries.share(section) })
+}
+
+/// For an append from the leader of `term`.
+#[inline]
+pub fn check_terms(previous: EntryId, entries: Run<&[u8]>, term: u64) -> Result<(), Malformed> {
+    let terms = entries.iter().map(|entry| entry.term);
+    let is_sorted = [1, previous.term].into_iter().chain(terms).chain([term]).is_sorted();
+    is_sorted.then_some(()).ok_or(Malformed("an append's terms are out of order"))
 }
 
 fn decode_stop_reason(input: &mut Decoder) -> Result<StopReason, Malformed> {

@@ -7,6 +7,7 @@
 pub mod describe;
 pub mod frame;
 pub mod message;
+pub mod multi_append;
 pub mod record;
 pub mod run;
 
@@ -18,9 +19,18 @@ use crate::entries::EntryId;
 /// Part of the formats: every node must put a shard in the same lane.
 pub const LANES: usize = 16;
 
+/// Each run of [`LANES`] shards has one in every lane.
+#[inline]
 pub fn lane_of(shard: ShardId) -> usize {
     // Mixed, because placement deals shards out in strides.
-    (shard.0.wrapping_mul(0x9e37_79b1) >> 28) as usize
+    let mixed = (place_in_lane(shard) as u32).wrapping_mul(0x9e37_79b1) >> 28;
+    (shard.0.wrapping_add(1) ^ mixed) as usize % LANES
+}
+
+/// The directory, whose id is the highest, comes first.
+#[inline]
+pub fn place_in_lane(shard: ShardId) -> usize {
+    shard.0.wrapping_add(1) as usize / LANES
 }
 
 pub fn put_section(out: &mut Vec<u8>, tag: u8, body: &[u8]) {
@@ -39,17 +49,20 @@ pub fn sections(bytes: &[u8]) -> Result<Vec<(u8, &[u8])>, Malformed> {
 }
 
 impl EntryId {
+    #[inline]
     fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.term);
         out.varint(self.index);
     }
 
+    #[inline]
     fn decode(input: &mut Decoder) -> Result<EntryId, Malformed> {
         Ok(EntryId { term: counter(input)?, index: counter(input)? })
     }
 }
 
 /// A term or an index, small enough that adding to it cannot overflow.
+#[inline]
 fn counter(input: &mut Decoder) -> Result<u64, Malformed> {
     Some(input.varint()?).filter(|&n| n < 1 << 60).ok_or(Malformed("a term or index is absurd"))
 }

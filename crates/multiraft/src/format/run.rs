@@ -90,6 +90,17 @@ impl<'a> Run<&'a [u8]> {
         self.bytes.len()
     }
 
+    /// The first `count` entries, and the rest.
+    #[inline]
+    pub fn split_at(self, count: usize) -> (Self, Self) {
+        let (count, mut input) = (count.min(self.count), Decoder(self.bytes));
+        for _ in 0..count {
+            Entry::decode(&mut input).expect("a run is well formed");
+        }
+        let first = &self.bytes[..self.bytes.len() - input.0.len()];
+        (Run { count, bytes: first }, Run { count: self.count - count, bytes: input.0 })
+    }
+
     /// Keeps alive `whole`, of which this is a part.
     pub fn share(self, whole: &Bytes) -> Run {
         Run { count: self.count, bytes: whole.slice_ref(self.bytes) }

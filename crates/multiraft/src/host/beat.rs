@@ -13,6 +13,8 @@ use crate::replica::Event;
 
 /// Between moves of leadership for load, so that each shows in the loads before the next.
 const SHED_INTERVAL: Duration = Duration::from_secs(3);
+/// A tick is a visit, so a node with very many leaders has each tick less often.
+const ROUTINE_TICKS_PER_S: u64 = 1000;
 /// If the wall clock has leapt, any further scrubs that fell due are skipped.
 const MAX_SCRUBS_PER_BEAT: usize = 4;
 
@@ -34,6 +36,8 @@ impl Host {
             let leads_directory = directory.is_some_and(|it| it.footprint().leads);
             self.vitals.quota = Quota::of(counters.leaders - u64::from(leads_directory), map);
         }
+        let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
+        self.vitals.routine_tick = Duration::from_secs(seconds);
         self.shed_permit.renew(now);
         self.begin_scrubs();
         self.stoppable.on_beat(now, &mut self.lanes, &self.peers);

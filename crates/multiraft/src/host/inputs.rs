@@ -11,19 +11,24 @@ use flotilla_types::{Life, NodeId, Now, ShardId};
 
 use super::{Host, Session};
 use crate::format::frame::LiveHeader;
-use crate::format::{lane_of, sections};
+use crate::format::multi_append::{APPENDS, READS};
+use crate::format::{LANES, lane_of, sections};
 use crate::job::Finished;
 use crate::lane::Birth;
 use crate::membership::Membership;
+use crate::multi_append::MultiAppends;
 use crate::replica::Event;
-use crate::{Channel, Done, Input, ReadFailure, StopReason};
+use crate::{Channel, Done, Input, Operation, ReadFailure, Request, StopReason};
 
 impl Host {
     /// Queues `input` for the next [`Self::turn`].
     pub fn handle(&mut self, now: Now, input: Input) {
         self.read_clocks(now);
         match input {
-            Input::Request(request) => self.push(request.shard, Event::Request(request)),
+            Input::Request(request @ Request { operation: Operation::Watch { .. }, .. }) => {
+                self.push(request.shard, Event::Request(request))
+            }
+            Input::Request(request) => self.multi_appends.sender.queue(request),
             Input::Unwatch { shard, ticket } => self.push(shard, Event::Unwatch(ticket)),
             Input::LinkUp { peer, life } => self.on_link_up(peer, life),
             Input::LinkDown { peer } => self.on_link_down(peer),
@@ -66,12 +71,14 @@ impl Host {
         self.peers.on_link_up(peer, life, self.vitals.awake.advance(self.vitals.now.moment));
         let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
         self.intake.begin_session(peer, stream);
+        self.multi_appends.begin_session(peer);
     }
 
     pub(super) fn end_session(&mut self, peer: NodeId) {
         if let Some(session) = self.sessions.remove(&peer) {
             session.feed.abandon(&mut self.lanes);
             self.intake.end_session(peer);
+            self.multi_appends.end_session(peer, &mut self.lanes);
             self.peers.on_link_down(peer);
         }
     }
@@ -95,10 +102,17 @@ impl Host {
         if let Some(grant) = header.grant {
             feed.stream.on_grant(grant, now);
         }
+        let MultiAppends { sender, receivers } = &mut self.multi_appends;
+        let receiver = receivers.get_mut(&peer).expect("it has a session");
+        receiver.on_settled(header.settled);
         for (tag, section) in sections {
-            let lane =
-                self.lanes.get_mut(usize::from(tag)).ok_or(Malformed("unknown kind of section"))?;
-            lane.push_section(peer, Channel::Live, payload.slice_ref(section));
+            match tag {
+                APPENDS | READS => receiver.receive(tag, Channel::Live, payload.slice_ref(section)),
+                lane if usize::from(lane) < LANES => {
+                    self.lanes[usize::from(lane)].push_section(peer, payload.slice_ref(section))
+                }
+                _ => sender.on_reply(peer, tag, section, &mut self.lanes)?,
+            }
         }
         Ok(())
     }
@@ -112,8 +126,9 @@ impl Host {
         let mut outcome = Ok(());
         for (tag, section) in sections(input.0)? {
             let section = payload.slice_ref(section);
-            if let Some(lane) = self.lanes.get_mut(usize::from(tag)) {
-                lane.push_section(peer, Channel::Bulk, section);
+            if tag == APPENDS {
+                let receiver = self.multi_appends.receivers.get_mut(&peer);
+                receiver.expect("it has a session").receive(tag, Channel::Bulk, section);
             } else {
                 let new_slot = || self.checkpointer.new_slot();
                 outcome =
@@ -150,8 +165,9 @@ impl Host {
             Finished::CatchUp(peer, number, done) => {
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
                 {
-                    let sent =
-                        session.feed.on_errand_done(done, self.vitals.now.moment, &mut self.lanes);
+                    let (now, scanned) =
+                        (self.vitals.now.moment, self.multi_appends.sender.scanned(peer));
+                    let sent = session.feed.on_errand_done(done, now, &mut self.lanes, scanned);
                     self.counters.snapshots_sent += sent as u64;
                 }
             }

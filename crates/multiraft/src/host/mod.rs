@@ -1,8 +1,8 @@
 //! The host: one node's replicas, and everything that they share.
 //!
 //! [`Host::turn`] is the outline. `inputs` come in through the `gate`, `vitals` weigh up the node,
-//! the lanes run, and `outputs` merges what they made. `beat` is the slow housekeeping, and `status`
-//! answers questions between turns.
+//! multi-appends are checked and made, the lanes run, and `outputs` merges what they made. `beat` is
+//! the slow housekeeping, and `status` answers questions between turns.
 
 mod beat;
 mod gate;
@@ -28,6 +28,7 @@ use crate::checkpoint::Checkpointer;
 use crate::env::{Env, Review};
 use crate::lane::Lane;
 use crate::links::Link;
+use crate::multi_append::{Batching, MultiAppends};
 use crate::peers::Peers;
 use crate::refill::Refill;
 use crate::report::Counters;
@@ -35,10 +36,10 @@ use crate::stoppable::StoppableCheck;
 use crate::syncs::Syncs;
 use crate::{Config, Cores, Identity, Map, Output, Release, Suspicion};
 
-/// A turn with fewer visits than this is over sooner than other cores could be woken for it.
-const PARALLEL_VISITS: usize = 512;
+/// A turn with fewer steps than this is over sooner than other cores could be woken for it.
+const PARALLEL_STEPS: usize = 1024;
 /// Each further thread is one more that may lose its core while the turn waits for it.
-const VISITS_PER_THREAD: usize = 170;
+const STEPS_PER_THREAD: usize = 400;
 
 pub struct Host {
     config: Config,
@@ -65,10 +66,13 @@ pub struct Host {
     vitals: Vitals,
     /// Every replica must look at its surroundings again.
     needs_review: bool,
+    /// The one under way, or else the last.
+    review: Review,
     entry_window: EntryWindow,
     shed_permit: ShedPermit,
     scrubbed_until: WallTime,
-    frame_gap: Duration,
+    multi_appends: MultiAppends,
+    batching: Batching,
     next_beat_at: Moment,
     next_suspicion_at: Moment,
     /// The node's own share. Lanes count the rest.
@@ -126,9 +130,11 @@ impl Host {
             view,
             release: None,
             needs_review: false,
+            review: Review::default(),
             shed_permit: ShedPermit::new(now.moment),
             scrubbed_until: now.wall,
-            frame_gap: Duration::ZERO,
+            multi_appends: MultiAppends::default(),
+            batching: Batching::default(),
             next_beat_at: now.moment,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),
@@ -149,8 +155,9 @@ impl Host {
         }
         self.take_stock(awake);
 
-        let review = self.take_review();
-        self.run_lanes(review.as_ref(), cores);
+        let began_review = self.begin_review_if_due();
+        let fires = self.tend_batching_timer();
+        self.run_replicas(fires, cores);
 
         self.collect(awake, out);
         let testimony = self.gate.check.testimony();
@@ -158,25 +165,29 @@ impl Host {
         self.check_healing(out);
         out.refill_due = self.refill == Refill::Due;
         self.catch_up(is_beat, out);
-        self.send_frames(is_beat, out);
-        if self.neighbours_are_stale && (is_beat || review.is_some()) {
+        self.send_frames(is_beat, fires, out);
+        if self.neighbours_are_stale && (is_beat || began_review) {
             out.neighbours_changed |= self.find_neighbours();
         }
     }
 
-    /// Sets the least time between two small frames to one peer.
-    pub fn space_frames(&mut self, gap: Duration) {
-        self.frame_gap = gap;
+    /// Requests given before this moment wait until then, so the driver need not hurry with them.
+    pub fn takes_requests_at(&self) -> Moment {
+        self.batching.fires_at()
+    }
+
+    /// How long the node lets work gather at present. Zero unless it is busy.
+    pub fn batching_period(&self) -> Duration {
+        self.batching.period()
     }
 
     /// When to take a turn even if no input has come. In the past if work is left over.
     pub fn next_turn(&self) -> Moment {
         let lanes = self.lanes.iter().map(Lane::wake_at);
-        let sessions = self
-            .sessions
-            .values()
-            .map(|it| it.link.resync_due().min(it.link.frame_due()).min(it.feed.wake_at()));
+        let sessions = self.sessions.values().map(|it| it.link.resync_due().min(it.feed.wake_at()));
         let own = [
+            if self.needs_review || self.peers.has_changed() { Moment(0) } else { Moment::NEVER },
+            if self.waits_for_batching_timer() { self.batching.fires_at() } else { Moment::NEVER },
             self.next_beat_at,
             self.next_suspicion_at,
             self.intake.wake_at(),
@@ -192,23 +203,40 @@ impl Host {
         }
     }
 
-    fn run_lanes(&mut self, review: Option<&Review>, cores: &impl Cores) {
-        // Taken out for the while, since `env` borrows the rest of the host.
-        let mut lanes = std::mem::take(&mut self.lanes);
-        let env = self.env(review);
-        let run = |lane: &mut Lane| {
-            if review.is_some() || lane.wake_at() <= env.now {
-                lane.run(&env);
-            }
-        };
-        let workload: usize = lanes.iter().map(|lane| lane.workload(review.is_some())).sum();
-        let worth_threads =
-            if workload < PARALLEL_VISITS { 1 } else { workload / VISITS_PER_THREAD };
-        cores.for_each(&mut lanes, worth_threads, run);
-        self.lanes = lanes;
+    fn waits_for_batching_timer(&self) -> bool {
+        self.multi_appends.sender.has_requests()
+            || self.sessions.values().any(|it| !it.link.unhurried.is_empty())
     }
 
-    fn env<'a>(&'a self, review: Option<&'a Review>) -> Env<'a> {
+    /// Returns whether the timer has come due. It starts again only if there are requests to send.
+    fn tend_batching_timer(&mut self) -> bool {
+        let (now, sender) = (self.vitals.now.moment, &self.multi_appends.sender);
+        let fires = self.batching.fires_at() <= now;
+        if fires && sender.has_requests() {
+            self.batching.fire(now, sender.in_flight(), self.neighbours.len(), &self.config);
+        }
+        fires
+    }
+
+    fn run_replicas(&mut self, fires: bool, cores: &impl Cores) {
+        // Taken out for the while, since `env` borrows the rest of the host.
+        let mut lanes = std::mem::take(&mut self.lanes);
+        let mut multi_appends = std::mem::take(&mut self.multi_appends);
+        let env = self.env();
+        multi_appends.run(fires, &mut lanes, &env);
+        let review = &self.review;
+        let run = |lane: &mut Lane| {
+            if lane.wake_at() <= env.now {
+                lane.run(review, &env);
+            }
+        };
+        let workload: usize = lanes.iter().map(Lane::workload).sum();
+        let worth_threads = if workload < PARALLEL_STEPS { 1 } else { workload / STEPS_PER_THREAD };
+        cores.for_each(&mut lanes, worth_threads, run);
+        (self.lanes, self.multi_appends) = (lanes, multi_appends);
+    }
+
+    fn env(&self) -> Env<'_> {
         Env {
             config: &self.config,
             me: self.me,
@@ -228,21 +256,36 @@ impl Host {
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             checkpoint_stride: self.checkpointer.stride(&self.config),
             entry_window_bytes: self.entry_window.bytes,
+            routine_tick: self.vitals.routine_tick,
             load: self.vitals.traffic.requests_per_s,
             quota: self.vitals.quota,
             pace: self.vitals.stopwatch.pace,
             shed_permit: &self.shed_permit.available,
-            review,
+            review: None,
         }
     }
 
-    fn take_review(&mut self) -> Option<Review> {
+    /// Whatever happens during one review waits for the next.
+    fn begin_review_if_due(&mut self) -> bool {
+        if self.lanes.iter().any(Lane::is_reviewing) {
+            return false;
+        }
         let now = self.vitals.now.moment;
         let sessions = self.sessions.iter_mut();
         let resync: Vec<_> =
             sessions.filter_map(|(&peer, it)| it.link.take_resync(now).then_some(peer)).collect();
         let has_changed = self.peers.take_changed() | std::mem::take(&mut self.needs_review);
-        (has_changed || !resync.is_empty()).then_some(Review { resync })
+        if !has_changed && resync.is_empty() {
+            return false;
+        }
+        for &peer in self.sessions.keys() {
+            if resync.contains(&peer) || self.peers.up(peer).is_none() {
+                self.multi_appends.sender.abandon_reads(peer, &mut self.lanes);
+            }
+        }
+        self.review = Review { resync };
+        self.lanes.iter_mut().for_each(Lane::begin_review);
+        true
     }
 
     fn is_feeding(&self) -> bool {

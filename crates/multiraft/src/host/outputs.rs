@@ -2,7 +2,7 @@
 
 use flotilla_types::Moment;
 
-use super::Host;
+use super::{Host, Session};
 use crate::format::frame::{Beat, Want};
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
@@ -13,8 +13,11 @@ impl Host {
     pub(super) fn collect(&mut self, awake: Moment, out: &mut Output) {
         self.issue_batch(awake, out);
         out.release = self.release.take().or(out.release);
-        // Older held messages go first, to keep each replica's in order.
-        self.sessions.values_mut().for_each(|session| session.link.release(self.syncs.synced));
+        // Multi-appends and older held messages go first, to keep each replica's in order.
+        for (&peer, Session { link, feed, .. }) in &mut self.sessions {
+            self.multi_appends.flush(peer, link, &mut feed.stream.outgoing, self.syncs.issued);
+            link.release(self.syncs.synced);
+        }
         for (lane, tag) in self.lanes.iter_mut().map(|lane| &mut lane.out).zip(0..) {
             out.replies.append(&mut lane.replies);
             out.lookups.append(&mut lane.lookups);
@@ -38,7 +41,7 @@ impl Host {
                 let routes = lane.messages.get_mut(&peer).expect("it was addressed");
                 // Without a session they are dropped. The next one begins with a resync.
                 if let Some(session) = self.sessions.get_mut(&peer) {
-                    let [now, after_sync, bulk] = &*routes;
+                    let [now, after_sync] = &*routes;
                     if !now.is_empty() {
                         put_section(&mut session.link.outgoing, tag, now);
                     }
@@ -46,9 +49,6 @@ impl Host {
                         session
                             .link
                             .hold(self.syncs.issued, |held| put_section(held, tag, after_sync));
-                    }
-                    if !bulk.is_empty() {
-                        put_section(&mut session.feed.stream.outgoing, tag, bulk);
                     }
                 }
                 routes.iter_mut().for_each(recycle);
@@ -122,7 +122,7 @@ impl Host {
         });
     }
 
-    pub(super) fn send_frames(&mut self, is_beat: bool, out: &mut Output) {
+    pub(super) fn send_frames(&mut self, is_beat: bool, fires: bool, out: &mut Output) {
         let now = self.vitals.now;
         let beat = Beat {
             health: self.vitals.health,
@@ -133,15 +133,20 @@ impl Host {
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
         };
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
-        let mut stamp = None;
+        let (mut stamp, settled) = (None, self.multi_appends.sender.settled());
         for (&peer, session) in &mut self.sessions {
+            if fires {
+                session.link.hurry();
+            }
             let hears = self.peers.hears(peer);
-            let can_wait = !session.link.has_news(hears, beat.health);
-            if let Some(mut parts) = session.link.take_frame(now.moment, quiet_since, hears, beat) {
+            let can_wait =
+                !session.link.has_news(hears, beat.health) && session.link.unhurried.is_empty();
+            if let Some(mut parts) =
+                session.link.take_frame(now.moment, quiet_since, hears, beat, settled)
+            {
                 parts.insert(0, stamp.get_or_insert_with(|| self.gate.frame_prefix()).clone());
                 out.frames.push(Frame { peer, channel: Channel::Live, parts, can_wait });
                 self.counters.frames_sent += 1;
-                session.link.rest_until(now.moment + self.frame_gap);
             }
         }
     }

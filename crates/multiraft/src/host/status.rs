@@ -50,7 +50,7 @@ impl Host {
 
     /// Walks every replica, so it is for operators and not for every turn.
     pub fn report(&self) -> Report {
-        let env = self.env(None);
+        let env = self.env();
         let mut report = Report {
             counters: self.counters(),
             map_version: env.map.map_or(0, |map| map.version()),
@@ -86,7 +86,7 @@ impl Host {
     /// Returns whether they have changed.
     pub(super) fn find_neighbours(&mut self) -> bool {
         let Some(map) = self.map.as_deref() else { return false };
-        let env = self.env(None);
+        let env = self.env();
         let mut nodes = BTreeSet::new();
         for (shard, replica) in self.lanes.iter().flat_map(Lane::replicas) {
             nodes.extend(replica.membership().members.iter().map(|member| member.id.node));

@@ -27,6 +27,7 @@ pub struct Vitals {
     pub stopped_backlog_full: bool,
     pub traffic: Traffic,
     pub quota: Quota,
+    pub routine_tick: Duration,
     pub stopwatch: Stopwatch,
     pub fetches: Fetches,
     /// On the awake clock.
@@ -47,6 +48,7 @@ impl Vitals {
             stopped_backlog_full: false,
             traffic: Traffic::default(),
             quota: Quota::default(),
+            routine_tick: Duration::from_secs(1),
             stopwatch: Stopwatch::default(),
             fetches: Fetches::default(),
             disk_slow_until: Moment(0),

@@ -13,7 +13,7 @@ use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
 use crate::membership::Membership;
-use crate::replica::{Event, ReadDesk, Replica};
+use crate::replica::{Event, Replica};
 
 /// No replica up to `serial` may return here.
 #[derive(Clone, Copy)]
@@ -37,7 +37,7 @@ impl Lane {
 
     pub fn seat(&mut self, shard: ShardId, replica: Replica, unsaved: bool) {
         let seat = Seat::new(replica, unsaved, &mut self.out.counters);
-        self.seats.insert(shard, (Box::new(seat), ReadDesk::Closed));
+        self.seats.insert(shard, seat);
         self.visits.push((shard, NO_EVENT));
         self.changes.note(shard, unsaved);
     }
@@ -48,7 +48,7 @@ impl Lane {
     }
 
     pub fn has_ever_held(&self, shard: ShardId) -> bool {
-        self.seats.contains_key(&shard) || self.graves.contains_key(&shard)
+        self.holds(shard) || self.graves.contains_key(&shard)
     }
 
     pub(super) fn deliver(&mut self, birth: Birth, env: &Env) {
@@ -60,7 +60,7 @@ impl Lane {
                 replica.inherit_suspicion(None, env);
                 self.seat(shard, replica, true);
             }
-            Birth::Afresh(shard, ..) if self.seats.contains_key(&shard) => {}
+            Birth::Afresh(shard, ..) if self.holds(shard) => {}
             Birth::Afresh(shard, epoch, state) => {
                 let last_serial = self.graves.remove(&shard).map_or(0, |grave| grave.serial);
                 let replica = Replica::afresh(shard, last_serial, epoch, state, env, &mut self.out);
@@ -98,7 +98,7 @@ impl Lane {
     }
 
     fn unseat(&mut self, shard: ShardId, env: &Env) -> Option<Replica> {
-        let (seat, _) = self.seats.remove(&shard)?;
+        let seat = self.seats.remove(shard)?;
         let mut replica = seat.vacate(&mut self.out.counters);
         replica.close(env, &mut self.out);
         self.out.membership_changed = true;

@@ -7,13 +7,15 @@ use flotilla_types::{BatchNo, Moment};
 use crate::replica::{Footprint, Replica};
 use crate::report::Counters;
 
+/// The lane's notes take the first cache line.
+#[repr(C, align(64))]
 pub struct Seat {
-    pub replica: Replica,
     pub wake_at: Moment,
-    awaited_sync: Option<BatchNo>,
-    footprint: Footprint,
+    awaited_sync: BatchNo,
     /// It has changed since it was last saved, and the lane's `changes` knows.
     pub unsaved: bool,
+    footprint: Footprint,
+    pub replica: Replica,
 }
 
 impl Seat {
@@ -21,7 +23,7 @@ impl Seat {
         let footprint = replica.footprint();
         account(gauges, Footprint::default(), footprint);
         gauges.replicas += 1;
-        Seat { replica, wake_at: Moment::NEVER, awaited_sync: None, footprint, unsaved }
+        Seat { replica, wake_at: Moment::NEVER, awaited_sync: BatchNo(0), footprint, unsaved }
     }
 
     /// Call whenever the replica may have changed.
@@ -32,11 +34,16 @@ impl Seat {
         self.footprint = footprint;
     }
 
+    #[inline]
+    pub fn has_evicted(&self) -> bool {
+        self.replica.cached_bytes() != self.footprint.cached_bytes
+    }
+
     /// The batch whose sync should bring a visit, unless that has been arranged already.
     #[inline]
     pub fn newly_awaited_sync(&mut self) -> Option<BatchNo> {
         let batch = self.replica.awaited_sync()?;
-        (self.awaited_sync.replace(batch) != Some(batch)).then_some(batch)
+        (std::mem::replace(&mut self.awaited_sync, batch) != batch).then_some(batch)
     }
 
     pub fn vacate(self, gauges: &mut Counters) -> Replica {

@@ -3,7 +3,7 @@
 use flotilla_shard::{Applied, Fetched, Slot};
 use flotilla_types::{Effects, Error, Written};
 
-use super::{Replica, free_if_empty};
+use super::Replica;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
@@ -24,6 +24,16 @@ impl Replica {
     }
 
     pub(super) fn apply_committed(&mut self, env: &Env, out: &mut Outbox) {
+        while let Some(next) = self.apply_commands(env, out) {
+            self.adopt(next, env, out);
+            self.finish_entry(env, out);
+        }
+    }
+
+    /// Stops at a change of membership, which takes a visit, and returns it.
+    #[inline]
+    pub(super) fn apply_commands(&mut self, env: &Env, out: &mut Outbox) -> Option<Membership> {
+        self.can_apply(env).then_some(())?;
         let (mut bytes, buffered) = (0, self.state.buffered_bytes());
         while self.can_apply(env)
             && bytes < BYTES_PER_VISIT
@@ -34,8 +44,7 @@ impl Replica {
                 self.consensus.entries().from(index).iter().next().expect("it is committed");
             bytes += entry.data.len() + 64;
             if entry.kind == EntryKind::Membership {
-                let next = Membership::from_entry(entry.data);
-                self.adopt(next, env, out);
+                return Some(Membership::from_entry(entry.data));
             } else if !entry.data.is_empty() {
                 if self.lead.is_none() {
                     self.uncounted.restart(env.now);
@@ -50,22 +59,30 @@ impl Replica {
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),
                     Applied::Malformed(error) => {
                         out.malformed.push(MalformedCommand { shard: self.shard, index, error });
-                        return self.stop(StopReason::Malformed, env, out);
+                        self.stop(StopReason::Malformed, env, out);
+                        break;
                     }
                     Applied::Needs(mut fetch) => {
                         let later = self.consensus.entries().from(index + 1).iter();
                         let later = later.filter(|entry| entry.kind == EntryKind::Command);
                         self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
                         self.fetching = true;
-                        return out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                        out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                        break;
                     }
                 }
             }
-            self.end_watches_if_restoring(out);
-            self.consensus.mark_next_applied();
-            self.capture_for_scrub(env);
-            out.counters.entries_applied += 1;
+            self.finish_entry(env, out);
         }
+        None
+    }
+
+    #[inline]
+    fn finish_entry(&mut self, env: &Env, out: &mut Outbox) {
+        self.end_watches_if_restoring(out);
+        self.consensus.mark_next_applied();
+        self.capture_for_scrub(env);
+        out.counters.entries_applied += 1;
     }
 
     /// A restore adds records without appending them, so a watch that outlived it would have a gap.
@@ -75,6 +92,11 @@ impl Replica {
         {
             std::mem::take(&mut lead.watches).end_all(error, out);
         }
+    }
+
+    #[inline]
+    pub(super) fn evict(&mut self, env: &Env, out: &mut Outbox) {
+        self.consensus.evict(self.replicated, env.entry_window_bytes, &mut out.spare_entries);
     }
 
     pub(super) fn on_fetched(&mut self, slot: Slot, fetched: Fetched) {
@@ -89,7 +111,9 @@ impl Replica {
     fn answer(&mut self, index: u64, outcome: Result<Effects, Error>, env: &Env, out: &mut Outbox) {
         let Some(lead) = &mut self.lead else { return };
         let Some(proposal) = lead.proposals.pop_front_if(|it| it.index == index) else { return };
-        free_if_empty(&mut lead.proposals);
+        if lead.proposals.is_empty() && lead.proposals.capacity() <= 16 {
+            out.spare_proposals.give_back(std::mem::take(&mut lead.proposals));
+        }
         let (shard, term, leader) = (self.shard, lead.term, env.me.node);
         let written = |effects| Reply::Written(Written { effects, shard, term, leader });
         out.replies.push((proposal.ticket, outcome.map_or_else(Reply::Failed, written)));
@@ -115,6 +139,10 @@ impl Replica {
             // Raft would carry on leading, and panic at its own removal.
             self.consensus.stand_down();
             self.track_leadership(env, out);
+        }
+        if self.consensus.leader().is_some_and(|leader| self.membership.has_removed(leader)) {
+            // The fast path would otherwise go on obeying it.
+            self.consensus.stand_down();
         }
         if self.consensus.leader().is_none() {
             // The new members may be able to elect where the old could not.

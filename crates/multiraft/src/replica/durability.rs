@@ -29,9 +29,29 @@ pub struct Durability {
     unsynced: SmallVec<[(BatchNo, EntryId); 2]>,
 }
 
+/// Changes whenever [`Replica::save`] has something new to say that matters.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct SavedProgress {
+    last_batch: BatchNo,
+    pub applied: u64,
+}
+
 impl Durability {
     fn new(vote: Vote, batch: BatchNo) -> Durability {
         Durability { vote, vote_batch: batch, last_batch: batch, unsynced: SmallVec::new() }
+    }
+
+    /// The last entry that has become durable since the last call.
+    #[inline]
+    pub fn take_synced(&mut self, synced: BatchNo) -> Option<EntryId> {
+        let done = self.unsynced.iter().take_while(|(batch, _)| *batch <= synced).count();
+        let (_, through) = *self.unsynced.get(done.checked_sub(1)?)?;
+        if done == self.unsynced.len() {
+            self.unsynced = SmallVec::new();
+        } else {
+            self.unsynced.drain(..done);
+        }
+        Some(through)
     }
 }
 
@@ -133,9 +153,10 @@ impl Replica {
         Saved::encode(self.id.serial, self.disk.last_batch, Some(self.image()))
     }
 
-    /// Changes whenever [`Self::save`] has something new to say that matters.
-    pub fn progress(&self) -> (BatchNo, u64) {
-        (self.disk.last_batch, self.consensus.entries().applied())
+    #[inline]
+    pub fn progress(&self) -> SavedProgress {
+        let applied = self.consensus.entries().applied();
+        SavedProgress { last_batch: self.disk.last_batch, applied }
     }
 
     /// The batch whose sync would commit something. Any other sync can wait to be noticed at the
@@ -167,15 +188,12 @@ impl Replica {
     }
 
     pub(super) fn note_synced(&mut self, synced: BatchNo) {
-        let done = self.disk.unsynced.iter().take_while(|(batch, _)| *batch <= synced).count();
-        if let Some((_, through)) = self.disk.unsynced.drain(..done).next_back() {
+        if let Some(through) = self.disk.take_synced(synced) {
             self.consensus.on_durable(through);
-        }
-        if self.disk.unsynced.is_empty() {
-            self.disk.unsynced.shrink_to_fit();
         }
     }
 
+    #[inline]
     pub(super) fn record_changes(&mut self, env: &Env, out: &mut Outbox) {
         let batch = env.log.current;
         let vote = self.consensus.vote();
@@ -192,7 +210,10 @@ impl Replica {
             self.records(out).entries(first, self.consensus.commit(), entries);
             self.disk.last_batch = batch;
             // An earlier sync says nothing about entries that have just been replaced.
-            self.disk.unsynced.retain(|(_, last)| last.index < first);
+            let is_superseded = |it: &(BatchNo, EntryId)| it.0 == batch || it.1.index >= first;
+            while self.disk.unsynced.last().is_some_and(is_superseded) {
+                self.disk.unsynced.pop();
+            }
             self.disk.unsynced.push((batch, self.consensus.last()));
         }
     }

@@ -15,9 +15,10 @@ use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::{SnapshotHeader, Urgency};
 use crate::format::message::{Body, Message};
+use crate::format::multi_append::Append;
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
-use crate::outbox::{Outbox, Route};
+use crate::outbox::Outbox;
 
 /// Only for estimating the time left.
 const TYPICAL_ENTRY_BYTES: u64 = 200;
@@ -168,25 +169,33 @@ impl Replica {
         }
     }
 
-    /// The shared log also holds entries that were later replaced. An index and a term identify an
-    /// entry, so those are the ones whose term is not ours.
-    pub(super) fn on_scanned(&mut self, to: ReplicaId, found: Vec<(u64, Run)>, out: &mut Outbox) {
-        let Some(&Lag { sent: Some(previous), from_log: true, .. }) = self.lag(to) else { return };
-        let (mut last, mut entries) = (previous, Vec::new());
-        for (index, entry) in
-            found.iter().flat_map(|(first, run)| (*first..).zip(run.as_slice().iter()))
-        {
-            let id = EntryId { term: entry.term, index };
-            if index == last.index + 1 && self.consensus.entries().id_at(index) == Some(id) {
-                entries.push(entry);
-                last = id;
-            }
-        }
-        if last != previous {
-            let append = self.append_after(previous, entries.into_iter().collect());
-            out.send(Route::Bulk, self.shard, &self.message(to, append));
-            self.lag_mut(to).expect("just seen").sent = Some(last);
-        }
+    /// Whether the catch-up of `id` goes on once it has the log up to `index`.
+    #[inline]
+    pub(super) fn still_lags_after(&self, id: ReplicaId, index: u64) -> bool {
+        self.lag(id).is_some_and(|lag| lag.from_log)
+            && index + 1 < self.consensus.entries().first_cached()
+    }
+
+    /// Makes an append for `to` of what it lacks next, out of entries that a scan of the WAL found.
+    ///
+    /// The WAL also holds entries that were later replaced. An index and a term identify an entry,
+    /// so those are the ones whose term is not ours.
+    #[inline]
+    pub fn repack<'a>(
+        &mut self,
+        to: ReplicaId,
+        first: u64,
+        found: Run<&'a [u8]>,
+    ) -> Option<Append<'a>> {
+        let &Lag { sent: Some(previous), from_log: true, .. } = self.lag(to)? else { return None };
+        let (_, unsent) = found.split_at((previous.index + 1).checked_sub(first)? as usize);
+        let ids = unsent.iter().zip(previous.index + 1..);
+        let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
+        let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
+        self.lag_mut(to).expect("just seen").sent = Some(last);
+        let (entries, _) = unsent.split_at((last.index - previous.index) as usize);
+        // The follower that lags is the last to need these.
+        Some(Append { replicated: last.index, ..self.append(to, previous, entries, false) })
     }
 
     pub(super) fn on_catch_up_failed(

@@ -1,7 +1,7 @@
 //! What a replica keeps and does while it leads.
 //!
 //! A leader has one slow timer, the *tick*. It runs about once a second while anything is
-//! unfinished, and stops when the group is quiet.
+//! unfinished, less often while all is routine, and stops when the group is quiet.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,6 +24,8 @@ use crate::outbox::Outbox;
 const TICK: Duration = Duration::from_secs(1);
 /// Ticks fall on this grid, so that many groups share a wake-up and a frame.
 const TICK_GRID: Duration = Duration::from_millis(125);
+/// A shard with this many requests since its last tick may be hot enough to move.
+const MANY_REQUESTS: u64 = 256;
 
 pub struct Leadership {
     pub term: u64,
@@ -78,10 +80,11 @@ impl Leadership {
     }
 
     /// Requests a second. A group that has stopped ticking has none.
-    pub fn load(&self, now: Moment) -> u64 {
-        if now - self.ticked_at < 3 * TICK { self.load } else { 0 }
+    pub fn load(&self, env: &Env) -> u64 {
+        if env.now - self.ticked_at < 3 * env.routine_tick { self.load } else { 0 }
     }
 
+    #[inline]
     fn tick_by(&mut self, moment: Moment) {
         let on_grid = moment.0.next_multiple_of(TICK_GRID.as_micros() as u64);
         self.tick_at = self.tick_at.min(Moment(on_grid));
@@ -164,10 +167,14 @@ impl Replica {
         }
     }
 
-    /// Ends a leader's visit that brought nothing but reads and their confirmations.
-    pub fn advance_reads(&mut self, env: &Env, out: &mut Outbox) {
-        self.leading().tick_by(env.now + TICK);
-        self.serve_reads(env, out);
+    /// For a request that brings no visit.
+    #[inline]
+    pub(super) fn count_request(&mut self, env: &Env) {
+        let may_move = env.pace.yields(self.shard);
+        let lead = self.leading();
+        lead.requests += 1;
+        let is_routine = lead.requests < MANY_REQUESTS && !may_move;
+        lead.tick_by(env.now + if is_routine { env.routine_tick } else { TICK });
     }
 
     fn tick(&mut self, env: &Env, out: &mut Outbox) {
@@ -179,8 +186,10 @@ impl Replica {
         lead.tick_at = Moment::NEVER;
 
         self.ask_if_removed(env, out);
+        if was_busy {
+            self.leading().tick_by(env.now + env.routine_tick);
+        }
         let unfinished = [
-            was_busy,
             self.expire_requests(env, out),
             self.settle_followers(was_busy, env, out),
             self.nudge_lagging(env, out),

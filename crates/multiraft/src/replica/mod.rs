@@ -1,13 +1,13 @@
 //! One member of one group.
 //!
 //! A replica is visited only when something has happened to it. A visit hands it each [`Event`]
-//! and then calls [`Replica::advance`], which does whatever has become possible. A leader's visit
-//! that is only about reads ends with the much shorter [`Replica::advance_reads`].
+//! and then calls [`Replica::advance`], which does whatever has become possible. Routine writes and
+//! reads need no visit: they take the `fast_path`.
 //!
 //! | To follow | Read |
 //! |---|---|
-//! | A write | `requests`, `time`, `durability`, `replication`, `apply` |
-//! | A read | `reads`, or `watches` for a follow |
+//! | A write | `fast_path`, `requests`, `time`, `durability`, `replication`, `apply` |
+//! | A read | `fast_path`, `reads`, or `watches` for a follow |
 //! | A change of leader | `election`, `leadership`, `handover` |
 //! | A replica that is behind, or must move | `lagging`, `reconfigure` |
 //! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
@@ -15,6 +15,7 @@
 mod apply;
 mod durability;
 mod election;
+mod fast_path;
 mod handover;
 mod lagging;
 mod leadership;
@@ -31,19 +32,21 @@ mod stopped;
 mod time;
 mod watches;
 
-use std::collections::VecDeque;
 use std::hash::BuildHasher;
+use std::mem::offset_of;
 use std::time::Duration;
 
 use flotilla_shard::{Command, Fetched, Shard, Slot};
-use flotilla_types::prefetch::{Reach, prefetch};
+use flotilla_types::prefetch::{Reach, prefetch, prefetch_start};
 use flotilla_types::{Epoch, Moment, ShardId};
 
 use self::durability::Durability;
+pub use self::durability::SavedProgress;
 use self::election::Election;
+pub use self::fast_path::{Outcome, Sent, Step};
 use self::leadership::Leadership;
-pub use self::reads::ReadDesk;
 use self::rejoin::Rejoin;
+pub use self::requests::Proposal;
 use self::requests::Waiting;
 pub use self::scrub::Digested;
 use self::scrub::Scrub;
@@ -54,37 +57,38 @@ use crate::consensus::Consensus;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
-use crate::format::run::Run;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::outbox::{Outbox, Route};
-use crate::{Channel, HighWater, Operation, Request, StopReason, Ticket};
+use crate::{Channel, HighWater, Request, StopReason, Ticket};
 
+/// In the order of [`Need`], so that each use of a replica fetches only its first few cache lines.
+#[repr(C)]
 pub struct Replica {
     shard: ShardId,
     id: ReplicaId,
-    consensus: Consensus,
-    /// As of the last applied entry, or the last committed one once the replica is stopped.
-    membership: Membership,
-    state: Shard,
-    uncounted: Uncounted,
     /// The next entry cannot be applied until a read of the engine returns.
     fetching: bool,
     /// Its removal has committed, and the lane will bury it after this visit.
     removed: bool,
-    /// Every follower in touch with the leader has the entries up to here.
-    replicated: u64,
-    disk: Durability,
-    election: Election,
-    /// Invariant: present exactly while Raft says that this replica leads.
-    lead: Option<Box<Leadership>>,
-    waiting: Waiting,
-    rejoin: Option<Box<Rejoin>>,
     /// It belongs to an earlier life of this node, and takes no part in its group.
     quarantined: bool,
     /// Its group has gone on without it. It is treated as quarantined, until a restart.
     fenced: bool,
-    scrub: Option<Box<Scrub>>,
+    rejoin: Option<Box<Rejoin>>,
     stopped: Option<Box<Stopped>>,
+    /// Invariant: present exactly while Raft says that this replica leads.
+    lead: Option<Box<Leadership>>,
+    consensus: Consensus,
+    /// As of the last applied entry, or the last committed one once the replica is stopped.
+    membership: Membership,
+    /// Every follower in touch with the leader has the entries up to here.
+    replicated: u64,
+    disk: Durability,
+    uncounted: Uncounted,
+    waiting: Waiting,
+    scrub: Option<Box<Scrub>>,
+    state: Shard,
+    election: Election,
 }
 
 pub enum Event {
@@ -101,11 +105,6 @@ pub enum Event {
     Scrub,
     /// A step of the scrub at this index.
     Digested(u64, Digested),
-    /// Runs of entries and their first indexes, found in the shared log for a follower that lags.
-    Scanned {
-        to: ReplicaId,
-        entries: Vec<(u64, Run)>,
-    },
     /// The catch-up of `to` cannot finish as it was begun.
     CatchUpFailed {
         to: ReplicaId,
@@ -113,23 +112,19 @@ pub enum Event {
     },
 }
 
-/// What a visit may involve. Each needs more of the replica's memory than the one before.
+/// How much of a replica's memory is about to be used. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Purpose {
-    TakeReads,
-    AnswerReads,
-    Anything,
-}
-
-impl Event {
-    #[inline]
-    pub fn purpose(&self) -> Purpose {
-        match self {
-            Event::Request(Request { operation: Operation::Read(_), .. }) => Purpose::TakeReads,
-            Event::Message(Message { body: Body::Confirmed { .. }, .. }, _) => Purpose::AnswerReads,
-            _ => Purpose::Anything,
-        }
-    }
+pub enum Need {
+    /// To tell whom it follows.
+    Term,
+    /// To tell whether it leads steadily, and whom.
+    Members,
+    /// To append.
+    Log,
+    /// To apply or read.
+    State,
+    /// For a visit.
+    Everything,
 }
 
 impl Replica {
@@ -157,27 +152,32 @@ impl Replica {
         }
     }
 
-    /// Gets ready for a visit.
     #[inline]
-    pub fn prefetch(&self, purpose: Purpose, reach: Reach) {
-        if purpose >= Purpose::AnswerReads {
-            self.state.prefetch(reach);
-        }
-        if purpose == Purpose::Anything {
-            self.consensus.prefetch(reach);
-        }
-        match (reach, self.lead.as_deref()) {
-            (Reach::Near, Some(lead)) => prefetch(lead),
-            (Reach::Far, Some(lead)) => {
-                lead.proposals.front().into_iter().for_each(prefetch);
-                lead.reads.prefetch();
-            }
-            (_, None) => {}
-        }
+    pub fn prefetch_fields(&self, need: Need) {
+        let bytes = match need {
+            Need::Term => offset_of!(Replica, consensus) + Consensus::TERM_BYTES,
+            Need::Members => offset_of!(Replica, replicated),
+            Need::Log => offset_of!(Replica, state),
+            Need::State => offset_of!(Replica, election),
+            Need::Everything => size_of::<Replica>(),
+        };
+        prefetch_start(self, bytes);
     }
 
-    pub fn leads(&self) -> bool {
-        self.lead.is_some()
+    #[inline]
+    pub fn prefetch(&self, need: Need, reach: Reach) {
+        if need >= Need::State {
+            self.state.prefetch(reach);
+            if reach == Reach::Near {
+                self.consensus.entries().prefetch();
+            }
+        }
+        if reach == Reach::Near && need >= Need::Members {
+            self.lead.as_deref().into_iter().for_each(prefetch);
+            if need == Need::Everything {
+                self.consensus.prefetch_raft();
+            }
+        }
     }
 
     pub fn begin_visit(&mut self, env: &Env, out: &mut Outbox) {
@@ -206,7 +206,6 @@ impl Replica {
             Event::Chores(commands) => self.on_chores(commands, env),
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),
-            Event::Scanned { to, entries } => self.on_scanned(to, entries, out),
             Event::CatchUpFailed { to, log_gone } => {
                 self.on_catch_up_failed(to, log_gone, env, out)
             }
@@ -229,7 +228,7 @@ impl Replica {
             self.turn_waiting_away(env, out);
         }
         self.send_messages(env, out);
-        self.consensus.evict(self.replicated, env.entry_window_bytes);
+        self.evict(env, out);
     }
 
     /// When to visit next, if nothing happens before.
@@ -325,6 +324,10 @@ impl Replica {
         Duration::from_micros(random % (span.as_micros() as u64).max(1))
     }
 
+    pub fn shard(&self) -> ShardId {
+        self.shard
+    }
+
     pub fn id(&self) -> ReplicaId {
         self.id
     }
@@ -339,15 +342,6 @@ impl Replica {
 
     pub fn state(&mut self) -> &mut Shard {
         &mut self.state
-    }
-}
-
-/// Most queues are empty between visits. Memory that the allocator has just taken back is in the
-/// cache, and memory that a replica has kept since its last visit is not.
-#[inline]
-fn free_if_empty<T>(queue: &mut VecDeque<T>) {
-    if queue.is_empty() && queue.capacity() > 0 {
-        *queue = VecDeque::new();
     }
 }
 

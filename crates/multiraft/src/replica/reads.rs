@@ -1,30 +1,25 @@
-//! Linearizable reads, without a clock.
+//! ReadIndex (Raft thesis, section 6.4), for the reads that the fast path cannot confirm.
 //!
 //! Having committed in its term, the leader notes its commit index and starts a *round*: it asks
 //! the voters whether a later term has begun. Once a majority has said no to a round that began
 //! after a read arrived, no other leader can have acknowledged anything before that read, and it
-//! is answered as soon as the noted index is applied. All of a turn's reads share one round, and
-//! all of a turn's rounds share one frame.
+//! is answered as soon as the noted index is applied. No clock is involved.
 
 use std::collections::VecDeque;
 
 use flotilla_shard::Read;
-use flotilla_types::prefetch::prefetch;
 use flotilla_types::{Error, Moment, Query, ShardId};
 use smallvec::SmallVec;
 
-use super::{Replica, free_if_empty};
+use super::Replica;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
-use crate::membership::ReplicaId;
+use crate::membership::{Member, ReplicaId};
 use crate::outbox::{Outbox, Route};
 use crate::{Operation, Reply, Request, Ticket};
 
 /// Beyond this, one shard's further reads are refused as overloaded.
 const MAX_PENDING: usize = 8192;
-/// A read is asked for in a few bytes, and may be answered in a megabyte. Once a lane has copied
-/// this much in a turn, each of its replicas answers only one.
-const BYTES_PER_TURN: usize = 1 << 20;
 
 #[derive(Default)]
 pub struct Reads {
@@ -35,45 +30,6 @@ pub struct Reads {
     confirmed: SmallVec<[(ReplicaId, u64); 2]>,
     /// The last visit may have left some that are ready.
     pub cut_short: bool,
-}
-
-/// As much of a replica as it takes to deal with most messages about reads. Its lane keeps this at
-/// hand, so that those messages need no visit.
-#[derive(Clone, Copy)]
-pub enum ReadDesk {
-    /// Every message needs a visit.
-    Closed,
-    Following {
-        serial: u32,
-        leader: ReplicaId,
-        term: u64,
-    },
-    LeadingWithNoReads,
-}
-
-impl ReadDesk {
-    pub fn is_open(self) -> bool {
-        !matches!(self, ReadDesk::Closed)
-    }
-
-    /// Returns whether `message` has been dealt with.
-    ///
-    /// The desk dates from the last visit. A vote that the replica casts later in this turn comes
-    /// after the confirmation, just as if the message had been its first event.
-    #[inline]
-    pub fn deal_with(self, shard: ShardId, message: &Message, out: &mut Outbox) -> bool {
-        match (self, &message.body) {
-            (ReadDesk::Following { serial, leader, term }, &Body::Confirm { round })
-                if (serial, leader, term) == (message.to.serial, message.from, message.term) =>
-            {
-                out.send(Route::Now, shard, &message.reply(term, Body::Confirmed { round }));
-                true
-            }
-            // The slower follower's answer. Any later read will wait for a later round.
-            (ReadDesk::LeadingWithNoReads, Body::Confirmed { .. }) => true,
-            _ => false,
-        }
-    }
 }
 
 struct PendingRead {
@@ -95,9 +51,8 @@ impl Reads {
         self.pending.push_back(PendingRead { ticket, query, deadline, round, index: u64::MAX });
     }
 
-    #[inline]
-    pub fn prefetch(&self) {
-        self.pending.front().into_iter().for_each(prefetch);
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
     }
 
     /// Returns whether any reads remain.
@@ -140,51 +95,43 @@ impl Reads {
 }
 
 impl Replica {
-    pub fn read_desk(&self) -> ReadDesk {
-        match (&self.lead, self.consensus.leader()) {
-            (Some(lead), _) if lead.reads.pending.is_empty() => ReadDesk::LeadingWithNoReads,
-            (None, Some(leader))
-                if self.rejoin.is_none() && !self.membership.has_removed(leader) =>
-            {
-                ReadDesk::Following { serial: self.id.serial, leader, term: self.consensus.term() }
-            }
-            _ => ReadDesk::Closed,
-        }
-    }
-
     pub(super) fn serve_reads(&mut self, env: &Env, out: &mut Outbox) {
         let reads = &mut self.lead.as_mut().expect("called only on a leader").reads;
         reads.cut_short = false;
         let Some(newest) = reads.pending.back() else { return };
         let begins = newest.round > reads.round && self.consensus.has_committed_in_term();
         let begun = begins.then(|| reads.begin_round(self.consensus.commit()));
-
-        let applied = self.consensus.entries().applied();
-        while !reads.cut_short
-            && let Some(read) = reads.pending.front()
-            && read.index <= applied
-            && self.membership.has_quorum(|voter| {
-                voter.id == self.id || reads.has_confirmed(voter.id, read.round)
-            })
-        {
-            let PendingRead { ticket, query, .. } = reads.pending.pop_front().expect("just seen");
-            out.counters.reads += 1;
-            if let Err(error) = self.state.check_serving() {
-                out.fail(ticket, error);
-                continue;
-            }
-            let read = self.state.read(query, env.view);
-            out.read_bytes += read.copied_bytes();
-            reads.cut_short = out.read_bytes >= BYTES_PER_TURN;
-            match read {
-                Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
-                Read::Deferred(lookup) => out.lookups.push((ticket, self.shard, lookup)),
-            }
+        while let Some(PendingRead { ticket, query, .. }) = self.pop_ready_read() {
+            self.run_read(ticket, query, env, out);
+            self.leading().reads.cut_short = out.has_read_enough();
         }
-        free_if_empty(&mut reads.pending);
         if let Some(round) = begun {
             // Learners too: one may be a voter by the time that it answers.
             self.others().for_each(|member| self.tell(member.id, Body::Confirm { round }, out));
+        }
+    }
+
+    fn pop_ready_read(&mut self) -> Option<PendingRead> {
+        let reads = &mut self.lead.as_mut()?.reads;
+        let read = reads.pending.front().filter(|_| !reads.cut_short)?;
+        let confirms =
+            |voter: &Member| voter.id == self.id || reads.has_confirmed(voter.id, read.round);
+        let is_applied = read.index <= self.consensus.entries().applied();
+        (is_applied && self.membership.has_quorum(confirms)).then(|| reads.pending.pop_front())?
+    }
+
+    /// The read must have been confirmed.
+    #[inline]
+    pub(super) fn run_read(&self, ticket: Ticket, query: Query, env: &Env, out: &mut Outbox) {
+        out.counters.reads += 1;
+        if let Err(error) = self.state.check_serving() {
+            return out.fail(ticket, error);
+        }
+        let read = self.state.read(query, env.view);
+        out.read_bytes += read.copied_bytes();
+        match read {
+            Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),
+            Read::Deferred(lookup) => out.lookups.push((ticket, self.shard, lookup)),
         }
     }
 

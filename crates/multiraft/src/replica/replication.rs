@@ -25,18 +25,21 @@ impl Replica {
         if has_entries && self.refuses_entries(env) {
             return self.tell_stopped(message.from, env, out);
         }
-        // The host resyncs when the congestion ends. Bulk frames are bounded by our own grants.
-        if has_entries && env.health.congested && channel == Channel::Live {
-            return;
-        }
-        // Congestion is judged between turns, so one turn must not overrun a small log by itself.
-        let batch_bytes = out.records.len() + self.consensus.unrecorded_bytes();
-        if has_entries && batch_bytes >= env.config.checkpoint_bytes && channel == Channel::Live {
-            out.dropped_messages = true;
+        // Bulk frames are bounded by our own grants.
+        if has_entries && channel == Channel::Live && !self.has_room_for_entries(env, out) {
+            // Otherwise the host resyncs when the congestion ends.
+            out.dropped_messages |= !env.health.congested;
             return;
         }
         self.replicated = replicated;
         self.consensus.step(message);
+    }
+
+    /// Congestion is judged between turns, so one turn must not overrun a small log by itself.
+    #[inline]
+    pub(super) fn has_room_for_entries(&self, env: &Env, out: &Outbox) -> bool {
+        let batch_bytes = out.records.len() + self.consensus.unrecorded_bytes();
+        !env.health.congested && batch_bytes < env.config.checkpoint_bytes
     }
 
     /// An answer to an append or a ping.
@@ -78,9 +81,32 @@ impl Replica {
         !health.congested && !is_left_behind
     }
 
+    /// Whether [`Self::tend_followers`] would leave `id` streaming.
+    #[inline]
+    pub(super) fn may_send_entries(&self, id: ReplicaId, env: &Env) -> bool {
+        let member = self.membership.get(id).filter(|member| !self.is_discarded(member));
+        let health = member.and_then(|member| env.health_of(member));
+        health.is_some_and(|health| self.takes_entries(health, env))
+    }
+
+    /// How far every follower in touch has the committed log.
+    #[inline]
+    pub(super) fn replicated_index(&self, env: &Env) -> u64 {
+        let mut replicated = self.consensus.commit();
+        for follower in self.consensus.followers() {
+            let is_in_touch = |member: &Member| env.is_up(member) && !self.is_discarded(member);
+            if follower.matched < replicated
+                && self.membership.get(follower.id).is_some_and(is_in_touch)
+                && !self.awaits_snapshot(follower.id)
+            {
+                replicated = follower.matched;
+            }
+        }
+        replicated
+    }
+
     /// Decides how each follower is fed: as entries are proposed, by catch-up, or not at all.
     pub(super) fn tend_followers(&mut self, env: &Env, out: &mut Outbox) {
-        let mut replicated = self.consensus.commit();
         for i in 0..self.membership.members.len() {
             let member = self.membership.members[i];
             if member.id == self.id {
@@ -103,11 +129,10 @@ impl Replica {
             } else {
                 self.consensus.pause(member.id);
             }
-            if !self.awaits_snapshot(member.id) {
-                replicated = replicated.min(self.consensus.follower(member.id).matched);
-            }
+            // The fast path leaves out a follower that has not been sent all before.
+            self.consensus.send_unsent(member.id);
         }
-        self.replicated = replicated;
+        self.replicated = self.replicated_index(env);
     }
 
     pub(super) fn resync_followers(&mut self, review: &Review, env: &Env, out: &mut Outbox) {

@@ -10,7 +10,8 @@ use flotilla_shard::Command;
 use flotilla_types::{Error, Moment, ShardId};
 use smallvec::SmallVec;
 
-use super::{Replica, free_if_empty};
+use super::Replica;
+use super::time::WallBounds;
 use crate::env::Env;
 use crate::membership::Member;
 use crate::outbox::Outbox;
@@ -43,6 +44,10 @@ fn command_bytes(request: &Request) -> usize {
 }
 
 impl Waiting {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     pub fn push(&mut self, request: Request, now: Moment, out: &mut Outbox) {
         if self.queue.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {
             return out.fail(request.ticket, Error::Overloaded);
@@ -116,16 +121,10 @@ impl Replica {
 
     /// Proposes waiting writes while the shard's backlog has room, all in one append.
     pub(super) fn propose_waiting(&mut self, env: &Env, out: &mut Outbox) {
-        if self.waiting.queue.is_empty() {
-            return;
-        }
-        // Admission has let go of an overdue write, so nothing else would bound them over all shards.
-        if self.leading().overdue_index > self.consensus.commit() {
+        if self.waiting.is_empty() || !self.has_room_for_write(env) {
             return;
         }
         let wall = self.wall_bounds(env);
-        // The directory is small, and it takes a write there to add the nodes that bring more room.
-        let has_room = self.shard == ShardId::DIRECTORY || self.has_disk_room(env);
         let mut backlog = self.consensus.entries().unapplied_bytes();
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
@@ -134,33 +133,66 @@ impl Replica {
             .waiting
             .pop_if(|_, _| backlog < env.config.max_unapplied_bytes() && index < last_allowed)
         {
-            let Request { ticket, deadline, operation: Operation::Write(command), .. } = request
-            else {
-                unreachable!("on a leader only writes wait");
-            };
-            if deadline <= env.now {
-                out.fail(ticket, Error::DeadlinePassed);
-            } else if env.backlogged {
-                out.fail(ticket, Error::Overloaded);
-            } else if !has_room && !command.only_frees_space() {
-                // A change of membership may have just left too few voters in reach to have room.
-                let is_full = self.reaches_quorum(env);
-                out.fail(ticket, if is_full { Error::DiskFull } else { Error::NoQuorum });
-            } else if wall.is_from_the_future(&command) {
-                out.fail(ticket, Error::FutureRequestId);
-            } else {
+            if let Some(command) = self.admit_write(request, index + 1, wall, env, out) {
                 index += 1;
                 backlog += command.len();
-                out.counters.proposed_bytes += command.len() as u64;
-                let proposal = Proposal { index, ticket, proposed_at: env.now, deadline };
-                self.leading().proposals.push_back(proposal);
                 commands.push(command);
             }
         }
-        free_if_empty(&mut self.waiting.queue);
+        if self.waiting.is_empty() {
+            self.waiting = Waiting::default();
+        }
         if !commands.is_empty() {
             self.propose_commands(commands, wall, env);
         }
+    }
+
+    /// Whether this leader's backlog can take one more.
+    #[inline]
+    pub(super) fn has_room_for_write(&self, env: &Env) -> bool {
+        let entries = self.consensus.entries();
+        // Admission has let go of an overdue write, so nothing else would bound them over all shards.
+        self.lead.as_ref().is_some_and(|lead| lead.overdue_index <= self.consensus.commit())
+            && entries.unapplied_bytes() < env.config.max_unapplied_bytes()
+            && entries.last() < entries.applied() + MAX_UNAPPLIED
+    }
+
+    /// Refuses a write, or returns its command, which the caller must append at `index`.
+    #[inline]
+    pub(super) fn admit_write(
+        &mut self,
+        request: Request,
+        index: u64,
+        wall: WallBounds,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Option<Command> {
+        let Request { ticket, deadline, operation: Operation::Write(command), .. } = request else {
+            unreachable!("only writes are proposed");
+        };
+        // The directory is small, and it takes a write there to add the nodes that bring more room.
+        let needs_room = self.shard != ShardId::DIRECTORY && !command.only_frees_space();
+        let error = if deadline <= env.now {
+            Error::DeadlinePassed
+        } else if env.backlogged {
+            Error::Overloaded
+        } else if needs_room && !self.has_disk_room(env) {
+            // A change of membership may have just left too few voters in reach to have room.
+            if self.reaches_quorum(env) { Error::DiskFull } else { Error::NoQuorum }
+        } else if wall.is_from_the_future(&command) {
+            Error::FutureRequestId
+        } else {
+            out.counters.proposed_bytes += command.len() as u64;
+            let lead = self.leading();
+            if lead.proposals.capacity() == 0 {
+                lead.proposals = out.spare_proposals.take();
+            }
+            lead.proposals.push_back(Proposal { index, ticket, proposed_at: env.now, deadline });
+            lead.proposed = true;
+            return Some(command);
+        };
+        out.fail(ticket, error);
+        None
     }
 
     /// Whether a majority, and this node for the moment, can store more.

@@ -40,15 +40,20 @@ impl Replica {
                 .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
             quarantined: self.is_quarantined(),
             buffered_bytes: self.state.buffered_bytes(),
-            cached_bytes: self.consensus.entries().applied_bytes(),
+            cached_bytes: self.cached_bytes(),
         }
+    }
+
+    #[inline]
+    pub fn cached_bytes(&self) -> usize {
+        self.consensus.entries().applied_bytes()
     }
 
     pub fn add_to_report(&self, env: &Env, report: &mut Report) {
         let serves = self.consensus.has_committed_in_term() && self.stopped.is_none();
         let Some(lead) = self.lead.as_ref().filter(|_| serves) else { return };
         report.led.push(self.shard);
-        if let load @ 1.. = lead.load(env.now) {
+        if let load @ 1.. = lead.load(env) {
             report.loads.push((self.shard, load));
         }
         // Until a group that is growing has left its joint configuration, it needs all its old voters.

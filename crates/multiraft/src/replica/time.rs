@@ -9,6 +9,7 @@
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use flotilla_shard::{Command, Stamp};
 use flotilla_types::{Moment, WallTime, limits};
 use smallvec::SmallVec;
@@ -105,14 +106,17 @@ impl Replica {
         wall: WallBounds,
         env: &Env,
     ) {
-        let id_window_ms = env.config.request_id_window.as_millis().try_into().unwrap_or(u32::MAX);
-        let stamp = |command: Command| {
-            let (elapsed_ms, wall) = (self.uncounted.take_ms(env.now), wall.reading_for(&command));
-            command.stamp(Stamp { elapsed_ms, wall, id_window_ms })
-        };
-        let stamped: SmallVec<[_; 2]> = commands.into_iter().map(stamp).collect();
+        let stamped = commands.into_iter().map(|command| self.stamp(command, wall, env));
+        let stamped: SmallVec<[_; 2]> = stamped.collect();
         self.consensus.propose(EntryKind::Command, &stamped);
         self.leading().proposed = true;
+    }
+
+    #[inline]
+    pub(super) fn stamp(&mut self, command: Command, wall: WallBounds, env: &Env) -> Bytes {
+        let id_window_ms = env.config.request_id_window.as_millis().try_into().unwrap_or(u32::MAX);
+        let (elapsed_ms, wall) = (self.uncounted.take_ms(env.now), wall.reading_for(&command));
+        command.stamp(Stamp { elapsed_ms, wall, id_window_ms })
     }
 
     /// Takes over the shard's time, on winning an election. A new shard gets its first stamp here.

@@ -22,7 +22,7 @@ use crate::link::Established;
 use crate::runtime::Pause;
 
 /// No socket has this token, since node ids start at 1.
-const WAKE: Token = Token(0);
+pub(super) const WAKE: Token = Token(0);
 
 const VERDICT_POLL: Duration = Duration::from_millis(50);
 /// The longest wait for a verdict, which may queue behind another and then takes seconds itself.
@@ -74,8 +74,16 @@ pub struct HostHandle {
 struct Inbox {
     messages: Vec<Message>,
     submissions: VecDeque<(Submission, Instant)>,
-    /// Only then is it worth a system call to wake the host thread.
-    host_is_waiting: bool,
+    /// Only for this is it worth a system call to wake the host thread.
+    host_awaits: Awaited,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Awaited {
+    #[default]
+    Nothing,
+    Messages,
+    MessagesAndSubmissions,
 }
 
 impl HostHandle {
@@ -90,7 +98,7 @@ impl HostHandle {
     }
 
     pub fn send(&self, message: Message) {
-        self.post(|inbox| inbox.messages.push(message));
+        self.post(Awaited::Messages, |inbox| inbox.messages.push(message));
     }
 
     pub fn input(&self, input: Input) {
@@ -99,7 +107,9 @@ impl HostHandle {
 
     pub fn submit(&self, submission: Submission) {
         let now = Instant::now();
-        self.post(|inbox| inbox.submissions.push_back((submission, now)));
+        self.post(Awaited::MessagesAndSubmissions, |inbox| {
+            inbox.submissions.push_back((submission, now))
+        });
     }
 
     /// Makes one call. If the deadline passes first, a write's outcome is unknown.
@@ -169,10 +179,11 @@ impl HostHandle {
         self.status.lock().clone()
     }
 
-    fn post(&self, add: impl FnOnce(&mut Inbox)) {
+    fn post(&self, wakes: Awaited, add: impl FnOnce(&mut Inbox)) {
         let mut inbox = self.inbox.lock();
         add(&mut inbox);
-        if std::mem::take(&mut inbox.host_is_waiting) {
+        if inbox.host_awaits >= wakes {
+            inbox.host_awaits = Awaited::Nothing;
             drop(inbox);
             self.waker.wake().expect("an event file can always be written");
         }
@@ -185,17 +196,23 @@ impl HostHandle {
         *self.status.lock() = Some(status);
     }
 
-    /// Returns whether the inbox is empty. If so, whatever comes next wakes the host thread.
-    pub(super) fn prepare_to_wait(&self) -> bool {
+    /// Returns whether there is nothing to take. If so, whatever comes next wakes the host thread,
+    /// except a submission while requests are gathering.
+    pub(super) fn prepare_to_wait(&self, is_gathering: bool) -> bool {
         let mut inbox = self.inbox.lock();
-        inbox.host_is_waiting = inbox.messages.is_empty() && inbox.submissions.is_empty();
-        inbox.host_is_waiting
+        let is_empty = inbox.messages.is_empty() && (is_gathering || inbox.submissions.is_empty());
+        inbox.host_awaits = match (is_empty, is_gathering) {
+            (false, _) => Awaited::Nothing,
+            (true, true) => Awaited::Messages,
+            (true, false) => Awaited::MessagesAndSubmissions,
+        };
+        is_empty
     }
 
     /// Swaps the messages for an empty vector.
     pub(super) fn take_messages(&self, empty: &mut Vec<Message>) {
         let mut inbox = self.inbox.lock();
-        inbox.host_is_waiting = false;
+        inbox.host_awaits = Awaited::Nothing;
         std::mem::swap(&mut inbox.messages, empty);
     }
 

@@ -5,10 +5,10 @@
 //! Peers and the disk are heard before clients, and a turn takes only so many requests, so no
 //! load can keep a node from its beats.
 
+mod alarm;
 mod callers;
 mod handle;
 mod mailbox;
-mod pacing;
 mod submission;
 
 use std::io::ErrorKind;
@@ -16,13 +16,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_multiraft::{Host, MalformedCommand, Output};
-use flotilla_types::Now;
+use flotilla_types::{Moment, Now};
 use mio::{Events, Poll};
 
+pub use self::alarm::Alarm;
 use self::callers::Callers;
 pub use self::handle::{HostHandle, Message, Status};
 pub use self::mailbox::Mailbox;
-pub use self::pacing::Pacer;
 pub use self::submission::{Call, Calls, Client, OVERHEAD_BYTES, Submission, authorise};
 use crate::admission::Admission;
 use crate::chronicle::Chronicle;
@@ -44,7 +44,7 @@ pub struct HostThread {
     pub links: Links,
     pub workers: Workers,
     pub crew: Crew,
-    pub pacer: Pacer,
+    pub alarm: Alarm,
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
     pub chronicle: Chronicle,
@@ -58,12 +58,11 @@ impl HostThread {
         let mut callers = Callers::default();
         let mut messages = Vec::new();
         let mut out = Output::default();
-        let (mut last_upkeep, mut next_replies) = (Instant::now(), Instant::now());
+        let mut last_upkeep = Instant::now();
         self.follow_neighbours();
         self.handle.publish(Status::of(&self.host));
         loop {
-            let upkeep_due = last_upkeep + 2 * UPKEEP_INTERVAL;
-            self.wait(&mut events, if callers.are_owed() { next_replies } else { upkeep_due });
+            self.wait(&mut events);
             let (began, now) = (Instant::now(), clock::now());
 
             self.hear_node_and_peers(began, now, &mut messages, &mut callers);
@@ -71,30 +70,31 @@ impl HostThread {
                 self.do_upkeep(began, began - last_upkeep, now, &mut callers);
                 last_upkeep = began;
             }
-            self.hear_clients(now, &mut callers);
-            let gaps = self.pacer.gaps(self.admission.in_flight().requests);
-
-            self.host.space_frames(gaps.frame);
-            self.host.turn(now, &self.crew, &mut out);
-            self.handle.front_pause.allow(gaps.turn);
-            self.carry_out(began, &mut out, &mut callers);
-            if callers.are_owed() && began >= next_replies {
-                callers.deliver(&self.handle);
-                next_replies = began + gaps.replies;
+            if self.host.takes_requests_at() <= now.moment {
+                self.hear_clients(now, &mut callers);
             }
 
-            let took = began.elapsed();
-            self.metrics.turn_seconds.observe(took.as_secs_f64());
-            // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
-            std::thread::sleep(gaps.turn.saturating_sub(took));
+            self.host.turn(now, &self.crew, &mut out);
+            self.handle.front_pause.allow(self.host.batching_period());
+            self.carry_out(began, &mut out, &mut callers);
+            if callers.are_owed() {
+                callers.deliver(&self.handle);
+            }
+            self.metrics.turn_seconds.observe(began.elapsed().as_secs_f64());
         }
     }
 
-    /// Returns when there is something to do, and at `latest` in any case.
-    fn wait(&mut self, events: &mut Events, latest: Instant) {
-        let timers = clock::until(self.host.next_turn()).min(latest - Instant::now());
-        let idle = !timers.is_zero() && !self.links.has_unread() && self.handle.prepare_to_wait();
-        let mut timeout = if idle { timers } else { Duration::ZERO };
+    /// Returns when there is something to do. While requests gather, their arrival wakes nobody.
+    fn wait(&mut self, events: &mut Events) {
+        let (now, requests_at) = (clock::now().moment, self.host.takes_requests_at());
+        let is_gathering = now < requests_at;
+        let due = self.host.next_turn().min(if is_gathering { requests_at } else { Moment::NEVER });
+        let is_idle =
+            now < due && !self.links.has_unread() && self.handle.prepare_to_wait(is_gathering);
+        if is_idle {
+            self.alarm.ring_by(due, now).unwrap_or_else(|error| failure::stop(error));
+        }
+        let mut timeout = if is_idle { 2 * UPKEEP_INTERVAL } else { Duration::ZERO };
         while let Err(error) = self.poll.poll(events, Some(timeout)) {
             if error.kind() != ErrorKind::Interrupted {
                 failure::stop(error);
@@ -178,8 +178,6 @@ impl HostThread {
     }
 
     fn follow_neighbours(&mut self) {
-        let neighbours = self.host.neighbours();
-        self.pacer.set_neighbours(neighbours.len());
-        self.links.set_neighbours(neighbours);
+        self.links.set_neighbours(self.host.neighbours());
     }
 }

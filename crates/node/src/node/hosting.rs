@@ -15,7 +15,7 @@ use super::Node;
 use crate::chronicle::Chronicle;
 use crate::config::Config;
 use crate::failure::{self, Failure};
-use crate::host::{HostThread, Message, Pacer};
+use crate::host::{Alarm, HostThread, Message};
 use crate::link::{Connector, Links, Member};
 use crate::workers::{Crew, Log, Workers};
 use crate::{allocator, clock, process};
@@ -71,7 +71,7 @@ impl Node {
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),
-            pacer: Pacer::new(self.config.batch_delay, process::cores()),
+            alarm: Alarm::new(poll.registry())?,
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
             chronicle: Chronicle::default(),

@@ -48,7 +48,8 @@ impl Sim {
             data.wal_model.write(node, data.life, *no, records);
         }
         for frame in &out.frames {
-            for sent in inspect::frame(frame).expect("the host reads its own frames") {
+            let sent = self.machines[node].running().frames.read(frame);
+            for sent in sent.expect("the host reads its own frames") {
                 active.insert(sent.shard);
                 self.check_message(node, &sent);
             }
