@@ -1,7 +1,7 @@
 //! Which copy `recover` carries on from when some are damaged, and what becomes of the others.
 
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
-use flotilla_sim::{Fault, Restore, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, append, append_many, cast, each_seed};
@@ -32,10 +32,13 @@ fn a_quarantined_copy_is_used_when_the_majority_is_damaged() {
         let [a, b, c] = fill(sim);
         sim.back_up(c);
         append(sim, ROOM, "on the damaged ones");
+        // A majority need not include C. Unless it has synced this and said so, its copy is not old.
+        sim.run_for(ms(500));
         sim.inject(Fault::Restore(c, Restore::Blocks));
         stop_for_damage(sim, a);
         stop_for_damage(sim, b);
         recover(sim);
+        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
         assert_eq!(sim.read_log(ROOM), ["old"]);
     });
 }
