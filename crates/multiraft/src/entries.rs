@@ -17,6 +17,7 @@ use flotilla_types::prefetch::prefetch;
 use smallvec::{SmallVec, smallvec};
 
 use crate::format::run::{Entry, Run};
+use crate::numbers::{LogIndex, Term};
 use crate::pool::Pool;
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
@@ -27,8 +28,8 @@ const SMALL_CACHE_BYTES: usize = 2 << 10;
 /// Names an entry in every replica of its group. Ordered as Raft compares logs.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct EntryId {
-    pub term: u64,
-    pub index: u64,
+    pub term: Term,
+    pub index: LogIndex,
 }
 
 /// As `term/index`.
@@ -41,7 +42,7 @@ impl std::fmt::Debug for EntryId {
 /// Entries from `index` on lie in the shared log at or after `batch`.
 #[derive(Clone, Copy, Debug)]
 struct Mark {
-    index: u64,
+    index: LogIndex,
     batch: BatchNo,
 }
 
@@ -62,9 +63,9 @@ pub struct Entries {
     bytes: Vec<u8>,
     /// Where in `bytes` each entry from `first_held` on begins, and lastly where they all end.
     offsets: SmallVec<[usize; 4]>,
-    first_held: u64,
-    first_cached: u64,
-    applied: u64,
+    first_held: LogIndex,
+    first_cached: LogIndex,
+    applied: LogIndex,
     /// The first entry known, then the first of each later term.
     terms: SmallVec<[EntryId; 2]>,
     marks: Vec<Mark>,
@@ -78,8 +79,8 @@ impl Entries {
         Entries {
             bytes: Vec::new(),
             offsets: smallvec![0],
-            first_held: applied.index + 1,
-            first_cached: applied.index + 1,
+            first_held: applied.index.next(),
+            first_cached: applied.index.next(),
             applied: applied.index,
             terms: smallvec![applied],
             marks: Vec::new(),
@@ -87,19 +88,19 @@ impl Entries {
         }
     }
 
-    pub fn first_known(&self) -> u64 {
+    pub fn first_known(&self) -> LogIndex {
         self.terms[0].index
     }
 
-    pub fn first_cached(&self) -> u64 {
+    pub fn first_cached(&self) -> LogIndex {
         self.first_cached
     }
 
-    pub fn applied(&self) -> u64 {
+    pub fn applied(&self) -> LogIndex {
         self.applied
     }
 
-    pub fn last(&self) -> u64 {
+    pub fn last(&self) -> LogIndex {
         self.first_held + self.offsets.len() as u64 - 2
     }
 
@@ -108,18 +109,18 @@ impl Entries {
     }
 
     pub fn applied_bytes(&self) -> usize {
-        self.offset(self.applied + 1) - self.offset(self.first_cached)
+        self.offset(self.applied.next()) - self.offset(self.first_cached)
     }
 
     pub fn unapplied_bytes(&self) -> usize {
-        self.bytes.len() - self.offset(self.applied + 1)
+        self.bytes.len() - self.offset(self.applied.next())
     }
 
-    fn offset(&self, index: u64) -> usize {
+    fn offset(&self, index: LogIndex) -> usize {
         self.offsets[(index - self.first_held) as usize]
     }
 
-    pub fn id_at(&self, index: u64) -> Option<EntryId> {
+    pub fn id_at(&self, index: LogIndex) -> Option<EntryId> {
         let start = self.terms.iter().rev().find(|start| start.index <= index)?;
         (index <= self.last()).then_some(EntryId { term: start.term, index })
     }
@@ -129,25 +130,25 @@ impl Entries {
     }
 
     /// They must be cached.
-    pub fn range(&self, indexes: Range<u64>) -> Run<&[u8]> {
+    pub fn range(&self, indexes: Range<LogIndex>) -> Run<&[u8]> {
         let bytes = &self.bytes[self.offset(indexes.start)..self.offset(indexes.end)];
         Run::of_encoded((indexes.end - indexes.start) as usize, bytes)
     }
 
     /// The entries from `index`, which must be cached, to the last.
-    pub fn from(&self, index: u64) -> Run<&[u8]> {
-        self.range(index..self.last() + 1)
+    pub fn from(&self, index: LogIndex) -> Run<&[u8]> {
+        self.range(index..self.last().next())
     }
 
     /// Where a scan of the shared log must start to find every entry from `index` on.
-    pub fn locate(&self, index: u64) -> Option<BatchNo> {
+    pub fn locate(&self, index: LogIndex) -> Option<BatchNo> {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)
     }
 
     /// Gets ready to apply the next entry.
     #[inline]
     pub fn prefetch(&self) {
-        let unapplied = &self.bytes[self.offset(self.applied + 1)..];
+        let unapplied = &self.bytes[self.offset(self.applied.next())..];
         prefetch(&unapplied[..unapplied.len().min(256)]);
     }
 
@@ -161,16 +162,16 @@ impl Entries {
     #[inline]
     pub fn push(&mut self, entry: Entry) {
         if self.terms.last().is_some_and(|start| start.term != entry.term) {
-            self.terms.push(EntryId { term: entry.term, index: self.last() + 1 });
+            self.terms.push(EntryId { term: entry.term, index: self.last().next() });
         }
         entry.encode(&mut self.bytes);
         self.offsets.push(self.bytes.len());
     }
 
     /// Makes way for new entries from `first` on, which replace the suffix.
-    pub fn truncate(&mut self, first: u64) {
+    pub fn truncate(&mut self, first: LogIndex) {
         assert!(
-            self.applied < first && first <= self.last() + 1,
+            self.applied < first && first <= self.last().next(),
             "writing at {first}, having applied {} of {}",
             self.applied,
             self.last(),
@@ -184,7 +185,7 @@ impl Entries {
     }
 
     /// Notes that the entries from `first` on go into the current batch.
-    pub fn mark(&mut self, first: u64, log: LogSpan) {
+    pub fn mark(&mut self, first: LogIndex, log: LogSpan) {
         if self.last_marked >= log.checkpoint && !self.marks.is_empty() {
             return;
         }
@@ -195,10 +196,10 @@ impl Entries {
         }
         self.marks.push(Mark { index: first, batch: log.current });
         self.last_marked = log.current;
-        self.forget_terms_before(self.marks[0].index.min(self.first_cached) - 1);
+        self.forget_terms_before(self.marks[0].index.min(self.first_cached).previous());
     }
 
-    fn forget_terms_before(&mut self, index: u64) {
+    fn forget_terms_before(&mut self, index: LogIndex) {
         if let Some(first) = self.id_at(index) {
             self.terms.retain(|start| start.index > index);
             self.terms.insert(0, first);
@@ -206,7 +207,7 @@ impl Entries {
     }
 
     pub fn mark_next_applied(&mut self) {
-        self.applied += 1;
+        self.applied = self.applied.next();
     }
 
     /// Lets go of applied entries that no follower lacks, and of the oldest beyond `window_bytes`.
@@ -214,15 +215,15 @@ impl Entries {
     #[inline]
     pub fn evict(
         &mut self,
-        replicated: u64,
-        durable: u64,
+        replicated: LogIndex,
+        durable: LogIndex,
         window_bytes: usize,
         spare: &mut Pool<Vec<u8>>,
     ) {
         while self.first_cached <= self.applied.min(durable)
             && (self.first_cached <= replicated || self.applied_bytes() > window_bytes)
         {
-            self.first_cached += 1;
+            self.first_cached = self.first_cached.next();
         }
         // Moving what is left only once it is the smaller part keeps the cost for each byte fixed.
         let evicted = self.offset(self.first_cached);
@@ -252,42 +253,43 @@ mod tests {
     use crate::format::run::EntryKind;
 
     fn write(entries: &mut Entries, first: u64, terms: &[u64], batch: u64) {
-        let batch = BatchNo(batch);
+        let (first, batch) = (LogIndex(first), BatchNo(batch));
         let log = LogSpan { oldest: BatchNo(1), checkpoint: batch, current: batch };
         entries.truncate(first);
         entries.mark(first, log);
         for &term in terms {
-            entries.push(Entry { term, kind: EntryKind::Command, data: &[] });
+            entries.push(Entry { term: Term(term), kind: EntryKind::Command, data: &[] });
         }
     }
 
     #[test]
     fn a_later_entry_replaces_the_suffix_with_its_terms_and_marks() {
-        let mut entries = Entries::new(EntryId { term: 1, index: 1 });
+        let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
         write(&mut entries, 2, &[2, 2], 10);
         write(&mut entries, 4, &[3, 3], 20);
         write(&mut entries, 3, &[4], 30);
-        let terms: Vec<_> = (1..=4).map(|i| entries.id_at(i).map(|id| id.term)).collect();
+        let terms: Vec<_> =
+            (1..=4).map(|i| entries.id_at(LogIndex(i)).map(|id| id.term.0)).collect();
         assert_eq!(terms, [Some(1), Some(2), Some(4), None]);
-        let batches = [1, 2, 3].map(|index| entries.locate(index));
+        let batches = [1, 2, 3].map(|index| entries.locate(LogIndex(index)));
         assert_eq!(batches, [None, Some(BatchNo(10)), Some(BatchNo(30))]);
     }
 
     #[test]
     fn entries_can_be_found_for_as_long_as_the_log_keeps_them() {
-        let mut entries = Entries::new(EntryId { term: 1, index: 1 });
+        let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
         (2..=1000).for_each(|index| write(&mut entries, index, &[1], index));
-        let batches = [2, 500, 1000].map(|index| entries.locate(index));
+        let batches = [2, 500, 1000].map(|index| entries.locate(LogIndex(index)));
         assert_eq!(batches, [2, 2, 1000].map(|batch| Some(BatchNo(batch))));
         assert_eq!(entries.marks.len(), MAX_MARKS);
     }
 
     #[test]
     fn unapplied_entries_are_never_evicted() {
-        let mut entries = Entries::new(EntryId { term: 1, index: 1 });
+        let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
         write(&mut entries, 2, &[1, 1, 1], 1);
         entries.mark_next_applied();
-        entries.evict(u64::MAX, u64::MAX, 0, &mut Pool::default());
-        assert_eq!((entries.first_cached(), entries.last()), (3, 4));
+        entries.evict(LogIndex::MAX, LogIndex::MAX, 0, &mut Pool::default());
+        assert_eq!((entries.first_cached(), entries.last()), (LogIndex(3), LogIndex(4)));
     }
 }

@@ -10,7 +10,6 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Life, NodeId, ShardId};
 use flotilla_witness::LiveFrame;
 
-pub use crate::entries::EntryId;
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::{
@@ -20,10 +19,25 @@ use crate::format::record::{Record, Vote, for_each_record};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{LANES, sections};
 use crate::membership::{Membership, Role};
+use crate::numbers::Term;
 use crate::{Channel, Frame};
 
 /// A replica's number, which is unique within its group and never used again.
 pub type Serial = u32;
+
+/// Names an entry in every replica of its group. Ordered as Raft compares logs.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct EntryId {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// As `term/index`.
+impl std::fmt::Debug for EntryId {
+    fn fmt(&self, f: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(f, "{}/{}", self.term, self.index)
+    }
+}
 
 /// One message of a frame.
 #[derive(Clone, Copy, Debug)]
@@ -115,8 +129,9 @@ impl Frames {
             if tag == APPENDS {
                 let (number, appends) = decode_list(section, Append::decode)?;
                 let acknowledgement = |append: &Append| {
-                    let Address { shard, follower_serial: from, term, .. } = append.address;
-                    Sent { shard, from, term, claim: Claim::Acknowledges(append.last_index()) }
+                    let Address { shard, follower_serial: from, term: Term(term), .. } =
+                        append.address;
+                    Sent { shard, from, term, claim: Claim::Acknowledges(append.last_index().0) }
                 };
                 let acknowledgements = appends.iter().map(acknowledgement).collect();
                 self.received.insert((peer, reply, number), acknowledgements);
@@ -131,13 +146,13 @@ impl Frames {
         for (tag, section) in sections(after_header(frame.channel, &payload)?)? {
             match tag {
                 SNAPSHOT_BEGIN => {
-                    let SnapshotHeader { shard, from, term, applied, .. } =
+                    let SnapshotHeader { shard, from, term: Term(term), applied, .. } =
                         SnapshotHeader::decode(section)?;
                     sent.push(Sent {
                         shard,
                         from: from.serial,
                         term,
-                        claim: Claim::Leads(applied),
+                        claim: Claim::Leads(entry_id(applied)),
                     });
                 }
                 APPENDS => {
@@ -170,7 +185,7 @@ impl Frames {
 
 impl Sent {
     fn of(shard: ShardId, message: &Message) -> Sent {
-        Sent { shard, from: message.from.serial, term: message.term, claim: claim(message) }
+        Sent { shard, from: message.from.serial, term: message.term.0, claim: claim(message) }
     }
 }
 
@@ -194,11 +209,12 @@ fn claim(message: &Message) -> Claim {
         Body::Vote { .. } => Claim::VotesFor(message.from.serial),
         Body::Voted { granted: true, .. } => Claim::VotesFor(message.to.serial),
         Body::Append { previous, ref entries, .. } => {
+            let previous = entry_id(previous);
             let ids = entries.as_slice().iter().zip(previous.index + 1..);
-            let last = ids.last().map(|(entry, index)| EntryId { term: entry.term, index });
+            let last = ids.last().map(|(entry, index)| EntryId { term: entry.term.0, index });
             Claim::Leads(last.unwrap_or(previous))
         }
-        Body::Appended { index, .. } => Claim::Acknowledges(index),
+        Body::Appended { index, .. } => Claim::Acknowledges(index.0),
         _ => Claim::Nothing,
     }
 }
@@ -216,28 +232,32 @@ fn change(serial: Serial, record: Record) -> Change {
         Record::Start(image) => {
             let member = image.membership.members.iter().find(|it| it.id.serial == serial);
             Change::Start {
-                after: image.entries.applied_id(),
+                after: entry_id(image.entries.applied_id()),
                 voters: voters(&image.membership),
                 admitted: member.map(|member| member.life),
                 hard_state: hard_state(image.vote),
-                entries: entries(image.entries.from(image.entries.applied() + 1)),
+                entries: entries(image.entries.from(image.entries.applied().next())),
             }
         }
         Record::Vote(vote) => Change::HardState(hard_state(vote)),
         Record::Entries { first, entries: run, .. } => {
-            Change::Entries { first, entries: entries(run) }
+            Change::Entries { first: first.0, entries: entries(run) }
         }
         Record::Removed => Change::Removed,
     }
 }
 
+fn entry_id(id: crate::entries::EntryId) -> EntryId {
+    EntryId { term: id.term.0, index: id.index.0 }
+}
+
 fn hard_state(Vote { term, candidate }: Vote) -> HardState {
-    HardState { term, vote: candidate.map(|id| id.serial) }
+    HardState { term: term.0, vote: candidate.map(|id| id.serial) }
 }
 
 fn entries(run: Run<&[u8]>) -> Vec<Entry> {
     let entries = run.iter().map(|entry| Entry {
-        term: entry.term,
+        term: entry.term.0,
         data: Bytes::copy_from_slice(entry.data),
         voters: (entry.kind == EntryKind::Membership)
             .then(|| Box::new(voters(&Membership::from_entry(entry.data)))),

@@ -11,6 +11,7 @@ use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
 use crate::catch_up::{Errand, ErrandDone};
+use crate::numbers::LogIndex;
 use crate::replica::Digested;
 
 /// At most one checkpoint, one errand for each peer, and three jobs for each replica are out at once.
@@ -54,7 +55,7 @@ enum Work {
     Fetch(ShardId, Slot, Fetch),
     Chores(ShardId, Chores),
     /// For the scrub at the given index.
-    Digest(ShardId, u64, Box<SnapshotReader>),
+    Digest(ShardId, LogIndex, Box<SnapshotReader>),
     /// In parts, since joining them would take the host's thread milliseconds.
     Checkpoint(Vec<Checkpoint>),
     CatchUp {
@@ -68,7 +69,7 @@ enum Work {
 pub(crate) enum Finished {
     Fetch(ShardId, Slot, Fetched),
     Chores(ShardId, Vec<Command>),
-    Digest(ShardId, u64, Digested),
+    Digest(ShardId, LogIndex, Digested),
     Checkpoint(Arc<dyn View>),
     CatchUp(NodeId, u64, ErrandDone),
     FailedFetch,
@@ -85,7 +86,7 @@ impl Job {
         Job(Work::Chores(shard, chores))
     }
 
-    pub(crate) fn digest(shard: ShardId, index: u64, reader: Box<SnapshotReader>) -> Job {
+    pub(crate) fn digest(shard: ShardId, index: LogIndex, reader: Box<SnapshotReader>) -> Job {
         Job(Work::Digest(shard, index, reader))
     }
 

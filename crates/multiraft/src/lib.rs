@@ -32,6 +32,7 @@ mod lane;
 mod links;
 mod membership;
 mod multi_append;
+mod numbers;
 mod outbox;
 mod pace;
 mod peers;

@@ -242,7 +242,7 @@ impl LaneReplay {
             Record::Vote(vote) => image.vote = vote,
             Record::Removed => saved.image = None,
             Record::Entries { first, commit, entries } => {
-                if first <= image.commit || first > image.entries.last() + 1 {
+                if first <= image.commit || first > image.entries.last().next() {
                     return Err(RecoveryError::Mismatch("a replica's entries do not follow on"));
                 }
                 image.entries.truncate(first);

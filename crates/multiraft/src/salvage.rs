@@ -19,6 +19,7 @@ use flotilla_witness::{Testimony, set_aside};
 use crate::entries::LogSpan;
 use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
 use crate::format::sections;
+use crate::numbers::LogIndex;
 use crate::recovery::LaneReplay;
 
 /// Where replay starts while the checkpoint holds all that the old WAL can give.
@@ -120,7 +121,8 @@ impl Salvage {
             return;
         }
         // A snapshot's data is in the engine alone. A founder starts after index 1, with none.
-        let is_snapshot = matches!(&record, Record::Start(image) if image.entries.applied() > 1);
+        let is_snapshot =
+            matches!(&record, Record::Start(image) if image.entries.applied() > LogIndex::FIRST);
         let log = LogSpan { oldest: batch, checkpoint: batch, current: batch };
         if (is_snapshot && self.is_engine_behind)
             || self.replicas.replay_record(shard, serial, record, log).is_err()

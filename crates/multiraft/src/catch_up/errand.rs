@@ -14,6 +14,7 @@ use crate::format::frame::{SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, Snapsho
 use crate::format::put_section;
 use crate::format::record::{Record, for_each_record};
 use crate::format::run::Run;
+use crate::numbers::LogIndex;
 use crate::{JobError, Map};
 
 /// A scan that finds little still returns after reading this much, so that others get a turn.
@@ -23,7 +24,7 @@ pub enum Errand {
     /// Finds each wanted shard's entries, from the given index on.
     Scan {
         from: BatchNo,
-        wanted: Arc<Map<ShardId, u64>>,
+        wanted: Arc<Map<ShardId, LogIndex>>,
     },
     Snapshots(VecDeque<Outgoing>),
 }
@@ -31,7 +32,7 @@ pub enum Errand {
 pub enum ErrandDone {
     Scanned {
         /// In the order of the WAL, each with its first index.
-        found: Vec<(ShardId, u64, Run)>,
+        found: Vec<(ShardId, LogIndex, Run)>,
         next: BatchNo,
         at_head: bool,
     },
@@ -75,7 +76,7 @@ impl Errand {
 fn scan(
     log: &Reader,
     from: BatchNo,
-    wanted: &Map<ShardId, u64>,
+    wanted: &Map<ShardId, LogIndex>,
     chunk_bytes: usize,
 ) -> Result<ErrandDone, JobError> {
     let mut found = Vec::new();

@@ -18,6 +18,7 @@ use crate::format::frame::{Urgency, Want};
 use crate::format::lane_of;
 use crate::lane::Lane;
 use crate::membership::ReplicaId;
+use crate::numbers::LogIndex;
 use crate::replica::Event;
 
 /// A pause after reaching the head of the log, for acknowledgements to arrive.
@@ -59,7 +60,7 @@ enum Stage {
 }
 
 struct Pass {
-    wanted: Arc<Map<ShardId, u64>>,
+    wanted: Arc<Map<ShardId, LogIndex>>,
     next: BatchNo,
     urgency: Urgency,
     /// Something more urgent has come up.

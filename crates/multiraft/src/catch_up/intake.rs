@@ -286,6 +286,7 @@ mod tests {
     use crate::entries::EntryId;
     use crate::format::frame::LiveHeader;
     use crate::membership::Membership;
+    use crate::numbers::{LogIndex, Term};
 
     /// What a strained sender that uses all its credit is granted in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {
@@ -312,8 +313,9 @@ mod tests {
     fn only_the_disk_that_the_group_admitted_takes_a_snapshot() {
         let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(1))).into_iter());
         let [to, from] = [0, 1].map(|member| membership.members[member].id);
-        let applied = EntryId { term: 1, index: 1 };
-        let header = SnapshotHeader { shard: ShardId(0), from, to, term: 1, applied, membership };
+        let applied = EntryId { term: Term(1), index: LogIndex(1) };
+        let header =
+            SnapshotHeader { shard: ShardId(0), from, to, term: Term(1), applied, membership };
         for (life, is_taken) in [(Life(1), true), (Life(2), false)] {
             let mut intake = Intake::new(Identity { node: to.node, life }, &Config::default());
             intake.begin_session(from.node, 0);

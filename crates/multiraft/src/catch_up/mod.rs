@@ -23,6 +23,7 @@ pub use self::intake::Intake;
 use crate::format::frame::Urgency;
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
+use crate::numbers::LogIndex;
 
 /// What one follower of one group lacks.
 #[derive(Clone, Copy, Debug)]
@@ -37,7 +38,7 @@ pub struct Need {
 pub enum Source {
     /// The entries from `index` on, which lie at or after `batch`.
     Log {
-        index: u64,
+        index: LogIndex,
         batch: BatchNo,
     },
     Snapshot,
@@ -47,6 +48,6 @@ pub enum Source {
 pub struct Scanned {
     pub shard: ShardId,
     pub to: ReplicaId,
-    pub first: u64,
+    pub first: LogIndex,
     pub entries: Run,
 }

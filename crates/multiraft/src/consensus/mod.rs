@@ -23,6 +23,7 @@ use self::storage::Storage;
 use crate::entries::{Entries, EntryId, LogSpan};
 use crate::format::record::Vote;
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 use crate::pool::Pool;
 
 /// The first three fields say whom it follows, and come first so that they share a cache line.
@@ -32,15 +33,15 @@ pub struct Consensus {
     standing: Standing,
     leader: Option<ReplicaId>,
     entries: Entries,
-    commit: u64,
+    commit: LogIndex,
     /// This node's disk holds the log up to here.
-    durable: u64,
+    durable: LogIndex,
     /// The first entry that has changed since [`Self::take_new_entries`].
-    first_new: Option<u64>,
+    first_new: Option<LogIndex>,
     /// On a leader, no later entry changes the membership.
-    last_membership: u64,
+    last_membership: LogIndex,
     /// The changes of membership up to here have been made, even if they are not applied.
-    obeyed: u64,
+    obeyed: LogIndex,
     /// One for each other member. Only a leader's mean anything.
     followers: SmallVec<[Progress; 2]>,
     raft: Box<Raft<Storage>>,
@@ -60,9 +61,9 @@ pub enum Standing {
 pub struct Progress {
     pub id: ReplicaId,
     /// It has synced the leader's log up to here.
-    pub matched: u64,
-    pub next: u64,
-    pub commit: u64,
+    pub matched: LogIndex,
+    pub next: LogIndex,
+    pub commit: LogIndex,
     /// Entries go to it as they are proposed.
     pub streaming: bool,
     /// Nothing goes to it until it answers.
@@ -75,7 +76,7 @@ impl Consensus {
     pub fn new(
         id: ReplicaId,
         vote: Vote,
-        commit: u64,
+        commit: LogIndex,
         membership: &Membership,
         entries: Entries,
     ) -> Consensus {
@@ -86,10 +87,10 @@ impl Consensus {
             leader: None,
             entries: Entries::new(EntryId::default()),
             commit,
-            durable: 0,
+            durable: LogIndex::ZERO,
             first_new: None,
-            last_membership: 0,
-            obeyed: 0,
+            last_membership: LogIndex::ZERO,
+            obeyed: LogIndex::ZERO,
             followers: SmallVec::new(),
             raft,
         };
@@ -97,7 +98,7 @@ impl Consensus {
         consensus
     }
 
-    pub fn term(&self) -> u64 {
+    pub fn term(&self) -> Term {
         self.vote.term
     }
 
@@ -113,7 +114,7 @@ impl Consensus {
         self.standing
     }
 
-    pub fn commit(&self) -> u64 {
+    pub fn commit(&self) -> LogIndex {
         self.commit
     }
 
@@ -149,7 +150,7 @@ impl Consensus {
     }
 
     /// The first index that has changed since the last call. The caller must log from there on.
-    pub fn take_new_entries(&mut self, log: LogSpan) -> Option<u64> {
+    pub fn take_new_entries(&mut self, log: LogSpan) -> Option<LogIndex> {
         let first = self.first_new.take()?;
         self.entries.mark(first, log);
         Some(first)
@@ -173,11 +174,11 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn evict(&mut self, replicated: u64, window_bytes: usize, spare: &mut Pool<Vec<u8>>) {
+    pub fn evict(&mut self, replicated: LogIndex, window_bytes: usize, spare: &mut Pool<Vec<u8>>) {
         self.entries.evict(replicated, self.durable, window_bytes, spare);
     }
 
-    fn note_new_entries(&mut self, first: u64) {
+    fn note_new_entries(&mut self, first: LogIndex) {
         self.first_new = Some(self.first_new.map_or(first, |earlier| earlier.min(first)));
     }
 }

@@ -12,6 +12,7 @@ use crate::entries::EntryId;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 
 impl Consensus {
     pub fn step(&mut self, message: Message) {
@@ -21,7 +22,7 @@ impl Consensus {
             Body::Appended { index, .. } => index > last && message.term == self.term(),
             // Raft would count a pre-vote for the term that we are in toward the next one.
             Body::Voted { ballot: Ballot::Trial, granted: true, .. } => {
-                message.term != self.term() + 1
+                message.term != self.term().next()
             }
             _ => false,
         };
@@ -38,7 +39,7 @@ impl Consensus {
                 raft.step(inbound).expect("only proposals can be refused");
                 match &message.body {
                     Body::Append { previous, entries, .. } => {
-                        absorb(raft, previous.index + 1, entries.as_slice().iter())
+                        absorb(raft, previous.index.next(), entries.as_slice().iter())
                     }
                     _ => absorb_opening_entry(raft),
                 }
@@ -71,9 +72,9 @@ impl Consensus {
     }
 
     /// Moves on to `term`, if that is later, and grants nobody a vote in it that has none yet.
-    pub fn enter_term_without_vote(&mut self, term: u64) {
+    pub fn enter_term_without_vote(&mut self, term: Term) {
         self.with_raft(|raft| {
-            raft.become_follower(term.max(raft.term), raft::INVALID_ID);
+            raft.become_follower(term.0.max(raft.term), raft::INVALID_ID);
             if raft.vote == raft::INVALID_ID {
                 raft.vote = raft.id;
             }
@@ -88,12 +89,13 @@ impl Consensus {
             !is_change || self.may_change_membership() && proposals.len() == 1,
             "one at a time"
         );
-        let (term, first) = (self.term(), self.entries.last() + 1);
+        let (term, first) = (self.term(), self.entries.last().next());
         let entries = proposals.iter().map(|data| Entry { term, kind, data: data.as_ref() });
-        let mut stand_ins: SmallVec<[_; 2]> = entries.clone().map(|it| stand_in(it, 0)).collect();
+        let mut stand_ins: SmallVec<[_; 2]> =
+            entries.clone().map(|it| stand_in(it, LogIndex::ZERO)).collect();
         self.with_raft(|raft| {
             if is_change {
-                raft.pending_conf_index = first;
+                raft.pending_conf_index = first.0;
             }
             assert!(raft.append_entry(&mut stand_ins), "we set Raft no limit of its own");
             absorb(raft, first, entries);
@@ -103,17 +105,17 @@ impl Consensus {
 
     /// Enters `term`, puts `entries` in place of whatever follows index `after`, and commits them
     /// without asking anyone. This is outside Raft, and only for a rescue.
-    pub fn decree(&mut self, term: u64, after: u64, entries: &[(EntryKind, Vec<u8>)]) {
+    pub fn decree(&mut self, term: Term, after: LogIndex, entries: &[(EntryKind, Vec<u8>)]) {
         let entries = entries.iter().map(|(kind, data)| Entry { term, kind: *kind, data });
-        let indexed = entries.clone().zip(after + 1..);
+        let indexed = entries.clone().zip(after.next().onwards());
         let stand_ins: Vec<_> = indexed.map(|(entry, index)| stand_in(entry, index)).collect();
         self.with_raft(|raft| {
-            raft.become_follower(term, raft::INVALID_ID);
+            raft.become_follower(term.0, raft::INVALID_ID);
             let log = &mut raft.raft_log;
-            log.persisted = log.persisted.min(after);
+            log.persisted = log.persisted.min(after.0);
             let last = log.append(&stand_ins);
             log.commit_to(last);
-            absorb(raft, after + 1, entries);
+            absorb(raft, after.next(), entries);
         });
     }
 
@@ -124,7 +126,7 @@ impl Consensus {
     }
 
     pub fn on_durable(&mut self, through: EntryId) {
-        self.with_raft(|raft| raft.on_persist_entries(through.index, through.term));
+        self.with_raft(|raft| raft.on_persist_entries(through.index.0, through.term.0));
     }
 
     pub fn limit_appends(&mut self, bytes: usize) {
@@ -134,7 +136,7 @@ impl Consensus {
     /// Calls `send` with each message, and an append's entries beside it.
     pub fn take_messages(
         &mut self,
-        replicated: u64,
+        replicated: LogIndex,
         mut send: impl FnMut(&Message, Option<Run<&[u8]>>),
     ) {
         for queued in &std::mem::take(&mut self.raft.msgs) {
@@ -144,7 +146,7 @@ impl Consensus {
                 Body::Append { .. } if message.term != self.term() => {}
                 Body::Append { .. } if queued.entries.is_empty() => send(&message, None),
                 Body::Append { previous, .. } => {
-                    let first = previous.index + 1;
+                    let first = previous.index.next();
                     let entries = self.entries.range(first..first + queued.entries.len() as u64);
                     send(&message, Some(entries));
                 }
@@ -197,7 +199,7 @@ impl Consensus {
             progress.snapshot_failure();
             progress.become_probe();
             if progress.matched == 0 {
-                progress.next_idx = last + 1;
+                progress.next_idx = last.next().0;
             }
             raft.send_append(raft_id(id));
         });
@@ -210,12 +212,12 @@ fn progress(raft: &mut Raft<Storage>, id: ReplicaId) -> &mut raft::Progress {
 
 /// Raft ends a probe only when the follower acknowledges something new, which in an idle group is
 /// never. An answer that shows it where we knew it to be is just as good.
-fn end_probe(raft: &mut Raft<Storage>, id: ReplicaId, index: u64) {
+fn end_probe(raft: &mut Raft<Storage>, id: ReplicaId, index: LogIndex) {
     let leads = raft.state == StateRole::Leader;
     let Some(progress) = raft.mut_prs().get_mut(raft_id(id)) else { return };
-    if leads && progress.state == ProgressState::Probe && progress.matched == index {
+    if leads && progress.state == ProgressState::Probe && progress.matched == index.0 {
         progress.become_replicate();
-        if index < raft.raft_log.last_index() {
+        if index.0 < raft.raft_log.last_index() {
             raft.send_append(raft_id(id));
         }
     }
@@ -232,22 +234,22 @@ fn forget_short_windows(raft: &mut Raft<Storage>) {
 
 /// Puts into the log those of `offered`, which start at `index`, whose stand-ins Raft has just
 /// appended. It follows every call that can append, so the two logs never differ.
-fn absorb<'a>(raft: &mut Raft<Storage>, index: u64, offered: impl Iterator<Item = Entry<'a>>) {
+fn absorb<'a>(raft: &mut Raft<Storage>, index: LogIndex, offered: impl Iterator<Item = Entry<'a>>) {
     let raft::RaftLog { unstable, store, .. } = &mut raft.r.raft_log;
-    let Some(first) = unstable.entries.first().map(|entry| entry.index) else { return };
+    let Some(first) = unstable.entries.first().map(|entry| LogIndex(entry.index)) else { return };
     store.entries.truncate(first);
     let mut offered = offered.skip((first - index) as usize);
     for appended in std::mem::take(&mut unstable.entries) {
-        let entry = offered.next().filter(|entry| entry.term == appended.term);
+        let entry = offered.next().filter(|entry| entry.term == Term(appended.term));
         store.entries.push(entry.expect("Raft appends only what it is offered"));
     }
-    unstable.offset = store.entries.last() + 1;
+    unstable.offset = store.entries.last().next().0;
     unstable.entries_size = 0;
     store.first_new = Some(first);
 }
 
 /// The empty entry that Raft appends on winning an election.
 fn absorb_opening_entry(raft: &mut Raft<Storage>) {
-    let entry = Entry { term: raft.term, kind: EntryKind::Command, data: &[] };
-    absorb(raft, raft.store().entries.last() + 1, [entry].into_iter());
+    let entry = Entry { term: Term(raft.term), kind: EntryKind::Command, data: &[] };
+    absorb(raft, raft.store().entries.last().next(), [entry].into_iter());
 }

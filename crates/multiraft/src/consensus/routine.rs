@@ -4,6 +4,7 @@ use super::{Consensus, Progress, Standing};
 use crate::entries::EntryId;
 use crate::format::run::{Entry, EntryKind, Run};
 use crate::membership::ReplicaId;
+use crate::numbers::{LogIndex, Term};
 use crate::pool::Pool;
 
 impl Consensus {
@@ -17,7 +18,7 @@ impl Consensus {
     }
 
     #[inline]
-    pub fn follows(&self, leader: ReplicaId, term: u64) -> bool {
+    pub fn follows(&self, leader: ReplicaId, term: Term) -> bool {
         self.standing == Standing::Follower && self.leader == Some(leader) && self.term() == term
     }
 
@@ -31,7 +32,7 @@ impl Consensus {
     pub fn append_command(&mut self, data: &[u8], spare: &mut Pool<Vec<u8>>) {
         assert_eq!(self.standing, Standing::Leader);
         self.entries.borrow_from(spare);
-        self.note_new_entries(self.entries.last() + 1);
+        self.note_new_entries(self.entries.last().next());
         self.entries.push(Entry { term: self.term(), kind: EntryKind::Command, data });
     }
 
@@ -39,7 +40,7 @@ impl Consensus {
     #[inline]
     pub fn mark_sent(&mut self, id: ReplicaId) {
         let last = self.entries.last();
-        self.progress_mut(id).expect("it is a member").next = last + 1;
+        self.progress_mut(id).expect("it is a member").next = last.next();
     }
 
     /// A follower's part in AppendEntries, where nothing conflicts.
@@ -48,12 +49,12 @@ impl Consensus {
         &mut self,
         previous: EntryId,
         entries: Run<&[u8]>,
-        leader_commit: u64,
+        leader_commit: LogIndex,
         spare: &mut Pool<Vec<u8>>,
     ) {
         assert_eq!(previous, self.last(), "only `raft` may cut or overlap a log");
         self.entries.borrow_from(spare);
-        self.note_new_entries(previous.index + 1);
+        self.note_new_entries(previous.index.next());
         entries.iter().for_each(|entry| self.entries.push(entry));
         self.commit = self.commit.max(leader_commit.min(self.entries.last()));
     }
@@ -68,11 +69,11 @@ impl Consensus {
 
     /// `id` has synced the leader's log up to `index`, and knows it to be committed up to `commit`.
     #[inline]
-    pub fn raise_matched(&mut self, id: ReplicaId, index: u64, commit: u64) {
+    pub fn raise_matched(&mut self, id: ReplicaId, index: LogIndex, commit: LogIndex) {
         assert!(index <= self.entries.last(), "an acknowledgement is of what was sent");
         if let Some(progress) = self.progress_mut(id) {
             progress.matched = progress.matched.max(index);
-            progress.next = progress.next.max(index + 1);
+            progress.next = progress.next.max(index.next());
             progress.commit = progress.commit.max(commit);
         }
     }

@@ -11,6 +11,7 @@ use crate::entries::EntryId;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::run::Run;
 use crate::membership::{Membership, ReplicaId, Role};
+use crate::numbers::{LogIndex, Term};
 
 pub fn raft_id(id: ReplicaId) -> u64 {
     u64::from(id.node.0) << 32 | u64::from(id.serial)
@@ -20,45 +21,49 @@ pub fn replica_id(id: u64) -> Option<ReplicaId> {
     (id != 0).then_some(ReplicaId { node: NodeId((id >> 32) as u32), serial: id as u32 })
 }
 
+fn entry_id(term: u64, index: u64) -> EntryId {
+    EntryId { term: Term(term), index: LogIndex(index) }
+}
+
 /// `None` for a message that Raft has no part in. `committed` is the receiver's commit index.
-pub fn inbound(message: &Message, committed: u64) -> Option<eraftpb::Message> {
-    let Message { from, to, term, ref body } = *message;
+pub fn inbound(message: &Message, committed: LogIndex) -> Option<eraftpb::Message> {
+    let Message { from, to, term: Term(term), ref body } = *message;
     let mut m = eraftpb::Message { from: raft_id(from), to: raft_id(to), term, ..<_>::default() };
     m.msg_type = match *body {
         Body::Append { previous, commit, ref entries, .. } => {
-            (m.log_term, m.index, m.commit) = (previous.term, previous.index, commit);
-            let indexed = entries.as_slice().iter().zip(previous.index + 1..);
+            (m.log_term, m.index, m.commit) = (previous.term.0, previous.index.0, commit.0);
+            let indexed = entries.as_slice().iter().zip(previous.index.next().onwards());
             m.entries = indexed.map(|(entry, index)| stand_in(entry, index)).collect();
             skip_committed(&mut m, committed);
             MsgAppend
         }
         Body::Appended { index, commit } => {
-            (m.index, m.commit) = (index, commit);
+            (m.index, m.commit) = (index.0, commit.0);
             MsgAppendResponse
         }
         Body::Rejected { index, hint, commit } => {
-            (m.index, m.commit, m.reject) = (index, commit, true);
-            (m.log_term, m.reject_hint) = (hint.term, hint.index);
+            (m.index, m.commit, m.reject) = (index.0, commit.0, true);
+            (m.log_term, m.reject_hint) = (hint.term.0, hint.index.0);
             MsgAppendResponse
         }
         Body::Ping { commit, .. } => {
-            m.commit = commit;
+            m.commit = commit.0;
             MsgHeartbeat
         }
         Body::Pong { commit } => {
-            m.commit = commit;
+            m.commit = commit.0;
             MsgHeartbeatResponse
         }
         Body::Vote { ballot, last, commit } => {
-            (m.log_term, m.index) = (last.term, last.index);
-            (m.commit_term, m.commit) = (commit.term, commit.index);
+            (m.log_term, m.index) = (last.term.0, last.index.0);
+            (m.commit_term, m.commit) = (commit.term.0, commit.index.0);
             if ballot == Ballot::Handover {
                 m.context = raft::CAMPAIGN_TRANSFER.into();
             }
             if ballot == Ballot::Trial { MsgRequestPreVote } else { MsgRequestVote }
         }
         Body::Voted { ballot, granted, commit } => {
-            (m.commit_term, m.commit, m.reject) = (commit.term, commit.index, !granted);
+            (m.commit_term, m.commit, m.reject) = (commit.term.0, commit.index.0, !granted);
             if ballot == Ballot::Trial { MsgRequestPreVoteResponse } else { MsgRequestVoteResponse }
         }
         Body::TakeOver => MsgTimeoutNow,
@@ -69,7 +74,7 @@ pub fn inbound(message: &Message, committed: u64) -> Option<eraftpb::Message> {
 
 /// Raft throws away the whole of an append that begins below the commit index, new entries too.
 /// A catch-up that overlaps an earlier one would never send those again.
-fn skip_committed(append: &mut eraftpb::Message, committed: u64) {
+fn skip_committed(append: &mut eraftpb::Message, LogIndex(committed): LogIndex) {
     if (append.index + 1..append.index + append.entries.len() as u64).contains(&committed) {
         let mut entries = append.take_entries().into_vec();
         let skipped = entries.drain(..(committed - append.index) as usize).next_back();
@@ -79,21 +84,26 @@ fn skip_committed(append: &mut eraftpb::Message, committed: u64) {
 }
 
 /// An append comes without its entries.
-pub fn outbound(m: &eraftpb::Message, replicated: u64) -> Message {
-    let at = EntryId { term: m.log_term, index: m.index };
-    let commit = EntryId { term: m.commit_term, index: m.commit };
+pub fn outbound(m: &eraftpb::Message, replicated: LogIndex) -> Message {
+    let at = entry_id(m.log_term, m.index);
+    let commit = entry_id(m.commit_term, m.commit);
     let vote = |ballot| Body::Vote { ballot, last: at, commit };
     let voted = |ballot| Body::Voted { ballot, granted: !m.reject, commit };
     let body = match m.msg_type {
-        MsgAppend => {
-            Body::Append { previous: at, commit: m.commit, replicated, entries: Run::default() }
-        }
+        MsgAppend => Body::Append {
+            previous: at,
+            commit: LogIndex(m.commit),
+            replicated,
+            entries: Run::default(),
+        },
         MsgAppendResponse if m.reject => {
-            let hint = EntryId { term: m.log_term, index: m.reject_hint };
-            Body::Rejected { index: m.index, hint, commit: m.commit }
+            let hint = entry_id(m.log_term, m.reject_hint);
+            Body::Rejected { index: LogIndex(m.index), hint, commit: LogIndex(m.commit) }
         }
-        MsgAppendResponse => Body::Appended { index: m.index, commit: m.commit },
-        MsgHeartbeatResponse => Body::Pong { commit: m.commit },
+        MsgAppendResponse => {
+            Body::Appended { index: LogIndex(m.index), commit: LogIndex(m.commit) }
+        }
+        MsgHeartbeatResponse => Body::Pong { commit: LogIndex(m.commit) },
         MsgRequestPreVote => vote(Ballot::Trial),
         MsgRequestVote if m.context.is_empty() => vote(Ballot::Election),
         MsgRequestVote => vote(Ballot::Handover),
@@ -102,7 +112,7 @@ pub fn outbound(m: &eraftpb::Message, replicated: u64) -> Message {
         other => unreachable!("nothing that we feed Raft makes it send {other:?}"),
     };
     let [from, to] = [m.from, m.to].map(|id| replica_id(id).expect("Raft addresses its messages"));
-    Message { from, to, term: m.term, body }
+    Message { from, to, term: Term(m.term), body }
 }
 
 pub fn conf_state(membership: &Membership) -> ConfState {

@@ -18,6 +18,7 @@ use super::multi_append::Number;
 use crate::entries::EntryId;
 use crate::health::Health;
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 use crate::pace::Pace;
 use crate::quota::Quota;
 
@@ -92,7 +93,7 @@ pub struct SnapshotHeader {
     pub from: ReplicaId,
     pub to: ReplicaId,
     /// The sending leader's.
-    pub term: u64,
+    pub term: Term,
     pub applied: EntryId,
     pub membership: Membership,
 }
@@ -174,7 +175,7 @@ impl SnapshotHeader {
         out.varint(self.shard.0.into());
         self.from.encode(&mut out);
         self.to.encode(&mut out);
-        out.varint(self.term);
+        self.term.encode(&mut out);
         self.applied.encode(&mut out);
         self.membership.encode(&mut out);
         out
@@ -186,14 +187,15 @@ impl SnapshotHeader {
             shard: ShardId(input.varint32()?),
             from: ReplicaId::decode(input)?,
             to: ReplicaId::decode(input)?,
-            term: counter(input)?,
+            term: Term::decode(input)?,
             applied: EntryId::decode(input)?,
             membership: Membership::decode(input)?,
         };
         if header.shard.0 >= MAX_SHARDS && header.shard != ShardId::DIRECTORY {
             return Err(Malformed("a snapshot's shard is impossible"));
         }
-        let sound = header.applied.index > 0 && (1..=header.term).contains(&header.applied.term);
+        let sound = header.applied.index > LogIndex::ZERO
+            && (Term::FIRST..=header.term).contains(&header.applied.term);
         sound.then_some(header).ok_or(Malformed("a snapshot's position is impossible"))
     }
 }
@@ -246,8 +248,9 @@ mod tests {
 
         let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(9))).into_iter());
         let [from, to] = [0, 1].map(|member| membership.members[member].id);
-        let applied = EntryId { term: 3, index: 400 };
-        let snapshot = SnapshotHeader { shard: ShardId(7), from, to, term: 4, applied, membership };
+        let applied = EntryId { term: Term(3), index: LogIndex(400) };
+        let snapshot =
+            SnapshotHeader { shard: ShardId(7), from, to, term: Term(4), applied, membership };
         let mut bulk = Vec::new();
         put_section(&mut bulk, SNAPSHOT_BEGIN, &snapshot.encode());
         put_section(&mut bulk, SNAPSHOT_CHUNK, b"chunk");

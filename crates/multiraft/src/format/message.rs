@@ -11,17 +11,17 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
-use super::counter;
 use super::run::Run;
 use crate::entries::EntryId;
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 use crate::{Shortfall, StopReason};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Message {
     pub from: ReplicaId,
     pub to: ReplicaId,
-    pub term: u64,
+    pub term: Term,
     pub body: Body,
 }
 
@@ -30,27 +30,27 @@ pub enum Body {
     /// Every follower in touch has the entries up to `replicated`, so no one need cache them.
     Append {
         previous: EntryId,
-        commit: u64,
-        replicated: u64,
+        commit: LogIndex,
+        replicated: LogIndex,
         entries: Run,
     },
     Appended {
-        index: u64,
-        commit: u64,
+        index: LogIndex,
+        commit: LogIndex,
     },
     /// The follower's log does not hold the entry at `index`, but may agree up to `hint`.
     Rejected {
-        index: u64,
+        index: LogIndex,
         hint: EntryId,
-        commit: u64,
+        commit: LogIndex,
     },
     /// Sent only when a follower may have missed something, never to show that the leader lives.
     Ping {
-        commit: u64,
-        replicated: u64,
+        commit: LogIndex,
+        replicated: LogIndex,
     },
     Pong {
-        commit: u64,
+        commit: LogIndex,
     },
     Vote {
         ballot: Ballot,
@@ -87,15 +87,15 @@ pub enum Body {
     Attest {
         round: u64,
         last: EntryId,
-        commit: u64,
+        commit: LogIndex,
         membership: Box<Membership>,
     },
     /// Digest the state as of this entry.
     Scrub {
-        index: u64,
+        index: LogIndex,
     },
     Digest {
-        index: u64,
+        index: LogIndex,
         digest: u128,
     },
     /// The state of `replica` differs from that on which the others agree.
@@ -105,7 +105,7 @@ pub enum Body {
     /// The sender applies nothing and must not be made leader. If it is full, it takes no entries.
     Stopped {
         reason: StopReason,
-        applied: u64,
+        applied: LogIndex,
         is_full: bool,
     },
     /// Could the receiver carry on without the sender's node? `membership` is the committed one.
@@ -140,7 +140,7 @@ pub enum Ballot {
 }
 
 impl Message {
-    pub fn reply(&self, term: u64, body: Body) -> Message {
+    pub fn reply(&self, term: Term, body: Body) -> Message {
         Message { from: self.to, to: self.from, term, body }
     }
 
@@ -149,27 +149,27 @@ impl Message {
         out.varint(shard.0.into());
         out.varint(self.from.serial.into());
         out.varint(self.to.serial.into());
-        out.varint(self.term);
+        self.term.encode(out);
         let mut put = |tag: u8, fields: &[u64]| {
             out.push(tag);
             fields.iter().for_each(|&field| out.varint(field));
         };
         match self.body {
             Body::Append { previous, commit, replicated, ref entries } => {
-                put(0, &[previous.term, previous.index, commit, replicated]);
+                put(0, &[previous.term.0, previous.index.0, commit.0, replicated.0]);
                 lent.unwrap_or(entries.as_slice()).encode(out);
             }
-            Body::Appended { index, commit } => put(1, &[index, commit]),
+            Body::Appended { index, commit } => put(1, &[index.0, commit.0]),
             Body::Rejected { index, hint, commit } => {
-                put(2, &[index, hint.term, hint.index, commit])
+                put(2, &[index.0, hint.term.0, hint.index.0, commit.0])
             }
-            Body::Ping { commit, replicated } => put(3, &[commit, replicated]),
-            Body::Pong { commit } => put(4, &[commit]),
+            Body::Ping { commit, replicated } => put(3, &[commit.0, replicated.0]),
+            Body::Pong { commit } => put(4, &[commit.0]),
             Body::Vote { ballot, last, commit } => {
-                put(5, &[ballot as u64, last.term, last.index, commit.term, commit.index])
+                put(5, &[ballot as u64, last.term.0, last.index.0, commit.term.0, commit.index.0])
             }
             Body::Voted { ballot, granted, commit } => {
-                put(6, &[ballot as u64, granted.into(), commit.term, commit.index])
+                put(6, &[ballot as u64, granted.into(), commit.term.0, commit.index.0])
             }
             Body::TakeOver => put(7, &[]),
             Body::NotLeading => put(8, &[]),
@@ -180,12 +180,12 @@ impl Message {
             Body::Fenced => put(21, &[]),
             Body::Enquire { round } => put(13, &[round]),
             Body::Attest { round, last, commit, ref membership } => {
-                put(14, &[round, last.term, last.index, commit]);
+                put(14, &[round, last.term.0, last.index.0, commit.0]);
                 membership.encode(out);
             }
-            Body::Scrub { index } => put(15, &[index]),
+            Body::Scrub { index } => put(15, &[index.0]),
             Body::Digest { index, digest } => {
-                put(16, &[index, digest as u64, (digest >> 64) as u64])
+                put(16, &[index.0, digest as u64, (digest >> 64) as u64])
             }
             Body::Diverged { replica } => put(17, &[replica.node.0.into(), replica.serial.into()]),
             Body::AskStatus { round, ref membership } => {
@@ -195,10 +195,20 @@ impl Message {
             Body::Status(ref status) => {
                 let ReplicaStatus { round, last, committed, shortfall } = **status;
                 let shortfall = shortfall.map_or(0, |it| it as u64 + 1);
-                put(20, &[round, last.term, last.index, committed.term, committed.index, shortfall])
+                put(
+                    20,
+                    &[
+                        round,
+                        last.term.0,
+                        last.index.0,
+                        committed.term.0,
+                        committed.index.0,
+                        shortfall,
+                    ],
+                )
             }
             Body::Stopped { reason, applied, is_full } => {
-                put(18, &[reason as u64, applied, is_full.into()])
+                put(18, &[reason as u64, applied.0, is_full.into()])
             }
         }
     }
@@ -213,20 +223,25 @@ impl Message {
         let shard = ShardId(input.varint32()?);
         let from = ReplicaId { node: sender, serial: input.varint32()? };
         let to = ReplicaId { node: receiver, serial: input.varint32()? };
-        let term = counter(input)?;
-        if term == 0 {
+        let term = Term::decode(input)?;
+        if term < Term::FIRST {
             return Err(Malformed("terms start at 1"));
         }
         let body = match input.byte()? {
             0 => decode_append(input, section, term)?,
-            1 => Body::Appended { index: counter(input)?, commit: counter(input)? },
+            1 => {
+                Body::Appended { index: LogIndex::decode(input)?, commit: LogIndex::decode(input)? }
+            }
             2 => Body::Rejected {
-                index: counter(input)?,
+                index: LogIndex::decode(input)?,
                 hint: EntryId::decode(input)?,
-                commit: counter(input)?,
+                commit: LogIndex::decode(input)?,
             },
-            3 => Body::Ping { commit: counter(input)?, replicated: counter(input)? },
-            4 => Body::Pong { commit: counter(input)? },
+            3 => Body::Ping {
+                commit: LogIndex::decode(input)?,
+                replicated: LogIndex::decode(input)?,
+            },
+            4 => Body::Pong { commit: LogIndex::decode(input)? },
             5 => Body::Vote {
                 ballot: Ballot::decode(input)?,
                 last: EntryId::decode(input)?,
@@ -248,18 +263,18 @@ impl Message {
             14 => Body::Attest {
                 round: input.varint()?,
                 last: EntryId::decode(input)?,
-                commit: counter(input)?,
+                commit: LogIndex::decode(input)?,
                 membership: Box::new(Membership::decode(input)?),
             },
-            15 => Body::Scrub { index: counter(input)? },
+            15 => Body::Scrub { index: LogIndex::decode(input)? },
             16 => Body::Digest {
-                index: counter(input)?,
+                index: LogIndex::decode(input)?,
                 digest: u128::from(input.varint()?) | u128::from(input.varint()?) << 64,
             },
             17 => Body::Diverged { replica: ReplicaId::decode(input)? },
             18 => Body::Stopped {
                 reason: decode_stop_reason(input)?,
-                applied: counter(input)?,
+                applied: LogIndex::decode(input)?,
                 is_full: input.byte()? != 0,
             },
             19 => Body::AskStatus {
@@ -278,10 +293,10 @@ impl Message {
     }
 }
 
-fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body, Malformed> {
+fn decode_append(input: &mut Decoder, section: &Bytes, term: Term) -> Result<Body, Malformed> {
     let previous = EntryId::decode(input)?;
-    let commit = counter(input)?;
-    let replicated = counter(input)?;
+    let commit = LogIndex::decode(input)?;
+    let replicated = LogIndex::decode(input)?;
     let entries = Run::decode(input)?;
     check_terms(previous, entries, term)?;
     Ok(Body::Append { previous, commit, replicated, entries: entries.share(section) })
@@ -289,9 +304,9 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: u64) -> Result<Body
 
 /// For an append from the leader of `term`.
 #[inline]
-pub fn check_terms(previous: EntryId, entries: Run<&[u8]>, term: u64) -> Result<(), Malformed> {
+pub fn check_terms(previous: EntryId, entries: Run<&[u8]>, term: Term) -> Result<(), Malformed> {
     let terms = entries.iter().map(|entry| entry.term);
-    let is_sorted = [1, previous.term].into_iter().chain(terms).chain([term]).is_sorted();
+    let is_sorted = [Term::FIRST, previous.term].into_iter().chain(terms).chain([term]).is_sorted();
     is_sorted.then_some(()).ok_or(Malformed("an append's terms are out of order"))
 }
 
@@ -321,20 +336,20 @@ mod tests {
 
     #[test]
     fn every_message_round_trips_and_keeps_its_bytes() {
-        let id = EntryId { term: 2, index: 300 };
-        let entry = Entry { term: 3, kind: EntryKind::Command, data: b"hi" };
+        let id = EntryId { term: Term(2), index: LogIndex(300) };
+        let entry = Entry { term: Term(3), kind: EntryKind::Command, data: b"hi" };
         let membership = Membership::founding([(NodeId(1), Default::default())].into_iter());
         let bodies = [
             Body::Append {
                 previous: id,
-                commit: 9,
-                replicated: 8,
+                commit: LogIndex(9),
+                replicated: LogIndex(8),
                 entries: Run::from_iter([entry]),
             },
-            Body::Appended { index: 1, commit: 2 },
-            Body::Rejected { index: 1, hint: id, commit: 2 },
-            Body::Ping { commit: 1, replicated: 2 },
-            Body::Pong { commit: 1 },
+            Body::Appended { index: LogIndex(1), commit: LogIndex(2) },
+            Body::Rejected { index: LogIndex(1), hint: id, commit: LogIndex(2) },
+            Body::Ping { commit: LogIndex(1), replicated: LogIndex(2) },
+            Body::Pong { commit: LogIndex(1) },
             Body::Vote { ballot: Ballot::Handover, last: id, commit: EntryId::default() },
             Body::Voted { ballot: Ballot::Trial, granted: true, commit: id },
             Body::TakeOver,
@@ -348,13 +363,13 @@ mod tests {
             Body::Attest {
                 round: 6,
                 last: id,
-                commit: 7,
+                commit: LogIndex(7),
                 membership: Box::new(membership.clone()),
             },
-            Body::Scrub { index: 8 },
-            Body::Digest { index: 8, digest: u128::MAX - 9 },
+            Body::Scrub { index: LogIndex(8) },
+            Body::Digest { index: LogIndex(8), digest: u128::MAX - 9 },
             Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
-            Body::Stopped { reason: StopReason::Malformed, applied: 9, is_full: true },
+            Body::Stopped { reason: StopReason::Malformed, applied: LogIndex(9), is_full: true },
             Body::AskStatus { round: 10, membership: Box::new(membership) },
             Body::Status(Box::new(ReplicaStatus {
                 round: 10,
@@ -366,7 +381,7 @@ mod tests {
         let [from, to] = [1, 2].map(|n| ReplicaId { node: NodeId(n), serial: n + 5 });
         let mut hex = String::new();
         for body in bodies {
-            let message = Message { from, to, term: 3, body };
+            let message = Message { from, to, term: Term(3), body };
             let mut bytes = Vec::new();
             message.encode(ShardId(7), None, &mut bytes);
             let bytes = Bytes::from(bytes);

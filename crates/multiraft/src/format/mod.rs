@@ -15,6 +15,7 @@ use flotilla_types::ShardId;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use crate::entries::EntryId;
+use crate::numbers::{LogIndex, Term};
 
 /// Part of the formats: every node must put a shard in the same lane.
 pub const LANES: usize = 16;
@@ -48,16 +49,40 @@ pub fn sections(bytes: &[u8]) -> Result<Vec<(u8, &[u8])>, Malformed> {
     Ok(sections)
 }
 
+impl Term {
+    #[inline]
+    fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.0);
+    }
+
+    #[inline]
+    fn decode(input: &mut Decoder) -> Result<Term, Malformed> {
+        counter(input).map(Term)
+    }
+}
+
+impl LogIndex {
+    #[inline]
+    fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.0);
+    }
+
+    #[inline]
+    fn decode(input: &mut Decoder) -> Result<LogIndex, Malformed> {
+        counter(input).map(LogIndex)
+    }
+}
+
 impl EntryId {
     #[inline]
     fn encode(self, out: &mut Vec<u8>) {
-        out.varint(self.term);
-        out.varint(self.index);
+        self.term.encode(out);
+        self.index.encode(out);
     }
 
     #[inline]
     fn decode(input: &mut Decoder) -> Result<EntryId, Malformed> {
-        Ok(EntryId { term: counter(input)?, index: counter(input)? })
+        Ok(EntryId { term: Term::decode(input)?, index: LogIndex::decode(input)? })
     }
 }
 

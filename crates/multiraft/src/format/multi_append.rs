@@ -13,11 +13,11 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
-use super::counter;
 use super::message::{Body, Message, check_terms};
 use super::run::Run;
 use crate::entries::EntryId;
 use crate::membership::ReplicaId;
+use crate::numbers::{LogIndex, Term};
 
 /// On either channel.
 pub const APPENDS: u8 = 0x90;
@@ -37,7 +37,7 @@ pub struct Address {
     pub shard: ShardId,
     pub leader_serial: u32,
     pub follower_serial: u32,
-    pub term: u64,
+    pub term: Term,
 }
 
 /// One shard's AppendEntries. It has at least one entry.
@@ -45,8 +45,8 @@ pub struct Address {
 pub struct Append<'a> {
     pub address: Address,
     pub previous: EntryId,
-    pub commit: u64,
-    pub replicated: u64,
+    pub commit: LogIndex,
+    pub replicated: LogIndex,
     /// The entries are of the leader's term, and these two replicas are a majority of the voters.
     pub marked: bool,
     pub entries: Run<&'a [u8]>,
@@ -73,7 +73,7 @@ impl Address {
         out.varint(self.shard.0.into());
         out.varint(self.leader_serial.into());
         out.varint(self.follower_serial.into());
-        out.varint(self.term);
+        self.term.encode(out);
     }
 
     #[inline]
@@ -82,13 +82,13 @@ impl Address {
             shard: ShardId(input.varint32()?),
             leader_serial: input.varint32()?,
             follower_serial: input.varint32()?,
-            term: counter(input)?,
+            term: Term::decode(input)?,
         })
     }
 }
 
 impl<'a> Append<'a> {
-    pub fn last_index(&self) -> u64 {
+    pub fn last_index(&self) -> LogIndex {
         self.previous.index + self.entries.len() as u64
     }
 
@@ -107,8 +107,8 @@ impl<'a> Append<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         self.address.encode(out);
         self.previous.encode(out);
-        out.varint(self.commit);
-        out.varint(self.commit.saturating_sub(self.replicated));
+        self.commit.encode(out);
+        out.varint(self.commit.distance_from(self.replicated).unwrap_or(0));
         out.push(self.marked.into());
         self.entries.encode(out);
     }
@@ -116,8 +116,8 @@ impl<'a> Append<'a> {
     #[inline]
     pub fn decode(input: &mut Decoder<'a>) -> Result<Append<'a>, Malformed> {
         let (address, previous) = (Address::decode(input)?, EntryId::decode(input)?);
-        let commit = counter(input)?;
-        let replicated = commit.saturating_sub(input.varint()?);
+        let commit = LogIndex::decode(input)?;
+        let replicated = LogIndex(commit.0.saturating_sub(input.varint()?));
         let (marked, entries) = (input.byte()? != 0, Run::decode(input)?);
         check_terms(previous, entries, address.term)?;
         if entries.len() == 0 || (marked && previous.term != address.term) {
@@ -167,12 +167,17 @@ mod tests {
 
     #[test]
     fn appends_and_replies_round_trip_and_keep_their_bytes() {
-        let run = Run::from_iter([Entry { term: 3, kind: EntryKind::Command, data: b"hi" }]);
+        let run = Run::from_iter([Entry { term: Term(3), kind: EntryKind::Command, data: b"hi" }]);
         let append = Append {
-            address: Address { shard: ShardId(7), leader_serial: 1, follower_serial: 2, term: 3 },
-            previous: EntryId { term: 3, index: 300 },
-            commit: 299,
-            replicated: 298,
+            address: Address {
+                shard: ShardId(7),
+                leader_serial: 1,
+                follower_serial: 2,
+                term: Term(3),
+            },
+            previous: EntryId { term: Term(3), index: LogIndex(300) },
+            commit: LogIndex(299),
+            replicated: LogIndex(298),
             marked: true,
             entries: run.as_slice(),
         };

@@ -25,6 +25,7 @@ use super::run::Run;
 use super::{LANES, counter, sections};
 use crate::entries::{Entries, EntryId};
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 
 pub const TESTIMONY: u8 = 0x80;
 pub const CHECKPOINTED: u8 = 0x81;
@@ -33,7 +34,7 @@ pub const TESTIMONY_KEY: u64 = SavedNode::KEY + 1;
 /// A promise that must outlive a crash: the latest term seen, and who got the vote in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Vote {
-    pub term: u64,
+    pub term: Term,
     pub candidate: Option<ReplicaId>,
 }
 
@@ -42,7 +43,7 @@ pub struct Vote {
 pub struct Image {
     pub slot: Slot,
     pub vote: Vote,
-    pub commit: u64,
+    pub commit: LogIndex,
     /// As of the applied entry, like the state in `slot`.
     pub membership: Membership,
     pub entries: Entries,
@@ -52,7 +53,7 @@ pub struct Image {
 pub struct ImageRef<'a> {
     pub slot: Slot,
     pub vote: Vote,
-    pub commit: u64,
+    pub commit: LogIndex,
     pub membership: &'a Membership,
     pub entries: &'a Entries,
 }
@@ -87,8 +88,8 @@ pub enum Record<'a> {
     Start(Box<Image>),
     Vote(Vote),
     Entries {
-        first: u64,
-        commit: u64,
+        first: LogIndex,
+        commit: LogIndex,
         entries: Run<&'a [u8]>,
     },
     Removed,
@@ -110,10 +111,10 @@ impl<'a> RecordWriter<'a> {
         vote.encode(self.begin(1));
     }
 
-    pub fn entries(self, first: u64, commit: u64, entries: Run<&[u8]>) {
+    pub fn entries(self, first: LogIndex, commit: LogIndex, entries: Run<&[u8]>) {
         let out = self.begin(2);
-        out.varint(first);
-        out.varint(commit);
+        first.encode(out);
+        commit.encode(out);
         entries.encode(out);
     }
 
@@ -137,8 +138,8 @@ impl<'a> Record<'a> {
             0 => Record::Start(Box::new(Image::decode(input)?)),
             1 => Record::Vote(Vote::decode(input)?),
             2 => Record::Entries {
-                first: counter(input)?,
-                commit: counter(input)?,
+                first: LogIndex::decode(input)?,
+                commit: LogIndex::decode(input)?,
                 entries: Run::decode(input)?,
             },
             3 => Record::Removed,
@@ -150,12 +151,12 @@ impl<'a> Record<'a> {
 
 impl Vote {
     fn encode(self, out: &mut Vec<u8>) {
-        out.varint(self.term);
+        self.term.encode(out);
         self.candidate.unwrap_or(ReplicaId { node: NodeId(0), serial: 0 }).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Vote, Malformed> {
-        let term = counter(input)?;
+        let term = Term::decode(input)?;
         Ok(Vote { term, candidate: Some(ReplicaId::decode(input)?).filter(|id| id.serial != 0) })
     }
 }
@@ -164,10 +165,10 @@ impl ImageRef<'_> {
     fn encode(&self, out: &mut Vec<u8>) {
         out.varint(self.slot.0.into());
         self.vote.encode(out);
-        out.varint(self.commit);
+        self.commit.encode(out);
         self.entries.applied_id().encode(out);
         self.membership.encode(out);
-        self.entries.from(self.entries.applied() + 1).encode(out);
+        self.entries.from(self.entries.applied().next()).encode(out);
     }
 }
 
@@ -178,7 +179,8 @@ impl Image {
     }
 
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
-        let (slot, vote, commit) = (Slot(input.varint32()?), Vote::decode(input)?, counter(input)?);
+        let (slot, vote, commit) =
+            (Slot(input.varint32()?), Vote::decode(input)?, LogIndex::decode(input)?);
         let mut entries = Entries::new(EntryId::decode(input)?);
         let membership = Membership::decode(input)?;
         Run::decode(input)?.iter().for_each(|entry| entries.push(entry));
@@ -286,20 +288,26 @@ mod tests {
     #[test]
     fn a_replica_that_starts_with_an_impossible_commit_index_is_damage() {
         let membership = &Membership::founding([(NodeId(1), Default::default())].into_iter());
-        let entries = &Entries::new(EntryId { term: 1, index: 5 });
-        for commit in 4..=6 {
-            let (slot, vote, mut out) = (Slot(0), Vote { term: 1, candidate: None }, Vec::new());
+        let entries = &Entries::new(EntryId { term: Term(1), index: LogIndex(5) });
+        for commit in [4, 5, 6].map(LogIndex) {
+            let (slot, vote, mut out) =
+                (Slot(0), Vote { term: Term(1), candidate: None }, Vec::new());
             let image = ImageRef { slot, vote, commit, membership, entries };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
-            assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == 5);
+            assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
         }
     }
 
     #[test]
     fn a_logged_change_of_membership_that_cannot_be_read_is_damage() {
-        let entry = Entry { term: 1, kind: EntryKind::Membership, data: &[] };
+        let entry = Entry { term: Term(1), kind: EntryKind::Membership, data: &[] };
         let (run, mut out) = (Run::from_iter([entry]), Vec::new());
-        RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.entries(2, 2, run.as_slice());
+        let index = LogIndex(2);
+        RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.entries(
+            index,
+            index,
+            run.as_slice(),
+        );
         assert!(Record::decode(&mut Decoder(&out)).is_err());
     }
 }

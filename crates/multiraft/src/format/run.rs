@@ -9,10 +9,11 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use crate::membership::Membership;
+use crate::numbers::Term;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {
-    pub term: u64,
+    pub term: Term,
     pub kind: EntryKind,
     pub data: &'a [u8],
 }
@@ -36,7 +37,7 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         out.reserve(self.data.len() + 8);
-        out.varint(self.term << 2 | self.kind as u64);
+        out.varint(self.term.0 << 2 | self.kind as u64);
         out.blob(self.data);
     }
 
@@ -48,7 +49,7 @@ impl<'a> Entry<'a> {
             1 => EntryKind::Membership,
             _ => return Err(Malformed("unknown kind of entry")),
         };
-        Ok(Entry { term: tag >> 2, kind, data: input.blob()? })
+        Ok(Entry { term: Term(tag >> 2), kind, data: input.blob()? })
     }
 }
 

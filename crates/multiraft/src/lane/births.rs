@@ -13,6 +13,7 @@ use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
 use crate::membership::Membership;
+use crate::numbers::LogIndex;
 use crate::replica::{Event, Replica};
 
 /// No replica up to `serial` may return here.
@@ -86,7 +87,7 @@ impl Lane {
         }
         // The sender is answered as if it had asked whether we hold the snapshot's last entry.
         let (commit, entries) = (applied.index, Run::default());
-        let body = Body::Append { previous: applied, commit, replicated: 0, entries };
+        let body = Body::Append { previous: applied, commit, replicated: LogIndex::ZERO, entries };
         self.push(shard, Event::Message(Message { from, to, term, body }, Channel::Bulk));
     }
 

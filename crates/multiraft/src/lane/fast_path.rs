@@ -8,6 +8,7 @@ use super::{Lane, NO_EVENT, PREFETCH_BATCH};
 use crate::Request;
 use crate::env::Env;
 use crate::format::lane_of;
+use crate::numbers::Term;
 use crate::outbox::Outbox;
 use crate::replica::{Event, Need, Outcome, Replica, Step};
 
@@ -18,7 +19,7 @@ impl Lane {
     }
 
     #[inline]
-    pub fn push_confirmed_read(&mut self, term: u64, request: Request) {
+    pub fn push_confirmed_read(&mut self, term: Term, request: Request) {
         self.confirmed_reads.push((term, request));
     }
 

@@ -24,6 +24,7 @@ use crate::checkpoint::LaneChanges;
 use crate::env::{Env, Review};
 use crate::format::message::Message;
 use crate::format::record::Saved;
+use crate::numbers::Term;
 use crate::outbox::Outbox;
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
 use crate::{Channel, Map, Request};
@@ -45,7 +46,7 @@ pub struct Lane {
     births: Vec<Birth>,
     steps: Vec<(ShardId, Step)>,
     /// Each with the term in which it was confirmed.
-    confirmed_reads: Vec<(u64, Request)>,
+    confirmed_reads: Vec<(Term, Request)>,
     sections: Vec<(NodeId, Bytes)>,
     after_messages: Vec<(ShardId, Event)>,
     events: Vec<Option<Event>>,

@@ -15,6 +15,7 @@ use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number, READS,
 };
 use crate::lane::{Lane, for_each_prefetched};
+use crate::numbers::Term;
 use crate::replica::{Event, Need, Sent, Step};
 use crate::{Map, Operation, Request};
 
@@ -49,7 +50,7 @@ struct Lists {
 struct PendingRead {
     /// Taken by the first confirmation.
     request: Option<Request>,
-    term: u64,
+    term: Term,
     /// The lists that name it and have had no reply.
     awaited: u8,
 }
@@ -173,7 +174,7 @@ impl Sender {
 
     fn send_read(&mut self, request: Request, lane: &mut Lane, env: &Env) {
         let (shard, key) = (request.shard, self.reads.vacant_key());
-        let (mut term, mut awaited) = (0, 0);
+        let (mut term, mut awaited) = (Term::default(), 0);
         let voters =
             (env.now < request.deadline).then(|| lane.replica(shard)?.read_confirmers()).flatten();
         for (peer, address) in voters.into_iter().flatten() {

@@ -8,6 +8,7 @@ use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
 use crate::membership::Membership;
+use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 use crate::{Job, MalformedCommand, Reply, StopReason};
 
@@ -39,7 +40,7 @@ impl Replica {
             && bytes < BYTES_PER_VISIT
             && self.state.buffered_bytes() < buffered + BYTES_PER_VISIT
         {
-            let index = self.consensus.entries().applied() + 1;
+            let index = self.consensus.entries().applied().next();
             let entry =
                 self.consensus.entries().from(index).iter().next().expect("it is committed");
             bytes += entry.data.len() + 64;
@@ -58,12 +59,16 @@ impl Replica {
                 match self.state.apply(entry.data, env.view, &mut appended) {
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),
                     Applied::Malformed(error) => {
-                        out.malformed.push(MalformedCommand { shard: self.shard, index, error });
+                        out.malformed.push(MalformedCommand {
+                            shard: self.shard,
+                            index: index.0,
+                            error,
+                        });
                         self.stop(StopReason::Malformed, env, out);
                         break;
                     }
                     Applied::Needs(mut fetch) => {
-                        let later = self.consensus.entries().from(index + 1).iter();
+                        let later = self.consensus.entries().from(index.next()).iter();
                         let later = later.filter(|entry| entry.kind == EntryKind::Command);
                         self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
                         self.fetching = true;
@@ -108,14 +113,20 @@ impl Replica {
     }
 
     /// Proposals end with the leadership that made them, so an index alone identifies one.
-    fn answer(&mut self, index: u64, outcome: Result<Effects, Error>, env: &Env, out: &mut Outbox) {
+    fn answer(
+        &mut self,
+        index: LogIndex,
+        outcome: Result<Effects, Error>,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
         let Some(lead) = &mut self.lead else { return };
         let Some(proposal) = lead.proposals.pop_front_if(|it| it.index == index) else { return };
         if lead.proposals.is_empty() && lead.proposals.capacity() <= 16 {
             out.spare_proposals.give_back(std::mem::take(&mut lead.proposals));
         }
         let (shard, term, leader) = (self.shard, lead.term, env.me.node);
-        let written = |effects| Reply::Written(Written { effects, shard, term, leader });
+        let written = |effects| Reply::Written(Written { effects, shard, term: term.0, leader });
         out.replies.push((proposal.ticket, outcome.map_or_else(Reply::Failed, written)));
         out.counters.writes += 1;
         out.counters.commit_micros += (env.now - proposal.proposed_at).as_micros() as u64;

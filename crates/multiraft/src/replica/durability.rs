@@ -18,6 +18,7 @@ use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Body, Message};
 use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 use crate::outbox::{Outbox, Route};
 
 /// What a replica has handed to the shared log.
@@ -33,7 +34,7 @@ pub struct Durability {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct SavedProgress {
     last_batch: BatchNo,
-    pub applied: u64,
+    pub applied: LogIndex,
 }
 
 impl Durability {
@@ -78,9 +79,10 @@ impl Replica {
     ) -> Self {
         let me = membership.members.iter().find(|member| member.id.node == env.me.node);
         let id = me.expect("a node founds only its own replicas").id;
-        let entries = Entries::new(EntryId { term: 1, index: 1 });
-        let vote = Vote { term: 1, candidate: None };
-        let image = Image { slot: state.slot(), vote, commit: 1, membership, entries };
+        let entries = Entries::new(EntryId { term: Term::FIRST, index: LogIndex::FIRST });
+        let vote = Vote { term: Term::FIRST, candidate: None };
+        let image =
+            Image { slot: state.slot(), vote, commit: LogIndex::FIRST, membership, entries };
         Replica::start(shard, id, image, state, env, out)
     }
 
@@ -103,7 +105,7 @@ impl Replica {
             entries: Entries::new(header.applied),
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
-            let later = earlier.entries().from(header.applied.index + 1);
+            let later = earlier.entries().from(header.applied.index.next());
             later.iter().for_each(|entry| image.entries.push(entry));
             image.commit = image.commit.max(earlier.commit());
         }

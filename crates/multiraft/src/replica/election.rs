@@ -14,6 +14,7 @@ use crate::consensus::Standing;
 use crate::env::Env;
 use crate::format::message::{Ballot, Body, Message};
 use crate::membership::{Member, ReplicaId};
+use crate::numbers::Term;
 use crate::outbox::Outbox;
 
 /// Each rank's head start over the next. More than a beat, the most by which two survivors can
@@ -35,7 +36,7 @@ pub struct Election {
     /// A real election that this replica voted in may take until then.
     ballot_ends_at: Moment,
     /// The term that a leader handed over to this replica.
-    handed_term: u64,
+    handed_term: Term,
 }
 
 impl Election {
@@ -49,7 +50,7 @@ impl Election {
         self.campaign_at.get_or_insert(now);
     }
 
-    pub fn was_handed(&self, term: u64) -> bool {
+    pub fn was_handed(&self, term: Term) -> bool {
         self.handed_term == term
     }
 }

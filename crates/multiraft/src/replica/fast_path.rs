@@ -13,6 +13,7 @@ use crate::format::message::{Body, Message};
 use crate::format::multi_append::{Address, Append};
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
+use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::{Channel, Operation, Request};
 
@@ -29,9 +30,9 @@ pub enum Outcome {
 #[derive(Clone, Copy)]
 pub struct Sent {
     pub address: Address,
-    pub last_index: u64,
+    pub last_index: LogIndex,
     /// What the follower will know to be committed, once it has acknowledged.
-    pub commit: u64,
+    pub commit: LogIndex,
 }
 
 /// What becomes possible on the fast path after a sync or a reply.
@@ -90,7 +91,7 @@ impl Replica {
         };
         let (wall, previous) = (self.wall_bounds(env), self.consensus.last());
         self.count_request(env);
-        let Some(command) = self.admit_write(request, previous.index + 1, wall, env, out) else {
+        let Some(command) = self.admit_write(request, previous.index.next(), wall, env, out) else {
             return Outcome::Done;
         };
         let stamped = self.stamp(command, wall, env);
@@ -101,9 +102,9 @@ impl Replica {
         for place in 0..self.consensus.followers().len() {
             let follower = self.consensus.followers()[place];
             // Rule 2.
-            let has_all_before = follower.streaming && follower.next == previous.index + 1;
+            let has_all_before = follower.streaming && follower.next == previous.index.next();
             if has_all_before && self.may_send_entries(follower.id, env) {
-                let entries = self.consensus.entries().from(previous.index + 1);
+                let entries = self.consensus.entries().from(previous.index.next());
                 let marked = voters.contains(&follower.id);
                 send(follower.id.node, &self.append(follower.id, previous, entries, marked));
                 self.consensus.mark_sent(follower.id);
@@ -163,7 +164,7 @@ impl Replica {
     #[inline]
     pub fn finish_read(
         &mut self,
-        term: u64,
+        term: Term,
         request: Request,
         env: &Env,
         out: &mut Outbox,
@@ -216,7 +217,7 @@ impl Replica {
 
     /// Whether raising `matched` is all that an acknowledgement calls for (rule 4).
     #[inline]
-    fn is_routine_ack(&self, from: ReplicaId, term: u64, index: u64) -> bool {
+    fn is_routine_ack(&self, from: ReplicaId, term: Term, index: LogIndex) -> bool {
         let progress = self.consensus.followers().iter().find(|it| it.id == from);
         let Some(progress) = progress.filter(|_| term == self.consensus.term()) else {
             return false;

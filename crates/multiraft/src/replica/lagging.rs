@@ -18,6 +18,7 @@ use crate::format::message::{Body, Message};
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
+use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 
 /// Only for estimating the time left.
@@ -54,11 +55,11 @@ impl Replica {
             let matched = self.consensus.follower(id).matched;
             let installed = !lag.from_log && lag.sent.is_some_and(|sent| matched >= sent.index);
             // Without their terms, what a scan finds cannot be told from entries since replaced.
-            let next = lag.sent.filter(|_| lag.from_log).map(|sent| sent.index + 1);
+            let next = lag.sent.filter(|_| lag.from_log).map(|sent| sent.index.next());
             if next.is_some_and(|next| next < self.consensus.entries().first_known()) {
                 return self.on_catch_up_failed(id, true, env, out);
             }
-            if !installed && matched + 1 < first_cached {
+            if !installed && matched.next() < first_cached {
                 return;
             }
             self.end_lag(id, out);
@@ -68,11 +69,11 @@ impl Replica {
             return;
         }
         let entries = self.consensus.entries();
-        let previous = entries.id_at(follower.next - 1);
+        let previous = entries.id_at(follower.next.previous());
         match previous.filter(|_| entries.locate(follower.next).is_some()) {
             None => self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out),
             // Entries in flight may have been lost, so go back to what it has acknowledged.
-            Some(_) if follower.streaming && follower.matched + 1 < follower.next => {
+            Some(_) if follower.streaming && follower.matched.next() < follower.next => {
                 self.consensus.resume(id);
                 self.feed(id, env, out);
             }
@@ -124,12 +125,13 @@ impl Replica {
         let entries = self.consensus.entries();
         let (source, first) = match lag.sent.filter(|_| lag.from_log) {
             Some(sent) => {
-                let batch = entries.locate(sent.index + 1).unwrap_or_default();
-                (Source::Log { index: sent.index + 1, batch }, sent.index)
+                let batch = entries.locate(sent.index.next()).unwrap_or_default();
+                (Source::Log { index: sent.index.next(), batch }, sent.index)
             }
-            None => (Source::Snapshot, 0),
+            None => (Source::Snapshot, LogIndex::ZERO),
         };
-        Need { source, urgency, bytes: entries.last().saturating_sub(first) * TYPICAL_ENTRY_BYTES }
+        let missing = entries.last().distance_from(first).unwrap_or(0);
+        Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }
     }
 
     fn append_after(&self, previous: EntryId, entries: Run) -> Body {
@@ -163,7 +165,7 @@ impl Replica {
         if self.lead.is_some()
             && is_reachable
             && !self.is_lagging(id)
-            && self.consensus.follower(id).matched == 0
+            && self.consensus.follower(id).matched == LogIndex::ZERO
         {
             self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out);
         }
@@ -171,9 +173,9 @@ impl Replica {
 
     /// Whether the catch-up of `id` goes on once it has the log up to `index`.
     #[inline]
-    pub(super) fn still_lags_after(&self, id: ReplicaId, index: u64) -> bool {
+    pub(super) fn still_lags_after(&self, id: ReplicaId, index: LogIndex) -> bool {
         self.lag(id).is_some_and(|lag| lag.from_log)
-            && index + 1 < self.consensus.entries().first_cached()
+            && index.next() < self.consensus.entries().first_cached()
     }
 
     /// Makes an append for `to` of what it lacks next, out of entries that a scan of the WAL found.
@@ -184,12 +186,12 @@ impl Replica {
     pub fn repack<'a>(
         &mut self,
         to: ReplicaId,
-        first: u64,
+        first: LogIndex,
         found: Run<&'a [u8]>,
     ) -> Option<Append<'a>> {
         let &Lag { sent: Some(previous), from_log: true, .. } = self.lag(to)? else { return None };
-        let (_, unsent) = found.split_at((previous.index + 1).checked_sub(first)? as usize);
-        let ids = unsent.iter().zip(previous.index + 1..);
+        let (_, unsent) = found.split_at(previous.index.next().distance_from(first)? as usize);
+        let ids = unsent.iter().zip(previous.index.next().onwards());
         let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
         let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
         self.lag_mut(to).expect("just seen").sent = Some(last);
@@ -222,7 +224,7 @@ impl Replica {
         let applied = self.consensus.entries().applied_id();
         self.lag_mut(to).filter(|lag| !lag.from_log)?.sent = Some(applied);
         // From now on the cache keeps what follows the snapshot.
-        self.replicated = 0;
+        self.replicated = LogIndex::ZERO;
         let (shard, from, term) = (self.shard, self.id, self.consensus.term());
         let membership = self.membership.clone();
         let header = SnapshotHeader { shard, from, to, term, applied, membership };

@@ -19,6 +19,7 @@ use super::watches::Watches;
 use crate::consensus::Standing;
 use crate::env::Env;
 use crate::format::message::Body;
+use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 
 const TICK: Duration = Duration::from_secs(1);
@@ -28,11 +29,11 @@ const TICK_GRID: Duration = Duration::from_millis(125);
 const MANY_REQUESTS: u64 = 256;
 
 pub struct Leadership {
-    pub term: u64,
+    pub term: Term,
     pub since: Moment,
     pub proposals: VecDeque<Proposal>,
     /// The last proposal that outlasted its deadline.
-    pub overdue_index: u64,
+    pub overdue_index: LogIndex,
     pub reads: Reads,
     pub watches: Watches,
     pub lags: Vec<Lag>,
@@ -53,12 +54,12 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    fn new(term: u64, now: Moment) -> Leadership {
+    fn new(term: Term, now: Moment) -> Leadership {
         Leadership {
             term,
             since: now,
             proposals: VecDeque::new(),
-            overdue_index: 0,
+            overdue_index: LogIndex::ZERO,
             reads: Reads::default(),
             watches: Watches::default(),
             lags: Vec::new(),

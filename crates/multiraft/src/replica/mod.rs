@@ -58,6 +58,7 @@ use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
 use crate::membership::{Member, Membership, ReplicaId};
+use crate::numbers::LogIndex;
 use crate::outbox::{Outbox, Route};
 use crate::{Channel, HighWater, Request, StopReason, Ticket};
 
@@ -82,7 +83,7 @@ pub struct Replica {
     /// As of the last applied entry, or the last committed one once the replica is stopped.
     membership: Membership,
     /// Every follower in touch with the leader has the entries up to here.
-    replicated: u64,
+    replicated: LogIndex,
     disk: Durability,
     uncounted: Uncounted,
     waiting: Waiting,
@@ -104,7 +105,7 @@ pub enum Event {
     /// It is this shard's turn.
     Scrub,
     /// A step of the scrub at this index.
-    Digested(u64, Digested),
+    Digested(LogIndex, Digested),
     /// The catch-up of `to` cannot finish as it was begun.
     CatchUpFailed {
         to: ReplicaId,
@@ -133,7 +134,7 @@ impl Replica {
         Replica {
             shard,
             id,
-            replicated: 0,
+            replicated: LogIndex::ZERO,
             consensus: Consensus::new(id, vote, commit, &membership, entries),
             membership,
             state,

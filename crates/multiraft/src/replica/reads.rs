@@ -15,6 +15,7 @@ use super::Replica;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::membership::{Member, ReplicaId};
+use crate::numbers::LogIndex;
 use crate::outbox::{Outbox, Route};
 use crate::{Operation, Reply, Request, Ticket};
 
@@ -39,7 +40,7 @@ struct PendingRead {
     /// The first round to begin after it arrived.
     round: u64,
     /// The commit index when that round began, and out of reach until it has.
-    index: u64,
+    index: LogIndex,
 }
 
 impl Reads {
@@ -48,7 +49,13 @@ impl Reads {
             return out.fail(ticket, Error::Overloaded);
         }
         let round = self.round + 1;
-        self.pending.push_back(PendingRead { ticket, query, deadline, round, index: u64::MAX });
+        self.pending.push_back(PendingRead {
+            ticket,
+            query,
+            deadline,
+            round,
+            index: LogIndex::MAX,
+        });
     }
 
     pub fn is_empty(&self) -> bool {
@@ -82,7 +89,7 @@ impl Reads {
         })
     }
 
-    fn begin_round(&mut self, commit: u64) -> u64 {
+    fn begin_round(&mut self, commit: LogIndex) -> u64 {
         self.round += 1;
         let new = self.pending.iter_mut().rev().take_while(|read| read.round == self.round);
         new.for_each(|read| read.index = commit);
@@ -142,7 +149,7 @@ impl Replica {
             out.send(Route::Now, self.shard, &confirmed);
         } else {
             // Any answer in a later term deposes the asker.
-            self.tell(message.from, Body::Pong { commit: 0 }, out);
+            self.tell(message.from, Body::Pong { commit: LogIndex::ZERO }, out);
         }
     }
 

@@ -16,6 +16,7 @@ use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::run::EntryKind;
 use crate::membership::{Member, Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 use crate::outbox::{Outbox, Route};
 
 /// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
@@ -25,7 +26,7 @@ pub struct Rejoin {
     rules: StrictRejoin<ReplicaId, EntryId>,
     /// The newest that anyone knows to be committed, and how far that one had committed.
     membership: Membership,
-    commit: u64,
+    commit: LogIndex,
     ask_at: Moment,
 }
 
@@ -108,7 +109,7 @@ impl Replica {
             let group = Group { membership: &rejoin.membership, me: self.id, env };
             let may_conclude = group.others().next().is_some() || self.reaches_targets(env);
             if may_conclude && let Some(term) = rejoin.rules.conclude(&group) {
-                self.consensus.enter_term_without_vote(term);
+                self.consensus.enter_term_without_vote(Term(term));
                 rejoin.ask_at = Moment::NEVER;
                 out.dropped_messages = true;
             } else if env.review.is_some() || rejoin.ask_at <= env.now {
@@ -153,7 +154,7 @@ impl Replica {
     pub(super) fn on_attest(&mut self, message: Message, env: &Env) {
         let Some(rejoin) = self.rejoin.as_mut().filter(|it| it.rules.is_asking()) else { return };
         let Body::Attest { round, last, commit, membership } = message.body else { return };
-        rejoin.rules.on_report(message.from, round, message.term, last);
+        rejoin.rules.on_report(message.from, round, message.term.0, last);
         if commit > rejoin.commit {
             if *membership != rejoin.membership {
                 rejoin.membership = *membership;
@@ -165,7 +166,8 @@ impl Replica {
 
     pub fn committed_membership(&self) -> Membership {
         let entries = self.consensus.entries();
-        let committed = entries.range(entries.applied() + 1..self.consensus.commit() + 1).iter();
+        let committed =
+            entries.range(entries.applied().next()..self.consensus.commit().next()).iter();
         match committed.filter(|entry| entry.kind == EntryKind::Membership).last() {
             Some(change) => Membership::from_entry(change.data),
             None => self.membership.clone(),

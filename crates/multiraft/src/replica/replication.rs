@@ -6,6 +6,7 @@ use crate::env::{Env, Review};
 use crate::format::message::{Body, Message};
 use crate::health::Health;
 use crate::membership::{Member, ReplicaId};
+use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 
 impl Replica {
@@ -61,7 +62,8 @@ impl Replica {
     /// `to` may be a member that we have not heard of, whose answer will bring a later term.
     pub(super) fn ping(&self, to: ReplicaId, out: &mut Outbox) {
         // Only its log up to `matched` is known to be ours.
-        let matched = self.membership.get(to).map_or(0, |_| self.consensus.follower(to).matched);
+        let matched =
+            self.membership.get(to).map_or(LogIndex::ZERO, |_| self.consensus.follower(to).matched);
         let commit = self.consensus.commit().min(matched);
         self.tell(to, Body::Ping { commit, replicated: self.replicated }, out);
     }
@@ -91,7 +93,7 @@ impl Replica {
 
     /// How far every follower in touch has the committed log.
     #[inline]
-    pub(super) fn replicated_index(&self, env: &Env) -> u64 {
+    pub(super) fn replicated_index(&self, env: &Env) -> LogIndex {
         let mut replicated = self.consensus.commit();
         for follower in self.consensus.followers() {
             let is_in_touch = |member: &Member| env.is_up(member) && !self.is_discarded(member);

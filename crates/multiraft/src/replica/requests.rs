@@ -14,6 +14,7 @@ use super::Replica;
 use super::time::WallBounds;
 use crate::env::Env;
 use crate::membership::Member;
+use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 use crate::{Operation, Request, Ticket};
 
@@ -26,7 +27,7 @@ const MAX_UNAPPLIED: u64 = 1024;
 
 /// A write in the leader's log whose client awaits the outcome.
 pub struct Proposal {
-    pub index: u64,
+    pub index: LogIndex,
     pub ticket: Ticket,
     pub proposed_at: Moment,
     pub deadline: Moment,
@@ -133,8 +134,8 @@ impl Replica {
             .waiting
             .pop_if(|_, _| backlog < env.config.max_unapplied_bytes() && index < last_allowed)
         {
-            if let Some(command) = self.admit_write(request, index + 1, wall, env, out) {
-                index += 1;
+            if let Some(command) = self.admit_write(request, index.next(), wall, env, out) {
+                index = index.next();
                 backlog += command.len();
                 commands.push(command);
             }
@@ -162,7 +163,7 @@ impl Replica {
     pub(super) fn admit_write(
         &mut self,
         request: Request,
-        index: u64,
+        index: LogIndex,
         wall: WallBounds,
         env: &Env,
         out: &mut Outbox,

@@ -16,6 +16,7 @@ use crate::HighWater;
 use crate::env::Env;
 use crate::format::run::EntryKind;
 use crate::membership::{Membership, ReplicaId};
+use crate::numbers::Term;
 use crate::outbox::Outbox;
 
 /// How far each count leaps.
@@ -37,7 +38,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
-        if self.consensus.leader().is_none() || self.consensus.term() <= high_water.term {
+        if self.consensus.leader().is_none() || self.consensus.term() <= Term(high_water.term) {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
             self.fenced = false;
@@ -74,7 +75,7 @@ impl Replica {
                 }
                 latest = next;
             }
-            kept += 1;
+            kept = kept.next();
         }
         if kept < self.consensus.commit() {
             return;
@@ -86,7 +87,7 @@ impl Replica {
         let entries: Vec<_> =
             [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
         self.consensus.decree(
-            self.consensus.term().max(high_water.term) + leap.terms,
+            self.consensus.term().max(Term(high_water.term)) + leap.terms,
             kept,
             &entries,
         );

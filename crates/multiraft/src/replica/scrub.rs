@@ -15,6 +15,7 @@ use crate::Job;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::membership::{Member, ReplicaId};
+use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 
 /// Together, at most 8 MiB a second.
@@ -22,7 +23,7 @@ const STEP_BYTES: usize = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(125);
 
 pub struct Scrub {
-    index: u64,
+    index: LogIndex,
     leader: ReplicaId,
     stage: Stage,
     /// Only the leader gathers them.
@@ -68,7 +69,7 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_scrub(&mut self, leader: ReplicaId, index: u64, env: &Env) {
+    pub(super) fn on_scrub(&mut self, leader: ReplicaId, index: LogIndex, env: &Env) {
         let is_busy = |it: &Scrub| matches!(it.stage, Stage::Resting(..) | Stage::Reading);
         if !self.scrub.as_deref().is_some_and(is_busy) {
             let diverged = self.diverged();
@@ -97,7 +98,13 @@ impl Replica {
         }
     }
 
-    pub(super) fn on_digested(&mut self, index: u64, step: Digested, env: &Env, out: &mut Outbox) {
+    pub(super) fn on_digested(
+        &mut self,
+        index: LogIndex,
+        step: Digested,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
         let is_ours =
             |it: &&mut Box<Scrub>| it.index == index && matches!(it.stage, Stage::Reading);
         let Some(scrub) = self.scrub.as_mut().filter(is_ours) else { return };
@@ -120,7 +127,7 @@ impl Replica {
     pub(super) fn on_digest(
         &mut self,
         from: ReplicaId,
-        index: u64,
+        index: LogIndex,
         digest: u128,
         env: &Env,
         out: &mut Outbox,
@@ -153,8 +160,13 @@ impl Replica {
 
     pub(super) fn on_diverged(&mut self, replica: ReplicaId, env: &Env, out: &mut Outbox) {
         let (leader, stage, diverged) = (self.id, Stage::Finished, Some(replica));
-        self.scrub =
-            Some(Box::new(Scrub { index: 0, leader, stage, digests: Vec::new(), diverged }));
+        self.scrub = Some(Box::new(Scrub {
+            index: LogIndex::ZERO,
+            leader,
+            stage,
+            digests: Vec::new(),
+            diverged,
+        }));
         match &mut self.lead {
             Some(_) if replica == self.id => self.consensus.stand_down(),
             Some(lead) => lead.misplaced = true,

@@ -115,10 +115,10 @@ impl Replica {
         let (vote, last) = (self.consensus.vote(), self.consensus.last());
         Pledge {
             serial: self.id.serial,
-            term: vote.term,
+            term: vote.term.0,
             voted_for: vote.candidate.map(|candidate| candidate.node),
-            last_term: last.term,
-            last_index: last.index,
+            last_term: last.term.0,
+            last_index: last.index.0,
         }
     }
 
@@ -126,7 +126,7 @@ impl Replica {
         ShardReport {
             is_idle: self.state.is_idle(),
             leader: self.consensus.leader().map(|leader| leader.node),
-            term: self.consensus.term(),
+            term: self.consensus.term().0,
             voters: self.membership.voters().map(|member| member.id.node).collect(),
             learners: self.membership.learners().map(|member| member.id.node).collect(),
             serial: self.id.serial,
@@ -137,10 +137,10 @@ impl Replica {
             slot: self.state.slot(),
             quarantined: self.quarantined,
             fenced: self.fenced,
-            last_term: self.consensus.last().term,
-            last_index: self.consensus.last().index,
-            committed: self.consensus.commit(),
-            applied: self.consensus.entries().applied(),
+            last_term: self.consensus.last().term.0,
+            last_index: self.consensus.last().index.0,
+            committed: self.consensus.commit().0,
+            applied: self.consensus.entries().applied().0,
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
 use crate::membership::{Member, Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
 use crate::outbox::{Outbox, Route};
 
 pub struct Stopped {
@@ -23,11 +24,11 @@ pub struct Stopped {
     /// As of the last applied entry, which is where a restart begins.
     pub applied_membership: Membership,
     /// The changes of membership up to this index have been obeyed.
-    obeyed: u64,
+    obeyed: LogIndex,
     /// Unapplied entries stay in memory, and the node has no room for more of them.
     is_full: bool,
     /// Followers that needed a snapshot from it, each with the term in which it led them.
-    beyond_log: Vec<(u64, NodeId)>,
+    beyond_log: Vec<(Term, NodeId)>,
 }
 
 /// What a leader has been told by a follower that is stopped.
@@ -35,7 +36,7 @@ pub struct Stopped {
 pub struct StoppedFollower {
     pub id: ReplicaId,
     pub reason: StopReason,
-    pub applied: u64,
+    pub applied: LogIndex,
     pub is_full: bool,
 }
 
@@ -70,8 +71,8 @@ impl Replica {
     pub(super) fn obey_membership_changes(&mut self, env: &Env, out: &mut Outbox) {
         let commit = self.consensus.commit();
         let Some(stopped) = &mut self.stopped else { return };
-        let first = std::mem::replace(&mut stopped.obeyed, commit) + 1;
-        let entries = self.consensus.entries().range(first..commit + 1).iter();
+        let first = std::mem::replace(&mut stopped.obeyed, commit).next();
+        let entries = self.consensus.entries().range(first..commit.next()).iter();
         let changes = entries.filter(|entry| entry.kind == EntryKind::Membership);
         for next in changes.map(|entry| Membership::from_entry(entry.data)).collect::<Vec<_>>() {
             if !self.removed {

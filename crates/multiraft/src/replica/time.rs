@@ -123,7 +123,7 @@ impl Replica {
     pub(super) fn inherit_time(&mut self, env: &Env) {
         let entries = self.consensus.entries();
         let is_stamped = |entry: Entry| entry.kind == EntryKind::Command && !entry.data.is_empty();
-        if entries.from(entries.applied() + 1).iter().any(is_stamped) {
+        if entries.from(entries.applied().next()).iter().any(is_stamped) {
             self.uncounted.restart(env.now);
         } else if self.state.chores_due().is_some_and(|due| due <= self.state.time()) {
             self.propose_chores(vec![Command::tick()], env);
