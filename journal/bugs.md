@@ -112,3 +112,4 @@
 | `recover` passed over an intact replica that was stopped at something that it could not decode, and so lost writes that an upgrade would have kept | By reading | `recover::a_replica_that_awaits_an_upgrade_is_not_passed_over` |
 | A sound replica that `recover` passed over was deleted as soon as it campaigned, before the refill had shown that the chosen copy could be read | By reading | `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read` |
 | A restored replica that was its group's only voter led, and answered, before any witness had reached it | By reading | The stories in `sole_voter` |
+| A follower whose session ended after it had acknowledged an entry, and before the leader had committed it, did not apply it until the shard's next write. The model had this bug planted, and the code had it too | By reading | `fast_path::an_idle_follower_applies_what_it_acknowledged_in_a_session_that_ended_before_the_commit` |

@@ -78,6 +78,13 @@ impl Consensus {
         }
     }
 
+    /// `id` was expected to commit by itself (rule 7). Now it must be told, once the leader has.
+    pub fn forget_expected_commit(&mut self, id: ReplicaId) {
+        let commit = self.commit;
+        let progress = self.progress_mut(id).expect("it is a member");
+        progress.commit = progress.commit.min(commit);
+    }
+
     #[inline]
     pub fn raise_durable(&mut self, through: EntryId) {
         if self.holds(through) {

@@ -139,8 +139,14 @@ impl Replica {
 
     pub(super) fn resync_followers(&mut self, review: &Review, env: &Env, out: &mut Outbox) {
         let open_round = self.leading().reads.open_round();
-        for member in self.others().filter(|member| env.is_up(member)) {
+        for member in self.membership.members.iter().filter(|member| member.id != self.id) {
+            if !env.is_up(member) {
+                continue;
+            }
             let may_have_missed = review.resync.contains(&member.id.node);
+            if may_have_missed {
+                self.consensus.forget_expected_commit(member.id);
+            }
             let is_idle =
                 !self.consensus.follower(member.id).streaming && !self.is_lagging(member.id);
             if may_have_missed || is_idle {

@@ -8,6 +8,7 @@ mod damage;
 mod disasters;
 mod disks;
 mod failover;
+mod fast_path;
 mod known_stalls;
 mod membership;
 mod recover;
