@@ -28,6 +28,13 @@ counters! {
     writes,
     reads,
     refused,
+    /// Writes that were proposed, and reads that were confirmed, on the fast path.
+    fast_writes,
+    fast_reads,
+    /// Appends that came in a multi-append, and had to be handed to the ordinary path.
+    exceptions,
+    /// Times that the ordinary path has run a replica.
+    visits,
     /// Bytes that this node proposed as a leader.
     proposed_bytes,
     /// The time from proposal to reply, summed over `writes`.

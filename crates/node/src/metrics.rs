@@ -113,6 +113,10 @@ impl Exporter {
 fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.counter("flotilla_writes", "Writes served as leader", host.writes)?;
     out.counter("flotilla_reads", "Reads served as leader", host.reads)?;
+    out.counter("flotilla_fast_path_writes", "Writes proposed on the fast path", host.fast_writes)?;
+    out.counter("flotilla_fast_path_reads", "Reads confirmed on the fast path", host.fast_reads)?;
+    out.counter("flotilla_fast_path_exceptions", "Appends that a follower here handed to the ordinary path", host.exceptions)?;
+    out.counter("flotilla_ordinary_path_visits", "Times that the ordinary path has run a replica", host.visits)?;
     out.counter("flotilla_refused", "Requests that the host refused or redirected", host.refused)?;
     out.counter("flotilla_proposed_bytes", "Bytes proposed as leader", host.proposed_bytes)?;
     out.counter("flotilla_commit_microseconds", "Time from proposal to reply, over all writes", host.commit_micros)?;

@@ -198,6 +198,7 @@ impl Lane {
             return events.for_each(|event| turn_away(shard, event, env, out));
         };
         let (before, replica) = (seat.replica.progress(), &mut seat.replica);
+        out.counters.visits += 1;
         replica.begin_visit(env, out);
         events.for_each(|event| replica.handle(event, env, out));
         replica.advance(env, out);

@@ -105,6 +105,7 @@ impl Receiver {
             });
             if !is_accepted {
                 exceptions.push(position);
+                lane.out.counters.exceptions += 1;
                 let message = append.to_message(peer, env.me.node, section);
                 lane.push_after_messages(shard, Event::Message(message, channel));
             } else if append.marked && channel == Channel::Live {

@@ -94,6 +94,7 @@ impl Replica {
         let Some(command) = self.admit_write(request, previous.index.next(), wall, env, out) else {
             return Outcome::Done;
         };
+        out.counters.fast_writes += 1;
         let stamped = self.stamp(command, wall, env);
         self.consensus.append_command(&stamped, &mut out.spare_entries);
         self.record_changes(env, out);
@@ -173,6 +174,7 @@ impl Replica {
         match request.operation {
             Operation::Read(query) if may_run && !out.has_read_enough() => {
                 self.count_request(env);
+                out.counters.fast_reads += 1;
                 self.run_read(request.ticket, query, env, out);
                 Outcome::Done
             }
