@@ -3,7 +3,7 @@
 //! This is all that the simulator's invariants know about the formats. When a format changes,
 //! change how it is read here, and leave the rules alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Malformed};
@@ -13,7 +13,8 @@ use flotilla_witness::LiveFrame;
 use crate::format::frame::{LiveHeader, SNAPSHOT_BEGIN, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::{
-    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, ListReply, Number, decode_list,
+    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
+    READS, decode_list,
 };
 use crate::format::record::{Record, Vote, for_each_record};
 use crate::format::run::{EntryKind, Run};
@@ -57,6 +58,13 @@ pub enum Claim {
     Leads(EntryId),
     /// The sender's log is that of this term's leader, up to this index.
     Acknowledges(u64),
+    /// The sender had entered no later term when it was asked about a read. `had` is what its WAL
+    /// said of the shard at that moment: the replica, and its term.
+    Confirms {
+        had: Option<(Serial, u64)>,
+    },
+    /// The sender has synced this entry, which it sent marked.
+    Settles(EntryId),
     Nothing,
 }
 
@@ -112,29 +120,39 @@ pub struct Voters {
 /// Reads the frames that one process sends, and spells out the replies that only give a number.
 #[derive(Default)]
 pub struct Frames {
-    /// What each list of appends asked of this node, by its sender, its reply's tag and its number.
+    /// What each list asked of this node, by its sender, its reply's tag and its number.
     received: BTreeMap<(NodeId, u8, Number), Vec<Sent>>,
+    /// What each peer will take it to mean, when a number is settled.
+    unsettled: BTreeMap<NodeId, VecDeque<(Number, Sent)>>,
 }
 
 impl Frames {
-    /// Call with every frame that the process is given.
+    /// Call with every frame that the process is given. `replica` looks a shard up in its WAL.
     pub fn on_received(
         &mut self,
         peer: NodeId,
         channel: Channel,
         payload: &[u8],
+        replica: impl Fn(ShardId) -> Option<(Serial, u64)>,
     ) -> Result<(), Malformed> {
         let reply = if channel == Channel::Live { ACKNOWLEDGED } else { CATCH_UP_ACKNOWLEDGED };
-        for (tag, section) in sections(after_header(channel, payload)?)? {
+        let answer = |address: Address, claim| {
+            let Address { shard, follower_serial: from, term: Term(term), .. } = address;
+            Sent { shard, from, term, claim }
+        };
+        for (tag, section) in sections(split_header(channel, payload)?.1)? {
             if tag == APPENDS {
                 let (number, appends) = decode_list(section, Append::decode)?;
-                let acknowledgement = |append: &Append| {
-                    let Address { shard, follower_serial: from, term: Term(term), .. } =
-                        append.address;
-                    Sent { shard, from, term, claim: Claim::Acknowledges(append.last_index().0) }
-                };
-                let acknowledgements = appends.iter().map(acknowledgement).collect();
-                self.received.insert((peer, reply, number), acknowledgements);
+                let acknowledge =
+                    |it: &Append| answer(it.address, Claim::Acknowledges(it.last_index().0));
+                let answers = appends.iter().map(acknowledge).collect();
+                self.received.insert((peer, reply, number), answers);
+            } else if tag == READS {
+                let (number, reads) = decode_list(section, Address::decode)?;
+                let confirm =
+                    |it: &Address| answer(*it, Claim::Confirms { had: replica(it.shard) });
+                self.received
+                    .insert((peer, CONFIRMED, number), reads.iter().map(confirm).collect());
             }
         }
         Ok(())
@@ -142,8 +160,9 @@ impl Frames {
 
     pub fn read(&mut self, frame: &Frame) -> Result<Vec<Sent>, Malformed> {
         let payload = Bytes::from(frame.parts.concat());
-        let mut sent = Vec::new();
-        for (tag, section) in sections(after_header(frame.channel, &payload)?)? {
+        let (settled, body) = split_header(frame.channel, &payload)?;
+        let (mut sent, unsettled) = (Vec::new(), self.unsettled.entry(frame.peer).or_default());
+        for (tag, section) in sections(body)? {
             match tag {
                 SNAPSHOT_BEGIN => {
                     let SnapshotHeader { shard, from, term: Term(term), applied, .. } =
@@ -156,17 +175,23 @@ impl Frames {
                     });
                 }
                 APPENDS => {
-                    for append in decode_list(section, Append::decode)?.1 {
+                    let (number, appends) = decode_list(section, Append::decode)?;
+                    for append in appends {
                         let message = append.to_message(NodeId(0), NodeId(0), &payload);
-                        sent.push(Sent::of(append.address.shard, &message));
+                        let offer = Sent::of(append.address.shard, &message);
+                        if let (Claim::Leads(last), true) = (offer.claim, append.marked) {
+                            let claim = Claim::Settles(last);
+                            unsettled.push_back((number, Sent { claim, ..offer }));
+                        }
+                        sent.push(offer);
                     }
                 }
-                ACKNOWLEDGED | CATCH_UP_ACKNOWLEDGED => {
+                ACKNOWLEDGED | CATCH_UP_ACKNOWLEDGED | CONFIRMED => {
                     let ListReply { number, exceptions } = ListReply::decode(section)?;
                     let list = self.received.remove(&(frame.peer, tag, number));
                     let list = list.ok_or(Malformed("a reply names no list that was received"))?;
                     let accepted = (0..).zip(list).filter(|(at, _)| !exceptions.contains(at));
-                    sent.extend(accepted.map(|(_, acknowledgement)| acknowledgement));
+                    sent.extend(accepted.map(|(_, answer)| answer));
                 }
                 lane if usize::from(lane) < LANES => {
                     let mut input = Decoder(section);
@@ -179,6 +204,9 @@ impl Frames {
                 _ => {}
             }
         }
+        while let Some((_, claim)) = unsettled.pop_front_if(|(number, _)| *number <= settled) {
+            sent.push(claim);
+        }
         Ok(sent)
     }
 }
@@ -189,16 +217,18 @@ impl Sent {
     }
 }
 
-fn after_header(channel: Channel, payload: &[u8]) -> Result<&[u8], Malformed> {
-    let mut input = Decoder(payload);
+/// What the header says is settled, and the sections.
+fn split_header(channel: Channel, payload: &[u8]) -> Result<(Number, &[u8]), Malformed> {
     if channel == Channel::Bulk {
+        let mut input = Decoder(payload);
         let (_stream, _number) = (input.fixed()?, input.varint()?);
-    } else {
-        let LiveFrame::Stamped(_, frame) = LiveFrame::decode(payload)? else { return Ok(&[]) };
-        input = Decoder(frame);
-        LiveHeader::decode(&mut input)?;
+        return Ok((Number(0), input.0));
     }
-    Ok(input.0)
+    let LiveFrame::Stamped(_, frame) = LiveFrame::decode(payload)? else {
+        return Ok((Number(0), &[]));
+    };
+    let mut input = Decoder(frame);
+    Ok((LiveHeader::decode(&mut input)?.settled, input.0))
 }
 
 fn claim(message: &Message) -> Claim {

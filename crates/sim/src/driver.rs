@@ -87,8 +87,7 @@ impl Sim {
 
     pub(crate) fn give(&mut self, node: NodeId, mut input: Input) {
         if let Input::Frame { peer, channel, payload } = &mut input {
-            let frames = &mut self.machines[node].running().frames;
-            frames.on_received(*peer, *channel, payload).expect("the host reads its own frames");
+            self.note_received(node, *peer, *channel, payload);
             *payload = self.as_received(node, std::mem::take(payload));
         }
         if let Input::Rescue(shard, ..) | Input::StartAfresh(shard, _) = input {
@@ -123,6 +122,8 @@ impl Sim {
         process.turns += 1;
         process.turn_at = Moment::NEVER;
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
+        let is_gathering = process.host.takes_requests_at() > now.moment;
+        self.coverage.hit_if(is_gathering, Rare::Gathering);
         self.wake(node, self.now() + idle);
         self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));
         self.check_turn(node, &out);
@@ -178,6 +179,11 @@ impl Sim {
             trace!(self, Story, "n{node} wins {} elections", new.elections - old.elections);
         }
         self.coverage.add(Rare::Election, new.elections - old.elections);
+        self.coverage.add(Rare::FastWrite, new.fast_writes - old.fast_writes);
+        self.coverage.add(Rare::FastRead, new.fast_reads - old.fast_reads);
+        self.coverage
+            .add(Rare::OrdinaryRead, (new.reads - new.fast_reads) - (old.reads - old.fast_reads));
+        self.coverage.add(Rare::Exception, new.exceptions - old.exceptions);
         self.coverage.add(Rare::Scrubbed, new.scrubs - old.scrubs);
         self.coverage.add(Rare::ScrubMismatch, new.scrub_mismatches - old.scrub_mismatches);
         assert!(

@@ -4,9 +4,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use flotilla_multiraft::ShardReport;
 use flotilla_multiraft::inspect::{Change, Entry, EntryId, Logged, Sent, Serial, Voters};
 use flotilla_types::{NodeId, ShardId};
 
+use super::Tick;
 use super::wal_model::ReplicaLog;
 
 /// Every group begins after an imaginary entry at this index.
@@ -14,7 +16,8 @@ const FOUNDING_INDEX: u64 = 1;
 
 #[derive(Default)]
 pub(super) struct GroupModel {
-    leaders: BTreeMap<u64, Serial>,
+    /// Each term's leader, and when it first showed that it leads.
+    leaders: BTreeMap<u64, (Serial, Tick)>,
     /// By a leader's term and an index: the term of the entry that it said it has there.
     offered: BTreeMap<(u64, u64), u64>,
     /// Who has ever synced each entry, by its index and term. An acknowledgement still counts if
@@ -69,11 +72,24 @@ impl GroupModel {
         self.checked.remove(&node);
     }
 
-    pub fn check_leader(&mut self, sent: &Sent, holds: EntryId) {
+    pub fn check_leader(&mut self, sent: &Sent, holds: EntryId, now: Tick) {
         let Sent { shard, from, term, .. } = *sent;
-        let first = *self.leaders.entry(term).or_insert(from);
+        let (first, _) = *self.leaders.entry(term).or_insert((from, now));
         assert_eq!(first, from, "shard {shard} has two leaders in term {term}");
         self.offered.insert((term, holds.index), holds.term);
+    }
+
+    /// `reader` has answered a read in this turn. No later leader was in office when that arrived.
+    pub fn check_read(&self, node: NodeId, shard: ShardId, reader: &ShardReport, arrived: Tick) {
+        let leads = |term| reader.leader == Some(node) && term <= reader.term;
+        let mut later = self
+            .leaders
+            .iter()
+            .rev()
+            .take_while(|&(&term, &(leader, _))| leader != reader.serial && !leads(term));
+        if let Some((term, _)) = later.find(|(_, (_, since))| *since < arrived) {
+            panic!("node {node} gave a deposed leader's answer: shard {shard} was in term {term}");
+        }
     }
 
     pub fn offered_term(&self, leader_term: u64, index: u64) -> Option<u64> {

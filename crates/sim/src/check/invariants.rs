@@ -7,16 +7,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_multiraft::inspect::{self, Claim, Sent};
-use flotilla_multiraft::{Host, Output};
+use flotilla_multiraft::{Channel, Host, Output, Reply, Ticket};
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
 use super::group_model::GroupModel;
+use crate::clients::Ask;
+use crate::machine::Machine;
 use crate::sim::Sim;
 
 #[derive(Default)]
 pub(crate) struct Groups {
     models: BTreeMap<ShardId, GroupModel>,
     excused: BTreeSet<ShardId>,
+    /// The shards in which each node has entries that it has yet to commit.
+    uncommitted: BTreeMap<NodeId, BTreeSet<ShardId>>,
 }
 
 impl Groups {
@@ -32,10 +36,24 @@ impl Sim {
         self.groups.excused.insert(shard);
     }
 
+    /// Call before the host is given the frame.
+    pub(crate) fn note_received(
+        &mut self,
+        node: NodeId,
+        peer: NodeId,
+        channel: Channel,
+        payload: &[u8],
+    ) {
+        let Machine { process, data, .. } = &mut self.machines[node];
+        let frames = &mut process.as_mut().expect("it is running").frames;
+        let replica = |shard| data.wal_model.written(shard).map(|log| (log.serial, log.term()));
+        frames.on_received(peer, channel, payload, replica).expect("the host reads its own frames");
+    }
+
     /// Call before any of `out` is carried out.
     pub(crate) fn check_turn(&mut self, node: NodeId, out: &Output) {
-        // A commit shows only through a record, a message or an answer.
-        let mut active = BTreeSet::new();
+        // A follower can commit with no record, message or answer to show for it.
+        let mut active = self.groups.uncommitted.remove(&node).unwrap_or_default();
         if let Some((no, parts)) = &out.batch {
             let records = inspect::batch(&parts.concat()).expect("the host reads its own batches");
             for record in &records {
@@ -58,14 +76,32 @@ impl Sim {
         let tickets = out.replies.iter().map(|it| it.0).chain(out.lookups.iter().map(|it| it.0));
         active.extend(tickets.filter_map(|ticket| Some(pending.get(&ticket.tag)?.0.shard)));
         active.into_iter().for_each(|shard| self.check_commit(node, shard));
+        let answers = out.replies.iter().filter(|(_, reply)| matches!(reply, Reply::Answer(_)));
+        for ticket in answers.map(|it| it.0).chain(out.lookups.iter().map(|it| it.0)) {
+            self.check_read(node, ticket);
+        }
+    }
+
+    /// The history shows a deposed leader's answer only if it misses a write. This needs none.
+    fn check_read(&mut self, node: NodeId, ticket: Ticket) {
+        let pending = self.machines[node].running().pending.get(&ticket.tag);
+        let read = pending.filter(|(attempt, _)| matches!(attempt.ask, Ask::Read(_)));
+        let Some((shard, arrived)) = read.map(|(attempt, tick)| (attempt.shard, *tick)) else {
+            return;
+        };
+        let report = self.host(node).and_then(|host| host.shard_report(shard));
+        if let Some((report, group)) = report.zip(self.groups.get(shard)) {
+            group.check_read(node, shard, &report, arrived);
+        }
     }
 
     fn check_message(&mut self, node: NodeId, sent: &Sent) {
-        if !matches!(sent.claim, Claim::Nothing) {
+        if !matches!(sent.claim, Claim::Nothing | Claim::Settles(_)) {
             let report = self.host(node).and_then(|host| host.shard_report(sent.shard));
             let is_quarantined = report.is_some_and(|it| it.quarantined);
             assert!(!is_quarantined, "node {node} spoke for a quarantined replica: {sent:?}");
         }
+        let now = self.history.tick(self.now());
         let (wal, group) = (&mut self.machines[node].data.wal_model, self.groups.get(sent.shard));
         match sent.claim {
             Claim::VotesFor(candidate) => wal.check_vote(node, sent, candidate),
@@ -76,13 +112,18 @@ impl Sim {
                     wal.check_vote(node, sent, sent.from);
                 }
                 if let Some(group) = group {
-                    group.check_leader(sent, holds);
+                    group.check_leader(sent, holds, now);
                 }
             }
             Claim::Acknowledges(index) => {
                 let term = group.and_then(|group| group.offered_term(sent.term, index));
                 wal.check_ack(node, sent, index, term);
             }
+            Claim::Confirms { had } => assert!(
+                had.is_some_and(|(serial, term)| serial == sent.from && term <= sent.term),
+                "node {node} confirmed a read for a term or a replica that it had left: {sent:?}"
+            ),
+            Claim::Settles(entry) => wal.check_settled(node, sent, entry),
             Claim::Nothing => {}
         }
     }
@@ -101,6 +142,9 @@ impl Sim {
         // What an earlier life committed was checked then, and its WAL is gone.
         if let Some(group) = self.groups.get(shard).filter(|_| !report.quarantined) {
             group.check_commit(node, shard, log, report.committed);
+            if report.committed < report.last_index {
+                self.groups.uncommitted.entry(node).or_default().insert(shard);
+            }
         }
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use flotilla_placement::NodeState;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{NodeId, Query, ShardId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
@@ -18,6 +18,7 @@ const FIRST_PROBE: Duration = secs(3);
 /// The share of its frames that a leader may lose, and still be held to the promise.
 const SLIGHT_LOSS: f64 = 0.02;
 const SETTLE_LIMIT: Duration = secs(60);
+const FAST_PATH_TRIES: usize = 5;
 const QUIET_SPELL: Duration = secs(2);
 
 impl Sim {
@@ -65,6 +66,31 @@ impl Sim {
             self.coverage.add(Rare::PromiseChecked, promised.iter().filter(is_hurt).count() as u64);
             return promised.len() == self.map.shards().count();
         }
+    }
+
+    /// Checks that every group of three is back on the fast path, once the cluster has settled. It
+    /// has a few tries, since a chore or a handover may come just then.
+    pub(crate) fn expect_fast_path(&mut self) {
+        let is_three = |shard: &ShardId| self.map.replicas(*shard).len() == 3;
+        let shards: Vec<_> = self.map.shards().filter(is_three).collect();
+        let paths = [Rare::FastWrite, Rare::FastRead, Rare::Exception];
+        let mut counts = [0; 3];
+        for _ in 0..FAST_PATH_TRIES {
+            let before = paths.map(|path| self.coverage.count(path));
+            for &shard in &shards {
+                let Some(leader) = self.leader(shard) else { continue };
+                let (probe, partition) = (self.new_probe(shard), self.partition_in(shard));
+                self.send_to(leader, probe);
+                self.ask(leader, Query::Get { partition, key: "probe".into() });
+            }
+            self.run_for(ms(300));
+            counts = [0, 1, 2].map(|place| self.coverage.count(paths[place]) - before[place]);
+            let [writes, reads, exceptions] = counts;
+            if writes.min(reads) >= shards.len() as u64 && exceptions == 0 {
+                return;
+            }
+        }
+        panic!("not back on the fast path: {} shards had {counts:?} of {paths:?}", shards.len());
     }
 
     /// Handing leadership over is allowed, and is not an election.

@@ -23,6 +23,7 @@ impl Sim {
         self.shape.client_loss = 0.0;
         self.learn_outcomes();
         self.wait_until_settled();
+        self.expect_fast_path();
         self.expect_no_election(Sim::wait_until_quiet);
         self.wait_until_settled();
 

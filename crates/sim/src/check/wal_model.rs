@@ -39,6 +39,10 @@ impl ReplicaLog {
         self.entries.get(index.checked_sub(self.start.index + 1)? as usize)
     }
 
+    pub fn term(&self) -> u64 {
+        self.hard_state.term
+    }
+
     fn last(&self) -> EntryId {
         let term = self.entries.last().map_or(self.start.term, |entry| entry.term);
         EntryId { term, index: self.start.index + self.entries.len() as u64 }
@@ -156,6 +160,14 @@ impl WalModel {
         assert!(
             self.has_synced(sent, holds),
             "node {node} acknowledged entries that it had not synced: {sent:?}"
+        );
+    }
+
+    /// A leader syncs an entry before it lets a follower commit it.
+    pub(super) fn check_settled(&self, node: NodeId, sent: &Sent, entry: EntryId) {
+        assert!(
+            self.has_synced(sent, |log| log.holds(entry)),
+            "node {node} called an entry settled that it had not synced: {sent:?}"
         );
     }
 
