@@ -113,3 +113,4 @@
 | A sound replica that `recover` passed over was deleted as soon as it campaigned, before the refill had shown that the chosen copy could be read | By reading | `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read` |
 | A restored replica that was its group's only voter led, and answered, before any witness had reached it | By reading | The stories in `sole_voter` |
 | A follower whose session ended after it had acknowledged an entry, and before the leader had committed it, did not apply it until the shard's next write. The model had this bug planted, and the code had it too | By reading | `fast_path::an_idle_follower_applies_what_it_acknowledged_in_a_session_that_ended_before_the_commit` |
+| A leader that had just lost its peers judged a request id by its own clock alone, and a wrong one refused a right id | Simulator seeds 7113366 and 7118879 | `fast_path::a_leader_that_has_just_lost_its_peers_does_not_judge_an_id_by_its_own_clock` |

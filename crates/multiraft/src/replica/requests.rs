@@ -178,10 +178,9 @@ impl Replica {
         } else if env.backlogged {
             Error::Overloaded
         } else if needs_room && !self.has_disk_room(env) {
-            // A change of membership may have just left too few voters in reach to have room.
-            if self.reaches_quorum(env) { Error::DiskFull } else { Error::NoQuorum }
+            self.judged_by_majority(Error::DiskFull, env)
         } else if wall.is_from_the_future(&command) {
-            Error::FutureRequestId
+            self.judged_by_majority(Error::FutureRequestId, env)
         } else {
             out.counters.proposed_bytes += command.len() as u64;
             let lead = self.leading();
@@ -194,6 +193,12 @@ impl Replica {
         };
         out.fail(ticket, error);
         None
+    }
+
+    /// For a refusal that rests on the voters' disks or clocks. A leader may have just lost sight
+    /// of them, and be about to stand down.
+    fn judged_by_majority(&self, error: Error, env: &Env) -> Error {
+        if self.reaches_quorum(env) { error } else { Error::NoQuorum }
     }
 
     /// Whether a majority, and this node for the moment, can store more.
