@@ -125,8 +125,11 @@ impl Replica {
         let is_stamped = |entry: Entry| entry.kind == EntryKind::Command && !entry.data.is_empty();
         if entries.from(entries.applied().next()).iter().any(is_stamped) {
             self.uncounted.restart(env.now);
-        } else if self.state.chores_due().is_some_and(|due| due <= self.state.time()) {
-            self.propose_chores(vec![Command::tick()], env);
+        } else if self.stopped.is_none()
+            && self.state.chores_due().is_some_and(|due| due <= self.state.time())
+        {
+            // Even if writes are being refused: it shares a record with the term's first entry.
+            self.propose_commands([Command::tick()], self.wall_bounds(env), env);
         }
     }
 

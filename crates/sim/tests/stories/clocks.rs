@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_sim::{Fault, Seed, Shape, Sim, TimeSource, WriteNo, secs};
-use flotilla_types::{Mutation, NodeId};
+use flotilla_sim::{Fault, Seed, Shape, Sim, TimeSource, WriteNo, ms, secs};
+use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, tell};
 
@@ -128,4 +128,16 @@ fn request_ids_leave_memory_with_a_node_down_and_two_clocks_apart() {
         assert!(sim.host(leader).unwrap().shard_report(ROOM).unwrap().is_idle);
         sim.finish();
     }
+}
+
+/// A shard believes its first stamp, so it must not wait for one until the clocks have gone wrong.
+#[test]
+fn a_shard_that_is_founded_while_checkpoints_are_behind_is_told_the_time_at_once() {
+    let shape = Shape { checkpoint_time: ms(400), strict_rejoin: true, ..Shape::plain(4, 20) };
+    tell(shape.with_checkpoints_of(32 << 10), |sim| {
+        let (nodes, error_ms) = (sim.nodes(), 86_400_000);
+        sim.inject(Fault::TimeSource(TimeSource { nodes, clients: false, error_ms }));
+        sim.run_for(secs(2));
+        (0..20).for_each(|shard| append(sim, ShardId(shard), "from a right clock"));
+    });
 }
