@@ -158,7 +158,12 @@ impl Frames {
         Ok(())
     }
 
-    pub fn read(&mut self, frame: &Frame) -> Result<Vec<Sent>, Malformed> {
+    /// `replica` looks a shard up in the WAL as it was before the turn that made `frame`.
+    pub fn read(
+        &mut self,
+        frame: &Frame,
+        replica: impl Fn(ShardId) -> Option<(Serial, u64)>,
+    ) -> Result<Vec<Sent>, Malformed> {
         let payload = Bytes::from(frame.parts.concat());
         let (settled, body) = split_header(frame.channel, &payload)?;
         let (mut sent, unsettled) = (Vec::new(), self.unsettled.entry(frame.peer).or_default());
@@ -198,7 +203,14 @@ impl Frames {
                     while !input.is_empty() {
                         let (shard, message) =
                             Message::decode(&mut input, &payload, NodeId(0), NodeId(0))?;
-                        sent.push(Sent::of(shard, &message));
+                        let mut one = Sent::of(shard, &message);
+                        if let Body::Confirmed { .. } = message.body
+                            && let had @ Some((serial, _)) = replica(shard)
+                            && serial == one.from
+                        {
+                            one.claim = Claim::Confirms { had };
+                        }
+                        sent.push(one);
                     }
                 }
                 _ => {}

@@ -96,6 +96,16 @@ impl GroupModel {
         self.offered.get(&(leader_term, index)).copied()
     }
 
+    /// Counting copies commits only an entry of the leader's own term (Raft paper, figure 8). Call
+    /// before [`Self::check_commit`].
+    pub fn check_leader_commit(&self, node: NodeId, shard: ShardId, log: &ReplicaLog, commit: u64) {
+        let entry = log.entry(commit).filter(|_| commit > self.commit());
+        assert!(
+            entry.is_none_or(|entry| entry.term == log.term()),
+            "node {node} counted the copies of an earlier term's entry: {commit} of shard {shard}"
+        );
+    }
+
     /// `node` takes its `log` to be committed up to `commit`.
     pub fn check_commit(&mut self, node: NodeId, shard: ShardId, log: &ReplicaLog, commit: u64) {
         let checked = self.checked.insert(node, commit).unwrap_or(log.start.index);

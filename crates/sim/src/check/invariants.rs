@@ -46,7 +46,7 @@ impl Sim {
     ) {
         let Machine { process, data, .. } = &mut self.machines[node];
         let frames = &mut process.as_mut().expect("it is running").frames;
-        let replica = |shard| data.wal_model.written(shard).map(|log| (log.serial, log.term()));
+        let replica = |shard| data.wal_model.serial_and_term(shard);
         frames.on_received(peer, channel, payload, replica).expect("the host reads its own frames");
     }
 
@@ -54,6 +54,7 @@ impl Sim {
     pub(crate) fn check_turn(&mut self, node: NodeId, out: &Output) {
         // A follower can commit with no record, message or answer to show for it.
         let mut active = self.groups.uncommitted.remove(&node).unwrap_or_default();
+        let sent = self.read_frames(node, out);
         if let Some((no, parts)) = &out.batch {
             let records = inspect::batch(&parts.concat()).expect("the host reads its own batches");
             for record in &records {
@@ -65,12 +66,9 @@ impl Sim {
             let data = &mut self.machines[node].data;
             data.wal_model.write(node, data.life, *no, records);
         }
-        for frame in &out.frames {
-            let sent = self.machines[node].running().frames.read(frame);
-            for sent in sent.expect("the host reads its own frames") {
-                active.insert(sent.shard);
-                self.check_message(node, &sent);
-            }
+        for sent in sent {
+            active.insert(sent.shard);
+            self.check_message(node, &sent);
         }
         let pending = &self.machines[node].running().pending;
         let tickets = out.replies.iter().map(|it| it.0).chain(out.lookups.iter().map(|it| it.0));
@@ -80,6 +78,14 @@ impl Sim {
         for ticket in answers.map(|it| it.0).chain(out.lookups.iter().map(|it| it.0)) {
             self.check_read(node, ticket);
         }
+    }
+
+    fn read_frames(&mut self, node: NodeId, out: &Output) -> Vec<Sent> {
+        let Machine { process, data, .. } = &mut self.machines[node];
+        let frames = &mut process.as_mut().expect("it is running").frames;
+        let read = |frame| frames.read(frame, |shard| data.wal_model.serial_and_term(shard));
+        let sent = out.frames.iter().map(read);
+        sent.flat_map(|sent| sent.expect("the host reads its own frames")).collect()
     }
 
     /// The history shows a deposed leader's answer only if it misses a write. This needs none.
@@ -141,6 +147,9 @@ impl Sim {
         };
         // What an earlier life committed was checked then, and its WAL is gone.
         if let Some(group) = self.groups.get(shard).filter(|_| !report.quarantined) {
+            if report.leader == Some(node) {
+                group.check_leader_commit(node, shard, log, report.committed);
+            }
             group.check_commit(node, shard, log, report.committed);
             if report.committed < report.last_index {
                 self.groups.uncommitted.entry(node).or_default().insert(shard);

@@ -123,6 +123,10 @@ impl WalModel {
         self.written.get(&shard).filter(|log| !log.removed)
     }
 
+    pub(super) fn serial_and_term(&self, shard: ShardId) -> Option<(Serial, u64)> {
+        self.written(shard).map(|log| (log.serial, log.term()))
+    }
+
     /// A node that restarts has the terms, votes and logs that it synced.
     pub(super) fn check_recovered(&self, node: NodeId, pledge: impl Fn(ShardId) -> Option<Pledge>) {
         for (&shard, log) in &self.synced {
