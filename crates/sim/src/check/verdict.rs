@@ -23,7 +23,6 @@ impl Sim {
         self.shape.client_loss = 0.0;
         self.learn_outcomes();
         self.wait_until_settled();
-        self.expect_fast_path();
         self.expect_no_election(Sim::wait_until_quiet);
         self.wait_until_settled();
 
@@ -37,6 +36,9 @@ impl Sim {
             let owed = machine.process.iter().flat_map(|process| process.pending.values()).next();
             assert!(owed.is_none(), "node {} never replied to {owed:?}", machine.id);
         }
+        // Only now, since new requests could free one that is stuck.
+        self.expect_fast_path();
+        self.wait_until_settled();
         self.read_every_replica();
         order::check(&self.history, MAX_AGE);
     }
