@@ -113,6 +113,7 @@ const STRIKES: &[Strike] = &[
     Sim::strand_leader,
     Sim::reset_links,
     Sim::spoil_network,
+    Sim::crowd,
     Sim::flap,
     Sim::step_clock,
     Sim::mislead_clocks,
@@ -314,6 +315,24 @@ impl Sim {
         let bulk_delay = self.dice.span(ms(1), secs(2));
         let loss = self.dice.pick(&[0.0, 0.02, 0.2, 0.6]);
         self.inject(Fault::BadNetwork(node, Quality { live_delay, bulk_delay, loss }));
+    }
+
+    /// Keeps so many calls in flight that the batching timer runs, lists are long and a turn takes
+    /// several frames. Meanwhile followers keep leaving the fast path and returning to it.
+    fn crowd(&mut self, node: NodeId) {
+        let round = self.shape.sync_time + 2 * self.shape.network.live_delay;
+        let lossy = Fault::BadNetwork(node, Quality { loss: 0.2, ..self.shape.network });
+        for _ in 0..self.dice.within(2..=6) {
+            let peer = self.dice.pick(&self.nodes());
+            let faults = [lossy.clone(), Fault::Reset(peer, node), Fault::HungDisk(peer)];
+            let fault = self.dice.pick(&faults);
+            self.burst(100, 4 * round);
+            self.run_for(round);
+            self.inject(fault.clone());
+            self.run_for(round);
+            self.heal(&fault);
+            self.run_for(2 * round);
+        }
     }
 
     fn flap(&mut self, node: NodeId) {
