@@ -122,7 +122,6 @@ impl Lane {
         self.fire_timers(env.now);
         self.make_visits(env);
         self.continue_review(review, env);
-        // Last, so that a saved replica reflects all of its records in this turn's batch.
         self.continue_checkpoint(env.checkpoint_stride);
     }
 
@@ -215,6 +214,10 @@ impl Lane {
     }
 
     fn continue_checkpoint(&mut self, stride: usize) {
+        assert!(
+            self.visits.is_empty() && self.sections.is_empty(),
+            "a saved replica must reflect all of its records in this turn's batch"
+        );
         let releases = self.changes.take_to_release(stride);
         let saves = self.changes.take_to_save(stride - releases.len());
         prefetch_all(releases.iter().chain(&saves).map(|&shard| (&*self, shard, Need::State)));
