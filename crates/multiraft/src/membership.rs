@@ -253,4 +253,18 @@ mod tests {
         assert!(quorum(&[1, 2]) && quorum(&[1, 3, 4]));
         assert!(!quorum(&[1, 3]) && !quorum(&[1, 4]) && !quorum(&[3, 4]));
     }
+
+    #[test]
+    fn any_two_are_a_majority_only_among_three_voters_that_are_not_joint() {
+        let three = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+        let grown = three.with_learner(NodeId(4), Life(0));
+        let [a, b, c, d] = [0, 1, 2, 3].map(|member| grown.members[member].id);
+        assert_eq!(grown.other_two_voters(a), Some([b, c]));
+        assert_eq!(grown.other_two_voters(d), None);
+        let four = grown.entering_joint(Some(d), None).leaving_joint();
+        let swapping = grown.entering_joint(Some(d), Some(c));
+        for membership in [four, swapping, three.entering_joint(None, Some(c))] {
+            assert_eq!(membership.other_two_voters(a), None, "{membership:?}");
+        }
+    }
 }

@@ -343,4 +343,13 @@ mod tests {
         intake.on_beat(later, GRANT_INTERVAL, false, &peers);
         assert_eq!(intake.senders[&peer].excused_at, later);
     }
+
+    #[test]
+    fn a_frame_of_an_earlier_session_is_refused() {
+        let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
+        let mut intake = Intake::new(me, &Config::default());
+        intake.begin_session(peer, 1);
+        let first_frame_of_stream_0 = [0, 0, 0, 0, 0, 0, 0, 0, 1];
+        assert_eq!(intake.accept(peer, &mut Decoder(&first_frame_of_stream_0)), Ok(false));
+    }
 }

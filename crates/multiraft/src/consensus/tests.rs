@@ -80,3 +80,78 @@ fn a_replica_does_not_campaign_until_it_has_applied_every_committed_change_of_me
         assert_eq!(replica.standing(), standing);
     }
 }
+
+#[test]
+fn a_stopped_replica_campaigns_once_it_has_made_every_committed_change_of_membership() {
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let data = &membership.with_learner(NodeId(4), Life(0)).to_entry();
+    let mut entries = Entries::new(EntryId { term: Term(1), index: LogIndex(1) });
+    entries.push(Entry { term: Term(1), kind: EntryKind::Membership, data });
+    let (id, vote) = (membership.members[0].id, Vote { term: Term(1), candidate: None });
+    let mut replica = Consensus::new(id, vote, LogIndex(2), &membership, entries);
+    replica.mark_membership_current();
+    replica.campaign();
+    assert_eq!(replica.standing(), Standing::Sounding);
+}
+
+/// A leader of term 2 whose log ends with that term's first entry, at index 2, and a follower that
+/// has acknowledged it.
+fn new_leader() -> (Consensus, ReplicaId) {
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let [to, from] = [0, 1].map(|member| membership.members[member].id);
+    let (vote, start) =
+        (Vote { term: Term(1), candidate: None }, EntryId { term: Term(1), index: LogIndex(1) });
+    let mut leader = Consensus::new(to, vote, start.index, &membership, Entries::new(start));
+    leader.campaign();
+    let voted = |ballot| Body::Voted { ballot, granted: true, commit: start };
+    let appended = Body::Appended { index: LogIndex(2), commit: start.index };
+    for body in [voted(Ballot::Trial), voted(Ballot::Election), appended] {
+        leader.step(Message { from, to, term: Term(2), body });
+    }
+    (leader, from)
+}
+
+#[test]
+fn a_leader_is_established_only_once_it_has_applied_an_entry_of_its_term() {
+    let (mut leader, _) = new_leader();
+    assert!(!leader.is_established_leader());
+    leader.on_durable(leader.last());
+    assert!(leader.has_committed_in_term() && !leader.is_established_leader());
+    leader.mark_next_applied();
+    assert!(leader.is_established_leader());
+}
+
+/// Forgetting some of this loses nothing, but sends entries twice or pings for nothing.
+#[test]
+fn the_row_and_raft_each_learn_what_the_other_knows_of_a_follower() {
+    let (mut leader, id) = new_leader();
+    (0..32).for_each(|_| leader.propose(EntryKind::Command, &[b"fills the window"]));
+    let (acknowledged, Progress { next, paused, .. }) = (leader.last().index, leader.follower(id));
+    assert_eq!((next, paused), (acknowledged.next(), true));
+    leader.raise_matched(id, acknowledged, acknowledged);
+    leader.append_command(b"in flight", &mut Pool::default());
+    leader.mark_sent(id);
+
+    leader.with_raft(|_| {});
+    let Progress { matched, next, commit, paused, .. } = leader.follower(id);
+    assert_eq!((matched, commit), (acknowledged, acknowledged));
+    assert_eq!((next, paused), (leader.last().index.next(), false));
+}
+
+#[test]
+fn an_entry_that_replaces_a_synced_one_is_not_durable() {
+    let (mut replica, from) = new_leader();
+    replica.propose(EntryKind::Command, &[b"never committed"]);
+    replica.on_durable(replica.last());
+    let (to, previous) = (replica.vote().candidate.unwrap(), replica.entries.id_at(LogIndex(2)));
+    let body = Body::Append {
+        previous: previous.unwrap(),
+        commit: LogIndex(2),
+        replicated: LogIndex::ZERO,
+        entries: [Entry { term: Term(3), kind: EntryKind::Command, data: &[] }]
+            .into_iter()
+            .collect(),
+    };
+    replica.step(Message { from, to, term: Term(3), body });
+    assert_eq!((replica.last().term, replica.durable), (Term(3), LogIndex(2)));
+}

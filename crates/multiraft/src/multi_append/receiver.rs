@@ -132,3 +132,21 @@ impl Receiver {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::multi_append::MultiAppends;
+
+    /// A leader that has restarted would take the reply for one to its new list with that number.
+    #[test]
+    fn a_list_that_came_in_one_session_is_not_answered_in_the_next() {
+        let (peer, mut multi_appends) = (NodeId(2), MultiAppends::default());
+        multi_appends.begin_session(peer);
+        let receiver = multi_appends.receivers.get_mut(&peer).unwrap();
+        receiver.receive(READS, Channel::Live, Bytes::new());
+        multi_appends.end_session(peer, &mut []);
+        multi_appends.begin_session(peer);
+        assert!(multi_appends.receivers[&peer].inbox.is_empty());
+    }
+}

@@ -236,3 +236,31 @@ fn resolve_read(reads: &mut Slab<PendingRead>, key: usize, is_confirmed: bool, l
         reads.remove(key);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::ShardId;
+
+    use super::*;
+    use crate::format::multi_append::Address;
+    use crate::format::{LANES, sections};
+    use crate::numbers::{LogIndex, Term};
+
+    #[test]
+    fn a_reply_on_one_channel_says_nothing_of_the_other_channels_list_with_its_number() {
+        let (peer, mut sender) = (NodeId(2), Sender::default());
+        let mut lanes: Vec<_> = (0..LANES).map(|_| Lane::default()).collect();
+        sender.begin_session(peer);
+        let address =
+            Address { shard: ShardId(0), leader_serial: 1, follower_serial: 2, term: Term(2) };
+        let sent = Sent { address, last_index: LogIndex(5), commit: LogIndex(4) };
+        sender.links.get_mut(&peer).unwrap().catch_up.push(sent);
+        sender.flush(peer, &mut Vec::new(), &mut Vec::new());
+        for (tag, steps) in [(ACKNOWLEDGED, 0), (CATCH_UP_ACKNOWLEDGED, 1)] {
+            let mut frame = Vec::new();
+            ListReply { number: sender.number, exceptions: vec![] }.put_section(&mut frame, tag);
+            sender.on_reply(peer, tag, sections(&frame).unwrap()[0].1, &mut lanes).unwrap();
+            assert_eq!(lanes.iter().map(Lane::workload).sum::<usize>(), steps);
+        }
+    }
+}
