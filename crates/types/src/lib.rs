@@ -7,10 +7,12 @@ pub mod limits;
 pub mod prefetch;
 mod read;
 mod time;
+mod tokens;
 mod write;
 
 pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
 pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
 pub use time::{Moment, Now, ShardTime, WallTime};
+pub use tokens::{Token, TokenRange};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};
