@@ -4,16 +4,24 @@
 //! [`File::sync`], and names only after [`Disk::sync_dir`]. Until then any subset may survive, and
 //! a write that is interrupted may garble every [page](PAGE_BYTES) that it touches.
 
+mod aligned;
+mod batch;
 mod real;
 #[cfg(any(test, feature = "sim"))]
 mod sim;
 mod small_file;
+#[cfg(test)]
+mod tests;
 
 use std::fmt::Debug;
 use std::io;
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+pub use aligned::AlignedBuf;
+pub use batch::{ReadBatch, ReadMethod};
 pub use real::RealDisk;
 #[cfg(any(test, feature = "sim"))]
 pub use sim::SimDisk;
@@ -28,6 +36,10 @@ pub trait Disk: Debug + Send + Sync {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file.
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for direct I/O, which bypasses the page cache, or as usual where the
+    /// file system cannot. Either way each write must be of whole pages, from an [`AlignedBuf`], and
+    /// needs a sync. Any range can be read, though only whole sectors without a copy.
+    fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>>;
     /// Creates a directory, unless it exists.
     fn create_dir(&self, path: &str) -> io::Result<()>;
     /// Moves a file or a directory atomically, replacing any file at `to`.
@@ -52,6 +64,17 @@ pub trait File: Debug + Send + Sync {
     /// Makes the bytes and the length durable. After a failure the bytes may still be readable,
     /// and yet no later sync will save them.
     fn sync(&self) -> io::Result<()>;
+    /// Reserves space for `range`, growing the file if need be. New bytes are zero.
+    fn allocate(&self, range: Range<u64>) -> io::Result<()>;
+    /// Zeroes whole pages and gives their space back, keeping the length. Until the next sync it is
+    /// as unsure as a write. Fails with [`io::ErrorKind::Unsupported`] on some file systems.
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()>;
+    /// Cuts the file short, or extends it with a hole.
+    fn set_len(&self, len: u64) -> io::Result<()>;
+    /// The unit in which the device is read: 1 through the page cache, and at most a page.
+    fn sector_bytes(&self) -> usize;
+    /// For a [`ReadBatch`] to hand to the kernel. A simulated file has none.
+    fn fd(&self) -> Option<BorrowedFd<'_>>;
     fn metadata(&self) -> io::Result<Metadata>;
     fn set_modified(&self, time: SystemTime) -> io::Result<()>;
 }
@@ -59,6 +82,8 @@ pub trait File: Debug + Send + Sync {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Metadata {
     pub len: u64,
+    /// The space that it takes, which holes do not.
+    pub allocated_bytes: u64,
     pub inode: u64,
     /// Not every file system records it.
     pub born: Option<SystemTime>,
@@ -66,6 +91,14 @@ pub struct Metadata {
     pub modified: Option<SystemTime>,
     /// When anything about the file last changed. Only the kernel can set it.
     pub changed: Option<SystemTime>,
+}
+
+/// Refused everywhere, so that code which works where direct I/O is off also works where it is on.
+fn check_direct_write(offset: u64, bytes: &[u8]) -> io::Result<()> {
+    if bytes.is_empty() || aligned::is_aligned(offset, bytes, PAGE_BYTES) {
+        return Ok(());
+    }
+    Err(io::Error::new(io::ErrorKind::InvalidInput, "a direct write must be of aligned pages"))
 }
 
 /// The directory that holds `path`, and the name within it.

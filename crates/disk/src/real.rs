@@ -2,12 +2,19 @@
 
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::ops::Range;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use crate::{Disk, File, Metadata};
+use rustix::fs::{AtFlags, FallocateFlags, OFlags, StatxFlags};
+use rustix::fs::{fallocate, fcntl_getfl, fcntl_setfl, statx};
+use rustix::io::{Errno, pread, retry_on_intr};
+
+use crate::aligned::is_aligned;
+use crate::{AlignedBuf, Disk, File, Metadata, PAGE_BYTES, check_direct_write};
 
 #[derive(Clone, Debug)]
 pub struct RealDisk {
@@ -41,8 +48,8 @@ impl RealDisk {
         action(&path).map_err(naming(&path))
     }
 
-    fn open_with(&self, path: &str, options: &mut OpenOptions) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(self.at(path, |path| options.read(true).write(self.writable).open(path))?))
+    fn open_with(&self, path: &str, options: &mut OpenOptions) -> io::Result<fs::File> {
+        self.at(path, |path| options.read(true).write(self.writable).open(path))
     }
 }
 
@@ -53,11 +60,16 @@ fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
 
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        self.open_with(path, OpenOptions::new().create(true).truncate(true))
+        let file = self.open_with(path, OpenOptions::new().create(true).truncate(true))?;
+        Ok(Arc::new(RealFile::buffered(file)))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        self.open_with(path, &mut OpenOptions::new())
+        Ok(Arc::new(RealFile::buffered(self.open_with(path, &mut OpenOptions::new())?)))
+    }
+
+    fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        Ok(Arc::new(RealFile::direct(self.open_with(path, &mut OpenOptions::new())?)))
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
@@ -99,28 +111,115 @@ impl Disk for RealDisk {
     }
 }
 
-impl File for fs::File {
+#[derive(Debug)]
+struct RealFile {
+    file: fs::File,
+    /// Whether direct I/O was asked for, granted or not.
+    is_direct: bool,
+    sector_bytes: usize,
+}
+
+impl RealFile {
+    fn buffered(file: fs::File) -> RealFile {
+        RealFile { file, is_direct: false, sector_bytes: 1 }
+    }
+
+    fn direct(file: fs::File) -> RealFile {
+        let sector_bytes = direct_sector_bytes(&file).filter(|_| {
+            fcntl_getfl(&file).and_then(|flags| fcntl_setfl(&file, flags | OFlags::DIRECT)).is_ok()
+        });
+        RealFile { file, is_direct: true, sector_bytes: sector_bytes.unwrap_or(1) }
+    }
+
+    /// Reads the sectors around the range, of which the last may be cut short by the file's end.
+    fn read_widened(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        let lead = (offset % self.sector_bytes as u64) as usize;
+        let wanted = lead..lead + buffer.len();
+        let mut sectors = AlignedBuf::zeroed(wanted.end.next_multiple_of(self.sector_bytes));
+        let mut got = 0;
+        while got < wanted.end {
+            let at = offset - lead as u64 + got as u64;
+            let more = retry_on_intr(|| pread(&self.file, &mut sectors[got..], at))?;
+            got += more;
+            if got < wanted.end && (more == 0 || !got.is_multiple_of(self.sector_bytes)) {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        buffer.copy_from_slice(&sectors[wanted]);
+        Ok(())
+    }
+
+    fn fallocate(&self, mode: FallocateFlags, range: &Range<u64>) -> rustix::io::Result<()> {
+        if range.is_empty() {
+            return Ok(());
+        }
+        retry_on_intr(|| fallocate(&self.file, mode, range.start, range.end - range.start))
+    }
+}
+
+/// `None` if the file cannot be read directly in pages or less. Kernels before 6.1 do not say.
+fn direct_sector_bytes(file: &fs::File) -> Option<usize> {
+    let stats = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN).ok();
+    let stats = stats.filter(|stats| stats.stx_mask & StatxFlags::DIOALIGN.bits() != 0);
+    let Some(stats) = stats else { return Some(PAGE_BYTES) };
+    let sector_bytes = stats.stx_dio_offset_align.max(stats.stx_dio_mem_align) as usize;
+    (1..=PAGE_BYTES).contains(&sector_bytes).then_some(sector_bytes)
+}
+
+impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.read_exact_at(buffer, offset)
+        if self.sector_bytes == 1 || is_aligned(offset, buffer, self.sector_bytes) {
+            self.file.read_exact_at(buffer, offset)
+        } else {
+            self.read_widened(offset, buffer)
+        }
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        if self.is_direct {
+            check_direct_write(offset, bytes)?;
+        }
+        self.file.write_all_at(bytes, offset)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.sync_data()
+        self.file.sync_data()
+    }
+
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        match self.fallocate(FallocateFlags::empty(), &range) {
+            // Then it is the write that finds out whether there is space.
+            Err(Errno::OPNOTSUPP) => self.set_len(range.end.max(self.file.metadata()?.len())),
+            outcome => Ok(outcome?),
+        }
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        Ok(self.fallocate(FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, &range)?)
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        self.file.set_len(len)
+    }
+
+    fn sector_bytes(&self) -> usize {
+        self.sector_bytes
+    }
+
+    fn fd(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.file.as_fd())
     }
 
     fn set_modified(&self, time: SystemTime) -> io::Result<()> {
-        fs::File::set_modified(self, time)
+        self.file.set_modified(time)
     }
 
     fn metadata(&self) -> io::Result<Metadata> {
-        let metadata = fs::File::metadata(self)?;
+        let metadata = self.file.metadata()?;
         let changed = Duration::new(metadata.ctime().max(0) as u64, metadata.ctime_nsec() as u32);
         Ok(Metadata {
             len: metadata.len(),
+            allocated_bytes: metadata.blocks() * 512,
             inode: metadata.ino(),
             born: metadata.created().ok(),
             modified: metadata.modified().ok(),

@@ -8,6 +8,8 @@ mod names;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::io::{self, ErrorKind};
+use std::ops::Range;
+use std::os::fd::BorrowedFd;
 use std::sync::Arc;
 use std::time::SystemTime;
 
@@ -15,8 +17,8 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Disk, File, Metadata};
-use contents::Contents;
+use crate::{Disk, File, Metadata, check_direct_write};
+use contents::{Contents, SECTOR_BYTES};
 use names::{Inode, Names, ROOT};
 
 pub struct SimDisk(Arc<Mutex<State>>);
@@ -142,9 +144,14 @@ impl SimDisk {
         Ok(state)
     }
 
-    fn handle(&self, state: &mut State, inode: Inode) -> io::Result<Arc<dyn File>> {
+    fn handle(
+        &self,
+        state: &mut State,
+        inode: Inode,
+        is_direct: bool,
+    ) -> io::Result<Arc<dyn File>> {
         state.files.get_mut(&inode).ok_or(ErrorKind::IsADirectory)?.handles += 1;
-        Ok(Arc::new(SimFile { disk: SimDisk(self.0.clone()), inode, boot: state.boot }))
+        Ok(Arc::new(SimFile { disk: SimDisk(self.0.clone()), inode, boot: state.boot, is_direct }))
     }
 }
 
@@ -175,13 +182,21 @@ impl State {
 
     fn used_bytes(&self, inode: Inode) -> u64 {
         match self.files.get(&inode) {
-            Some(file) => file.contents.cached.len() as u64,
+            Some(file) => file.contents.allocated_bytes() as u64,
             None => self.names.list(inode).map(|(_, child)| self.used_bytes(child)).sum(),
         }
     }
 
     fn free_bytes(&self) -> u64 {
         self.capacity_bytes.saturating_sub(self.used_bytes(ROOT))
+    }
+
+    fn check_space(&mut self, inode: Inode, range: &Range<usize>) -> io::Result<()> {
+        let growth = self.contents(inode).growth(range) as u64;
+        if growth > 0 && growth > self.free_bytes() {
+            return Err(ErrorKind::StorageFull.into());
+        }
+        Ok(())
     }
 
     fn remove(&mut self, path: &str) -> io::Result<()> {
@@ -199,13 +214,19 @@ impl Disk for SimDisk {
         let mut state = self.operate()?;
         let inode = state.names.find(path).or_else(|_| state.link_new(path))?;
         state.files.entry(inode).or_default().contents.truncate(0);
-        self.handle(&mut state, inode)
+        self.handle(&mut state, inode, false)
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let mut state = self.powered()?;
         let inode = state.names.find(path)?;
-        self.handle(&mut state, inode)
+        self.handle(&mut state, inode, false)
+    }
+
+    fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let mut state = self.powered()?;
+        let inode = state.names.find(path)?;
+        self.handle(&mut state, inode, true)
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
@@ -256,6 +277,7 @@ struct SimFile {
     disk: SimDisk,
     inode: Inode,
     boot: u64,
+    is_direct: bool,
 }
 
 impl SimFile {
@@ -275,12 +297,11 @@ impl File for SimFile {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        let mut state = self.state()?;
-        let len = state.contents(self.inode).cached.len() as u64;
-        let growth = (offset + bytes.len() as u64).saturating_sub(len);
-        if growth > 0 && growth > state.free_bytes() {
-            return Err(ErrorKind::StorageFull.into());
+        if self.is_direct {
+            check_direct_write(offset, bytes)?;
         }
+        let mut state = self.state()?;
+        state.check_space(self.inode, &(offset as usize..offset as usize + bytes.len()))?;
         let outcome = state.count_operation();
         let written =
             if outcome.is_ok() { bytes.len() } else { state.rng.random_range(0..=bytes.len()) };
@@ -299,13 +320,51 @@ impl File for SimFile {
         outcome
     }
 
+    fn allocate(&self, range: Range<u64>) -> io::Result<()> {
+        let (mut state, range) = (self.state()?, range.start as usize..range.end as usize);
+        state.check_space(self.inode, &range)?;
+        state.count_operation()?;
+        state.contents(self.inode).allocate(range);
+        Ok(())
+    }
+
+    fn punch_hole(&self, range: Range<u64>) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.count_operation()?;
+        state.contents(self.inode).punch_hole(range.start as usize..range.end as usize);
+        Ok(())
+    }
+
+    fn set_len(&self, len: u64) -> io::Result<()> {
+        let mut state = self.state()?;
+        state.count_operation()?;
+        state.contents(self.inode).set_len(len as usize);
+        Ok(())
+    }
+
+    fn sector_bytes(&self) -> usize {
+        if self.is_direct { SECTOR_BYTES } else { 1 }
+    }
+
+    fn fd(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
+
     fn set_modified(&self, _: SystemTime) -> io::Result<()> {
         self.state().map(drop)
     }
 
     fn metadata(&self) -> io::Result<Metadata> {
-        let len = self.state()?.contents(self.inode).cached.len() as u64;
-        Ok(Metadata { len, inode: self.inode, born: None, modified: None, changed: None })
+        let mut state = self.state()?;
+        let contents = state.contents(self.inode);
+        Ok(Metadata {
+            len: contents.cached.len() as u64,
+            allocated_bytes: contents.allocated_bytes() as u64,
+            inode: self.inode,
+            born: None,
+            modified: None,
+            changed: None,
+        })
     }
 }
 
