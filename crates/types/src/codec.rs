@@ -18,12 +18,16 @@ pub trait Encode {
 
 impl Encode for Vec<u8> {
     #[inline]
-    fn varint(&mut self, mut value: u64) {
-        while value >= 0x80 {
-            self.push(value as u8 | 0x80);
-            value >>= 7;
+    fn varint(&mut self, value: u64) {
+        match value {
+            0..0x80 => self.push(value as u8),
+            0x80..0x4000 => self.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
+            0x4000..0x20_0000 => {
+                let bytes = [value as u8 | 0x80, (value >> 7) as u8 | 0x80, (value >> 14) as u8];
+                self.extend_from_slice(&bytes)
+            }
+            _ => long_varint(self, value),
         }
-        self.push(value as u8);
     }
 
     #[inline]
@@ -36,6 +40,14 @@ impl Encode for Vec<u8> {
         self.varint(bytes.len() as u64);
         self.extend_from_slice(bytes);
     }
+}
+
+fn long_varint(out: &mut Vec<u8>, mut value: u64) {
+    while value >= 0x80 {
+        out.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    out.push(value as u8);
 }
 
 /// Consumes a slice from the front.
@@ -63,8 +75,20 @@ impl<'a> Decoder<'a> {
         Ok(self.take(1)?[0])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn varint(&mut self) -> Result<u64, Malformed> {
+        let (value, rest) = match *self.0 {
+            [low @ ..0x80, ref rest @ ..] => (low.into(), rest),
+            [low, high @ ..0x80, ref rest @ ..] => {
+                (u64::from(low & 0x7f) | u64::from(high) << 7, rest)
+            }
+            _ => return self.long_varint(),
+        };
+        self.0 = rest;
+        Ok(value)
+    }
+
+    fn long_varint(&mut self) -> Result<u64, Malformed> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.byte()?;
