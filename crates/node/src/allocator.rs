@@ -29,7 +29,10 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 const USUAL_DELAY_MS: c_long = 60_000;
 /// With this many, a turn misses the TLB so often that huge pages are worth their price.
 const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
+const HUGE_PAGE_KIB: c_long = 2048;
+const SMALL_RANGE_KIB: c_long = 64;
 
+static USES_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 /// False if whoever started the process had turned them off.
 static HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
 
@@ -43,6 +46,7 @@ pub fn postpone_huge_pages() {
 pub fn prepare_for(replicas: usize) {
     if replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed) {
         allow_huge_pages(true);
+        USES_HUGE_PAGES.store(true, Relaxed);
     }
 }
 
@@ -66,10 +70,13 @@ pub fn keep_within(memory_bytes: u64) {
         while let Some(resident_bytes) = process::resident_bytes() {
             let headroom = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
             if headroom == 0 {
-                return_free_pages(0);
+                return_free_pages(0, SMALL_RANGE_KIB);
                 next_sweep = Instant::now() + CAUTION;
             } else if Instant::now() >= next_sweep {
-                return_free_pages(USUAL_DELAY_MS);
+                // Returning part of a huge page splits it, and it seldom becomes whole again.
+                let uses_huge_pages = USES_HUGE_PAGES.load(Relaxed);
+                let least_kib = if uses_huge_pages { HUGE_PAGE_KIB } else { SMALL_RANGE_KIB };
+                return_free_pages(USUAL_DELAY_MS, least_kib);
                 next_sweep = Instant::now() + SWEEP_INTERVAL;
             }
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
@@ -80,12 +87,11 @@ pub fn keep_within(memory_bytes: u64) {
 
 /// Those that are free now go at once, and later ones after `delay_ms`.
 #[expect(unsafe_code, reason = "no library wraps these calls")]
-fn return_free_pages(delay_ms: c_long) {
+fn return_free_pages(delay_ms: c_long, least_kib: c_long) {
     // SAFETY: none takes a pointer, and the allocator reads both options afresh at each use.
     unsafe {
         mi_option_set(mi_option_purge_delay, delay_ms);
-        // In KiB. Otherwise it returns only whole huge pages.
-        mi_option_set(mi_option_arena_purge_min_size, 64);
+        mi_option_set(mi_option_arena_purge_min_size, least_kib);
         mi_arenas_purge();
     }
 }
