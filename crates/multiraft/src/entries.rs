@@ -66,8 +66,10 @@ pub struct Entries {
     first_held: LogIndex,
     first_cached: LogIndex,
     applied: LogIndex,
-    /// The first entry known, then the first of each later term.
-    terms: SmallVec<[EntryId; 2]>,
+    /// The first entry known, then the first of each later term, but for the last of these.
+    earlier_terms: Vec<EntryId>,
+    /// Kept apart because it is nearly always the one that is needed.
+    last_term: EntryId,
     marks: Vec<Mark>,
     /// Spares each write a look at `marks`.
     last_marked: BatchNo,
@@ -82,14 +84,15 @@ impl Entries {
             first_held: applied.index.next(),
             first_cached: applied.index.next(),
             applied: applied.index,
-            terms: smallvec![applied],
+            earlier_terms: Vec::new(),
+            last_term: applied,
             marks: Vec::new(),
             last_marked: BatchNo(0),
         }
     }
 
     pub fn first_known(&self) -> LogIndex {
-        self.terms[0].index
+        self.earlier_terms.first().unwrap_or(&self.last_term).index
     }
 
     pub fn first_cached(&self) -> LogIndex {
@@ -100,12 +103,13 @@ impl Entries {
         self.applied
     }
 
+    #[inline]
     pub fn last(&self) -> LogIndex {
         self.first_held + self.offsets.len() as u64 - 2
     }
 
     pub fn last_id(&self) -> EntryId {
-        EntryId { term: self.terms[self.terms.len() - 1].term, index: self.last() }
+        EntryId { term: self.last_term.term, index: self.last() }
     }
 
     pub fn applied_bytes(&self) -> usize {
@@ -120,8 +124,10 @@ impl Entries {
         self.offsets[(index - self.first_held) as usize]
     }
 
+    #[inline]
     pub fn id_at(&self, index: LogIndex) -> Option<EntryId> {
-        let start = self.terms.iter().rev().find(|start| start.index <= index)?;
+        let mut starts = [&self.last_term].into_iter().chain(self.earlier_terms.iter().rev());
+        let start = starts.find(|start| start.index <= index)?;
         (index <= self.last()).then_some(EntryId { term: start.term, index })
     }
 
@@ -161,8 +167,9 @@ impl Entries {
 
     #[inline]
     pub fn push(&mut self, entry: Entry) {
-        if self.terms.last().is_some_and(|start| start.term != entry.term) {
-            self.terms.push(EntryId { term: entry.term, index: self.last().next() });
+        if self.last_term.term != entry.term {
+            let start = EntryId { term: entry.term, index: self.last().next() };
+            self.earlier_terms.push(std::mem::replace(&mut self.last_term, start));
         }
         entry.encode(&mut self.bytes);
         self.offsets.push(self.bytes.len());
@@ -179,7 +186,10 @@ impl Entries {
         if first <= self.last() {
             self.bytes.truncate(self.offset(first));
             self.offsets.truncate((first - self.first_held) as usize + 1);
-            self.terms.retain(|start| start.index < first);
+            while self.last_term.index >= first {
+                self.last_term =
+                    self.earlier_terms.pop().expect("an applied entry's term is known");
+            }
             self.marks.retain(|mark| mark.index < first);
         }
     }
@@ -200,9 +210,12 @@ impl Entries {
     }
 
     fn forget_terms_before(&mut self, index: LogIndex) {
-        if let Some(first) = self.id_at(index) {
-            self.terms.retain(|start| start.index > index);
-            self.terms.insert(0, first);
+        let Some(first) = self.id_at(index) else { return };
+        if self.last_term.index <= index {
+            (self.earlier_terms, self.last_term) = (Vec::new(), first);
+        } else {
+            self.earlier_terms.retain(|start| start.index > index);
+            self.earlier_terms.insert(0, first);
         }
     }
 

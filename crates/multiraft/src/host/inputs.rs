@@ -102,7 +102,7 @@ impl Host {
         if let Some(grant) = header.grant {
             feed.stream.on_grant(grant, now);
         }
-        let MultiAppends { sender, receivers } = &mut self.multi_appends;
+        let MultiAppends { sender, receivers, .. } = &mut self.multi_appends;
         let receiver = receivers.get_mut(&peer).expect("it has a session");
         receiver.on_settled(header.settled);
         for (tag, section) in sections {

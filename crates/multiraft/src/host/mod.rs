@@ -232,6 +232,11 @@ impl Host {
         };
         let workload: usize = lanes.iter().map(Lane::workload).sum();
         let worth_threads = if workload < PARALLEL_STEPS { 1 } else { workload / STEPS_PER_THREAD };
+        if worth_threads.min(self.config.cores) == 1 {
+            // One long list is prefetched better than sixteen short ones.
+            lanes.iter_mut().for_each(|lane| multi_appends.ready.take_from(lane));
+            multi_appends.ready.run(&mut lanes[..], &env);
+        }
         cores.for_each(&mut lanes, worth_threads, run);
         (self.lanes, self.multi_appends) = (lanes, multi_appends);
     }

@@ -1,13 +1,10 @@
 //! A lane's part in multi-appends: reaching a replica without a visit, and keeping count as one does.
 
 use flotilla_types::ShardId;
-use flotilla_types::prefetch::{Reach, prefetch};
-use smallvec::SmallVec;
 
-use super::{Lane, NO_EVENT, PREFETCH_BATCH};
+use super::{Lane, Lanes, NO_EVENT, for_each_prefetched};
 use crate::Request;
 use crate::env::Env;
-use crate::format::lane_of;
 use crate::numbers::Term;
 use crate::outbox::Outbox;
 use crate::replica::{Event, Need, Outcome, Replica, Step};
@@ -15,12 +12,12 @@ use crate::replica::{Event, Need, Outcome, Replica, Step};
 impl Lane {
     #[inline]
     pub fn push_step(&mut self, shard: ShardId, step: Step) {
-        self.steps.push((shard, step));
+        self.ready.steps.push((shard, step));
     }
 
     #[inline]
     pub fn push_confirmed_read(&mut self, term: Term, request: Request) {
-        self.confirmed_reads.push((term, request));
+        self.ready.reads.push((term, request));
     }
 
     /// Lets `act` work on the shard's replica, if there is one, and notes whatever it changes.
@@ -44,73 +41,41 @@ impl Lane {
             Outcome::Ordinary(event) => self.push(shard, *event),
         }
     }
+}
+
+/// What acknowledgements, syncs and confirmations have made possible.
+#[derive(Default)]
+pub struct Ready {
+    steps: Vec<(ShardId, Step)>,
+    /// Each with the term in which it was confirmed.
+    reads: Vec<(Term, Request)>,
+}
+
+impl Ready {
+    pub fn len(&self) -> usize {
+        self.steps.len() + self.reads.len()
+    }
+
+    pub fn take_from(&mut self, lane: &mut Lane) {
+        self.steps.append(&mut lane.ready.steps);
+        self.reads.append(&mut lane.ready.reads);
+    }
 
     /// Commits, applies and answers.
-    pub(super) fn take_steps(&mut self, env: &Env) {
-        let mut steps = std::mem::take(&mut self.steps);
-        for batch in steps.chunks(PREFETCH_BATCH) {
-            prefetch_all(batch.iter().map(|(shard, _)| (&*self, *shard, Need::State)));
-            for &(shard, step) in batch {
-                self.fast(shard, env, |replica, out| replica.step(step, env, out));
+    pub fn run(&mut self, lanes: &mut (impl Lanes + ?Sized), env: &Env) {
+        let need = |&(shard, _): &(ShardId, Step)| (shard, Need::Apply);
+        for_each_prefetched(lanes, &mut self.steps, need, |lane, (shard, step)| {
+            lane.fast(shard, env, |replica, out| replica.step(step, env, out));
+        });
+        let need = |(_, request): &(Term, Request)| (request.shard, Need::Read);
+        for_each_prefetched(lanes, &mut self.reads, need, |lane, (term, request)| {
+            let shard = request.shard;
+            if !lane.holds(shard) {
+                return lane.push(shard, Event::Request(request));
             }
-        }
-        steps.clear();
-        steps.shrink_to(1024);
-        self.steps = steps;
-    }
-
-    pub(super) fn run_confirmed_reads(&mut self, env: &Env) {
-        let mut reads = std::mem::take(&mut self.confirmed_reads);
-        let mut rest = reads.drain(..);
-        while rest.len() > 0 {
-            let batch = rest.as_slice().iter().take(PREFETCH_BATCH);
-            prefetch_all(batch.map(|(_, request)| (&*self, request.shard, Need::State)));
-            for (term, request) in rest.by_ref().take(PREFETCH_BATCH) {
-                let shard = request.shard;
-                if self.holds(shard) {
-                    self.fast(shard, env, |it, out| it.finish_read(term, request, env, out));
-                } else {
-                    self.push(shard, Event::Request(request));
-                }
-            }
-        }
-        drop(rest);
-        reads.shrink_to(256);
-        self.confirmed_reads = reads;
-    }
-}
-
-/// Empties `items`, calling `act` with each and its shard's lane.
-#[inline]
-pub fn for_each_prefetched<T>(
-    lanes: &mut [Lane],
-    items: &mut Vec<T>,
-    need: impl Fn(&T) -> (ShardId, Need),
-    mut act: impl FnMut(&mut Lane, T),
-) {
-    let mut rest = items.drain(..);
-    while rest.len() > 0 {
-        let batch = rest.as_slice().iter().take(PREFETCH_BATCH).map(&need);
-        prefetch_all(batch.map(|(shard, need)| (&lanes[lane_of(shard)], shard, need)));
-        for item in rest.by_ref().take(PREFETCH_BATCH) {
-            act(&mut lanes[lane_of(need(&item).0)], item);
-        }
-    }
-}
-
-/// With tens of thousands of replicas, each has left the cache before it is next needed. Fetching
-/// many at once costs little more than fetching one.
-#[inline]
-pub(super) fn prefetch_all<'a>(wanted: impl Iterator<Item = (&'a Lane, ShardId, Need)>) {
-    let found = wanted.filter_map(|(lane, shard, need)| Some((lane.seats.get(shard)?, need)));
-    let seats: SmallVec<[_; PREFETCH_BATCH]> = found.collect();
-    for &(seat, need) in &seats {
-        if need > Need::Term {
-            prefetch(&seat.wake_at);
-        }
-        seat.replica.prefetch_fields(need);
-    }
-    for reach in [Reach::Near, Reach::Far] {
-        seats.iter().for_each(|&(seat, need)| seat.replica.prefetch(need, reach));
+            lane.fast(shard, env, |replica, out| replica.finish_read(term, request, env, out));
+        });
+        self.steps.shrink_to(4096);
+        self.reads.shrink_to(1024);
     }
 }

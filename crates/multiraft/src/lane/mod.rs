@@ -6,6 +6,7 @@
 mod agenda;
 mod births;
 mod fast_path;
+mod prefetch;
 mod seat;
 mod table;
 
@@ -13,24 +14,20 @@ use bytes::Bytes;
 use flotilla_shard::Slot;
 use flotilla_types::codec::Decoder;
 use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
-use smallvec::SmallVec;
 
 use self::agenda::Agenda;
 pub use self::births::{Birth, Grave};
-pub use self::fast_path::for_each_prefetched;
-use self::fast_path::prefetch_all;
+pub use self::fast_path::Ready;
+pub use self::prefetch::{Lanes, for_each_prefetched};
 use self::table::Table;
 use crate::checkpoint::LaneChanges;
 use crate::env::{Env, Review};
 use crate::format::message::Message;
 use crate::format::record::Saved;
-use crate::numbers::Term;
 use crate::outbox::Outbox;
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
-use crate::{Channel, Map, Request};
+use crate::{Channel, Map};
 
-/// Replicas whose memory is fetched together. More would push each other out of the cache.
-const PREFETCH_BATCH: usize = 16;
 /// What a turn's share of a review is taken to be, in visits.
 const REVIEW_WORKLOAD: usize = 32;
 /// In `visits`, for a visit with no event.
@@ -44,9 +41,7 @@ pub struct Lane {
     reviewed_until: Option<usize>,
     graves: Map<ShardId, Grave>,
     births: Vec<Birth>,
-    steps: Vec<(ShardId, Step)>,
-    /// Each with the term in which it was confirmed.
-    confirmed_reads: Vec<(Term, Request)>,
+    ready: Ready,
     sections: Vec<(NodeId, Bytes)>,
     after_messages: Vec<(ShardId, Event)>,
     events: Vec<Option<Event>>,
@@ -102,7 +97,7 @@ impl Lane {
         let messages: usize = self.sections.iter().map(|(_, bytes)| 1 + bytes.len() / 64).sum();
         let reviews = if self.is_reviewing() { REVIEW_WORKLOAD } else { 0 };
         let visits = self.visits.len() + self.after_messages.len() + self.births.len();
-        self.steps.len() + self.confirmed_reads.len() + 2 * (visits + messages + reviews)
+        self.ready.len() + 2 * (visits + messages + reviews)
     }
 
     pub fn on_synced(&mut self, synced: BatchNo) {
@@ -112,12 +107,12 @@ impl Lane {
     }
 
     pub fn run(&mut self, review: &Review, env: &Env) {
-        self.out.read_bytes = 0;
         for birth in std::mem::take(&mut self.births) {
             self.deliver(birth, env);
         }
-        self.take_steps(env);
-        self.run_confirmed_reads(env);
+        let mut ready = std::mem::take(&mut self.ready);
+        ready.run(self, env);
+        self.ready = ready;
         self.decode_sections(env.me.node);
         self.fire_timers(env.now);
         self.make_visits(env);
@@ -177,13 +172,9 @@ impl Lane {
         }
         let mut visits = std::mem::take(&mut self.visits);
         visits.sort_unstable();
-        let mut by_shard = visits.chunk_by(|a, b| a.0 == b.0).peekable();
-        while by_shard.peek().is_some() {
-            let batch: SmallVec<[_; PREFETCH_BATCH]> =
-                by_shard.by_ref().take(PREFETCH_BATCH).collect();
-            prefetch_all(batch.iter().map(|visit| (&*self, visit[0].0, Need::Everything)));
-            batch.into_iter().for_each(|visit| self.visit(visit, env));
-        }
+        let mut by_shard: Vec<_> = visits.chunk_by(|a, b| a.0 == b.0).collect();
+        let need = |visit: &&[(ShardId, u32)]| (visit[0].0, Need::Everything);
+        for_each_prefetched(self, &mut by_shard, need, |lane, visit| lane.visit(visit, env));
         self.events.clear();
         self.events.shrink_to(512);
     }
@@ -218,15 +209,15 @@ impl Lane {
             self.visits.is_empty() && self.sections.is_empty(),
             "a saved replica must reflect all of its records in this turn's batch"
         );
-        let releases = self.changes.take_to_release(stride);
-        let saves = self.changes.take_to_save(stride - releases.len());
-        prefetch_all(releases.iter().chain(&saves).map(|&shard| (&*self, shard, Need::State)));
-        for shard in releases {
-            if let Some(seat) = self.seats.get_mut(shard) {
+        let mut releases = self.changes.take_to_release(stride);
+        let mut saves = self.changes.take_to_save(stride - releases.len());
+        let need = |&shard: &ShardId| (shard, Need::Read);
+        for_each_prefetched(self, &mut releases, need, |lane, shard| {
+            if let Some(seat) = lane.seats.get_mut(shard) {
                 seat.replica.state().checkpointed();
             }
-        }
-        saves.into_iter().for_each(|shard| self.save(shard));
+        });
+        for_each_prefetched(self, &mut saves, need, Lane::save);
     }
 
     fn save(&mut self, shard: ShardId) {

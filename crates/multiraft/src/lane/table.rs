@@ -2,6 +2,7 @@
 //! of it stays in the cache, and a walk through it can be put down and taken up again.
 
 use flotilla_types::ShardId;
+use flotilla_types::prefetch::prefetch;
 
 use super::seat::Seat;
 use crate::format::place_in_lane;
@@ -18,6 +19,11 @@ impl Table {
     #[inline]
     pub fn get_mut(&mut self, shard: ShardId) -> Option<&mut Seat> {
         self.0.get_mut(place_in_lane(shard))?.as_deref_mut()
+    }
+
+    #[inline]
+    pub fn prefetch(&self, shard: ShardId) {
+        self.0.get(place_in_lane(shard)).into_iter().for_each(prefetch);
     }
 
     pub fn insert(&mut self, shard: ShardId, seat: Seat) {

@@ -16,12 +16,14 @@ pub use self::receiver::Receiver;
 pub use self::sender::Sender;
 use crate::Map;
 use crate::env::Env;
-use crate::lane::Lane;
+use crate::lane::{Lane, Ready};
 use crate::links::Link;
 
 #[derive(Default)]
 pub struct MultiAppends {
     pub sender: Sender,
+    /// The lanes' work, in a turn that one thread runs.
+    pub ready: Ready,
     /// One for each session, so that no number outlives it.
     pub receivers: Map<NodeId, Receiver>,
 }

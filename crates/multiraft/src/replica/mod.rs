@@ -122,8 +122,8 @@ pub enum Need {
     Members,
     /// To append.
     Log,
-    /// To apply or read.
-    State,
+    Read,
+    Apply,
     /// For a visit.
     Everything,
 }
@@ -153,31 +153,40 @@ impl Replica {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_fields(&self, need: Need) {
         let bytes = match need {
             Need::Term => offset_of!(Replica, consensus) + Consensus::TERM_BYTES,
             Need::Members => offset_of!(Replica, replicated),
             Need::Log => offset_of!(Replica, state),
-            Need::State => offset_of!(Replica, election),
+            Need::Read | Need::Apply => offset_of!(Replica, election),
             Need::Everything => size_of::<Replica>(),
         };
         prefetch_start(self, bytes);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, need: Need, reach: Reach) {
-        if need >= Need::State {
-            self.state.prefetch(reach);
-            if reach == Reach::Near {
-                self.consensus.entries().prefetch();
-            }
+        if need < Need::Log {
+            return;
         }
-        if reach == Reach::Near && need >= Need::Members {
-            self.lead.as_deref().into_iter().for_each(prefetch);
-            if need == Need::Everything {
-                self.consensus.prefetch_raft();
+        let entries = self.consensus.entries();
+        let will_apply = need >= Need::Apply && entries.applied() < entries.last();
+        if will_apply || need == Need::Read {
+            self.state.prefetch(reach);
+        }
+        match (reach, self.lead.as_deref()) {
+            (Reach::Near, lead) => {
+                lead.into_iter().for_each(prefetch);
+                if will_apply {
+                    entries.prefetch();
+                }
+                if need == Need::Everything {
+                    self.consensus.prefetch_raft();
+                }
             }
+            (Reach::Far, Some(lead)) => lead.proposals.front().into_iter().for_each(prefetch),
+            (Reach::Far, None) => {}
         }
     }
 

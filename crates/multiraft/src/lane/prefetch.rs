@@ -1,0 +1,80 @@
+//! Working through a list of things to do to replicas, with their memory fetched just ahead.
+//!
+//! With tens of thousands of replicas, each has left the cache before it is next needed, and
+//! reaching its data takes four dependent misses. So each item passes through four stages, a few
+//! items apart, and the misses of later items overlap with the work on earlier ones.
+
+use flotilla_types::ShardId;
+use flotilla_types::prefetch::{Reach, prefetch};
+
+use super::Lane;
+use crate::format::lane_of;
+use crate::replica::Need;
+
+/// Items between one stage and the next.
+const DISTANCE: usize = 3;
+
+/// All of a host's lanes, or the one that a thread is running.
+pub trait Lanes {
+    fn of(&mut self, shard: ShardId) -> &mut Lane;
+}
+
+impl Lanes for [Lane] {
+    #[inline]
+    fn of(&mut self, shard: ShardId) -> &mut Lane {
+        &mut self[lane_of(shard)]
+    }
+}
+
+impl Lanes for Lane {
+    #[inline]
+    fn of(&mut self, _: ShardId) -> &mut Lane {
+        self
+    }
+}
+
+/// Empties `items`, calling `act` with each and its shard's lane.
+#[inline]
+pub fn for_each_prefetched<T>(
+    lanes: &mut (impl Lanes + ?Sized),
+    items: &mut Vec<T>,
+    need: impl Fn(&T) -> (ShardId, Need),
+    mut act: impl FnMut(&mut Lane, T),
+) {
+    let (count, mut done) = (items.len(), 0);
+    let mut rest = items.drain(..);
+    let last = if count == 0 { 0 } else { count + 4 * DISTANCE };
+    for newest in 0..last {
+        for stage in 0..4 {
+            let place = newest.wrapping_sub(done + stage * DISTANCE);
+            if let Some((shard, need)) = rest.as_slice().get(place).map(&need) {
+                lanes.of(shard).prefetch(shard, need, stage);
+            }
+        }
+        if newest >= 4 * DISTANCE {
+            let item = rest.next().expect("it has passed through every stage");
+            act(lanes.of(need(&item).0), item);
+            done += 1;
+        }
+    }
+}
+
+impl Lane {
+    #[inline(always)]
+    fn prefetch(&self, shard: ShardId, need: Need, stage: usize) {
+        if stage == 0 {
+            return self.seats.prefetch(shard);
+        }
+        let Some(seat) = self.seats.get(shard) else { return };
+        match stage {
+            1 => {
+                if need > Need::Members {
+                    prefetch(&seat.wake_at);
+                }
+                seat.replica.prefetch_fields(need);
+            }
+            2 => seat.replica.prefetch(need, Reach::Near),
+            _ => seat.replica.prefetch(need, Reach::Far),
+        }
+    }
+}
