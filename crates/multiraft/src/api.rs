@@ -71,6 +71,10 @@ pub enum Input {
     FreeSpace {
         bytes: u64,
     },
+    /// The share of its cores that the process has used lately, from 0 to 1.
+    CpuUsed {
+        share: f64,
+    },
     /// Hand all leadership over and take no more, for the node is about to stop.
     Retire,
     /// A lookup or a backup could not read a shard's state, so its replica here must stop.

@@ -89,6 +89,23 @@ pub fn cpu_seconds() -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
+pub struct CpuMeter {
+    cores: usize,
+    seconds: f64,
+}
+
+impl CpuMeter {
+    pub fn start() -> CpuMeter {
+        CpuMeter { cores: cores(), seconds: cpu_seconds() }
+    }
+
+    /// How much of its cores the process has used in the `elapsed` since the last call.
+    pub fn share_of(&mut self, elapsed: std::time::Duration) -> f64 {
+        let before = std::mem::replace(&mut self.seconds, cpu_seconds());
+        (self.seconds - before) / elapsed.as_secs_f64() / self.cores as f64
+    }
+}
+
 pub fn resident_bytes() -> Option<u64> {
     let sizes = std::fs::read_to_string("/proc/self/statm").ok()?;
     let pages: u64 = sizes.split(' ').nth(1)?.parse().ok()?;

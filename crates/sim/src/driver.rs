@@ -101,6 +101,7 @@ impl Sim {
 
     fn wake(&mut self, node: NodeId, when: Moment) {
         let process = self.machines[node].running();
+        let when = when.max(process.rests_until);
         if when < process.turn_at {
             process.turn_at = when;
             self.plan(node, when - self.now(), ProcessEvent::Turn);
@@ -121,6 +122,7 @@ impl Sim {
         process.host.turn(now, &OneCore, &mut out);
         process.turns += 1;
         process.turn_at = Moment::NEVER;
+        process.rests_until = process.started + (process.host.rests_until() - Moment(0));
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         let is_gathering = process.host.takes_requests_at() > now.moment;
         self.coverage.hit_if(is_gathering, Rare::Gathering);
@@ -206,6 +208,7 @@ impl Sim {
         }
         if (now - process.started).subsec_millis() < 100 {
             self.give(node, Input::FreeSpace { bytes });
+            self.give(node, Input::CpuUsed { share: self.shape.cpu_share });
         }
         self.time_out_links(node);
         self.dial(node);

@@ -172,6 +172,7 @@ pub(crate) struct Process {
     /// The host's monotonic clock counts from here.
     pub started: Moment,
     pub turn_at: Moment,
+    pub rests_until: Moment,
     /// When it exits at the latest, after SIGTERM.
     pub retire_by: Option<Moment>,
     pub links: BTreeMap<NodeId, Session>,
@@ -241,6 +242,7 @@ impl Sim {
             custody,
             started,
             turn_at: Moment::NEVER,
+            rests_until: started,
             retire_by: None,
             links: BTreeMap::new(),
             sessions: BTreeSet::new(),

@@ -34,6 +34,8 @@ pub struct Shape {
     pub checkpoint_time: Duration,
     /// The longest that an input waits for a turn.
     pub turn_time: Duration,
+    /// How busy the nodes are told that they are. A busy one rests between turns.
+    pub cpu_share: f64,
     /// The longest that a new map takes to reach a node.
     pub map_delay: Duration,
     /// The most that an ordinary wall clock is off.
@@ -69,6 +71,7 @@ impl Shape {
             job_time: ms(5),
             checkpoint_time: ms(5),
             turn_time: us(200),
+            cpu_share: 0.0,
             map_delay: ms(200),
             clock_skew: ms(100),
             wild_clock: None,
@@ -141,6 +144,7 @@ impl Shape {
             job_time: dice.span(us(100), ms(60)),
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
+            cpu_share: if shards.is_multiple_of(2) { 0.9 } else { 0.0 },
             map_delay: dice.span(ms(1), secs(2)),
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),
             wild_clock: (nodes >= 3).then(|| NodeId(dice.within(1..=nodes.into()) as u32)),

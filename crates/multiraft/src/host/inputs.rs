@@ -56,6 +56,7 @@ impl Host {
                 self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, epoch, state));
             }
             Input::FreeSpace { bytes } => self.vitals.free_bytes = bytes,
+            Input::CpuUsed { share } => self.batching.on_cpu_used(share),
             Input::Retire => self.vitals.told_to_retire = true,
         }
     }

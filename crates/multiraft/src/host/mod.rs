@@ -178,7 +178,12 @@ impl Host {
 
     /// How long the node lets work gather at present. Zero unless it is busy.
     pub fn batching_period(&self) -> Duration {
-        self.batching.period()
+        self.batching.period(self.vitals.now.moment)
+    }
+
+    /// The next turn should not begin before this, whatever arrives. Call it after a turn.
+    pub fn rests_until(&self) -> Moment {
+        self.batching.rests_until(self.vitals.now.moment)
     }
 
     /// When to take a turn even if no input has come. In the past if work is left over.

@@ -1,8 +1,12 @@
-//! The one timer on the write path. Requests leave when it fires, and nothing else waits for it.
+//! The one timer on the write path. Requests leave when it fires.
 //!
 //! A frame costs both its ends a packet and a wake-up, and a batch costs a sync, however little they
 //! carry. Waiting shares those costs, but only helps if there are other requests to wait for. So the
 //! period grows with the requests in flight, and a lone request never waits.
+//!
+//! Appending, acknowledging, committing and answering happen at once, if the node can afford a turn
+//! for each. As its cores fill, or if it has many neighbours for them, it *rests* between turns, until
+//! in the end it takes only one for each firing.
 
 use std::time::Duration;
 
@@ -10,24 +14,25 @@ use flotilla_types::Moment;
 
 use crate::Config;
 
-/// With this many requests in flight, or fewer, the timer fires in every turn.
-const FEW: f64 = 4.0;
-/// With this many, its period is at its longest.
-const MANY: f64 = 32.0;
-/// A shorter sleep would cost more than it saves.
-const SHORTEST_PERIOD: Duration = Duration::from_micros(50);
-/// The longest period, unless the node has too many neighbours to send to each so often.
-const USUAL_PERIOD: Duration = Duration::from_millis(1);
-const LONGEST_PERIOD: Duration = Duration::from_millis(4);
+/// From this many requests in flight to that many, the period grows from nothing to its longest.
+const CROWD: [f64; 2] = [4.0, 32.0];
+/// From this share of the cores in use to that, the rest grows from nothing to the whole period.
+const BUSY: [f64; 2] = [0.55, 0.75];
+/// The longest period, for few neighbours and for many.
+const PERIOD_S: [f64; 2] = [0.001, 0.003];
 /// What one core sends cheaply, even on a small virtual machine.
 const FRAMES_PER_CORE_S: f64 = 1000.0;
+/// A shorter sleep would cost more than it saves.
+const SHORTEST_WAIT: Duration = Duration::from_micros(50);
 
 #[derive(Default)]
 pub struct Batching {
     fires_at: Moment,
     period: Duration,
-    /// Averaged over the last several firings.
+    rest: Duration,
+    /// Both are averaged over several readings.
     in_flight: f64,
+    cpu_share: f64,
 }
 
 impl Batching {
@@ -35,39 +40,60 @@ impl Batching {
         self.fires_at
     }
 
-    pub fn period(&self) -> Duration {
-        self.period
+    /// Zero once a whole period has passed with nothing to send.
+    pub fn period(&self, now: Moment) -> Duration {
+        if now < self.fires_at + self.period { self.period } else { Duration::ZERO }
+    }
+
+    /// For a turn that began at `now`. No rest outlasts the timer.
+    pub fn rests_until(&self, now: Moment) -> Moment {
+        (now + self.rest).min(self.fires_at)
+    }
+
+    pub fn on_cpu_used(&mut self, share: f64) {
+        self.cpu_share += (share - self.cpu_share) / 2.0;
     }
 
     pub fn fire(&mut self, now: Moment, in_flight: usize, neighbours: usize, config: &Config) {
-        self.in_flight += ((in_flight as f64).min(2.0 * MANY) - self.in_flight) / 8.0;
-        let crowding = ((self.in_flight - FEW) / (MANY - FEW)).clamp(0.0, 1.0);
-        let affordable = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
-        let affordable = Duration::from_secs_f64(affordable).clamp(USUAL_PERIOD, LONGEST_PERIOD);
-        let period = config.batch_delay.unwrap_or(affordable).mul_f64(crowding);
-        self.period = if period < SHORTEST_PERIOD { Duration::ZERO } else { period };
+        self.in_flight += ((in_flight as f64).min(2.0 * CROWD[1]) - self.in_flight) / 8.0;
+        let affordable_s = neighbours as f64 / (FRAMES_PER_CORE_S * config.cores as f64);
+        let longest = Duration::from_secs_f64(affordable_s.clamp(PERIOD_S[0], PERIOD_S[1]));
+        self.period = part(config.batch_delay.unwrap_or(longest), ramp(self.in_flight, CROWD));
+        self.rest = part(self.period, ramp(self.cpu_share, BUSY).max(ramp(affordable_s, PERIOD_S)));
         self.fires_at = now + self.period;
     }
+}
+
+/// 0 up to `low`, 1 from `high` on, and a straight line between.
+fn ramp(value: f64, [low, high]: [f64; 2]) -> f64 {
+    ((value - low) / (high - low)).clamp(0.0, 1.0)
+}
+
+fn part(whole: Duration, share: f64) -> Duration {
+    Some(whole.mul_f64(share)).filter(|&wait| wait >= SHORTEST_WAIT).unwrap_or_default()
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn period(in_flight: usize, neighbours: usize, cores: usize) -> Duration {
-        let (mut batching, config) = (Batching::default(), Config { cores, ..Config::default() });
-        (0..50).for_each(|_| batching.fire(Moment(0), in_flight, neighbours, &config));
-        batching.period()
-    }
-
     #[test]
-    fn a_crowd_waits_and_a_lone_writer_does_not() {
-        assert_eq!([period(1, 2, 4), period(1000, 2, 4)], [Duration::ZERO, USUAL_PERIOD]);
-    }
-
-    #[test]
-    fn the_period_is_longer_only_where_neighbours_outnumber_cores() {
-        assert!(period(1000, 8, 2) > period(1000, 8, 8));
-        assert_eq!(period(1000, 8, 8), USUAL_PERIOD);
+    fn a_node_waits_only_for_a_crowd_and_rests_only_if_it_must() {
+        // In flight, neighbours, cores, CPU in use; the period and the rest, in microseconds.
+        let cases = [
+            ((1, 16, 1, 0.9), (0, 0)),
+            ((1000, 2, 4, 0.4), (1000, 0)),
+            ((1000, 2, 4, 0.9), (1000, 1000)),
+            ((1000, 16, 8, 0.1), (2000, 1000)),
+            ((1000, 16, 2, 0.1), (3000, 3000)),
+        ];
+        for ((in_flight, neighbours, cores, cpu_share), expected) in cases {
+            let (mut batching, config) = (Batching::default(), Config { cores, ..<_>::default() });
+            for _ in 0..50 {
+                batching.on_cpu_used(cpu_share);
+                batching.fire(Moment(0), in_flight, neighbours, &config);
+            }
+            assert_eq!((batching.fires_at().0, batching.rests_until(Moment(0)).0), expected);
+        }
     }
 }

@@ -15,7 +15,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::{Host, MalformedCommand, Output};
+use flotilla_multiraft::{Host, Input, MalformedCommand, Output};
 use flotilla_types::{Moment, Now};
 use mio::{Events, Poll};
 
@@ -29,6 +29,7 @@ use crate::chronicle::Chronicle;
 use crate::failure::Failure;
 use crate::link::Links;
 use crate::metrics::Metrics;
+use crate::process::CpuMeter;
 use crate::workers::{Crew, Workers};
 use crate::{clock, failure};
 
@@ -45,6 +46,7 @@ pub struct HostThread {
     pub workers: Workers,
     pub crew: Crew,
     pub alarm: Alarm,
+    pub cpu: CpuMeter,
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
     pub chronicle: Chronicle,
@@ -81,6 +83,8 @@ impl HostThread {
                 callers.deliver(&self.handle);
             }
             self.metrics.turn_seconds.observe(began.elapsed().as_secs_f64());
+            // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
+            std::thread::sleep(clock::until(self.host.rests_until()));
         }
     }
 
@@ -136,6 +140,7 @@ impl HostThread {
     fn do_upkeep(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
         self.admission.adapt(elapsed);
+        self.host.handle(now, Input::CpuUsed { share: self.cpu.share_of(elapsed) });
         let status = Status::of(&self.host);
         self.chronicle.observe(began, &status, self.metrics.overloaded.get());
         self.handle.publish(status);

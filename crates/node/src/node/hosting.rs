@@ -71,6 +71,7 @@ impl Node {
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),
+            cpu: process::CpuMeter::start(),
             alarm: Alarm::new(poll.registry())?,
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
