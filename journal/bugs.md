@@ -115,3 +115,4 @@
 | A follower whose session ended after it had acknowledged an entry, and before the leader had committed it, did not apply it until the shard's next write. The model had this bug planted, and the code had it too | By reading | `fast_path::an_idle_follower_applies_what_it_acknowledged_in_a_session_that_ended_before_the_commit` |
 | A leader that had just lost its peers judged a request id by its own clock alone, and a wrong one refused a right id | Simulator seeds 7113366 and 7118879 | `fast_path::a_leader_that_has_just_lost_its_peers_does_not_judge_an_id_by_its_own_clock` |
 | A shard founded while checkpoints were behind got no first stamp, and believed clocks that went wrong within the next second | Simulator seed 7112907 | `clocks::a_shard_that_is_founded_while_checkpoints_are_behind_is_told_the_time_at_once` |
+| After many crashes with no batch between them, the WAL stayed over its cap until it next changed segments, though a checkpoint had released it | A story, once the batching timer had changed its timing | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |

@@ -136,8 +136,11 @@ impl Wal {
         self.group.clear();
         self.offset += bytes;
         self.synced = self.last;
-        self.pool.shelf.lock().synced = self.synced;
-        if moving_on {
+        let mut shelf = self.pool.shelf.lock();
+        // A release cannot take full effect until the first batch that it keeps has been synced.
+        let completes_release = std::mem::replace(&mut shelf.synced, self.synced) < shelf.needed;
+        drop(shelf);
+        if moving_on || completes_release {
             self.keep_house();
         }
         Ok(())
