@@ -43,7 +43,8 @@ def parse_options():
         return range(first, last + 1)
 
     parser.add_argument("binaries", nargs="+", type=path, metavar="BINARY", help="the servers")
-    option("--generator", path, None, "the binary that runs `bench` (default: the last server)")
+    option("--generator", path, None, "the binary that runs `bench`: give it once for all, or once"
+           " for each server (default: the server itself)", action="append")
     option("--rounds", int, 3, "the runs of each binary")
     option("--workload", str, "chat", "a built-in name, or a file")
     option("--rate", int, None, "writes/s", required=True)
@@ -67,7 +68,11 @@ def parse_options():
     options = parser.parse_args()
     if options.fault and options.fault_at + options.fault_for >= options.duration:
         parser.error("the node must be restarted within --duration")
-    options.generator = options.generator or options.binaries[-1]
+    generators = options.generator or options.binaries
+    generators = generators * len(options.binaries) if len(generators) == 1 else generators
+    if len(generators) != len(options.binaries):
+        parser.error("give --generator once, or once for each server")
+    options.generators = generators
     options.cores = options.cores or os.sched_getaffinity(0)
     return options
 
@@ -245,7 +250,7 @@ def main():
         directory.mkdir(parents=True, exist_ok=True)
     results = [(binary, []) for binary in options.binaries]
     for turn in range(options.rounds):
-        for binary, runs in results:
+        for (binary, runs), options.generator in zip(results, options.generators):
             print(f"{binary}, round {turn + 1}: {options.workload} at {options.rate} writes/s")
             try:
                 runs.append(run(binary, options))

@@ -72,7 +72,6 @@ type Client struct {
 
 	routes      atomic.Pointer[routes]
 	staleRoutes chan struct{}
-	shards      []shard
 	budget      budget
 
 	mu    sync.Mutex
@@ -98,7 +97,6 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 	if err := c.discover(ctx); err != nil {
 		return nil, err
 	}
-	c.shards = make([]shard, c.routes.Load().ShardCount)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.keepRoutesFresh()
 	return c, nil

@@ -72,7 +72,8 @@ func (f *follower) attempt(ctx context.Context) error {
 		return err
 	}
 	failure := unsent(errConnecting)
-	if leader := f.linkTo(f.leaderOf(f.shardOf(f.partition))); leader != nil && leader.isReady() {
+	known := f.routes.Load()
+	if leader := f.linkTo(known.leaderOf(known.shardAt(tokenOf(f.partition)))); leader != nil && leader.isReady() {
 		failure = f.stream(ctx, leader)
 	}
 	return fmt.Errorf("flotilla: follow: %w", toError(failure))

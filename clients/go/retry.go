@@ -1,7 +1,6 @@
 package flotilla
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -9,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"google.golang.org/protobuf/proto"
 
 	"flotilla/clients/go/internal/pb"
@@ -19,18 +17,11 @@ const attemptLimit = 2 * time.Second
 
 // A shard is what the client believes of one Raft group.
 type shard struct {
+	id     int
 	leader atomic.Uint32 // 0 means the preferred one.
 	// While the leader is unknown, one call, the scout, goes round the replicas. The others wait for
 	// this channel to close, so that a failover's traffic does not grow with the load.
 	search atomic.Pointer[chan struct{}]
-}
-
-func (c *Client) shardOf(partition string) int {
-	return int(xxh3.HashString(partition) % uint64(len(c.shards)))
-}
-
-func (c *Client) leaderOf(shard int) uint32 {
-	return cmp.Or(c.shards[shard].leader.Load(), c.routes.Load().replica(shard, 0))
 }
 
 // do tries a call until it succeeds, fails for good or runs out of time. With an error, it also
@@ -41,7 +32,7 @@ func (c *Client) do(ctx context.Context, partition string, call *pb.Call) (_ *pb
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.options.Timeout)
 	defer cancel()
-	s := search{Client: c, shard: c.shardOf(partition)}
+	s := search{Client: c, token: tokenOf(partition)}
 	defer s.end()
 
 	err := ErrUnavailable
@@ -49,7 +40,7 @@ func (c *Client) do(ctx context.Context, partition string, call *pb.Call) (_ *pb
 		if c.ctx.Err() != nil {
 			return nil, unknown, ErrClosed
 		}
-		node := c.leaderOf(s.shard)
+		node := s.known.leaderOf(s.shard)
 		reply, failure := c.attempt(ctx, node, call)
 		if failure == nil {
 			c.budget.successes.Add(1)
@@ -85,16 +76,29 @@ func (c *Client) attempt(ctx context.Context, node uint32, call *pb.Call) (*pb.R
 // A search is one call's part in finding its shard's leader.
 type search struct {
 	*Client
-	shard        int
+	token        uint32
+	known        *routes // As of the present attempt.
+	shard        *shard
 	scouting     chan struct{} // Not nil if this call is the scout.
 	misses, turn int
 }
 
+// locate finds the call's shard, which newer routes may have changed.
+func (s *search) locate() {
+	s.known = s.routes.Load()
+	if shard := s.known.shardAt(s.token); shard != s.shard {
+		s.end()
+		s.shard = shard
+	}
+}
+
 // awaitTurn waits for any other scout, and reports whether there is time for an attempt.
 func (s *search) awaitTurn(ctx context.Context) bool {
-	if other := s.shards[s.shard].search.Load(); other != nil && s.scouting == nil {
+	s.locate()
+	if other := s.shard.search.Load(); other != nil && s.scouting == nil {
 		select {
 		case <-*other:
+			s.locate()
 		case <-ctx.Done():
 		}
 	}
@@ -103,10 +107,9 @@ func (s *search) awaitTurn(ctx context.Context) bool {
 
 // moveOn picks the node to try after one that failed, unless another call is seeing to that.
 func (s *search) moveOn(ctx context.Context, failed, hint uint32) {
-	shard := &s.shards[s.shard]
 	if s.scouting == nil {
 		done := make(chan struct{})
-		if s.leaderOf(s.shard) != failed || !shard.search.CompareAndSwap(nil, &done) {
+		if s.known.leaderOf(s.shard) != failed || !s.shard.search.CompareAndSwap(nil, &done) {
 			return
 		}
 		s.scouting = done
@@ -119,15 +122,15 @@ func (s *search) moveOn(ctx context.Context, failed, hint uint32) {
 	}
 	if lost || hint == failed || s.linkTo(hint).isGivenUp() {
 		s.turn++
-		hint = s.routes.Load().replica(s.shard, s.turn)
+		hint = s.known.replica(s.shard, s.turn)
 	}
-	shard.leader.Store(hint)
+	s.shard.leader.Store(hint)
 	sleep(ctx, backoff(s.misses-1, 2*time.Millisecond, 50*time.Millisecond))
 }
 
 func (s *search) end() {
 	if s.scouting != nil {
-		s.shards[s.shard].search.Store(nil)
+		s.shard.search.Store(nil)
 		close(s.scouting)
 		s.scouting = nil
 	}

@@ -1,9 +1,9 @@
 // Flotilla's data API.
 //
 // DATA. A partition is a byte string. It holds keys and named logs, in separate name spaces, and
-// lives in one shard:
+// lives in the shard whose range has its token (see `RoutesReply`):
 //
-//     shard = XXH3_64(partition, seed 0) % shard_count
+//     token = XXH3_64(partition, seed 0) >> 32
 //
 // (XXH3_64 of the empty string is 0x2d06800538d394c2.) Within a shard, reads and writes are
 // linearizable. Nothing is promised across shards. An acknowledged write is on the disks of a

@@ -23,7 +23,7 @@ type Client struct {
 	ctx     context.Context
 	stop    context.CancelFunc
 	routes  atomic.Pointer[routes]
-	leaders []atomic.Uint32 // A guess for each shard, or 0.
+	leaders sync.Map // From a shard to a guess at its leader's id.
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -49,7 +49,6 @@ func Connect(recorder *history.Recorder, addrs []string) (*Client, error) {
 		c.Close()
 		return nil, err
 	}
-	c.leaders = make([]atomic.Uint32, c.Shards())
 	go c.keepRoutesFresh()
 	return c, nil
 }
@@ -115,7 +114,7 @@ func (c *Client) Attempt(op *history.Operation, to Target, timeout time.Duration
 	decode(&op.Request, reply, &attempt)
 	c.Edit(func(*history.Record) { op.Attempts = append(op.Attempts, attempt) })
 	if attempt.Leader != 0 || !attempt.IsAnswer() {
-		c.leaders[op.Shard].Store(attempt.Leader)
+		c.leaders.Store(op.Shard, attempt.Leader)
 	}
 	return attempt
 }

@@ -44,6 +44,9 @@ func (c *Client) Refresh(addr string) error {
 	if len(reply.Replicas) != 3*int(reply.ShardCount) || reply.ShardCount == 0 {
 		return fmt.Errorf("%s gave %d replicas for %d shards", addr, len(reply.Replicas), reply.ShardCount)
 	}
+	if reply.EqualShards == 0 || int(reply.EqualShards)+len(reply.FirstTokens) != int(reply.ShardCount) {
+		return fmt.Errorf("%s gave routes that lack token ranges", addr)
+	}
 	fresh := &routes{reply, map[uint32]string{}}
 	for _, n := range reply.Nodes {
 		fresh.addrs[n.Id] = n.Addr
@@ -59,9 +62,22 @@ func (c *Client) Refresh(addr string) error {
 // Shards returns how many there are.
 func (c *Client) Shards() uint32 { return c.routes.Load().ShardCount }
 
-// ShardOf hashes a room as the protocol says.
+// ShardOf finds a room's shard as the protocol says.
 func (c *Client) ShardOf(room string) uint32 {
-	return uint32(xxh3.HashString(room) % uint64(c.Shards()))
+	return shardAt(c.routes.Load().RoutesReply, xxh3.HashString(room)>>32)
+}
+
+// shardAt returns the shard whose first token is the highest that is not above token.
+func shardAt(routes *api.RoutesReply, token uint64) uint32 {
+	equal := uint64(routes.EqualShards)
+	shard := token * equal >> 32
+	highest := (shard<<32 + equal - 1) / equal
+	for i, first := range routes.FirstTokens {
+		if first := uint64(first); highest < first && first <= token {
+			shard, highest = equal+uint64(i), first
+		}
+	}
+	return uint32(shard)
 }
 
 // Replicas returns the addresses that the routes give for a shard.
@@ -78,7 +94,8 @@ func (c *Client) Replicas(shard uint32) []string {
 
 // Leader guesses who leads a shard.
 func (c *Client) Leader(shard uint32) string {
-	if addr, known := c.routes.Load().addrs[c.leaders[shard].Load()]; known && !c.Refusing(addr) {
+	guess, _ := c.leaders.LoadOrStore(shard, uint32(0))
+	if addr, known := c.routes.Load().addrs[guess.(uint32)]; known && !c.Refusing(addr) {
 		return addr
 	}
 	replicas := c.Replicas(shard)

@@ -3,12 +3,13 @@
 //! ```text
 //! shard-N    (length: u32, little-endian │ a snapshot's chunk)*
 //! manifest   format u8 │ id u64 │ cluster u64 │ began │ epoch │ count │ shards
-//! shard      bytes │ chunks │ XXH3-64 u64
+//! shard      token range │ bytes │ chunks │ XXH3-64 u64
 //! ```
 //!
 //! The manifest is a checksummed small file, and is written once all else is durable and has
 //! been read back as a restore would read it. So a directory that has one is complete and can be
-//! restored, and it vouches for every byte.
+//! restored, and it vouches for every byte. Its shards' ranges tile the tokens, so every partition
+//! is in exactly one file.
 
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -17,7 +18,7 @@ use bytes::Bytes;
 use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
 use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, Epoch, ShardId, WallTime};
+use flotilla_types::{ClusterId, Epoch, ShardId, Token, TokenRange, WallTime};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::Xxh3;
@@ -37,7 +38,7 @@ pub struct Manifest {
     pub began: WallTime,
     /// The cluster's, when the backup was taken.
     pub epoch: Epoch,
-    pub(crate) shards: Vec<Summary>,
+    pub(crate) shards: Vec<(TokenRange, Summary)>,
 }
 
 /// Of one shard's file.
@@ -60,7 +61,24 @@ impl Manifest {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.shards.iter().map(|shard| shard.bytes).sum()
+        self.shards.iter().map(|(_, shard)| shard.bytes).sum()
+    }
+
+    pub(crate) fn ranges(&self) -> impl Iterator<Item = TokenRange> {
+        self.shards.iter().map(|&(range, _)| range)
+    }
+
+    fn check_tiling(&self) -> Result<(), Error> {
+        let mut ranges: Vec<_> = self.ranges().collect();
+        ranges.sort_unstable();
+        let mut next = Some(Token::MIN);
+        for range in ranges {
+            if next != Some(range.first) {
+                return Err(Error::Untiled(next.map_or(range.first, |next| next.min(range.first))));
+            }
+            next = range.last.next();
+        }
+        next.map_or(Ok(()), |token| Err(Error::Untiled(token)))
     }
 
     pub(crate) fn write(&self, disk: &RealDisk) -> io::Result<()> {
@@ -70,7 +88,8 @@ impl Manifest {
         out.varint(self.began.0);
         out.varint(self.epoch.0.into());
         out.varint(self.shards.len() as u64);
-        for shard in &self.shards {
+        for (range, shard) in &self.shards {
+            range.encode(&mut out);
             out.varint(shard.bytes);
             out.varint(shard.chunks.into());
             out.fixed(shard.hash);
@@ -96,7 +115,9 @@ impl Manifest {
         let (id, cluster, began) = (input.fixed()?, input.fixed()?, input.varint()?);
         let epoch = input.varint32()?.try_into()?;
         let shards = (0..input.varint32()?).map(|_| {
-            Ok(Summary { bytes: input.varint()?, chunks: input.varint32()?, hash: input.fixed()? })
+            let range = TokenRange::decode(input)?;
+            let (bytes, chunks, hash) = (input.varint()?, input.varint32()?, input.fixed()?);
+            Ok((range, Summary { bytes, chunks, hash }))
         });
         let shards = shards.collect::<Result<_, _>>()?;
         Ok(Manifest { id, cluster: ClusterId(cluster), began: WallTime(began), epoch, shards })
@@ -113,6 +134,7 @@ impl Archive {
         directory: &Path,
         progress: &dyn Fn(Progress),
     ) -> Result<Archive, Error> {
+        manifest.check_tiling()?;
         let archive = Archive { directory: directory.into(), manifest };
         let shards = archive.manifest.shard_count();
         let meter = Meter::new("verifying", shards, u64::MAX, progress);
@@ -129,7 +151,7 @@ impl Archive {
     }
 
     pub(crate) async fn open(&self, shard: ShardId) -> Result<ShardReader, Error> {
-        let expected = self.manifest.shards[shard.0 as usize];
+        let (_, expected) = self.manifest.shards[shard.0 as usize];
         let file = match File::open(path_of(&self.directory, shard)).await {
             Err(error) if error.kind() == ErrorKind::NotFound => Err(damage(shard, "is missing"))?,
             file => file?,
@@ -221,5 +243,28 @@ impl ShardReader {
         self.file.read_exact(&mut chunk).await?;
         self.tally.add(self.shard, &chunk)?;
         Ok(Some(chunk.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_manifest_must_hold_each_token_once() {
+        let fault = |ranges: &[(u32, u32)]| {
+            let range = |&(first, last)| TokenRange { first: Token(first), last: Token(last) };
+            let shards = ranges.iter().map(|ends| (range(ends), Summary::default())).collect();
+            let (cluster, began, epoch) = Default::default();
+            match (Manifest { id: 1, cluster, began, epoch, shards }).check_tiling() {
+                Err(Error::Untiled(token)) => Some(token.0),
+                _ => None,
+            }
+        };
+        assert_eq!(fault(&[(10, u32::MAX), (0, 9)]), None);
+        assert_eq!(fault(&[(0, 8), (10, u32::MAX)]), Some(9));
+        assert_eq!(fault(&[(0, u32::MAX), (10, u32::MAX)]), Some(10));
+        assert_eq!(fault(&[(0, 9)]), Some(10));
+        assert_eq!(fault(&[]), Some(0));
     }
 }

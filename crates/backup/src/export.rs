@@ -5,7 +5,7 @@ use std::path::Path;
 
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_proto::v1::ExportRequest;
-use flotilla_types::{Epoch, ShardId, WallTime};
+use flotilla_types::{Epoch, ShardId, Token, TokenRange, WallTime};
 use tonic::Status;
 
 use crate::archive::{Manifest, ShardWriter, Summary};
@@ -14,6 +14,13 @@ use crate::pace::Meter;
 use crate::{Archive, Error, Settings, for_each_shard};
 
 const SHARDS_AT_ONCE: usize = 8;
+
+struct Copied {
+    /// As the shard had them at the moment of its copy, whatever the routes say.
+    tokens: TokenRange,
+    summary: Summary,
+    epoch: Epoch,
+}
 
 /// `directory` must be empty or absent. After an error it holds nothing that can be restored.
 pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manifest, Error> {
@@ -27,8 +34,8 @@ pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manife
     let meter = Meter::new("copying", count, settings.bytes_per_s, settings.progress);
     let copy = async |shard| copy_shard(&leaders, shard, directory, &meter).await;
     let copies = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
-    let epoch = copies.iter().map(|&(_, epoch)| epoch).max().unwrap_or_default();
-    let shards = copies.into_iter().map(|(summary, _)| summary).collect();
+    let epoch = copies.iter().map(|copy| copy.epoch).max().unwrap_or_default();
+    let shards = copies.into_iter().map(|copy| (copy.tokens, copy.summary)).collect();
     let id = rand::random_range(1..=u64::MAX);
     let manifest = Manifest { id, cluster: leaders.cluster(), began, epoch, shards };
     let manifest = Archive::verify_against(manifest, directory, settings.progress).await?.manifest;
@@ -51,7 +58,7 @@ async fn copy_shard(
     shard: ShardId,
     directory: &Path,
     meter: &Meter<'_>,
-) -> Result<(Summary, Epoch), Error> {
+) -> Result<Copied, Error> {
     let copy = leaders.call(shard, async |mut node| {
         let request = leaders.request(ExportRequest { shard: shard.0 });
         let mut replies = promptly(node.export(request)).await?.into_inner();
@@ -63,7 +70,9 @@ async fn copy_shard(
             if reply.done {
                 let epoch = Epoch::try_from(reply.epoch);
                 let epoch = epoch.map_err(|error| Error::Shard(shard, error.to_string()))?;
-                return Ok((file.finish().await?, epoch));
+                let tokens =
+                    TokenRange { first: Token(reply.first_token), last: Token(reply.last_token) };
+                return Ok(Copied { tokens, summary: file.finish().await?, epoch });
             }
             file.push(&reply.chunk).await?;
             meter.pace(reply.chunk.len()).await;

@@ -36,6 +36,10 @@ pub async fn restore(
     if backup != cluster {
         return Err(Error::ShardCount { backup, cluster });
     }
+    let tokens = restore.leaders.tokens();
+    if !archive.manifest.ranges().eq((0..cluster).map(|shard| tokens.range(ShardId(shard)))) {
+        return Err(Error::Ranges);
+    }
     if restore.pass("checking", |_| None).await?.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
     }
@@ -43,7 +47,7 @@ pub async fn restore(
     let meter = restore.meter("loading");
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
     for_each_shard(backup, LOADS_AT_ONCE, load).await?;
-    let finish = |shard: usize| Some(Step::Finish(archive.manifest.shards[shard].chunks));
+    let finish = |shard: usize| Some(Step::Finish(archive.manifest.shards[shard].1.chunks));
     restore.pass("opening", finish).await?;
     Ok(epoch)
 }

@@ -7,7 +7,7 @@ use flotilla_client::{Options, Routes};
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::Channel;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{NodeId, ShardId, TokenMap};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Request, Status};
@@ -80,6 +80,10 @@ impl Leaders {
 
     pub fn shard_count(&self) -> u32 {
         self.known.lock().routes.shard_count()
+    }
+
+    pub fn tokens(&self) -> TokenMap {
+        self.known.lock().routes.tokens().clone()
     }
 
     /// Only this cluster will accept it.
@@ -161,7 +165,11 @@ impl Leaders {
         };
         let options = Options { timeout: REFRESH_INTERVAL, ..self.options.clone() };
         if let Ok(routes) = Routes::discover(&addrs, &options).await {
-            self.known.lock().routes = routes;
+            let known = &mut *self.known.lock();
+            // A node that is behind may not know every shard that we are working on.
+            if routes.version() > known.routes.version() {
+                known.routes = routes;
+            }
         }
     }
 }

@@ -16,7 +16,7 @@ use std::path::PathBuf;
 pub use archive::{Archive, Manifest};
 pub use export::back_up;
 use flotilla_client::ConnectError;
-use flotilla_types::ShardId;
+use flotilla_types::{ShardId, Token};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
 
@@ -62,6 +62,10 @@ pub enum Error {
     Format(u8),
     #[error("the backup has {backup} shards and the cluster {cluster}. Found one with {backup}")]
     ShardCount { backup: u32, cluster: u32 },
+    #[error("the backup's shards and the cluster's have different ranges of tokens")]
+    Ranges,
+    #[error("the backup does not hold token {0} exactly once. Take another")]
+    Untiled(Token),
     #[error("this backup has already been restored into this cluster, whole. Nothing was changed")]
     AlreadyRestored,
     #[error("cannot use the backup's directory")]

@@ -74,6 +74,7 @@ store! {
         Ok(Response::new(v1::RoutesReply {
             version: 1,
             shard_count: SHARDS,
+            equal_shards: SHARDS,
             nodes: [1, 2, 3].map(node).into(),
             replicas: (0..SHARDS).flat_map(|shard| [0, 1, 2].map(|rank| 1 + (shard + rank) % 3)).collect(),
             ..Default::default()

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::ShardId;
+use flotilla_types::{ShardId, TokenMap};
 
 /// A partition in each shard.
-pub fn partitions(shard_count: u32) -> Vec<Bytes> {
-    let mut partitions = vec![Bytes::new(); shard_count as usize];
+pub fn partitions(tokens: &TokenMap) -> Vec<Bytes> {
+    let mut partitions = vec![Bytes::new(); tokens.shard_count() as usize];
     let mut missing = partitions.len();
     for name in (0_u64..).map(|number| format!("bench-probe-{number}")) {
-        let partition = &mut partitions[ShardId::of(name.as_bytes(), shard_count).0 as usize];
+        let partition = &mut partitions[tokens.shard_of(name.as_bytes()).0 as usize];
         if partition.is_empty() {
             *partition = name.into();
             missing -= 1;

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::str::FromStr;
 
 use flotilla_client::Routes;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{NodeId, ShardId, TokenMap};
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, RngExt};
 
@@ -82,7 +82,12 @@ pub struct Rooms {
 }
 
 impl Rooms {
-    pub fn divide(spec: &RoomSpec, owners: &[Option<usize>], threads: usize) -> Vec<Rooms> {
+    pub fn divide(
+        spec: &RoomSpec,
+        tokens: &TokenMap,
+        owners: &[Option<usize>],
+        threads: usize,
+    ) -> Vec<Rooms> {
         let mut all: Vec<Rooms> = (0..threads).map(|_| Rooms::default()).collect();
         for (shard, owner) in (0..).map(ShardId).zip(owners) {
             if let Some(owner) = *owner {
@@ -97,7 +102,7 @@ impl Rooms {
             for rank in start..end {
                 name.clear();
                 write_room_name(spec.room(rank), &mut name);
-                let shard = ShardId::of(&name, owners.len() as u32);
+                let shard = tokens.shard_of(&name);
                 if let Some(owner) = owners[shard.0 as usize] {
                     all[owner].ranks.push(rank);
                 }
@@ -185,7 +190,7 @@ mod tests {
             followed: 0,
             followers_per_room: 1,
         };
-        let threads = Rooms::divide(&spec, &[Some(0), Some(1), Some(1)], 2);
+        let threads = Rooms::divide(&spec, &TokenMap::equal(3), &[Some(0), Some(1), Some(1)], 2);
         let total: f64 = threads.iter().map(|rooms| rooms.weight).sum();
         let mut rng = SmallRng::seed_from_u64(1);
         let mut top_share = 0.0;

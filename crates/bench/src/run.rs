@@ -104,7 +104,7 @@ impl Bench {
                 *owner = None;
             }
         }
-        let mut rooms = Rooms::divide(&workload.rooms, &owners, settings.threads);
+        let mut rooms = Rooms::divide(&workload.rooms, routes.tokens(), &owners, settings.threads);
         rooms.retain(|rooms| !rooms.shards.is_empty());
         ensure!(rooms.iter().any(|rooms| rooms.weight > 0.0), "this slice has no rooms");
 
@@ -119,7 +119,7 @@ impl Bench {
         let probe_interval = settings
             .probe_interval
             .unwrap_or(spaced.max(MIN_PROBE_INTERVAL).min(settings.duration));
-        let probe_partitions = probes::partitions(routes.shard_count());
+        let probe_partitions = probes::partitions(routes.tokens());
         Ok(Bench(Arc::new(Plan {
             key_order: KeyOrder::new(workload.rooms.keys),
             preloaded: preloaded.into(),

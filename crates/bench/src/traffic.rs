@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_client::Request;
 use flotilla_types::{
-    Condition, Guard, LogRange, Mutation, Query, RequestId, ShardId, WallTime, Write,
+    Condition, Guard, LogRange, Mutation, Query, RequestId, ShardId, TokenMap, WallTime, Write,
 };
 use rand::distr::weighted::WeightedIndex;
 use rand::rngs::SmallRng;
@@ -67,7 +67,7 @@ impl<'a> Traffic<'a> {
         workload: &'a Workload,
         popularity: Option<Popularity<'a>>,
         key_order: &'a KeyOrder,
-        shard_count: u32,
+        tokens: TokenMap,
     ) -> Self {
         let writes = shares(&workload.writes, 1.0).map(|(op, share)| (Op::Write(op), share));
         let reads = shares(&workload.reads, workload.reads_per_write)
@@ -83,7 +83,7 @@ impl<'a> Traffic<'a> {
             key_order,
             ops,
             op_index: WeightedIndex::new(weights).expect("weights are validated"),
-            positions: Positions::new(shard_count, ages.max()),
+            positions: Positions::new(tokens, ages.max()),
             rng: rand::make_rng(),
         }
     }
@@ -245,6 +245,7 @@ pub fn new_write(
 /// Turns an age into a position. A shard's logs share one counter, so this needs a history for each
 /// shard, and not for each of millions of rooms.
 struct Positions {
+    tokens: TokenMap,
     /// By shard: one past the highest acknowledged.
     next: Vec<u64>,
     /// Oldest first.
@@ -254,11 +255,11 @@ struct Positions {
 }
 
 impl Positions {
-    fn new(shard_count: u32, greatest_age: Option<Duration>) -> Positions {
-        let next = vec![0; shard_count as usize];
+    fn new(tokens: TokenMap, greatest_age: Option<Duration>) -> Positions {
+        let next = vec![0; tokens.shard_count() as usize];
         let snapshot_every =
             greatest_age.map(|age| (age / SNAPSHOTS).max(Duration::from_millis(10)));
-        Positions { history: [(Duration::ZERO, next.clone())].into(), next, snapshot_every }
+        Positions { tokens, history: [(Duration::ZERO, next.clone())].into(), next, snapshot_every }
     }
 
     fn note(&mut self, shard: ShardId, version: u64, now: Duration) {
@@ -276,7 +277,7 @@ impl Positions {
 
     /// Every record below the result was written before `time`.
     fn next_as_of(&self, partition: &[u8], time: Option<Duration>) -> u64 {
-        let shard = ShardId::of(partition, self.next.len() as u32);
+        let shard = self.tokens.shard_of(partition);
         let snapshot = self.history.iter().rfind(|(taken, _)| Some(*taken) <= time);
         snapshot.map_or(0, |(_, next)| next[shard.0 as usize])
     }
@@ -288,7 +289,7 @@ mod tests {
 
     #[test]
     fn a_trim_reaches_nearly_to_its_age_and_never_past_it() {
-        let mut positions = Positions::new(1, Some(Duration::from_secs(60)));
+        let mut positions = Positions::new(TokenMap::equal(1), Some(Duration::from_secs(60)));
         for second in 1..=300 {
             let now = Duration::from_secs(second);
             positions.note(ShardId(0), second, now);

@@ -84,7 +84,7 @@ impl<'a> Worker<'a> {
                 workload,
                 rooms.popularity(),
                 &plan.key_order,
-                routes.shard_count(),
+                routes.tokens().clone(),
             ),
             probes: Probes::new(
                 &rooms.shards,

@@ -1,7 +1,7 @@
 //! The calls that have been submitted and have not finished.
 
 use bytes::Bytes;
-use flotilla_types::{Error, NodeId, ShardId};
+use flotilla_types::{Error, NodeId, ShardId, Token};
 use slab::Slab;
 use tokio::time::Instant;
 
@@ -28,6 +28,8 @@ pub struct Call<T> {
     pub token: T,
     /// A `v1::Call`.
     pub encoded: Bytes,
+    pub partition: Token,
+    /// The owner of that token, by the present routes.
     pub shard: ShardId,
     pub deadline: Instant,
     pub place: Place,
@@ -97,6 +99,10 @@ impl<T> Calls<T> {
             self.slots.clear();
         }
         Some(call)
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Call<T>> {
+        self.slots.iter_mut().map(|(_, (_, call))| call)
     }
 
     /// The calls for which `wanted` holds, oldest first.

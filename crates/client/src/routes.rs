@@ -7,7 +7,8 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{RoutesReply, RoutesRequest};
 use flotilla_proto::{MAX_MESSAGE_BYTES, ROUTE_WIDTH, metadata};
 use flotilla_security::root_cause;
-use flotilla_types::{ClusterId, NodeId, ShardId};
+use flotilla_types::codec::Malformed;
+use flotilla_types::{ClusterId, NodeId, ShardId, Token, TokenMap};
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
@@ -31,12 +32,14 @@ pub struct Routes {
     cluster: ClusterId,
     version: u64,
     addrs: BTreeMap<NodeId, String>,
+    tokens: TokenMap,
     /// By shard. Padded with node 0.
     replicas: Vec<[NodeId; ROUTE_WIDTH]>,
 }
 
 impl Routes {
-    /// Asks the nodes at `addrs` until one answers, all refuse our credentials, or time runs out.
+    /// Asks the nodes at `addrs` until one answers, time runs out, or all have refused our
+    /// credentials or given routes that we cannot use.
     pub async fn discover(
         addrs: &[impl AsRef<str>],
         options: &Options,
@@ -44,7 +47,7 @@ impl Routes {
         let ask = async |addr: &str, pause: Duration| {
             sleep(pause).await;
             let reply = fetch(addr, options, 0).await?;
-            Routes::from_whole(reply).ok_or_else(|| Status::internal("its routes are malformed"))
+            Routes::from_whole(reply).map_err(|Malformed(why)| Status::unimplemented(why))
         };
         let attempt =
             |index: usize, pause| async move { (index, ask(addrs[index].as_ref(), pause).await) };
@@ -58,7 +61,7 @@ impl Routes {
                     Ok(routes) => return Ok(routes),
                     Err(why) => {
                         cause = why.message().into();
-                        if why.code() != Code::Unauthenticated {
+                        if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
                             attempts.push(attempt(index, RETRY_PAUSE));
                         } else if attempts.is_empty() {
                             break;
@@ -81,11 +84,15 @@ impl Routes {
     }
 
     pub fn shard_count(&self) -> u32 {
-        self.replicas.len() as u32
+        self.tokens.shard_count()
+    }
+
+    pub fn tokens(&self) -> &TokenMap {
+        &self.tokens
     }
 
     pub fn shard_of(&self, partition: &[u8]) -> ShardId {
-        ShardId::of(partition, self.shard_count())
+        self.tokens.shard_of(partition)
     }
 
     /// The preferred leader, then its successors. Never empty.
@@ -103,36 +110,50 @@ impl Routes {
         self.addrs.get(&node).map(String::as_str)
     }
 
-    fn from_whole(reply: RoutesReply) -> Option<Routes> {
-        let shards = reply.replicas.len() / ROUTE_WIDTH;
+    fn from_whole(reply: RoutesReply) -> Result<Routes, Malformed> {
         let mut routes = Routes {
             cluster: ClusterId(reply.cluster_id),
             version: 0,
             addrs: BTreeMap::new(),
-            replicas: vec![Default::default(); shards],
+            tokens: TokenMap::equal(1),
+            replicas: Vec::new(),
         };
-        (shards > 0 && !reply.delta && routes.update(reply)).then_some(routes)
+        routes.update(RoutesReply { delta: false, ..reply })?;
+        Ok(routes)
     }
 
-    /// Takes in a reply to a request that named our version. False if it was stale or malformed.
-    pub(crate) fn update(&mut self, reply: RoutesReply) -> bool {
-        let count = self.shard_count();
-        let shards = if reply.delta { reply.changed } else { (0..count).collect() };
-        let (triples, rest) = reply.replicas.as_chunks::<ROUTE_WIDTH>();
-        let sound = ClusterId(reply.cluster_id) == self.cluster
-            && reply.shard_count == count
-            && shards.iter().all(|&shard| shard < count)
-            && triples.len() == shards.len()
-            && rest.is_empty();
-        if !sound || reply.version <= self.version {
-            return false;
+    /// Takes in a reply to a request that named our version. After an error nothing has changed.
+    pub(crate) fn update(&mut self, reply: RoutesReply) -> Result<(), Malformed> {
+        if ClusterId(reply.cluster_id) != self.cluster || reply.version <= self.version {
+            return Err(Malformed("the routes are stale, or another cluster's"));
         }
+        let (count, (triples, rest)) = (reply.shard_count, reply.replicas.as_chunks());
+        let kept = if reply.delta { self.replicas.len() } else { 0 };
+        let listed = if reply.delta { reply.changed.len() } else { count as usize };
+        let is_sound = (triples.len() == listed && rest.is_empty())
+            && count as usize <= kept + listed
+            && reply.changed.iter().all(|&shard| shard < count);
+        if !is_sound {
+            return Err(Malformed("the routes do not match their shards"));
+        }
+        self.tokens = self.tokens_of(&reply)?;
+        self.replicas.resize(count as usize, Default::default());
+        let shards = if reply.delta { reply.changed } else { (0..count).collect() };
         for (shard, triple) in shards.into_iter().zip(triples) {
             self.replicas[shard as usize] = triple.map(NodeId);
         }
         self.addrs = reply.nodes.into_iter().map(|node| (NodeId(node.id), node.addr)).collect();
         self.version = reply.version;
-        true
+        Ok(())
+    }
+
+    fn tokens_of(&self, reply: &RoutesReply) -> Result<TokenMap, Malformed> {
+        let splits: Vec<_> = reply.first_tokens.iter().copied().map(Token).collect();
+        let known = if reply.delta { self.shard_count() } else { reply.equal_shards };
+        if reply.shard_count.checked_sub(known) != Some(splits.len() as u32) {
+            return Err(Malformed("the routes lack token ranges; is the server an older version?"));
+        }
+        if reply.delta { self.tokens.split_at(&splits) } else { TokenMap::new(known, splits) }
     }
 }
 
@@ -175,20 +196,38 @@ mod tests {
             delta: changed.is_some(),
             changed: changed.unwrap_or_default().into(),
             replicas: replicas.into(),
+            equal_shards: 2,
+            first_tokens: Vec::new(),
         }
     }
 
     #[test]
     fn a_delta_changes_only_its_shards_and_a_bad_one_nothing() {
         let mut routes = Routes::from_whole(reply(1, None, &[1, 2, 3, 2, 3, 1])).unwrap();
-        assert!(routes.update(reply(3, Some(&[1]), &[4, 5, 0])));
+        routes.update(reply(3, Some(&[1]), &[4, 5, 0])).unwrap();
 
-        assert!(!routes.update(reply(2, Some(&[0]), &[9, 9, 9])), "stale");
-        assert!(!routes.update(reply(4, Some(&[2]), &[9, 9, 9])), "no such shard");
-        assert!(!routes.update(reply(4, None, &[9, 9, 9])), "too short");
-        assert!(!routes.update(RoutesReply { cluster_id: 8, ..reply(4, Some(&[0]), &[9, 9, 9]) }));
+        assert!(routes.update(reply(2, Some(&[0]), &[9, 9, 9])).is_err(), "stale");
+        assert!(routes.update(reply(4, Some(&[2]), &[9, 9, 9])).is_err(), "no such shard");
+        assert!(routes.update(reply(4, None, &[9, 9, 9])).is_err(), "too short");
+        let foreign = RoutesReply { cluster_id: 8, ..reply(4, Some(&[0]), &[9, 9, 9]) };
+        assert!(routes.update(foreign).is_err());
 
         assert_eq!(routes.replicas(ShardId(0)), [1, 2, 3].map(NodeId));
         assert_eq!(routes.replicas(ShardId(1)), [4, 5].map(NodeId));
+    }
+
+    #[test]
+    fn shards_come_with_a_delta_and_may_go_with_whole_routes() {
+        let mut routes = Routes::from_whole(reply(1, None, &[1, 2, 3, 2, 3, 1])).unwrap();
+        let unranged = RoutesReply { shard_count: 3, ..reply(2, Some(&[2]), &[3, 1, 2]) };
+        assert!(routes.update(unranged.clone()).is_err());
+        routes
+            .update(RoutesReply { first_tokens: vec![Token::of(b"room").0], ..unranged })
+            .unwrap();
+        assert_eq!(routes.replicas(routes.shard_of(b"room")), [3, 1, 2].map(NodeId));
+
+        let single = RoutesReply { shard_count: 1, equal_shards: 1, ..reply(3, None, &[7, 0, 0]) };
+        routes.update(single).unwrap();
+        assert_eq!(routes.replicas(routes.shard_of(b"room")), [NodeId(7)]);
     }
 }

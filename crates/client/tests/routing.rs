@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed};
+use flotilla_types::Token;
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -159,6 +160,34 @@ async fn a_leader_is_kept_while_its_shard_moves_away() {
         tokio::time::sleep(Duration::from_millis(20)).await;
     }
     assert!(cluster.state().calls.iter().all(|&node| node == 1));
+}
+
+#[tokio::test]
+async fn calls_that_wait_for_one_shard_move_to_the_shard_that_takes_their_tokens() {
+    let cluster = Cluster::start();
+    cluster.state().replicas = vec![1, 0, 0];
+    let client = cluster.client(PATIENT).await;
+    append(&client).await.unwrap();
+    let change = |leader, replicas: &[u32], first_tokens: &[u32]| {
+        let mut state = cluster.state();
+        (state.leader, state.replicas, state.first_tokens) =
+            (leader, replicas.into(), first_tokens.into());
+        state.routes_version += 1;
+    };
+    // The old shard's node gives no hint, so only the new range can lead to node 2.
+    change(2, &[1, 0, 0, 2, 0, 0], &[Token::of(b"room").0]);
+    assert!(append_many(&client, 100).await.iter().all(Result::is_ok));
+    change(1, &[1, 0, 0], &[]);
+    assert!(append_many(&client, 100).await.iter().all(Result::is_ok));
+    assert_eq!(cluster.state().log.len(), 201);
+}
+
+#[tokio::test]
+async fn routes_without_ranges_are_refused_at_once() {
+    let cluster = Cluster::start();
+    cluster.state().equal_shards = 0;
+    let refusal = timeout(PATIENT / 2, cluster.connect(PATIENT)).await.unwrap().unwrap_err();
+    assert!(refusal.to_string().contains("lack token ranges"), "{refusal}");
 }
 
 #[tokio::test]

@@ -15,15 +15,23 @@ const COST_PER_ROUTE: Duration = Duration::from_nanos(200);
 
 /// What to charge for a [`reply`], unless it is cheap.
 pub(crate) fn cost(map: &ClusterMap, deltas: Option<&[Arc<Delta>]>) -> Option<Duration> {
-    let changed = |deltas: &[Arc<Delta>]| deltas.iter().map(|delta| delta.targets.len()).sum();
+    let changed = |deltas: &[Arc<Delta>]| {
+        deltas.iter().map(|delta| delta.targets.len() + delta.splits.len()).sum()
+    };
     let routes = deltas.map_or(map.shard_count() as usize, changed);
     (routes > CHEAP_ROUTES).then(|| COST_PER_ROUTE * routes as u32)
 }
 
 /// The routes that `deltas` changed on the way to `map`, or without them every route.
 pub(crate) fn reply(map: &ClusterMap, deltas: Option<Vec<Arc<Delta>>>) -> v1::RoutesReply {
+    let mut splits = map.tokens().splits();
     let mut shards: BTreeSet<_> = match &deltas {
-        Some(deltas) => deltas.iter().flat_map(|d| &d.targets).map(|&(shard, _)| shard).collect(),
+        Some(deltas) => {
+            let new: usize = deltas.iter().map(|delta| delta.splits.len()).sum();
+            splits = &splits[splits.len() - new..];
+            let moved = deltas.iter().flat_map(|delta| &delta.targets).map(|&(shard, _)| shard);
+            moved.chain((map.shard_count() - new as u32..map.shard_count()).map(ShardId)).collect()
+        }
         None => map.shards().collect(),
     };
     shards.remove(&ShardId::DIRECTORY);
@@ -40,5 +48,29 @@ pub(crate) fn reply(map: &ClusterMap, deltas: Option<Vec<Arc<Delta>>>) -> v1::Ro
         delta: deltas.is_some(),
         changed: shards.iter().filter(|_| deltas.is_some()).map(|shard| shard.0).collect(),
         replicas: shards.iter().flat_map(route).collect(),
+        equal_shards: map.tokens().equal_shards(),
+        first_tokens: splits.iter().map(|token| token.0).collect(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::Token;
+
+    use super::*;
+
+    #[test]
+    fn a_delta_has_the_first_tokens_and_the_nodes_of_the_new_shards_only() {
+        let mut map = crate::fixtures::map(5, 3);
+        let founded = map.shard_count();
+        let deltas = [7, 9].map(|token| {
+            let delta = Delta { splits: vec![Token(token)], ..map.next_delta() };
+            map.apply(&delta).unwrap();
+            Arc::new(delta)
+        });
+        let (whole, last) = (reply(&map, None), reply(&map, Some(deltas[1..].to_vec())));
+        assert_eq!((whole.equal_shards, whole.first_tokens), (founded, vec![7, 9]));
+        assert_eq!((last.changed, last.first_tokens), (vec![founded + 1], vec![9]));
+        assert_eq!(last.replicas, whole.replicas[..ROUTE_WIDTH]);
     }
 }

@@ -17,8 +17,7 @@ use flotilla_multiraft::{
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState};
 use flotilla_shard::{Checkpoint, Command, Engine, EngineError, MemEngine, View};
 use flotilla_types::{
-    BatchNo, ClusterId, Life, Moment, Mutation, NodeId, Now, Query, RequestId, ShardId, WallTime,
-    Write,
+    BatchNo, ClusterId, Life, Moment, Mutation, NodeId, Now, Query, RequestId, WallTime, Write,
 };
 use flotilla_wal::Wal;
 use rand::rngs::SmallRng;
@@ -116,7 +115,7 @@ impl Cluster {
         let random = &mut self.random;
         let room = (40.0 * 250_000f64.powf(random.random())) as u64;
         let partition = Bytes::from(room.to_le_bytes().to_vec());
-        let shard = ShardId::of(&partition, self.map.shard_count());
+        let shard = self.map.tokens().shard_of(&partition);
         let key = Bytes::from(vec![random.random_range(0..16)]);
         let operation = if is_write {
             let mutation = match random.random() {

@@ -1,21 +1,23 @@
 //! The bytes of maps and deltas, on disk and on the wire. Integers are varints unless sized.
 //!
 //! ```text
-//! map    = format:u8(1) cluster:u64 version moves_version epoch max_neighbours
+//! map    = format:u8(2) cluster:u64 version moves_version epoch max_neighbours
 //!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
-//! delta  = format:u8(1) version epoch
+//!          list(token)                              splits: the first tokens of the last shards
+//! delta  = format:u8(2) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
+//!          list(token)                              splits
 //! node   = id addr:blob rack:blob life:u64 state:u8
 //! ids    = list(node id)
 //! list(x) = count x...
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId, Token, TokenMap};
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
 
-const FORMAT: u8 = 1;
+const FORMAT: u8 = 2;
 
 /// In the order of their codes.
 const STATES: [NodeState; 5] = {
@@ -37,24 +39,33 @@ impl ClusterMap {
             out.varint(shard.0.into());
             put_ids(out, nodes);
         });
+        put_tokens(&mut out, self.tokens.splits());
         out
     }
 
     pub fn decode(bytes: &[u8]) -> Result<ClusterMap, Malformed> {
         let input = &mut begin(bytes)?;
+        let cluster = ClusterId(input.fixed()?);
+        let (version, moves_version) = (input.varint()?, input.varint()?);
+        let (epoch, max_neighbours) = (input.varint32()?.try_into()?, input.varint()? as usize);
+        let nodes = list(input, node)?;
+        let targets: Vec<_> = list(input, replicas)?;
+        let previous = list(input, |input| Ok((shard(input)?, list(input, node_id)?)))?;
+        let splits: Vec<_> = list(input, token)?;
+        let equal_shards = targets.len().saturating_sub(splits.len() + 1) as u32;
         let map = ClusterMap {
-            cluster: ClusterId(input.fixed()?),
-            version: input.varint()?,
-            moves_version: input.varint()?,
-            epoch: Epoch::try_from(input.varint32()?)?,
-            max_neighbours: input.varint()? as usize,
-            nodes: list(input, node)?,
-            targets: list(input, replicas)?,
-            previous: list(input, |input| Ok((shard(input)?, list(input, node_id)?)))?,
+            cluster,
+            version,
+            moves_version,
+            epoch,
+            max_neighbours,
+            nodes,
+            tokens: TokenMap::new(equal_shards, splits)?,
+            targets,
+            previous,
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
-            && map.targets.len() >= 2
             && map.nodes.iter().zip(1..).all(|(node, id)| node.id == NodeId(id))
             && named.chain(map.previous.values().flatten()).all(|&id| map.node(id).is_some());
         consistent.then_some(map).ok_or(Malformed("the map contradicts itself"))
@@ -72,6 +83,7 @@ impl Delta {
             put_ids(out, target);
         });
         put_list(&mut out, &self.settled, |out, shard| out.varint(shard.0.into()));
+        put_tokens(&mut out, &self.splits);
         out
     }
 
@@ -83,6 +95,7 @@ impl Delta {
             nodes: list(input, node)?,
             targets: list(input, |input| Ok((shard(input)?, replicas(input)?)))?,
             settled: list(input, shard)?,
+            splits: list(input, token)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -100,6 +113,10 @@ fn put_list<T>(
 
 fn put_ids(out: &mut Vec<u8>, nodes: &[NodeId]) {
     put_list(out, nodes, |out, node| out.varint(node.0.into()));
+}
+
+fn put_tokens(out: &mut Vec<u8>, tokens: &[Token]) {
+    put_list(out, tokens, |out, token| out.varint(token.0.into()));
 }
 
 fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
@@ -124,6 +141,10 @@ fn list<T, C: FromIterator<T>>(
 
 fn shard(input: &mut Decoder) -> Result<ShardId, Malformed> {
     input.varint32().map(ShardId)
+}
+
+fn token(input: &mut Decoder) -> Result<Token, Malformed> {
+    input.varint32().map(Token)
 }
 
 fn node_id(input: &mut Decoder) -> Result<NodeId, Malformed> {

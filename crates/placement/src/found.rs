@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_types::{ClusterId, Epoch, NodeId};
+use flotilla_types::{ClusterId, Epoch, NodeId, TokenMap};
 
 use crate::balance::Balancer;
 use crate::budget::Budget;
@@ -30,7 +30,8 @@ pub enum FoundError {
     Neighbours,
 }
 
-/// Places `shards` and the directory on `nodes`, whose ids must be 1, 2, 3 and so on.
+/// Cuts the tokens into `shards` equal ranges, and places those and the directory on `nodes`, whose
+/// ids must be 1, 2, 3 and so on.
 pub fn found(
     cluster: ClusterId,
     mut nodes: Vec<NodeInfo>,
@@ -59,6 +60,7 @@ pub fn found(
         epoch: Epoch(0),
         max_neighbours,
         nodes,
+        tokens: TokenMap::equal(shards),
         targets,
         previous,
     })

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 
-use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId, Token, TokenMap, TokenRange};
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
@@ -89,7 +89,7 @@ impl fmt::Debug for Replicas {
     }
 }
 
-/// The nodes of a cluster and the target of every shard.
+/// The nodes of a cluster, and the tokens and the target of every shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClusterMap {
     pub(crate) cluster: ClusterId,
@@ -99,6 +99,7 @@ pub struct ClusterMap {
     pub(crate) max_neighbours: usize,
     /// Node `n` is at index `n - 1`. Seats are never dropped.
     pub(crate) nodes: Vec<NodeInfo>,
+    pub(crate) tokens: TokenMap,
     /// Indexed by shard, with the directory last.
     pub(crate) targets: Vec<Replicas>,
     pub(crate) previous: BTreeMap<ShardId, Vec<NodeId>>,
@@ -113,6 +114,8 @@ pub struct Delta {
     pub epoch: Epoch,
     /// Changed seats, and new ones in order of id.
     pub nodes: Vec<NodeInfo>,
+    /// The first tokens of new shards, in order of id. Each starts on the nodes that had its tokens.
+    pub splits: Vec<Token>,
     pub targets: Vec<(ShardId, Replicas)>,
     /// Shards that are confirmed to have reached the target they had before this delta.
     pub settled: Vec<ShardId>,
@@ -124,6 +127,8 @@ pub enum DeltaError {
     OutOfOrder { map: u64, delta: u64 },
     #[error("a delta names a node or shard that the map does not have")]
     Foreign,
+    #[error("a delta begins a shard where another begins")]
+    EmptyRange,
 }
 
 impl ClusterMap {
@@ -149,7 +154,16 @@ impl ClusterMap {
 
     /// Not counting the directory.
     pub fn shard_count(&self) -> u32 {
-        self.targets.len() as u32 - 1
+        self.tokens.shard_count()
+    }
+
+    pub fn tokens(&self) -> &TokenMap {
+        &self.tokens
+    }
+
+    /// The tokens of a shard that the map has. The directory stands apart, and takes any partition.
+    pub fn range(&self, shard: ShardId) -> TokenRange {
+        if shard == ShardId::DIRECTORY { TokenRange::ALL } else { self.tokens.range(shard) }
     }
 
     /// How many other nodes a node should share shards with.
@@ -222,6 +236,7 @@ impl ClusterMap {
     /// Advances to the next version. After an error nothing has changed.
     pub fn apply(&mut self, delta: &Delta) -> Result<(), DeltaError> {
         self.check(delta)?;
+        self.split(&delta.splits)?;
         self.version = delta.version;
         self.epoch = self.epoch.max(delta.epoch);
         for node in &delta.nodes {
@@ -246,6 +261,19 @@ impl ClusterMap {
                 }
             }
         }
+        Ok(())
+    }
+
+    fn split(&mut self, splits: &[Token]) -> Result<(), DeltaError> {
+        let tokens = self.tokens.split_at(splits).or(Err(DeltaError::EmptyRange))?;
+        for (child, &token) in (self.shard_count()..).map(ShardId).zip(splits) {
+            let parent = self.tokens.shard_at(token);
+            self.targets.insert(child.0 as usize, self.targets[parent.0 as usize]);
+            if let Some(previous) = self.previous.get(&parent) {
+                self.previous.insert(child, previous.clone());
+            }
+        }
+        self.tokens = tokens;
         Ok(())
     }
 

@@ -172,9 +172,4 @@ mod tests {
             assert_eq!(wire.try_into(), Ok(Response::Answer(Answer::Item(item))));
         }
     }
-
-    #[test]
-    fn the_published_hash_is_the_one_in_use() {
-        assert_eq!(ShardId::of(b"", 40_000).0, (0x2d06_8005_38d3_94c2_u64 % 40_000) as u32);
-    }
 }

@@ -18,7 +18,7 @@ use flotilla_shard::{
     Applied, Checkpoint, Command, Engine, Lookup, Read, RocksEngine, RocksOptions, Shard, Slot,
     Stamp, View,
 };
-use flotilla_types::{LogRange, Mutation, Query, RequestId, ShardId, WallTime, Write};
+use flotilla_types::{LogRange, Mutation, Query, RequestId, TokenMap, WallTime, Write};
 use rand::prelude::*;
 use rand::rngs::SmallRng;
 use rand_distr::LogNormal;
@@ -272,7 +272,7 @@ impl Chat {
     fn room(&mut self) -> (usize, Bytes) {
         let rank = self.offset * ((1.0 + ROOMS / self.offset).powf(self.random.random()) - 1.0);
         let name = Bytes::from(format!("room-{}", rank as u64));
-        (ShardId::of(&name, self.counters.len() as u32).0 as usize, name)
+        (TokenMap::equal(self.counters.len() as u32).shard_of(&name).0 as usize, name)
     }
 
     fn cursor(&mut self) -> Bytes {

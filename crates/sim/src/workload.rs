@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_multiraft::Reply;
 use flotilla_types::{
-    Answer, Condition, Guard, LogRange, Mutation, Query, RequestId, ShardId, Write,
+    Answer, Condition, Guard, LogRange, Mutation, Query, RequestId, ShardId, TokenMap, Write,
 };
 
 use crate::check::{History, LEDGER, WriteNo};
@@ -39,7 +39,7 @@ impl Workload {
     pub fn new(shape: &Shape, dice: &mut Dice) -> Workload {
         let mut corners = BTreeMap::from([(ShardId::DIRECTORY, DIRECTORY_PARTITION)]);
         for name in (0..).map(|number| Bytes::from(format!("corner-{number}"))) {
-            corners.entry(ShardId::of(&name, shape.shards)).or_insert(name);
+            corners.entry(TokenMap::equal(shape.shards).shard_of(&name)).or_insert(name);
             if corners.len() > shape.shards as usize {
                 break;
             }
@@ -89,7 +89,7 @@ impl Sim {
         if partition == DIRECTORY_PARTITION {
             ShardId::DIRECTORY
         } else {
-            ShardId::of(partition, self.shape.shards)
+            self.map.tokens().shard_of(partition)
         }
     }
 

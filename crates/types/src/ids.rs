@@ -43,7 +43,7 @@ id! {
 }
 
 id! {
-    /// One Raft group and the partitions that hash to it.
+    /// One Raft group and the range of tokens that it owns.
     ShardId(u32), "{}"
 }
 
@@ -81,11 +81,6 @@ impl TryFrom<u32> for Epoch {
 impl ShardId {
     /// The group that holds the cluster's map. No partition hashes to it.
     pub const DIRECTORY: ShardId = ShardId(u32::MAX);
-
-    /// The shard of `partition`. Clients in every language compute this, so it can never change.
-    pub fn of(partition: &[u8], shard_count: u32) -> ShardId {
-        ShardId((xxhash_rust::xxh3::xxh3_64(partition) % u64::from(shard_count)) as u32)
-    }
 }
 
 impl BatchNo {

@@ -7,6 +7,7 @@ pub mod limits;
 pub mod prefetch;
 mod read;
 mod time;
+mod token_map;
 mod tokens;
 mod write;
 
@@ -14,5 +15,6 @@ pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
 pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
 pub use time::{Moment, Now, ShardTime, WallTime};
+pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};
 pub use write::{Condition, Effect, Effects, Guard, Mutation, Write, Written};

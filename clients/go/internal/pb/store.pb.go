@@ -1,9 +1,9 @@
 // Flotilla's data API.
 //
 // DATA. A partition is a byte string. It holds keys and named logs, in separate name spaces, and
-// lives in one shard:
+// lives in the shard whose range has its token (see `RoutesReply`):
 //
-//     shard = XXH3_64(partition, seed 0) % shard_count
+//     token = XXH3_64(partition, seed 0) >> 32
 //
 // (XXH3_64 of the empty string is 0x2d06800538d394c2.) Within a shard, reads and writes are
 // linearizable. Nothing is promised across shards. An acknowledged write is on the disks of a
@@ -2296,17 +2296,23 @@ type RoutesReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Version   uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	// Fixed when the cluster was made.
+	// Shards are numbered from 0. Be ready for their number and their ranges to change.
 	ShardCount uint32 `protobuf:"varint,3,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Always the whole list.
 	Nodes []*NodeAddress `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// If set, `replicas` covers only the shards in `changed`: those that differ from `since_version`.
-	// Otherwise it covers every shard, in order. A node may always choose the latter.
+	// If set, `replicas` covers only the shards in `changed`: those that are new or differ since
+	// `since_version`. Otherwise it covers every shard, in order. A node may always choose the latter.
 	Delta   bool     `protobuf:"varint,5,opt,name=delta,proto3" json:"delta,omitempty"`
 	Changed []uint32 `protobuf:"varint,6,rep,packed,name=changed,proto3" json:"changed,omitempty"`
 	// Three node ids for each shard, padded with 0 in a cluster of fewer nodes. The first is the
 	// preferred leader, and the others take over in this order.
-	Replicas      []uint32 `protobuf:"varint,7,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	Replicas []uint32 `protobuf:"varint,7,rep,packed,name=replicas,proto3" json:"replicas,omitempty"`
+	// A shard owns the tokens from its first up to the next higher first token of any shard.
+	// The first token of a shard s below `equal_shards` is s * 2^32 / equal_shards, rounded up. So if
+	// there are no other shards, a token is in shard (token * equal_shards) >> 32. Never 0.
+	EqualShards uint32 `protobuf:"varint,8,opt,name=equal_shards,json=equalShards,proto3" json:"equal_shards,omitempty"`
+	// The first tokens of the other shards, in order of id. A delta has only those of new shards.
+	FirstTokens   []uint32 `protobuf:"fixed32,9,rep,packed,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2386,6 +2392,20 @@ func (x *RoutesReply) GetChanged() []uint32 {
 func (x *RoutesReply) GetReplicas() []uint32 {
 	if x != nil {
 		return x.Replicas
+	}
+	return nil
+}
+
+func (x *RoutesReply) GetEqualShards() uint32 {
+	if x != nil {
+		return x.EqualShards
+	}
+	return 0
+}
+
+func (x *RoutesReply) GetFirstTokens() []uint32 {
+	if x != nil {
+		return x.FirstTokens
 	}
 	return nil
 }
@@ -2639,7 +2659,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x12.flotilla.v1.ErrorH\x00R\x05errorB\b\n" +
 	"\x06result\"4\n" +
 	"\rRoutesRequest\x12#\n" +
-	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xe3\x01\n" +
+	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xa9\x02\n" +
 	"\vRoutesReply\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2649,7 +2669,9 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x05nodes\x18\x04 \x03(\v2\x18.flotilla.v1.NodeAddressR\x05nodes\x12\x14\n" +
 	"\x05delta\x18\x05 \x01(\bR\x05delta\x12\x18\n" +
 	"\achanged\x18\x06 \x03(\rR\achanged\x12\x1a\n" +
-	"\breplicas\x18\a \x03(\rR\breplicas\"E\n" +
+	"\breplicas\x18\a \x03(\rR\breplicas\x12!\n" +
+	"\fequal_shards\x18\b \x01(\rR\vequalShards\x12!\n" +
+	"\ffirst_tokens\x18\t \x03(\aR\vfirstTokens\"E\n" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

@@ -7,7 +7,7 @@ use std::process::Stdio;
 use flotilla_client::Client;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
-use flotilla_types::{Mutation, RequestId, ShardId, WallTime, Write, limits};
+use flotilla_types::{Mutation, RequestId, TokenMap, WallTime, Write, limits};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -93,8 +93,11 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
     let backup = u64::from_le_bytes(
         *fs::read(directory.join("manifest")).unwrap()[9..].first_chunk().unwrap(),
     );
-    let ask =
-        ImportRequest { shard: ShardId::of(b"large", SHARDS).0, backup, ..Default::default() };
+    let ask = ImportRequest {
+        shard: TokenMap::equal(SHARDS).shard_of(b"large").0,
+        backup,
+        ..Default::default()
+    };
     eventually("part of the room is in", async || {
         let mut chunks = 0;
         for addr in new.addrs() {

@@ -8,7 +8,7 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
-use flotilla_types::{Error, Mutation, ShardId, Write};
+use flotilla_types::{Error, Mutation, TokenMap, Write};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use tokio::net::TcpStream;
@@ -111,7 +111,7 @@ async fn crowded_victim(shards: u32) -> (Cluster, Vec<String>) {
     let (mut names, mut by_shard) = ((0..).map(|number| format!("{number}")), BTreeMap::new());
     while by_shard.len() < shards as usize {
         let name = names.next().unwrap();
-        by_shard.insert(ShardId::of(name.as_bytes(), shards), name);
+        by_shard.insert(TokenMap::equal(shards).shard_of(name.as_bytes()), name);
     }
     (cluster, by_shard.into_values().collect())
 }

@@ -34,7 +34,7 @@ async fn leave_node_2_in_charge(cluster: &mut Cluster) {
 async fn a_quiet_room_is_intact_after_its_neighbours_cycle_the_log_and_all_nodes_restart() {
     let mut cluster = Cluster::with_config(TINY_LOG).await;
     let client = cluster.client().await;
-    let shard_of = |room: &str| flotilla_types::ShardId::of(room.as_bytes(), 8);
+    let shard_of = |room: &str| flotilla_types::TokenMap::equal(8).shard_of(room.as_bytes());
     let write = append("quiet", "anyone?");
     let effects = client.write(write.clone()).await.unwrap().effects;
     let version = client.put("quiet", "topic", "silence").await.unwrap();

@@ -9,7 +9,7 @@ use flotilla_disk::RealDisk;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::import_request::Step;
-use flotilla_types::{BatchNo, ShardId};
+use flotilla_types::{BatchNo, ShardId, TokenMap};
 use flotilla_wal::{Options, Wal};
 
 use crate::harness::{Cluster, eventually};
@@ -42,7 +42,7 @@ async fn a_command_from_a_later_version_stops_one_replica_and_says_so() {
     cluster.found(1, 2).await;
     let room_in = |shard| {
         let mut rooms = (0..).map(|number| format!("room-{number}"));
-        rooms.find(|room| ShardId::of(room.as_bytes(), 2) == ShardId(shard)).unwrap()
+        rooms.find(|room| TokenMap::equal(2).shard_of(room.as_bytes()) == ShardId(shard)).unwrap()
     };
     let (stopped, other) = (room_in(0), room_in(1));
     cluster.run(&format!("append {stopped} log novel")).await.text();

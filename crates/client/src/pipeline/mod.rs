@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use flotilla_proto::v1::{self, StreamReply};
 use flotilla_proto::{Request, Response};
-use flotilla_types::{Error, NodeId, ShardId};
+use flotilla_types::{Error, NodeId, ShardId, Token};
 use foldhash::HashMap;
 use prost::Message;
 use tokio::sync::mpsc;
@@ -114,7 +114,8 @@ impl<T> Pipeline<T> {
 
     /// Never waits. If the pipeline is full or the leader is swamped, the call completes as `Overloaded`.
     pub fn submit(&mut self, request: Request, token: T) {
-        let (now, shard) = (Instant::now(), self.routes().shard_of(request.partition()));
+        let (now, partition) = (Instant::now(), Token::of(request.partition()));
+        let shard = self.routes().tokens().shard_at(partition);
         let full = self.calls.len() >= self.options.max_pending_calls
             || self.calls.bytes() >= self.options.max_pending_bytes
             || self.nodes.is_leader_swamped(shard, now);
@@ -128,6 +129,7 @@ impl<T> Pipeline<T> {
         let tag = self.calls.insert(|tag| Call {
             token,
             encoded: v1::Call { tag: tag.0, request: Some(request.into()) }.encode_to_vec().into(),
+            partition,
             shard,
             deadline: now + self.options.timeout,
             place: Place::Held,
@@ -203,12 +205,19 @@ impl<T> Pipeline<T> {
                     self.evacuate(node, now);
                 }
             }
-            Event::Routes(reply) => {
-                for removed in self.nodes.on_routes(reply, now) {
-                    self.evacuate(removed, now);
-                }
-            }
+            Event::Routes(reply) => self.on_routes(reply, now),
         }
+    }
+
+    fn on_routes(&mut self, reply: Option<v1::RoutesReply>, now: Instant) {
+        let before = self.routes().tokens().clone();
+        let removed = self.nodes.on_routes(reply, now);
+        let tokens = self.nodes.routes().tokens();
+        if *tokens != before {
+            self.calls.iter_mut().for_each(|call| call.shard = tokens.shard_at(call.partition));
+            self.end_all_searches(now);
+        }
+        removed.into_iter().for_each(|node| self.evacuate(node, now));
     }
 
     fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {

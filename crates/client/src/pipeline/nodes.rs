@@ -186,9 +186,10 @@ impl Nodes {
     /// Returns the nodes that we had links to and that have left the cluster.
     pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
         self.next_refresh = Some(now + REFRESH_PAUSE);
-        if !reply.is_some_and(|reply| self.routes.update(reply)) {
+        if reply.is_none_or(|reply| self.routes.update(reply).is_err()) {
             return Vec::new();
         }
+        self.leaders.resize(self.routes.shard_count() as usize, UNUSED);
         // Routes say where a shard is going. Its leader serves until it gets there, and then redirects.
         for shard in (0..self.routes.shard_count()).map(ShardId) {
             let leader = &mut self.leaders[shard.0 as usize];

@@ -13,7 +13,7 @@ use flotilla_types::{NodeId, ShardId};
 use tokio::time::Instant;
 
 use super::{Pipeline, Timer};
-use crate::calls::{Place, Tag};
+use crate::calls::{Call, Place, Tag};
 use crate::retry::backoff;
 
 const MIN_PAUSE: Duration = Duration::from_millis(2);
@@ -92,6 +92,15 @@ impl<T> Pipeline<T> {
         self.nodes.set_leader(shard, leader);
         for tag in search.held {
             self.route(tag, shard, now);
+        }
+    }
+
+    /// The shards have changed, so the calls of one search may now have different leaders.
+    pub(super) fn end_all_searches(&mut self, now: Instant) {
+        for tag in std::mem::take(&mut self.searches).into_values().flat_map(|search| search.held) {
+            if let Some(&mut Call { shard, .. }) = self.calls.get(tag) {
+                self.route(tag, shard, now);
+            }
         }
     }
 

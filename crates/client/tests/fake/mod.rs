@@ -1,11 +1,11 @@
-//! Three scripted nodes on real sockets, with one shard and one log between them.
+//! Three scripted nodes on real sockets, with one log between them.
 
 use std::collections::{HashMap, VecDeque};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_client::{Client, Options, Request};
+use flotilla_client::{Client, ConnectError, Options, Request};
 use flotilla_proto::v1::store_server::{Store, StoreServer};
 use flotilla_proto::{metadata, status_from_error, v1};
 use flotilla_types::{
@@ -31,7 +31,10 @@ pub struct State {
     pub refusal: Option<Error>,
     /// What every node does with a follow, instead of serving it.
     pub on_follow: Option<Step>,
+    /// Three for each shard.
     pub replicas: Vec<u32>,
+    pub equal_shards: u32,
+    pub first_tokens: Vec<u32>,
     pub routes_version: u64,
     pub log: Vec<Record>,
     /// The nodes that received each call, and each message with calls in it.
@@ -53,8 +56,13 @@ pub struct Cluster(Arc<Mutex<State>>);
 impl Cluster {
     /// Node 1 leads.
     pub fn start() -> Cluster {
-        let state =
-            State { leader: 1, replicas: vec![1, 2, 3], routes_version: 1, ..State::default() };
+        let state = State {
+            leader: 1,
+            replicas: vec![1, 2, 3],
+            equal_shards: 1,
+            routes_version: 1,
+            ..State::default()
+        };
         let cluster = Cluster(Arc::new(Mutex::new(state)));
         for id in 1..=3 {
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -71,8 +79,12 @@ impl Cluster {
     }
 
     pub async fn client(&self, timeout: Duration) -> Client {
+        self.connect(timeout).await.unwrap()
+    }
+
+    pub async fn connect(&self, timeout: Duration) -> Result<Client, ConnectError> {
         let addrs = self.state().addrs.clone();
-        Client::connect(&addrs, Options { timeout, ..Options::default() }).await.unwrap()
+        Client::connect(&addrs, Options { timeout, ..Options::default() }).await
     }
 }
 
@@ -106,7 +118,11 @@ impl State {
 
     fn next_step(&mut self, id: u32) -> Option<Step> {
         if id != self.leader {
-            let leader = self.replicas.contains(&id).then_some(NodeId(self.leader));
+            let knows = self
+                .replicas
+                .chunks(3)
+                .any(|nodes| nodes.contains(&id) && nodes.contains(&self.leader));
+            let leader = knows.then_some(NodeId(self.leader));
             return Some(Step::Fail(Error::NotLeader { leader }));
         }
         self.script.pop_front().or_else(|| self.refusal.clone().map(Step::Fail))
@@ -197,7 +213,9 @@ store! {
         Ok(tonic::Response::new(v1::RoutesReply {
             cluster_id: 7,
             version: state.routes_version,
-            shard_count: 1,
+            shard_count: state.replicas.len() as u32 / 3,
+            equal_shards: state.equal_shards,
+            first_tokens: state.first_tokens.clone(),
             nodes: (1..).zip(state.addrs.clone()).map(node).collect(),
             replicas: state.replicas.clone(),
             ..Default::default()

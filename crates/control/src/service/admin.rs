@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use flotilla_proto::v1;
-use flotilla_types::ShardId;
 use tonic::{Request, Response};
 
 use super::Reply;
@@ -22,7 +21,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
 
     async fn locate(&self, request: Request<v1::LocateRequest>) -> Reply<v1::Location> {
         let map = self.admit(&request)?.map;
-        let shard = ShardId::of(&request.into_inner().partition, map.shard_count());
+        let shard = map.tokens().shard_of(&request.into_inner().partition);
         self.0.locate_limiter.acquire(LOCATE_COST).await;
         Ok(Response::new(survey::locate(&self.0.settings.dialer, &map, shard).await))
     }

@@ -12,7 +12,7 @@ use flotilla_proto::{self as proto, status_from_error};
 use flotilla_shard::{
     Command, EngineError, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader,
 };
-use flotilla_types::{Epoch, Error, Query, ShardId, limits};
+use flotilla_types::{Epoch, Error, Query, ShardId, TokenRange, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Request, Response, Status};
@@ -93,11 +93,19 @@ impl Backup for BackupService {
         let permit = self.exports.clone().try_acquire_owned();
         let permit = permit.map_err(|_| status_from_error(Error::Overloaded))?;
         let reader = self.snapshot(&request).await.map_err(status_from_error)?;
-        let epoch = self.front.membership().map_err(status_from_error)?.map.epoch();
+        let map = self.front.membership().map_err(status_from_error)?.map;
         let (sender, mut replies) = mpsc::channel(1);
         let (host, shard) = (self.front.host.clone(), ShardId(request.get_ref().shard));
+        let TokenRange { first, last } = map.range(shard);
+        let done = ExportReply {
+            chunk: Bytes::new(),
+            done: true,
+            epoch: map.epoch().0.into(),
+            first_token: first.0,
+            last_token: last.0,
+        };
         tokio::spawn(async move {
-            if let Some(error) = send_chunks(reader, epoch, &sender).await {
+            if let Some(error) = send_chunks(reader, done, &sender).await {
                 host.input(failure::survive_read(shard, error));
             }
             drop(permit);
@@ -120,16 +128,20 @@ impl Backup for BackupService {
 /// read fails. The copy is then cut off, and the client asks the next leader.
 async fn send_chunks(
     mut reader: SnapshotReader,
-    epoch: Epoch,
+    done: ExportReply,
     replies: &mpsc::Sender<ExportReply>,
 ) -> Option<EngineError> {
     loop {
         let chunk;
         let read = move || (reader.next_chunk(CHUNK_BYTES), reader);
         (chunk, reader) = tokio::task::spawn_blocking(read).await.ok()?;
-        let Ok(chunk) = chunk else { return chunk.err() };
-        let done = chunk.is_none();
-        let reply = ExportReply { chunk: chunk.unwrap_or_default(), done, epoch: epoch.0.into() };
-        replies.send_timeout(reply, PATIENCE).await.ok().filter(|()| !done)?;
+        let reply = match chunk {
+            Ok(Some(chunk)) => ExportReply { chunk, ..ExportReply::default() },
+            Ok(None) => break,
+            Err(error) => return Some(error),
+        };
+        replies.send_timeout(reply, PATIENCE).await.ok()?;
     }
+    let _ = replies.send_timeout(done, PATIENCE).await;
+    None
 }

@@ -91,7 +91,7 @@ impl Front {
         membership: &Membership,
         wanted: &v1::FollowRequest,
     ) -> Result<Replies, Error> {
-        let shard = ShardId::of(&wanted.partition, membership.map.shard_count());
+        let shard = membership.map.tokens().shard_of(&wanted.partition);
         let here = || self.follow_here(context, shard, wanted.clone());
         let there = |hop| self.follow_there(hop, wanted.clone());
         self.at_leader(&self.relay, context, membership, shard, here, there).await

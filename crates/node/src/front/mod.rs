@@ -104,11 +104,15 @@ impl Front {
     }
 
     fn membership(&self) -> Result<Membership, Error> {
-        self.membership.borrow().clone().ok_or(Error::NotLeader { leader: None })
+        self.with_membership(Membership::clone)
+    }
+
+    fn with_membership<T>(&self, read: impl FnOnce(&Membership) -> T) -> Result<T, Error> {
+        self.membership.borrow().as_ref().map(read).ok_or(Error::NotLeader { leader: None })
     }
 
     fn routes_version(&self) -> u64 {
-        self.membership.borrow().as_ref().map_or(0, |membership| membership.map.version())
+        self.with_membership(|membership| membership.map.version()).unwrap_or(0)
     }
 
     /// Every call comes through here first.

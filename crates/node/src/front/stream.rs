@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_proto::{PlainMessage, v1};
-use flotilla_types::Error;
+use flotilla_types::{Error, TokenMap};
 use futures::stream::{BoxStream, StreamExt};
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::Status;
@@ -34,8 +34,7 @@ struct Exchange {
     requests: Messages,
     /// Of a token of its own, since each poll takes the token's lock.
     closing: Pin<Box<WaitForCancellationFutureOwned>>,
-    /// Known once the host runs, and never changes.
-    shard_count: Option<u32>,
+    host_runs: bool,
     taking_requests: bool,
     unanswered: usize,
 }
@@ -52,7 +51,7 @@ impl Front {
             client: Arc::new(Client { share, pass, metrics: self.metrics.clone() }),
             requests,
             closing: Box::pin(self.closing.child_token().cancelled_owned()),
-            shard_count: None,
+            host_runs: false,
             taking_requests: true,
             unanswered: 0,
         };
@@ -101,21 +100,21 @@ impl Exchange {
     }
 
     fn submit_plain(&mut self, message: &[u8]) -> Option<()> {
-        let shard_count = self.shard_count().ok()?;
+        let tokens = self.tokens().ok()?;
         let message = PlainMessage::check(message).filter(|message| message.call_count() > 0)?;
         let (count, timeout_ms) = (message.call_count(), message.timeout_ms());
-        self.submit(Calls::plain(message, &self.client, shard_count)?, count, timeout_ms);
+        self.submit(Calls::plain(message, &self.client, tokens)?, count, timeout_ms);
         Some(())
     }
 
     /// Returns the replies to the calls that never reach the host.
     fn submit_decoded(&mut self, message: v1::StreamRequest) -> EncodedReplies {
-        let shard_count = self.shard_count();
+        let tokens = self.tokens();
         let (mut calls, mut refusals) = (Vec::new(), EncodedReplies::default());
         let mut gate = self.client.share.gate();
         for call in message.calls {
-            let shard_count = shard_count.clone().map_err(|error| (call.tag, error));
-            match shard_count.and_then(|shards| self.client.admit(call, shards, &mut gate)) {
+            let tokens = tokens.as_ref().map_err(|error| (call.tag, error.clone()));
+            match tokens.and_then(|tokens| self.client.admit(call, tokens, &mut gate)) {
                 Ok(call) => calls.push(call),
                 Err((tag, error)) => refusals.push(&v1::Reply::new(tag, error)),
             }
@@ -138,11 +137,12 @@ impl Exchange {
         self.front.host.submit(Submission { calls, deadline, reply_to });
     }
 
-    fn shard_count(&mut self) -> Result<u32, Error> {
-        if let Some(count) = self.shard_count {
-            return Ok(count);
+    /// Looked up for each message, since a stream outlasts many maps.
+    fn tokens(&mut self) -> Result<TokenMap, Error> {
+        if !self.host_runs {
+            self.front.host.check_running()?;
+            self.host_runs = true;
         }
-        self.front.host.check_running()?;
-        Ok(*self.shard_count.insert(self.front.membership()?.map.shard_count()))
+        self.front.with_membership(|membership| membership.map.tokens().clone())
     }
 }

@@ -4,7 +4,7 @@ use flotilla_control::Membership;
 use flotilla_multiraft::Reply;
 use flotilla_proto::v1::call;
 use flotilla_proto::{Request, Response};
-use flotilla_types::{Answer, Error, ShardId};
+use flotilla_types::{Answer, Error};
 use prost::Message;
 use tonic::Status;
 
@@ -22,10 +22,10 @@ impl Front {
     ) -> Result<Response, Error> {
         // Before any forwarding, since the leader then sees only this node's certificate.
         authorise(context.pass.as_deref(), &request)?;
-        let shard_count = membership.map.shard_count();
-        let here = || self.call_host(context, Call::new(0, request.clone(), shard_count));
+        let tokens = membership.map.tokens();
+        let here = || self.call_host(context, Call::new(0, request.clone(), tokens));
         let there = |hop| self.call_peer(hop, &context.share, request.clone());
-        let shard = ShardId::of(request.partition(), shard_count);
+        let shard = tokens.shard_of(request.partition());
         match self.at_leader(&self.forwarder, context, membership, shard, here, there).await {
             Err(Error::Interrupted) if matches!(request, Request::Read(_)) => {
                 Err(Error::DeadlinePassed)

@@ -6,7 +6,7 @@ use flotilla_multiraft::Operation;
 use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_security::{Pass, Role};
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, Query, ShardId};
+use flotilla_types::{Error, Moment, Query, ShardId, TokenMap};
 
 use super::mailbox::Mailbox;
 use crate::admission::{Gate, Load, Reservation, Share};
@@ -38,7 +38,7 @@ pub enum Calls {
     Plain {
         message: PlainMessage,
         client: Arc<Client>,
-        shard_count: u32,
+        tokens: TokenMap,
         reservation: Reservation,
     },
 }
@@ -48,19 +48,19 @@ pub type Refusal = (u64, Error);
 
 impl Calls {
     /// `None` unless `client` has room for the whole message.
-    pub fn plain(message: PlainMessage, client: &Arc<Client>, shard_count: u32) -> Option<Calls> {
+    pub fn plain(message: PlainMessage, client: &Arc<Client>, tokens: TokenMap) -> Option<Calls> {
         let requests = message.call_count();
         let bytes = message.byte_count() + requests * OVERHEAD_BYTES;
         let reservation = client.share.reserve(Load { requests, bytes })?;
-        Some(Calls::Plain { message, client: client.clone(), shard_count, reservation })
+        Some(Calls::Plain { message, client: client.clone(), tokens, reservation })
     }
 
     pub(super) fn for_each(self, mut take: impl FnMut(Result<Call, Refusal>)) {
         match self {
             Calls::Admitted(calls) => calls.into_iter().map(Ok).for_each(take),
-            Calls::Plain { message, client, shard_count, reservation } => {
+            Calls::Plain { message, client, tokens, reservation } => {
                 let mut gate = client.share.redeem(reservation);
-                message.calls().for_each(|call| take(client.admit(call, shard_count, &mut gate)));
+                message.calls().for_each(|call| take(client.admit(call, &tokens, &mut gate)));
             }
         }
     }
@@ -74,8 +74,8 @@ pub struct Call {
 }
 
 impl Call {
-    pub fn new(tag: u64, request: Request, shard_count: u32) -> Call {
-        let shard = ShardId::of(request.partition(), shard_count);
+    pub fn new(tag: u64, request: Request, tokens: &TokenMap) -> Call {
+        let shard = tokens.shard_of(request.partition());
         let operation = match request {
             Request::Write(write) => Operation::Write(Command::write(&write)),
             Request::Read(query) => Operation::Read(query),
@@ -111,7 +111,7 @@ impl Client {
     pub fn admit(
         &self,
         call: v1::Call,
-        shard_count: u32,
+        tokens: &TokenMap,
         gate: &mut Gate,
     ) -> Result<Call, Refusal> {
         let tag = call.tag;
@@ -124,7 +124,7 @@ impl Client {
         }
         let request = Request::try_from(call).map_err(|error| (tag, error))?;
         authorise(self.pass.as_deref(), &request).map_err(|error| (tag, error))?;
-        let call = Call::new(tag, request, shard_count);
+        let call = Call::new(tag, request, tokens);
         if gate.admit(call.cost()) { Ok(call) } else { Err(overloaded()) }
     }
 }
