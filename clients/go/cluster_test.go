@@ -101,8 +101,18 @@ func (c *cluster) signal(partition string, leader bool, signal syscall.Signal) {
 	for _, node := range c.Nodes {
 		if (node.ID == place.Leader) == leader {
 			check(c.T, syscall.Kill(node.Pid, signal))
+			for signal == syscall.SIGSTOP && !c.isStopped(node.Pid) {
+				time.Sleep(time.Millisecond)
+			}
 		}
 	}
+}
+
+// isStopped is false until one of the process's threads has taken the signal. The rest run till then.
+func (c *cluster) isStopped(pid int) bool {
+	state, err := exec.Command("ps", "-o", "state=", "-p", fmt.Sprint(pid)).Output()
+	check(c.T, err)
+	return strings.HasPrefix(strings.TrimSpace(string(state)), "T")
 }
 
 func check(t *testing.T, err error) {
