@@ -45,6 +45,13 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} is down to its reserve."
 
+      - alert: FlotillaStoragePressure
+        expr: avg_over_time(flotilla_storage_pressure{job="flotilla"}[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is too slow or too full for its writes, which are being throttled."
+
       - alert: FlotillaDiskStalling
         expr: max_over_time(flotilla_disk_stalled{job="flotilla"}[5m]) == 1
         labels: { severity: warning }

@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 import traceback
+from pathlib import Path
 
 sys.dont_write_bytecode = True
 
@@ -13,8 +14,9 @@ import failover
 import harness
 import overload
 import restarts
+import storage
 
-MODULES = restarts, catch_up, failover, overload
+MODULES = restarts, catch_up, failover, overload, storage
 DRILLS = {drill.__name__.replace("_", "-"): drill for module in MODULES for drill in module.DRILLS}
 
 
@@ -29,6 +31,7 @@ def parse_options():
     parser.add_argument("--runs", type=int, default=10, help="of each fault")
     parser.add_argument("--soak", type=int, default=600, help="the seconds that the long drills take")
     parser.add_argument("--binary", default=str(harness.ROOT / "target/release/flotilla"))
+    parser.add_argument("--dir", type=Path, default=harness.ROOT / "target/drills", help="for the nodes' data")
     parser.add_argument("--verbose", action="store_true", help="print each second's figures too")
     options = parser.parse_args()
     if unknown := set(options.names) - set(DRILLS):

@@ -17,7 +17,6 @@ import urllib.request
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
-WORK = ROOT / "target/drills"
 CHAT = (ROOT / "workloads/chat.toml").read_text()
 CORES = sorted(os.sched_getaffinity(0))
 MB = 1e6
@@ -63,6 +62,9 @@ class Node:
         self.ip = f"127.0.1.{number}"
         self.addr, self.http = f"{self.ip}:7400", f"{self.ip}:7401"
         self.dir = cluster.dir / f"node-{number}"
+        if cluster.disk_mb:
+            self.dir.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={cluster.disk_mb}000000", "disk", self.dir], check=True)
         self.delay_syncs(0)
         self.start()
 
@@ -120,10 +122,11 @@ class Node:
 
 
 class Cluster:
-    """`config` is the nodes' TOML. The cores are divided by `room_for`, which defaults to `nodes`."""
+    """`config` is the nodes' TOML. The cores are divided by `room_for`, which defaults to `nodes`.
+    With `disk_mb`, each node has a disk of that size to itself, in memory."""
 
-    def __init__(self, nodes, shards, room_for=None, **config):
-        self.size, self.shards, self.config = nodes, shards, config
+    def __init__(self, nodes, shards, room_for=None, disk_mb=None, **config):
+        self.size, self.shards, self.disk_mb, self.config = nodes, shards, disk_mb, config
         room_for, spare = room_for or nodes, len(CORES) - max(1, min(4, len(CORES) // 4))
         self.cores_each = max(1, min(4, spare // room_for))
         self.node_cores = CORES[:min(spare, room_for * self.cores_each)]
@@ -132,8 +135,8 @@ class Cluster:
         self.nodes, self.loads = [], []
 
     def __enter__(self):
-        WORK.mkdir(parents=True, exist_ok=True)
-        self.dir = Path(tempfile.mkdtemp(dir=WORK))
+        options.dir.mkdir(parents=True, exist_ok=True)
+        self.dir = Path(tempfile.mkdtemp(dir=options.dir))
         self.shim = self.dir / "slow_sync.so"
         source = Path(__file__).with_name("slow_sync.c")
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.shim, source], check=True)
@@ -154,6 +157,8 @@ class Cluster:
         if failure:
             for node in self.nodes:
                 detail(node.id, Path(f"{node.dir}.log").read_text()[-300:])
+        for node in self.nodes if self.disk_mb else ():
+            subprocess.run(["umount", node.dir], check=True)
         shutil.rmtree(self.dir)
 
     def add_node(self):

@@ -7,6 +7,7 @@
 mod aligned;
 mod batch;
 mod real;
+mod schedule;
 #[cfg(any(test, feature = "sim"))]
 mod sim;
 mod small_file;
@@ -23,6 +24,7 @@ use std::time::SystemTime;
 pub use aligned::AlignedBuf;
 pub use batch::{ReadBatch, ReadMethod};
 pub use real::RealDisk;
+pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};
 #[cfg(any(test, feature = "sim"))]
 pub use sim::SimDisk;
 pub use small_file::{read_checked, write_atomic};

@@ -10,6 +10,7 @@ use flotilla_types::{
     Answer, BatchNo, Epoch, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
 };
 
+use crate::Storage;
 use crate::{Done, HighWater, Job, ReadFailure};
 
 /// No frame is larger. Most are a few kilobytes.
@@ -67,14 +68,12 @@ pub enum Input {
     Done(Done),
     /// Give the founding map, version 1, first at every start: only it creates replicas from nothing.
     Map(Arc<ClusterMap>),
-    /// Wanted every second or so.
-    FreeSpace {
-        bytes: u64,
-    },
     /// The share of its cores that the process has used lately, from 0 to 1.
     CpuUsed {
         share: f64,
     },
+    /// Wanted every second or so, and more often while there are writes.
+    Storage(Storage),
     /// Hand all leadership over and take no more, for the node is about to stop.
     Retire,
     /// A lookup or a backup could not read a shard's state, so its replica here must stop.

@@ -113,7 +113,7 @@ enum Stage {
 }
 
 /// What decides whether to begin.
-pub struct Pressure {
+pub struct Demand {
     pub buffered_bytes: usize,
     pub disk_low: bool,
 }
@@ -180,7 +180,7 @@ impl Checkpointer {
         &mut self,
         now: Moment,
         config: &Config,
-        pressure: Pressure,
+        demand: Demand,
         lanes: &mut [Lane],
         intake: &mut Intake,
         syncs: &Syncs,
@@ -194,8 +194,8 @@ impl Checkpointer {
             self.changed_at.get_or_insert(now);
         }
         let Some(changed_at) = self.changed_at else { return };
-        let bytes = self.new_log_bytes.max(pressure.buffered_bytes).max(4 * intake.staged_bytes());
-        let is_hurried = intake.has_finished_snapshots() || pressure.disk_low;
+        let bytes = self.new_log_bytes.max(demand.buffered_bytes).max(4 * intake.staged_bytes());
+        let is_hurried = intake.has_finished_snapshots() || demand.disk_low;
         let is_due = bytes >= config.checkpoint_bytes
             || changed_at + config.checkpoint_interval <= now
             || (is_hurried && self.finished_at + HURRIED_INTERVAL <= now);

@@ -45,7 +45,7 @@ impl Config {
         2 * self.checkpoint_bytes
     }
 
-    /// With this much, it refuses clients' writes.
+    /// With this much, storage pressure is 1, and it refuses clients' writes.
     pub(crate) fn backlogged_bytes(&self) -> usize {
         self.checkpoint_bytes * 5 / 2
     }

@@ -12,7 +12,7 @@ pub struct Health {
     pub disk_low: bool,
     /// Free space is below a quarter of the reserve.
     pub disk_critical: bool,
-    /// Checkpoints or syncs have fallen so far behind that the node takes no entries.
+    /// Checkpoints, compaction or syncs have fallen so far behind that the node takes no entries.
     pub congested: bool,
     pub catching_up: bool,
     /// Set halfway to `disk_stalled`, and for as long afterwards. Disks that stall together never
@@ -20,7 +20,7 @@ pub struct Health {
     pub disk_slow: bool,
     /// It has stalled again and again of late. The node leads if it must, and otherwise waits.
     pub disk_erratic: bool,
-    /// It has been refusing writes for some time, because its checkpoints are behind.
+    /// Storage pressure has been slowing its writers for some time.
     pub overwhelmed: bool,
     /// Set well before `overwhelmed`. Under overload all nodes fall behind, and none can help another.
     pub falling_behind: bool,

@@ -106,6 +106,15 @@ impl Job {
         }
     }
 
+    /// About how much of a snapshot it reads, for the I/O scheduler.
+    pub fn snapshot_bytes(&self) -> Option<usize> {
+        match self.0 {
+            Work::CatchUp { errand: Errand::Snapshots(_), chunk_bytes, .. } => Some(chunk_bytes),
+            Work::Digest(..) => Some(Digested::STEP_BYTES),
+            _ => None,
+        }
+    }
+
     /// A shard's state that cannot be read is no error: that fails only its replica.
     pub fn run(self, engine: &dyn Engine, log: &Reader) -> Result<Done, JobError> {
         let (finished, failure) = match self.0 {

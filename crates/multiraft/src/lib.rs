@@ -37,6 +37,7 @@ mod outbox;
 mod pace;
 mod peers;
 mod pool;
+mod pressure;
 mod quota;
 mod recovery;
 mod refill;
@@ -45,6 +46,7 @@ mod report;
 mod salvage;
 mod stoppable;
 mod syncs;
+mod throttle;
 mod unsafe_recovery;
 
 pub use api::{
@@ -58,6 +60,7 @@ pub use format::record::describe_batch;
 pub use host::Host;
 pub use job::{Done, Job, JobError, JobKind, ReadFailure};
 pub use membership::Membership;
+pub use pressure::{Pressure, Storage};
 pub use recovery::{Recovery, RecoveryError};
 pub use report::{CatchUpReport, Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 pub use salvage::{SalvageError, salvage};

@@ -131,6 +131,12 @@ impl Peers {
         self.peers.values().filter(|peer| peer.up_since.is_some()).map(|peer| peer.beat.pace)
     }
 
+    /// Of those that are up.
+    pub fn pressures(&self) -> impl Iterator<Item = f64> {
+        let up = self.peers.values().filter(|peer| peer.up_since.is_some());
+        up.map(|peer| f64::from(peer.beat.pressure) / 100.0)
+    }
+
     /// How far `wall` is ahead of the median clock, give or take a beat. Of two in the middle, the
     /// further counts.
     pub fn clock_skew_ms(&self, wall: WallTime, awake: Moment) -> i64 {

@@ -6,6 +6,7 @@ use flotilla_shard::Slot;
 use flotilla_types::{Life, NodeId, ShardId};
 use flotilla_witness::Duplicate;
 
+use crate::Pressure;
 use crate::{Membership, StopReason, StoppableVerdict};
 
 macro_rules! counters {
@@ -103,6 +104,7 @@ pub struct Report {
 /// What ails the node as a whole.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Condition {
+    pub pressure: Pressure,
     pub disk_full: bool,
     pub disk_stalled: bool,
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.

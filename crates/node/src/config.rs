@@ -95,6 +95,12 @@ fn usual_memory(machine_bytes: Option<u64>, cgroup_bytes: Option<u64>) -> ByteSi
         .max(LEAST_MEMORY)
 }
 
+/// Writes that were let in before the stop must still be logged and checkpointed, and it takes a
+/// compaction, which needs room too, to get any space back.
+fn least_disk_reserve(checkpoint_bytes: usize) -> u64 {
+    4 * checkpoint_bytes as u64 + (512 << 20)
+}
+
 impl Config {
     pub fn load(path: &Path) -> Result<Config, ConfigError> {
         Config::parse(&std::fs::read_to_string(path)?)
@@ -118,6 +124,10 @@ impl Config {
         require(
             (64 << 10..=log.cap_bytes / 8).contains(&(host.checkpoint_bytes as u64)),
             "checkpoint_bytes must be between 64 KiB and an eighth of log_cap",
+        )?;
+        require(
+            host.disk_reserve_bytes >= least_disk_reserve(host.checkpoint_bytes),
+            "disk_reserve must be at least 512 MiB more than four times checkpoint_bytes",
         )?;
         require(host.catch_up_bytes_per_s != Some(0), "catch_up_rate must be above 0")?;
         let is_in_range = (1..=30 * 86_400).contains(&self.request_id_window.as_secs());
@@ -144,6 +154,9 @@ impl Config {
             .memory_share(16)
             .min((self.log_cap.as_u64() / 8) as usize)
             .min(LARGEST_USUAL_CHECKPOINT_BYTES);
+        let checkpoint_bytes =
+            self.checkpoint_bytes.map_or(usual_checkpoint, |c| c.as_u64() as usize);
+        let usual_reserve = default.disk_reserve_bytes.max(least_disk_reserve(checkpoint_bytes));
         let catch_up_rate =
             self.catch_up_rate.map(|rate| rate.as_u64()).or(default.catch_up_bytes_per_s);
         flotilla_multiraft::Config {
@@ -151,9 +164,7 @@ impl Config {
             suspect_after: self.suspect_after,
             disk_stall_after: self.disk_stall_after,
             request_id_window: self.request_id_window,
-            checkpoint_bytes: self
-                .checkpoint_bytes
-                .map_or(usual_checkpoint, |c| c.as_u64() as usize),
+            checkpoint_bytes,
             checkpoint_interval: self.checkpoint_interval,
             scrub_interval: Some(self.scrub_interval).filter(|interval| !interval.is_zero()),
             yield_when_slow: self.yield_when_slow,
@@ -162,9 +173,7 @@ impl Config {
             unsynced_bytes: self.memory_share(16).max(16 << 20),
             entry_cache_bytes: self.memory_share(64),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),
-            disk_reserve_bytes: self
-                .disk_reserve
-                .map_or(default.disk_reserve_bytes, |r| r.as_u64()),
+            disk_reserve_bytes: self.disk_reserve.map_or(usual_reserve, |r| r.as_u64()),
             ..default
         }
     }
@@ -272,6 +281,13 @@ mod tests {
     #[test]
     fn a_log_too_small_for_its_checkpoints_is_refused() {
         assert!(complaint("log_cap = '64 MiB'\ncheckpoint_bytes = '16 MiB'").contains("an eighth"));
+    }
+
+    #[test]
+    fn a_reserve_too_small_for_what_is_under_way_is_refused() {
+        assert!(complaint("disk_reserve = '320 MiB'").contains("disk_reserve must be at least"));
+        let config = Config::parse("checkpoint_bytes = '256 MiB'").unwrap();
+        assert_eq!(config.host().disk_reserve_bytes, 1536 << 20);
     }
 
     #[test]

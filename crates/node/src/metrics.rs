@@ -34,6 +34,7 @@ pub struct Metrics {
     pub forwarded: Counter,
     pub log_bytes: Gauge,
     pub disk_free_bytes: Gauge,
+    pub background_budget: Gauge,
 }
 
 impl Default for Metrics {
@@ -50,6 +51,7 @@ impl Default for Metrics {
             forwarded: Counter::default(),
             log_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
+            background_budget: Gauge::default(),
         }
     }
 }
@@ -96,9 +98,10 @@ impl Exporter {
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
+        out.add("flotilla_background_budget_bytes_per_second", "What the disk is believed to have to spare for background I/O", &own.background_budget)?;
         let engine = self.engine.get().map(|engine| engine.stats()).unwrap_or_default();
         out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;
-        out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look; checkpoints wait at 48", engine.sorted_runs)?;
+        out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look", engine.sorted_runs)?;
         out.gauge("flotilla_engine_merging_bytes", "What the merges under way are rewriting", engine.compaction_debt_bytes)?;
         out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's rows and blocks", engine.cache_bytes)?;
         out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
@@ -146,6 +149,11 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
 #[rustfmt::skip]
 fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     let catch_up = condition.catch_up.unwrap_or_default();
+    let pressure = condition.pressure;
+    out.add("flotilla_storage_pressure", "The highest of its three parts. Writers are slowed from 0.5, and refused at 1", &ConstGauge::new(pressure.level()))?;
+    out.add("flotilla_checkpoint_pressure", "The part of storage pressure that is due to checkpoints", &ConstGauge::new(pressure.checkpoints))?;
+    out.add("flotilla_compaction_pressure", "The part that is due to compaction", &ConstGauge::new(pressure.compaction))?;
+    out.add("flotilla_space_pressure", "The part that is due to a lack of free space", &ConstGauge::new(pressure.space))?;
     out.gauge("flotilla_disk_full", "1 while free space is below the reserve", condition.disk_full.into())?;
     out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
     out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;

@@ -38,7 +38,7 @@ pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
 #[cfg(feature = "rocks")]
 pub use engine::rocks::{RocksEngine, RocksOptions, RocksStats};
-pub use engine::{Direction, Engine, EngineError, View, Visitor};
+pub use engine::{Debt, Direction, Engine, EngineError, View, Visitor};
 pub use fetch::{Fetch, Fetched};
 pub use keys::Slot;
 pub use read::{Lookup, Read};

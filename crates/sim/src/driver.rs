@@ -201,14 +201,14 @@ impl Sim {
     }
 
     fn keep_house(&mut self, node: NodeId) {
-        let (now, bytes) = (self.now(), self.free_bytes(node));
+        let (now, storage) = (self.now(), self.storage(node));
         let process = self.machines[node].running();
         if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
             return self.end(node, Ending::Exit);
         }
         if (now - process.started).subsec_millis() < 100 {
-            self.give(node, Input::FreeSpace { bytes });
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share });
+            self.give(node, Input::Storage(storage));
         }
         self.time_out_links(node);
         self.dial(node);

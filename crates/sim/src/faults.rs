@@ -57,6 +57,8 @@ pub enum Fault {
     FullDisk(NodeId),
     /// Free space is below a quarter of the reserve.
     CriticalDisk(NodeId),
+    /// The engine reports this much compaction debt, from 0 to 1.
+    CompactionDebt(NodeId, f32),
     /// Checkpoints, and writes that would grow the WAL's files, fail with `ENOSPC`.
     NoSpace(NodeId),
     /// The wall clock steps, to be off by this many milliseconds from now on.
@@ -139,6 +141,7 @@ impl Sim {
             Fault::SlowReads(..)
             | Fault::FullDisk(_)
             | Fault::CriticalDisk(_)
+            | Fault::CompactionDebt(..)
             | Fault::NoSpace(_) => {}
             Fault::Clock(node, error_ms) => self.machines[node].clock_error_ms = error_ms,
             Fault::TimeSource(_) => {}
@@ -186,7 +189,10 @@ impl Sim {
             }
             Fault::SlowLink(node, _) => self.network.lift_bandwidth_limit(node, self.agenda.now()),
             Fault::NoSpace(node) => self.boot(node),
-            Fault::SlowReads(..) | Fault::FullDisk(_) | Fault::CriticalDisk(_) => {}
+            Fault::SlowReads(..)
+            | Fault::FullDisk(_)
+            | Fault::CriticalDisk(_)
+            | Fault::CompactionDebt(..) => {}
             Fault::Reset(..) | Fault::Clock(..) | Fault::TimeSource(_) => {}
         }
         self.flush_pipes();

@@ -3,6 +3,8 @@
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
+use flotilla_multiraft::Storage;
+use flotilla_shard::Debt;
 use flotilla_types::NodeId;
 
 use crate::coverage::Rare;
@@ -11,6 +13,16 @@ use crate::machine::Ending;
 use crate::sim::Sim;
 
 impl Sim {
+    pub(crate) fn storage(&self, node: NodeId) -> Storage {
+        let debt = self.faults.iter().find_map(|fault| match *fault {
+            Fault::CompactionDebt(it, compaction) if it == node => {
+                Some(Debt { compaction, ..Debt::default() })
+            }
+            _ => None,
+        });
+        Storage { free_bytes: self.free_bytes(node), debt: debt.unwrap_or_default() }
+    }
+
     pub(crate) fn free_bytes(&self, node: NodeId) -> u64 {
         let reserve = self.shape.config.disk_reserve_bytes;
         let left = self.faults.iter().filter_map(|fault| match *fault {

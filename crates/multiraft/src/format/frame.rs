@@ -4,7 +4,8 @@
 //! live frame   number, flags, health, wall clock, load, map version, settled,
 //!              [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
-//! flags        from the lowest bit: 8 flags, yielded lots: 4 bits, commit time: 32 bits
+//! flags        from the lowest bit: 8 flags, yielded lots: 4 bits, commit time: 32 bits,
+//!              storage pressure: 8 bits
 //! ```
 //!
 //! Every live frame is also a beat. Bulk frames hold multi-appends and snapshots.
@@ -51,6 +52,8 @@ pub struct Beat {
     pub load: u64,
     pub quota: Quota,
     pub pace: Pace,
+    /// Storage pressure, in hundredths.
+    pub pressure: u8,
     pub map_version: u64,
 }
 
@@ -107,7 +110,10 @@ impl LiveHeader {
         let Pace { commit_micros, yielded_lots } = beat.pace;
         let fields = [
             self.number,
-            pack(flags) | u64::from(yielded_lots) << 8 | u64::from(commit_micros) << 12,
+            pack(flags)
+                | u64::from(yielded_lots) << 8
+                | u64::from(commit_micros) << 12
+                | u64::from(beat.pressure) << 44,
             beat.health.pack(),
             beat.wall.0,
             beat.load,
@@ -140,6 +146,7 @@ impl LiveHeader {
                 yielded_lots: (flags >> 8 & 0xf) as u8,
                 commit_micros: (flags >> 12) as u32,
             },
+            pressure: (flags >> 44) as u8,
             map_version: input.varint()?,
         };
         let settled = Number(input.varint()?);

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Shard, View};
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{Life, NodeId, Now, ShardId};
+use flotilla_types::{Error, Life, NodeId, Now, ShardId};
 
 use super::{Host, Session};
 use crate::format::frame::LiveHeader;
@@ -18,6 +18,7 @@ use crate::lane::Birth;
 use crate::membership::Membership;
 use crate::multi_append::MultiAppends;
 use crate::replica::Event;
+use crate::throttle::Verdict;
 use crate::{Channel, Done, Input, Operation, ReadFailure, Request, StopReason};
 
 impl Host {
@@ -28,7 +29,7 @@ impl Host {
             Input::Request(request @ Request { operation: Operation::Watch { .. }, .. }) => {
                 self.push(request.shard, Event::Request(request))
             }
-            Input::Request(request) => self.multi_appends.sender.queue(request),
+            Input::Request(request) => self.on_request(request),
             Input::Unwatch { shard, ticket } => self.push(shard, Event::Unwatch(ticket)),
             Input::LinkUp { peer, life } => self.on_link_up(peer, life),
             Input::LinkDown { peer } => self.on_link_down(peer),
@@ -55,9 +56,39 @@ impl Host {
                 let state = Shard::new(self.checkpointer.new_slot());
                 self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, epoch, state));
             }
-            Input::FreeSpace { bytes } => self.vitals.free_bytes = bytes,
             Input::CpuUsed { share } => self.batching.on_cpu_used(share),
+            Input::Storage(storage) => self.vitals.storage = storage,
             Input::Retire => self.vitals.told_to_retire = true,
+        }
+    }
+
+    /// The directory is never slowed: it is small, and it takes a write there to add nodes.
+    fn on_request(&mut self, request: Request) {
+        let verdict = match &request.operation {
+            Operation::Write(command) if request.shard != ShardId::DIRECTORY => {
+                let bytes = command.len();
+                self.throttle.offer(self.vitals.now.moment, request, bytes)
+            }
+            _ => Some(Verdict::Pass(request)),
+        };
+        verdict.into_iter().for_each(|verdict| self.on_verdict(verdict));
+    }
+
+    pub(super) fn tend_throttle(&mut self) {
+        let now = self.vitals.now.moment;
+        self.throttle.revise(now, self.vitals.felt_pressure.max(self.vitals.pressure.level()));
+        while let Some(verdict) = self.throttle.poll(now) {
+            self.on_verdict(verdict);
+        }
+    }
+
+    #[inline]
+    fn on_verdict(&mut self, verdict: Verdict<Request>) {
+        match verdict {
+            Verdict::Pass(request) => self.multi_appends.sender.queue(request),
+            Verdict::Refuse(Request { shard, ticket, .. }) => {
+                self.lanes[lane_of(shard)].out.fail(ticket, Error::Overloaded)
+            }
         }
     }
 

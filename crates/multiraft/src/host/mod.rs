@@ -34,7 +34,8 @@ use crate::refill::Refill;
 use crate::report::Counters;
 use crate::stoppable::StoppableCheck;
 use crate::syncs::Syncs;
-use crate::{Config, Cores, Identity, Map, Output, Release, Suspicion};
+use crate::throttle::Throttle;
+use crate::{Config, Cores, Identity, Map, Output, Release, Request, Suspicion};
 
 /// A turn with fewer steps than this is over sooner than other cores could be woken for it.
 const PARALLEL_STEPS: usize = 1024;
@@ -73,6 +74,7 @@ pub struct Host {
     scrubbed_until: WallTime,
     multi_appends: MultiAppends,
     batching: Batching,
+    throttle: Throttle<Request>,
     next_beat_at: Moment,
     next_suspicion_at: Moment,
     /// The node's own share. Lanes count the rest.
@@ -135,6 +137,7 @@ impl Host {
             scrubbed_until: now.wall,
             multi_appends: MultiAppends::default(),
             batching: Batching::default(),
+            throttle: Throttle::new(now.moment),
             next_beat_at: now.moment,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),
@@ -154,6 +157,7 @@ impl Host {
             self.beat(awake);
         }
         self.take_stock(awake);
+        self.tend_throttle();
 
         let began_review = self.begin_review_if_due();
         let fires = self.tend_batching_timer();
@@ -193,6 +197,7 @@ impl Host {
         let own = [
             if self.needs_review || self.peers.has_changed() { Moment(0) } else { Moment::NEVER },
             if self.waits_for_batching_timer() { self.batching.fires_at() } else { Moment::NEVER },
+            self.throttle.wake_at(),
             self.next_beat_at,
             self.next_suspicion_at,
             self.intake.wake_at(),

@@ -31,6 +31,7 @@ impl Host {
 
     pub fn condition(&self) -> Condition {
         Condition {
+            pressure: self.vitals.pressure,
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
             damaged: self.refill != Refill::NotNeeded,

@@ -3,20 +3,22 @@
 use std::time::Duration;
 
 use flotilla_placement::NodeState;
+use flotilla_shard::Debt;
 use flotilla_types::{Moment, Now};
 
 use super::Host;
 use super::traffic::Traffic;
-use crate::checkpoint::Pressure;
+use crate::checkpoint::Demand;
 use crate::health::Health;
 use crate::pace::Stopwatch;
+use crate::pressure::{Pressure, SLOWED, Storage};
 use crate::quota::Quota;
 use crate::report::Counters;
 
 /// A stall this soon after another belongs to the same spell.
 const SPELL_GAP: Duration = Duration::from_secs(60);
 const LONGEST_PROBATION: Duration = Duration::from_secs(30);
-/// How long a node refuses writes before it lets others lead.
+/// How long a node slows its writers before it lets others lead.
 const BACKLOG_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Vitals {
@@ -34,7 +36,10 @@ pub struct Vitals {
     pub disk_slow_until: Moment,
     pub stalls: Stalls,
     backlog: Backlog,
-    pub free_bytes: u64,
+    pub storage: Storage,
+    pub pressure: Pressure,
+    /// With the neighbours' taken into account, at the last beat.
+    pub felt_pressure: f64,
     pub told_to_retire: bool,
 }
 
@@ -54,7 +59,9 @@ impl Vitals {
             disk_slow_until: Moment(0),
             stalls: Stalls::default(),
             backlog: Backlog { owed: Duration::ZERO, noted_at: now.moment },
-            free_bytes: u64::MAX,
+            storage: Storage { free_bytes: u64::MAX, debt: Debt::default() },
+            pressure: Pressure::default(),
+            felt_pressure: 0.0,
             told_to_retire: false,
         }
     }
@@ -73,6 +80,7 @@ impl Host {
             total(|it| it.stopped_bytes) >= self.config.stopped_backlog_bytes();
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
+        self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);
         let are_full = buffered_bytes >= self.config.congested_bytes();
         self.needs_review |=
             std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full;
@@ -84,9 +92,9 @@ impl Host {
             // We have been dropping entries.
             self.sessions.values_mut().for_each(|session| session.link.resync());
         }
-        let pressure = Pressure { buffered_bytes, disk_low: health.disk_low };
+        let demand = Demand { buffered_bytes, disk_low: health.disk_low };
         let Host { config, lanes, intake, syncs, vitals, .. } = self;
-        self.checkpointer.begin_if_due(vitals.now.moment, config, pressure, lanes, intake, syncs);
+        self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
     }
 
     fn assess_health(&mut self, awake: Moment, unflushed_bytes: usize) -> Health {
@@ -99,15 +107,19 @@ impl Host {
         if disk_stalled {
             self.vitals.stalls.note(awake, !was.disk_stalled);
         }
-        // A stall has moved leadership already, and has its own rule for forgiveness.
-        let owed = self.vitals.backlog.note(awake, self.is_backlogged() && !disk_stalled);
+        // A stall or a full disk has moved leadership already, and has its own rule for forgiveness.
+        let pressure = self.vitals.pressure;
+        let level = if was.disk_low { pressure.backlog() } else { pressure.level() };
+        let is_slowed = level > SLOWED || was.congested;
+        let owed = self.vitals.backlog.note(awake, is_slowed && !disk_stalled);
         let owes =
             |limit: Duration, owed_before: bool| owed >= limit || (owed_before && !owed.is_zero());
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
-        let is_below = |threshold: u64, was_below: bool| {
-            self.vitals.free_bytes < threshold + if was_below { threshold / 8 } else { 0 }
+        let is_below = |bytes: u64, threshold: u64, was_below: bool| {
+            bytes < threshold + if was_below { threshold / 8 } else { 0 }
         };
+        let (storage, reserve_bytes) = (self.vitals.storage, config.disk_reserve_bytes);
         Health {
             retiring: self.vitals.told_to_retire
                 || self.refill.is_retiring()
@@ -118,9 +130,10 @@ impl Host {
             disk_stalled,
             disk_slow: awake < self.vitals.disk_slow_until,
             disk_erratic: self.vitals.stalls.is_on_probation(awake),
-            disk_low: is_below(config.disk_reserve_bytes, was.disk_low),
-            disk_critical: is_below(config.disk_reserve_bytes / 4, was.disk_critical),
+            disk_low: is_below(storage.usable_bytes(), reserve_bytes, was.disk_low),
+            disk_critical: is_below(storage.free_bytes, reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= config.congested_bytes()
+                || self.vitals.pressure.compaction >= 1.0
                 || self.syncs.unsynced_bytes >= config.unsynced_bytes,
             catching_up: self.intake.is_active(),
             overwhelmed: owes(BACKLOG_PATIENCE, was.overwhelmed),
@@ -128,9 +141,9 @@ impl Host {
         }
     }
 
+    /// The hard stop. That for want of space is judged shard by shard, by a majority.
     pub(super) fn is_backlogged(&self) -> bool {
-        self.counters.unflushed_bytes as usize >= self.config.backlogged_bytes()
-            || self.vitals.health.congested
+        self.vitals.pressure.backlog() >= 1.0 || self.vitals.health.congested
     }
 }
 
@@ -160,7 +173,7 @@ impl Stalls {
     }
 }
 
-/// The time spent refusing writes, less a quarter of the rest. A disk can be too slow without ever
+/// The time spent slowing writers, less a quarter of the rest. A disk can be too slow without ever
 /// stalling, and each checkpoint may end the backlog for just a moment.
 struct Backlog {
     owed: Duration,

@@ -19,7 +19,6 @@ use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 
 /// Together, at most 8 MiB a second.
-const STEP_BYTES: usize = 1 << 20;
 const STEP_INTERVAL: Duration = Duration::from_millis(125);
 
 pub struct Scrub {
@@ -45,9 +44,11 @@ pub enum Digested {
 }
 
 impl Digested {
+    pub const STEP_BYTES: usize = 1 << 20;
+
     /// Waits for the disk.
     pub fn read(mut reader: Box<SnapshotReader>) -> Result<Digested, EngineError> {
-        Ok(reader.digest_more(STEP_BYTES)?.map_or(Digested::Partly(reader), Digested::Wholly))
+        Ok(reader.digest_more(Self::STEP_BYTES)?.map_or(Digested::Partly(reader), Digested::Wholly))
     }
 }
 

@@ -142,6 +142,9 @@ impl HostThread {
         self.admission.adapt(elapsed);
         self.host.handle(now, Input::CpuUsed { share: self.cpu.share_of(elapsed) });
         let status = Status::of(&self.host);
+        for (class, urgency) in status.condition.pressure.urgencies() {
+            self.workers.scheduler.set_urgency(class, urgency);
+        }
         self.chronicle.observe(began, &status, self.metrics.overloaded.get());
         self.handle.publish(status);
         callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));

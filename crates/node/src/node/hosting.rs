@@ -17,7 +17,7 @@ use crate::config::Config;
 use crate::failure::{self, Failure};
 use crate::host::{Alarm, HostThread, Message};
 use crate::link::{Connector, Links, Member};
-use crate::workers::{Crew, Log, Workers};
+use crate::workers::{Crew, Log, LogThread, Workers};
 use crate::{allocator, clock, process};
 
 impl Node {
@@ -87,8 +87,17 @@ impl Node {
 
     fn start_workers(&self, wal: Wal, stamps: StampFiles, engine: Arc<dyn Engine>) -> Workers {
         let (reader, disk) = (wal.reader(), self.data_dir.disk.clone());
-        let start_log = || Log::start(wal, stamps, disk, self.host.clone(), self.metrics.clone());
-        Workers::new(self.log.get_or_init(start_log).clone(), reader, engine, self.host.clone())
+        let log = Log::start(LogThread {
+            wal,
+            stamps,
+            disk,
+            engine: engine.clone(),
+            scheduler: self.scheduler.clone(),
+            host: self.host.clone(),
+            metrics: self.metrics.clone(),
+        });
+        let log = self.log.get_or_init(|| log).clone();
+        Workers::new(log, reader, engine, self.scheduler.clone(), self.host.clone())
     }
 
     fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {
@@ -106,7 +115,7 @@ impl Node {
         let options = RocksOptions {
             cache_bytes: config.engine_cache_bytes(),
             background_threads: (process::cores() / 2).clamp(1, 2),
-            ..RocksOptions::default()
+            scheduler: self.scheduler.clone(),
         };
         let engine = RocksEngine::open(self.data_dir.engine_path(), options);
         let engine = Arc::new(engine.map_err(Failure::OpenEngine)?);

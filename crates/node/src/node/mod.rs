@@ -11,6 +11,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_control::{Control, Membership, Settings};
+use flotilla_disk::IoScheduler;
 use flotilla_multiraft::{Host, Input};
 use flotilla_security::{Dialer, Security};
 use flotilla_shard::RocksEngine;
@@ -72,6 +73,7 @@ struct Node {
     metrics: Arc<Metrics>,
     connector: Arc<OnceLock<Arc<Connector>>>,
     engine: Arc<OnceLock<Arc<RocksEngine>>>,
+    scheduler: Arc<IoScheduler>,
     log: OnceLock<Log>,
 }
 
@@ -130,6 +132,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         metrics: Arc::default(),
         connector: Arc::default(),
         engine,
+        scheduler: Arc::default(),
         log: OnceLock::new(),
         config,
         data_dir,

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
-use flotilla_disk::Disk;
-use flotilla_multiraft::{Input, Release};
+use flotilla_disk::{Disk, IoScheduler};
+use flotilla_multiraft::{Input, Release, Storage};
+use flotilla_shard::Engine;
 use flotilla_types::BatchNo;
 use flotilla_wal::Wal;
 use flotilla_witness::StampFiles;
@@ -18,7 +19,7 @@ use crate::failure::{self, Failure};
 use crate::host::HostHandle;
 use crate::metrics::Metrics;
 
-/// Free space is measured this often when idle, and ten times as often while writing.
+/// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Order {
@@ -30,24 +31,19 @@ enum Order {
 #[derive(Clone)]
 pub struct Log(Sender<Order>);
 
-struct LogThread {
-    wal: Wal,
-    stamps: StampFiles,
-    disk: Arc<dyn Disk>,
-    host: Arc<HostHandle>,
-    metrics: Arc<Metrics>,
+pub struct LogThread {
+    pub wal: Wal,
+    pub stamps: StampFiles,
+    pub disk: Arc<dyn Disk>,
+    pub engine: Arc<dyn Engine>,
+    pub scheduler: Arc<IoScheduler>,
+    pub host: Arc<HostHandle>,
+    pub metrics: Arc<Metrics>,
 }
 
 impl Log {
-    pub fn start(
-        wal: Wal,
-        stamps: StampFiles,
-        disk: Arc<dyn Disk>,
-        host: Arc<HostHandle>,
-        metrics: Arc<Metrics>,
-    ) -> Log {
+    pub fn start(thread: LogThread) -> Log {
         let (sender, orders) = crossbeam_channel::unbounded();
-        let thread = LogThread { wal, stamps, disk, host, metrics };
         thread.measure_space();
         failure::spawn("log", move || thread.run(orders));
         Log(sender)
@@ -87,15 +83,12 @@ impl LogThread {
     }
 
     fn commit(&mut self, orders: impl Iterator<Item = Order>) {
-        let mut appended = false;
+        let mut appended_bytes = None;
         for order in orders {
             match order {
                 Order::Append(number, parts) => {
                     self.wal.append(number, &parts);
-                    self.metrics
-                        .log_written_bytes
-                        .inc_by(parts.iter().map(|p| p.len() as u64).sum());
-                    appended = true;
+                    *appended_bytes.get_or_insert(0) += parts.iter().map(Bytes::len).sum::<usize>();
                 }
                 Order::Release(Release { needed, wanted }) => self.wal.release(needed, wanted),
                 Order::Seal(done) => {
@@ -104,22 +97,26 @@ impl LogThread {
                 }
             }
         }
-        if appended {
+        if let Some(bytes) = appended_bytes {
             let began = Instant::now();
             let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
             self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
             self.host.input(Input::Synced(synced));
+            let latency = began.elapsed();
+            self.scheduler.on_sync(bytes, latency);
+            self.metrics.log_written_bytes.inc_by(bytes as u64);
             self.metrics.fsyncs.inc();
-            self.metrics.fsync_seconds.observe(began.elapsed().as_secs_f64());
+            self.metrics.fsync_seconds.observe(latency.as_secs_f64());
         }
     }
 
     fn measure_space(&self) {
         self.metrics.log_bytes.set(self.wal.disk_bytes() as i64);
+        self.metrics.background_budget.set(self.scheduler.budget_bytes_per_s() as i64);
         match self.disk.free_bytes() {
-            Ok(bytes) => {
-                self.metrics.disk_free_bytes.set(bytes as i64);
-                self.host.input(Input::FreeSpace { bytes });
+            Ok(free_bytes) => {
+                self.metrics.disk_free_bytes.set(free_bytes as i64);
+                self.host.input(Input::Storage(Storage { free_bytes, debt: self.engine.debt() }));
             }
             Err(error) => tracing::debug!(%error, "cannot measure free space"),
         }

@@ -9,12 +9,13 @@ mod pool;
 
 use std::sync::Arc;
 
+use flotilla_disk::{IoClass, IoScheduler};
 use flotilla_multiraft::{Input, Job, JobKind, Reply, Ticket};
 use flotilla_shard::{Engine, Lookup};
 use flotilla_types::{Error, ShardId};
 
 pub use self::crew::Crew;
-pub use self::log::Log;
+pub use self::log::{Log, LogThread};
 use self::pool::{Pool, Settings};
 use crate::failure;
 use crate::host::{HostHandle, Message};
@@ -28,6 +29,7 @@ const BACKGROUND: Settings = Settings { name: "background", max_threads: 2, nice
 
 pub struct Workers {
     pub log: Log,
+    pub scheduler: Arc<IoScheduler>,
     reads: Pool<(Ticket, ShardId, Lookup)>,
     scans: Pool<(Ticket, ShardId, Lookup)>,
     jobs: [(JobKind, Pool<Job>); 3],
@@ -38,6 +40,7 @@ impl Workers {
         log: Log,
         reader: flotilla_wal::Reader,
         engine: Arc<dyn Engine>,
+        scheduler: Arc<IoScheduler>,
         host: Arc<HostHandle>,
     ) -> Workers {
         let lookups = |settings| {
@@ -53,12 +56,16 @@ impl Workers {
         };
         let jobs = |settings| {
             let (host, engine, reader) = (host.clone(), engine.clone(), reader.clone());
-            Pool::new(settings, move |job: Job| match job.run(&*engine, &reader) {
-                Ok(done) => {
-                    done.failure.iter().for_each(failure::log_failed_read);
-                    host.input(Input::Done(done));
+            let scheduler = scheduler.clone();
+            Pool::new(settings, move |job: Job| {
+                job.snapshot_bytes().inspect(|&bytes| scheduler.admit(IoClass::Snapshot, bytes));
+                match job.run(&*engine, &reader) {
+                    Ok(done) => {
+                        done.failure.iter().for_each(failure::log_failed_read);
+                        host.input(Input::Done(done));
+                    }
+                    Err(error) => failure::stop(error),
                 }
-                Err(error) => failure::stop(error),
             })
         };
         Workers {
@@ -70,6 +77,7 @@ impl Workers {
                 (JobKind::Checkpoint, jobs(CHECKPOINTS)),
                 (JobKind::Background, jobs(BACKGROUND)),
             ],
+            scheduler,
         }
     }
 

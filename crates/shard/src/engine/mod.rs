@@ -19,14 +19,29 @@ pub trait Engine: Send + Sync {
     /// The last checkpoint.
     fn view(&self) -> Arc<dyn View>;
 
-    /// Saves the checkpoint atomically, and returns its view once it is durable. Takes longer when
-    /// compaction is behind. After an error, the engine must be opened again.
+    /// Saves the checkpoint atomically, and returns its view once it is durable. It never waits for
+    /// compaction. After an error, the engine must be opened again.
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError>;
+
+    /// Never waits.
+    fn debt(&self) -> Debt {
+        Debt::default()
+    }
 
     /// Damage that it has come across by itself, as in a compaction. Commits still succeed.
     fn damage(&self) -> Option<EngineError> {
         None
     }
+}
+
+/// The engine's part in storage pressure.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Debt {
+    /// From 0 while compaction keeps up, to 1 where one more checkpoint would be too many. Up to a
+    /// half it only hurries compaction. Beyond that it slows writers.
+    pub compaction: f32,
+    /// Space that the engine has taken from the file system, and will reuse or soon give back.
+    pub reusable_bytes: u64,
 }
 
 /// One checkpoint. Nothing that a shard could ask of it ever changes, though trimmed records and

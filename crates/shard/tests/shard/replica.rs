@@ -34,11 +34,7 @@ impl Replica<MemEngine> {
 
 #[cfg(feature = "rocks")]
 pub fn open_rocks(path: &std::path::Path) -> Result<RocksEngine, EngineError> {
-    let reclaim_after = Duration::from_millis(20);
-    RocksEngine::open(
-        path,
-        RocksOptions { cache_bytes: 1 << 20, reclaim_after, ..Default::default() },
-    )
+    RocksEngine::open(path, RocksOptions { cache_bytes: 1 << 20, ..Default::default() })
 }
 
 impl<E: Engine> Replica<E> {

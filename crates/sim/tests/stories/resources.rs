@@ -3,7 +3,7 @@
 use flotilla_sim::{Fault, Rare, Shape, Sim, secs};
 use flotilla_types::{Answer, limits};
 
-use crate::{ROOM, append, append_many, cast, tell};
+use crate::{ROOM, append, append_many, cast, leaders_on, tell};
 
 #[test]
 fn a_node_that_runs_out_of_space_stops_and_loses_nothing() {
@@ -44,6 +44,48 @@ fn a_critically_full_follower_is_left_behind_until_it_has_room() {
         sim.heal(&full);
         sim.wait_until_settled();
         assert!(last(sim) >= before + 10);
+    });
+}
+
+#[test]
+fn writers_are_slowed_by_their_followers_debt_and_not_refused() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(8 << 20), |sim| {
+        let [_, followers @ ..] = cast(sim, ROOM);
+        let time_taken = |sim: &mut Sim| {
+            let began = sim.now();
+            (0..50).for_each(|_| append(sim, ROOM, &".".repeat(20_000)));
+            sim.now() - began
+        };
+        sim.inject(Fault::CompactionDebt(followers[0], 0.95));
+        sim.run_for(secs(2));
+        assert!(time_taken(sim) < secs(1));
+        sim.inject(Fault::CompactionDebt(followers[1], 0.95));
+        sim.run_for(secs(2));
+        assert!((secs(3)..secs(6)).contains(&time_taken(sim)));
+    });
+}
+
+#[test]
+fn a_node_that_is_alone_in_its_debt_lets_the_others_lead() {
+    tell(Shape::plain(3, 6), |sim| {
+        let [node, ..] = cast(sim, ROOM);
+        sim.inject(Fault::CompactionDebt(node, 0.8));
+        sim.run_for(secs(5));
+        assert_eq!(leaders_on(sim, node), 0);
+    });
+}
+
+#[test]
+fn writes_stop_while_compaction_is_too_far_behind_and_reads_go_on() {
+    tell(Shape::plain(3, 2), |sim| {
+        append(sim, ROOM, "before");
+        sim.nodes().into_iter().for_each(|node| _ = sim.inject(Fault::CompactionDebt(node, 1.0)));
+        sim.run_for(secs(2));
+        let write = sim.new_append(ROOM, "after");
+        assert!(sim.call(write).is_err());
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+        sim.heal_all();
+        sim.call(write).expect("it recovers by itself");
     });
 }
 

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use flotilla_disk::{IoScheduler, lower_priority};
 use parking_lot::{Condvar, Mutex};
 use rocksdb::{
     BottommostLevelCompaction, CompactOptions, CompactionCancellationToken, CompactionOptions, DB,
@@ -18,26 +19,25 @@ use rocksdb::{
 use super::damage::Damage;
 use super::options::{FILE_BYTES, PIECE_BYTES};
 use super::shredder::Shredder;
-use super::throttle::{RightOfWay, Throttle};
-use super::tiers::{self, DEEPEST, MOST_RUNS, Plan, Shelf, Tiers};
+use super::tiers::{self, DEEPEST, Plan, Shelf, Tiers};
 use super::view::approximate_bytes;
-use crate::EngineError;
 use crate::keys::Key;
+use crate::{Debt, EngineError};
 
 const FREE_DISK_SHARE: u64 = 3;
-/// Leaves a merge a tenth of a contested core, so that it gets on, and lets go of RocksDB's locks.
-#[cfg(target_os = "linux")]
-const NICENESS: i32 = 10;
+const FLOOD_BYTES_PER_S: f64 = 16e6;
 
 pub(super) struct Compactor {
     db: Arc<DB>,
     /// Besides one for the newest runs, which must never wait behind long merges.
     most_threads: usize,
     cancel: Arc<CompactionCancellationToken>,
-    throttle: Arc<Throttle>,
+    scheduler: Arc<IoScheduler>,
     damage: Damage,
     state: Mutex<State>,
     merge_ended: Condvar,
+    /// Apart from `state`, which is held while RocksDB is asked for its files.
+    debt: Mutex<Debt>,
 }
 
 #[derive(Default)]
@@ -45,8 +45,7 @@ struct State {
     claims: Vec<RangeInclusive<usize>>,
     merging_bytes: u64,
     bulk_load: bool,
-    /// Space is short or has been promised back, so no merge rests.
-    pushing_down: bool,
+    last_checkpoint: Option<Instant>,
     threads: Vec<JoinHandle<()>>,
     failure: Option<EngineError>,
     stopping: bool,
@@ -55,7 +54,7 @@ struct State {
 impl Compactor {
     pub fn new(
         db: Arc<DB>,
-        throttle: Arc<Throttle>,
+        scheduler: Arc<IoScheduler>,
         damage: Damage,
         most_threads: usize,
     ) -> Arc<Compactor> {
@@ -64,10 +63,11 @@ impl Compactor {
             db,
             most_threads,
             cancel,
-            throttle,
+            scheduler,
             damage,
             state: Mutex::default(),
             merge_ended: Condvar::new(),
+            debt: Mutex::default(),
         })
     }
 
@@ -87,19 +87,23 @@ impl Compactor {
         Ok(shelves.into_values().collect())
     }
 
-    /// Waits until there may be one more run. Fails if a merge has, other than for damage.
-    pub fn wait_for_room(self: &Arc<Self>) -> Result<RightOfWay<'_>, EngineError> {
-        let mut state = self.state.lock();
-        while self.can_merge(&state) && tiers::runs(&self.shelves()?) >= MOST_RUNS {
-            self.start_merges_in(&mut state)?;
-            self.merge_ended.wait(&mut state);
-        }
-        state.failure.clone().map_or_else(|| Ok(self.throttle.begin_checkpoint()), Err)
+    pub fn debt(&self) -> Debt {
+        *self.debt.lock()
     }
 
-    pub fn on_checkpoint(self: &Arc<Self>, bulk_load: bool) -> Result<(), EngineError> {
-        self.state.lock().bulk_load = bulk_load;
-        self.start_merges()
+    /// Fails if a merge has, other than for damage.
+    pub fn check(&self) -> Result<(), EngineError> {
+        self.state.lock().failure.clone().map_or(Ok(()), Err)
+    }
+
+    /// A flood ends with a checkpoint that comes late, so its last files are not left unmerged.
+    pub fn on_checkpoint(self: &Arc<Self>, bytes: u64, is_read: bool) -> Result<(), EngineError> {
+        let mut state = self.state.lock();
+        let is_soon =
+            |last: Instant| bytes as f64 >= FLOOD_BYTES_PER_S * last.elapsed().as_secs_f64();
+        state.bulk_load =
+            state.last_checkpoint.replace(Instant::now()).is_some_and(is_soon) && !is_read;
+        self.start_merges_in(&mut state)
     }
 
     pub fn start_merges(self: &Arc<Self>) -> Result<(), EngineError> {
@@ -136,6 +140,8 @@ impl Compactor {
 
     fn start_merges_in(self: &Arc<Self>, state: &mut State) -> Result<(), EngineError> {
         if state.stopping || !self.can_merge(state) {
+            // Slowing writers would not help.
+            *self.debt.lock() = Debt::default();
             return Ok(());
         }
         state.threads.retain(|thread| !thread.is_finished());
@@ -154,8 +160,7 @@ impl Compactor {
                 }
                 Some(Plan::PushDown) => (0..=DEEPEST, None),
                 None => {
-                    let has_time = tiers.has_time() && !state.pushing_down;
-                    self.throttle.share_among(has_time.then_some(state.claims.len()));
+                    self.debt.lock().compaction = tiers.debt();
                     return Ok(());
                 }
             };
@@ -178,10 +183,7 @@ impl Compactor {
         let shredder =
             Shredder::hold(names.map(|name| self.db.path().join(name.trim_start_matches('/'))));
         self.finish(level, tiers::bytes(shelves), self.merge(shelves, level));
-        shredder.run(|| {
-            let state = self.state.lock();
-            state.stopping || state.pushing_down
-        });
+        shredder.run(&self.scheduler, || self.state.lock().stopping);
     }
 
     fn merge(&self, shelves: &[Shelf], level: usize) -> Result<(), EngineError> {
@@ -223,8 +225,6 @@ impl Compactor {
 
     /// The caller has claimed every level.
     fn push_down(&self, range: Option<Range<Key>>) -> Result<(), EngineError> {
-        self.state.lock().pushing_down = true;
-        self.throttle.share_among(None);
         // RocksDB would merge level 0 straight into the next run, however large, in one piece.
         self.merge_newest(&self.shelves()?, 0)?;
         // Checkpoints that arrive from now on are merged above the claim.
@@ -256,17 +256,10 @@ impl Compactor {
         let mut state = self.state.lock();
         state.claims.retain(|claim| *claim.end() != output);
         state.merging_bytes -= bytes;
-        state.pushing_down &= output != DEEPEST;
         let result = result.or_else(|error| self.damage.absorb(error));
         if let Err(failure) = result.and_then(|()| self.start_merges_in(&mut state)) {
             state.failure.get_or_insert(failure);
         }
         self.merge_ended.notify_all();
     }
-}
-
-/// Elsewhere, a priority belongs to the whole process.
-pub(super) fn lower_priority() {
-    #[cfg(target_os = "linux")]
-    let _ = rustix::process::setpriority_process(Some(rustix::thread::gettid()), NICENESS);
 }

@@ -1,9 +1,8 @@
-//! Gives space back when writes stop.
+//! Gives space back.
 //!
-//! While data flows in, merges sweep garbage out with it. When the flow stops, so do they, and a few
-//! bytes of trim mark may be hiding gigabytes. So each commit estimates how much it made obsolete.
-//! Once writes are few and a key space is an eighth garbage, that space is compacted. A node that
-//! has given away a quarter of its data does not wait for writes to be few.
+//! Merges sweep out the garbage that they come across, but a few bytes of trim mark may be hiding
+//! gigabytes that no merge is due for. So each commit estimates how much it made obsolete, and once
+//! a key space is a quarter garbage, that space is compacted.
 //!
 //! The janitor's thread exists only while there is such a space.
 
@@ -11,9 +10,10 @@ use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
+use flotilla_disk::lower_priority;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use super::compactor::{Compactor, lower_priority};
+use super::compactor::Compactor;
 use super::seal::Seal;
 use super::view::LiveViews;
 use crate::keys::Space;
@@ -21,9 +21,9 @@ use crate::{EngineError, View};
 
 pub(super) const SPACES: [Space; 4] = [Space::Logs, Space::Ids, Space::Items, Space::Records];
 const LEAST_GARBAGE_BYTES: u64 = 64 << 10;
-const GARBAGE_ONE_IN: u64 = 8;
-const QUIET_BYTES_PER_S: f64 = 1e6;
-const DROPPED_ONE_IN: u64 = 4;
+const GARBAGE_ONE_IN: u64 = 4;
+/// Between looks at whether the older views are gone.
+const PAUSE: Duration = Duration::from_millis(100);
 
 /// Bytes in each of [`SPACES`].
 pub(super) type Garbage = [u64; 4];
@@ -31,10 +31,7 @@ pub(super) type Garbage = [u64; 4];
 /// What one checkpoint did to the disk.
 #[derive(Default)]
 pub(super) struct Footprint {
-    pub written_bytes: u64,
     pub garbage: Garbage,
-    /// The part of the garbage that was in dropped slots.
-    pub dropped_bytes: u64,
 }
 
 pub(super) struct Janitor(Arc<Shared>);
@@ -42,46 +39,28 @@ pub(super) struct Janitor(Arc<Shared>);
 struct Shared {
     compactor: Arc<Compactor>,
     views: Arc<LiveViews>,
-    quiet_for: Duration,
     state: Mutex<State>,
     stopped: Condvar,
 }
 
 struct State {
     seal: Seal,
-    written_bytes: u64,
-    /// Since the last compaction.
-    dropped_bytes: u64,
     thread: Option<JoinHandle<()>>,
     working: bool,
     stopping: bool,
 }
 
 impl Janitor {
-    pub fn new(
-        compactor: Arc<Compactor>,
-        views: Arc<LiveViews>,
-        seal: Seal,
-        quiet_for: Duration,
-    ) -> Janitor {
-        let state = State {
-            seal,
-            written_bytes: 0,
-            dropped_bytes: 0,
-            thread: None,
-            working: false,
-            stopping: false,
-        };
+    pub fn new(compactor: Arc<Compactor>, views: Arc<LiveViews>, seal: Seal) -> Janitor {
+        let state = State { seal, thread: None, working: false, stopping: false };
         let (state, stopped) = (Mutex::new(state), Condvar::new());
-        Janitor(Arc::new(Shared { compactor, views, quiet_for, state, stopped }))
+        Janitor(Arc::new(Shared { compactor, views, state, stopped }))
     }
 
     /// Seals a checkpoint.
     pub fn record(&self, checkpoint: u64, footprint: Footprint) -> Result<(), EngineError> {
-        let Footprint { written_bytes, garbage, dropped_bytes } = footprint;
+        let Footprint { garbage } = footprint;
         let mut state = self.0.state.lock();
-        state.written_bytes += written_bytes;
-        state.dropped_bytes += dropped_bytes;
         state.seal.checkpoint = checkpoint;
         state.seal.garbage.iter_mut().zip(garbage).for_each(|(total, more)| *total += more);
         state.seal.save()?;
@@ -117,18 +96,10 @@ impl Shared {
             if spaces.is_empty() {
                 break;
             }
-            let State { written_bytes: bytes_before, dropped_bytes, .. } = *state;
-            self.stopped.wait_for(&mut state, self.quiet_for);
-            let bytes = (state.written_bytes - bytes_before) as f64;
-            let quiet = bytes <= QUIET_BYTES_PER_S * self.quiet_for.as_secs_f64();
-            let urgent =
-                dropped_bytes > SPACES.map(|s| self.size(s)).iter().sum::<u64>() / DROPPED_ONE_IN;
             // An older view would keep the garbage alive through the compaction.
-            let unseen = self.views.oldest().is_ok_and(|view| view.number >= checkpoint);
-            if !(unseen && (quiet || urgent)) {
-                continue;
+            while !state.stopping && self.views.oldest().is_ok_and(|it| it.number < checkpoint) {
+                self.stopped.wait_for(&mut state, PAUSE);
             }
-            state.dropped_bytes -= dropped_bytes;
             for index in spaces {
                 MutexGuard::unlocked(&mut state, || self.compactor.reclaim(SPACES[index].range()));
                 if !state.stopping {

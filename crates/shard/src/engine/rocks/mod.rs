@@ -16,7 +16,6 @@ mod rows;
 mod sample;
 mod seal;
 mod shredder;
-mod throttle;
 mod tiers;
 mod view;
 
@@ -24,6 +23,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fmt, fs, io};
 
+use flotilla_disk::{IoClass, IoScheduler, STEP_BYTES};
 use flotilla_types::codec::{Decoder, Encode};
 use parking_lot::Mutex;
 use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
@@ -35,9 +35,8 @@ pub use self::options::RocksOptions;
 use self::rows::Rows;
 use self::sample::Sample;
 use self::seal::Seal;
-use self::throttle::Throttle;
 use self::view::{GarbageFilters, LiveViews, RocksView};
-use crate::{Checkpoint, Engine, EngineError, View};
+use crate::{Checkpoint, Debt, Engine, EngineError, View};
 
 /// Holds the format and the number of the last checkpoint, as two varints.
 const ENGINE_KEY: &[u8] = &[0];
@@ -55,13 +54,14 @@ pub struct RocksEngine {
     /// Where the next checkpoint is written. Locked for a whole commit.
     incoming: Mutex<PathBuf>,
     direct_io: bool,
+    scheduler: Arc<IoScheduler>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RocksStats {
     pub disk_bytes: u64,
     pub files: u64,
-    /// The places that a read may have to look. Commits wait when they are too many.
+    /// The places that a read may have to look. Writers are slowed when they are too many.
     pub sorted_runs: u64,
     /// What the merges under way are rewriting.
     pub compaction_debt_bytes: u64,
@@ -79,8 +79,8 @@ impl RocksEngine {
             fs::remove_file(&incoming)?;
         }
         let views = Arc::new(LiveViews::default());
-        let throttle = Arc::new(Throttle::default());
-        let filters = GarbageFilters { views: views.clone(), throttle: throttle.clone() };
+        let scheduler = settings.scheduler.clone();
+        let filters = GarbageFilters { views: views.clone(), scheduler: scheduler.clone() };
         let mut options = options::database(settings.block_cache_bytes(), filters)?;
         options.create_if_missing(seal.checkpoint == 0);
         let damage = Damage::default();
@@ -98,8 +98,8 @@ impl RocksEngine {
         let rows = Arc::new(Rows::new(settings.row_cache_bytes(), number));
         let current = Mutex::new(views.create(db.clone(), rows.clone(), number));
         let threads = settings.background_threads.max(1);
-        let compactor = Compactor::new(db.clone(), throttle, damage.clone(), threads);
-        let janitor = Janitor::new(compactor.clone(), views.clone(), seal, settings.reclaim_after);
+        let compactor = Compactor::new(db.clone(), scheduler.clone(), damage.clone(), threads);
+        let janitor = Janitor::new(compactor.clone(), views.clone(), seal);
         let incoming = Mutex::new(incoming);
         let direct_io = options::allows_direct_io(&path.join("CURRENT"));
         let engine = RocksEngine {
@@ -112,6 +112,7 @@ impl RocksEngine {
             damage,
             incoming,
             direct_io,
+            scheduler,
         };
         engine.janitor.record(number, Footprint::default())?;
         engine.compactor.start_merges()?;
@@ -139,11 +140,11 @@ impl Engine for RocksEngine {
 
     fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         let incoming = self.incoming.lock();
-        let right_of_way = self.compactor.wait_for_room()?;
+        self.compactor.check()?;
         let before = self.current.lock().clone();
         let number = before.number + 1;
         let mut sample = Sample::default();
-        let bytes = write_file(&incoming, self.direct_io, number, &mut checkpoint, &mut sample)?;
+        let bytes = self.write_file(&incoming, number, &mut checkpoint, &mut sample)?;
         let is_read = options::is_worth_caching(bytes, before.reads());
         if is_read {
             options::read_ahead(&incoming, bytes);
@@ -156,16 +157,18 @@ impl Engine for RocksEngine {
         }
 
         let footprint = sample
-            .footprint(&*before, checkpoint.dropped_ranges(), bytes)
+            .footprint(&*before, checkpoint.dropped_ranges())
             .or_else(|error| self.damage.absorb(error).map(|()| Footprint::default()))?;
         self.janitor.record(number, footprint)?;
         self.rows.update(number, &checkpoint.shards);
         let view = self.views.create(self.db.clone(), self.rows.clone(), number);
         *self.current.lock() = view.clone();
-        // A flood ends with a checkpoint that comes late, so its last files are not left unmerged.
-        let is_flood = right_of_way.finish(bytes);
-        self.compactor.on_checkpoint(is_flood && !is_read)?;
+        self.compactor.on_checkpoint(bytes, is_read)?;
         Ok(view)
+    }
+
+    fn debt(&self) -> Debt {
+        self.compactor.debt()
     }
 
     fn damage(&self) -> Option<EngineError> {
@@ -188,33 +191,40 @@ impl fmt::Debug for RocksEngine {
     }
 }
 
-/// Returns the file's size, once it is synced.
-fn write_file(
-    path: &Path,
-    direct: bool,
-    number: u64,
-    checkpoint: &mut Checkpoint,
-    sample: &mut Sample,
-) -> Result<u64, EngineError> {
-    let (format, writing) = options::checkpoint_file(direct);
-    let mut file = SstFileWriter::create_with_env_options(&format, &writing);
-    file.open(path)?;
-    let mut stamp = Vec::new();
-    stamp.varint(FORMAT);
-    stamp.varint(number);
-    file.put(ENGINE_KEY, stamp)?;
-    checkpoint.write(&mut |key, value| {
-        sample.offer(key, value);
-        Ok(match value {
-            Some(value) => file.put(key, value),
-            None => file.delete(key),
-        }?)
-    })?;
-    for range in checkpoint.dropped_ranges() {
-        file.delete_range(range.start, range.end)?;
+impl RocksEngine {
+    /// Returns the file's size, once it is synced.
+    fn write_file(
+        &self,
+        path: &Path,
+        number: u64,
+        checkpoint: &mut Checkpoint,
+        sample: &mut Sample,
+    ) -> Result<u64, EngineError> {
+        let (format, writing) = options::checkpoint_file(self.direct_io);
+        let mut file = SstFileWriter::create_with_env_options(&format, &writing);
+        file.open(path)?;
+        let mut stamp = Vec::new();
+        stamp.varint(FORMAT);
+        stamp.varint(number);
+        file.put(ENGINE_KEY, stamp)?;
+        let mut step_bytes = 0;
+        checkpoint.write(&mut |key, value| {
+            step_bytes += key.len() + value.map_or(0, <[u8]>::len);
+            if step_bytes >= STEP_BYTES {
+                self.scheduler.admit(IoClass::Checkpoint, std::mem::take(&mut step_bytes));
+            }
+            sample.offer(key, value);
+            Ok(match value {
+                Some(value) => file.put(key, value),
+                None => file.delete(key),
+            }?)
+        })?;
+        for range in checkpoint.dropped_ranges() {
+            file.delete_range(range.start, range.end)?;
+        }
+        file.finish()?;
+        Ok(file.file_size())
     }
-    file.finish()?;
-    Ok(file.file_size())
 }
 
 fn last_checkpoint(db: &DB) -> Result<u64, EngineError> {

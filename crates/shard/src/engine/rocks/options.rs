@@ -3,9 +3,9 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::Arc;
 
-use std::time::Duration;
-
+use flotilla_disk::IoScheduler;
 use rocksdb::{
     BlockBasedIndexType, BlockBasedOptions, BlockBasedPinningTier, Cache, DBCompressionType, Env,
     EnvOptions, IngestExternalFileOptions, LogLevel, Options, SliceTransform,
@@ -18,9 +18,7 @@ use crate::{EngineError, keys};
 pub(super) const FILE_BYTES: u64 = 64 << 20;
 /// The most that one step of pushing runs down should read, and so the free disk that it needs.
 pub(super) const PIECE_BYTES: u64 = 256 << 20;
-/// Files are read and written in steps this small. A sync of the shared log is up to three requests
-/// to the disk, and each may queue behind a step of every merge and checkpoint.
-const STEP_BYTES: u64 = 256 << 10;
+const STEP_BYTES: u64 = flotilla_disk::STEP_BYTES as u64;
 /// One read from the disk costs about as much CPU as loading this much of a file in bulk.
 const COLD_READ_BYTES: u64 = 32 << 10;
 
@@ -31,14 +29,12 @@ pub struct RocksOptions {
     /// How many long merges may run at once, though never fewer than two, and how many threads each
     /// may split into. They exist only while merging, at a low CPU priority.
     pub background_threads: usize,
-    /// How long writes must have been few before garbage is compacted away for its own sake.
-    pub reclaim_after: Duration,
+    pub scheduler: Arc<IoScheduler>,
 }
 
 impl Default for RocksOptions {
     fn default() -> RocksOptions {
-        let reclaim_after = Duration::from_secs(10);
-        RocksOptions { cache_bytes: 256 << 20, background_threads: 2, reclaim_after }
+        RocksOptions { cache_bytes: 256 << 20, background_threads: 2, scheduler: Arc::default() }
     }
 }
 

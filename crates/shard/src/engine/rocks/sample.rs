@@ -49,9 +49,8 @@ impl Sample {
         self,
         before: &dyn View,
         dropped: impl Iterator<Item = Range<Key>>,
-        written_bytes: u64,
     ) -> Result<Footprint, EngineError> {
-        let (mut garbage, mut dropped_bytes) = ([0; SPACES.len()], 0);
+        let mut garbage = [0; SPACES.len()];
         let mut add = |key: &[u8], bytes: u64| {
             let index = SPACES.iter().position(|&space| Some(space) == Space::of(key));
             if let Some(index) = index {
@@ -59,9 +58,7 @@ impl Sample {
             }
         };
         for range in dropped {
-            let bytes = before.approximate_bytes(&range);
-            add(&range.start, bytes);
-            dropped_bytes += bytes;
+            add(&range.start, before.approximate_bytes(&range));
         }
         for Strided { offered, changes, .. } in self.0 {
             let scaled = |bytes: u64| bytes * offered / changes.len() as u64;
@@ -76,7 +73,7 @@ impl Sample {
                 }
             }
         }
-        Ok(Footprint { written_bytes, garbage, dropped_bytes })
+        Ok(Footprint { garbage })
     }
 }
 

@@ -13,14 +13,14 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
+use flotilla_disk::{IoClass, IoScheduler};
 use rustix::process::{Resource, getrlimit};
 
 const STEP_BYTES: u64 = 4 << 20;
-/// Some file systems discard later, so that a step only seems quick.
-const LEAST_REST: Duration = Duration::from_millis(8);
-const REST_PER_WORK: u32 = 3;
+/// Reads that began before the merge ended keep its inputs from being deleted.
+const READS_END_WITHIN: Duration = Duration::from_millis(8);
 
 pub(super) struct Shredder(Vec<File>);
 
@@ -33,25 +33,23 @@ impl Shredder {
         Shredder(files.take_while(|file| (file.as_raw_fd() as u64) < most).collect())
     }
 
-    /// Frees all that is left as soon as it `must_hurry`.
-    pub fn run(self, must_hurry: impl Fn() -> bool) {
+    /// Frees all that is left as soon as it `must_stop`.
+    pub fn run(self, scheduler: &IoScheduler, must_stop: impl Fn() -> bool) {
+        thread::sleep(READS_END_WITHIN);
         for file in self.0 {
-            shred(&file, &must_hurry).ok();
+            shred(&file, scheduler, &must_stop).ok();
         }
     }
 }
 
-fn shred(file: &File, must_hurry: impl Fn() -> bool) -> io::Result<()> {
-    // Reads that began before the merge ended keep its inputs from being deleted.
-    thread::sleep(if must_hurry() { Duration::ZERO } else { LEAST_REST });
+fn shred(file: &File, scheduler: &IoScheduler, must_stop: impl Fn() -> bool) -> io::Result<()> {
     let metadata = file.metadata()?;
     if metadata.nlink() > 0 {
         return Ok(());
     }
-    for step in (1..metadata.len().div_ceil(STEP_BYTES)).rev().take_while(|_| !must_hurry()) {
-        let began = Instant::now();
+    for step in (0..metadata.len().div_ceil(STEP_BYTES)).rev().take_while(|_| !must_stop()) {
+        scheduler.admit(IoClass::Deletion, STEP_BYTES as usize);
         file.set_len(step * STEP_BYTES)?;
-        thread::sleep(LEAST_REST + began.elapsed() * REST_PER_WORK);
     }
     Ok(())
 }
@@ -75,8 +73,8 @@ mod tests {
         std::fs::hard_link(&paths[1], directory.path().join("copy")).unwrap();
         paths[1..].iter().for_each(|path| std::fs::remove_file(path).unwrap());
 
-        shredder.run(|| false);
-        assert_eq!(files.map(|file| file.metadata().unwrap().len() / STEP_BYTES), [3, 3, 1]);
+        shredder.run(&IoScheduler::default(), || false);
+        assert_eq!(files.map(|file| file.metadata().unwrap().len() / STEP_BYTES), [3, 3, 0]);
     }
 
     /// Runs itself as a child process, since the limit would hold for other tests too.

@@ -12,13 +12,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
+use flotilla_disk::{IoClass, IoScheduler, STEP_BYTES};
 use parking_lot::Mutex;
 use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{CompactionDecision, DB, ReadOptions, Snapshot};
 
 use super::rows::Rows;
-use super::throttle::Throttle;
 use crate::garbage::Sieve;
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
@@ -171,13 +171,11 @@ impl View for LiveViews {
     }
 }
 
-/// A merge rests after this much. The filter is the only code of ours that it runs.
-const STINT_BYTES: usize = 256 << 10;
-
+/// A filter is the only code of ours that a merge runs, so it also waits for the scheduler.
 #[derive(Clone)]
 pub(super) struct GarbageFilters {
     pub views: Arc<LiveViews>,
-    pub throttle: Arc<Throttle>,
+    pub scheduler: Arc<IoScheduler>,
 }
 
 pub(super) struct GarbageFilter {
@@ -201,8 +199,10 @@ impl CompactionFilterFactory for GarbageFilters {
 impl CompactionFilter for GarbageFilter {
     fn filter(&mut self, _level: u32, key: &[u8], value: &[u8]) -> CompactionDecision {
         self.stint_bytes += key.len() + value.len();
-        if self.stint_bytes >= STINT_BYTES {
-            self.shared.throttle.rest(std::mem::take(&mut self.stint_bytes));
+        if self.stint_bytes >= STEP_BYTES {
+            // Read, and written again.
+            let bytes = 2 * std::mem::take(&mut self.stint_bytes);
+            self.shared.scheduler.admit(IoClass::Compaction, bytes);
         }
         match self.sieve.is_garbage(key, &*self.shared.views) {
             Ok(true) => CompactionDecision::Remove,

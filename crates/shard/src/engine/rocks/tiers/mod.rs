@@ -22,7 +22,7 @@ use std::ops::{Range, RangeInclusive};
 pub(super) const LEVELS: usize = 64;
 pub(super) const DEEPEST: usize = LEVELS - 1;
 const TOO_HIGH: Range<usize> = 1..8;
-/// Each run is one more place for a read to look. Commits wait at this many.
+/// Each run is one more place for a read to look. Writes are refused at this many.
 pub(super) const MOST_RUNS: usize = 48;
 /// With this many below level 0, the best merge is made even if it is a poor one.
 const CROWDED: usize = 12;
@@ -106,13 +106,12 @@ impl Tiers<'_> {
         }
     }
 
-    /// Whether merges are keeping up, and so may take their time.
-    pub fn has_time(&self) -> bool {
-        let (newest, deep) =
-            self.shelves.split_at(self.shelves.partition_point(|it| it.level == 0));
-        runs(newest) < 2 * self.first_tier()
-            && deep.len() < CROWDED
-            && !deep.iter().any(|shelf| TOO_HIGH.contains(&shelf.level))
+    /// As in [`Debt::compaction`](crate::Debt::compaction).
+    pub fn debt(&self) -> f32 {
+        let usual = self.first_tier() + RUNS_PER_TIER;
+        let debt = runs(self.shelves).saturating_sub(usual) as f32 / (MOST_RUNS - usual) as f32;
+        let is_too_high = self.shelves.iter().any(|shelf| TOO_HIGH.contains(&shelf.level));
+        debt.clamp(if is_too_high { 0.5 } else { 0.0 }, 1.0)
     }
 
     fn first_tier(&self) -> usize {
@@ -163,7 +162,7 @@ impl Tiers<'_> {
     }
 
     /// Runs that can be merged to free some levels without waiting for a merge below them, which
-    /// may take minutes. Commits would wait too, since level 0 is not merged meanwhile.
+    /// may take minutes. Writers would wait too, since level 0 is not merged meanwhile.
     fn above_all_claims(&self, all: Range<usize>, room_bytes: u64) -> Option<Range<usize>> {
         let is_claimed = |shelf: &Shelf| self.claims.iter().any(|it| it.contains(&shelf.level));
         let groups = (all.start + RUNS_PER_TIER / 2..=all.end).map(|end| all.start..end);

@@ -1,0 +1,132 @@
+//! Storage pressure: one number from 0 to 1 for how far the disk is behind the writers.
+//!
+//! ```text
+//! 0 ───────────────────────── 0.5 ──────────── 0.75 ──────────── 1
+//!   background work hurries       writers may    writers must     writes
+//!   more and more                 not speed up   slow down        are refused
+//! ```
+//!
+//! It is the highest of three parts. [`crate::throttle`] does the slowing.
+
+use flotilla_disk::IoClass;
+use flotilla_shard::Debt;
+
+use crate::Config;
+
+/// From here on writers are throttled, and background work goes as fast as it can.
+pub const THROTTLED: f64 = 0.5;
+/// Above this, writers get less than they have been getting.
+pub const SLOWED: f64 = 0.75;
+/// Free space begins to count when this many checkpoints would use up all but the reserve.
+const CHECKPOINTS_OF_WARNING: f64 = 16.0;
+
+/// What the driver measures.
+#[derive(Clone, Copy, Debug)]
+pub struct Storage {
+    pub free_bytes: u64,
+    pub debt: Debt,
+}
+
+impl Storage {
+    /// The WAL cannot use the engine's spare room, so that may only double what is really free.
+    pub(crate) fn usable_bytes(&self) -> u64 {
+        self.free_bytes.saturating_add(self.debt.reusable_bytes.min(self.free_bytes))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Pressure {
+    pub checkpoints: f64,
+    pub compaction: f64,
+    pub space: f64,
+}
+
+impl Pressure {
+    pub(crate) fn of(unflushed_bytes: usize, storage: Storage, config: &Config) -> Pressure {
+        let checkpoint_bytes = config.checkpoint_bytes as f64;
+        let until_stop = config.backlogged_bytes().saturating_sub(unflushed_bytes) as f64;
+        let until_reserve = storage.usable_bytes().saturating_sub(config.disk_reserve_bytes) as f64;
+        let nearness = |room: f64, checkpoints| 1.0 - room / (checkpoints * checkpoint_bytes);
+        Pressure {
+            checkpoints: nearness(until_stop, 1.0).max(0.0),
+            compaction: storage.debt.compaction.clamp(0.0, 1.0).into(),
+            space: nearness(until_reserve, CHECKPOINTS_OF_WARNING).max(0.0),
+        }
+    }
+
+    pub fn level(self) -> f64 {
+        self.backlog().max(self.space)
+    }
+
+    /// The parts that pass with time alone.
+    pub(crate) fn backlog(self) -> f64 {
+        self.checkpoints.max(self.compaction)
+    }
+
+    /// For the [scheduler](flotilla_disk::IoScheduler). Writers are the last to give way.
+    pub fn urgencies(self) -> [(IoClass, f64); 3] {
+        let parts = [
+            (IoClass::Checkpoint, self.checkpoints),
+            (IoClass::Compaction, self.compaction.max(self.space)),
+            (IoClass::Deletion, self.space),
+        ];
+        parts.map(|(class, part)| (class, (part / THROTTLED).min(1.0)))
+    }
+}
+
+/// What a leader slows its writers by. A write needs this disk and a majority, so one neighbour
+/// alone slows nobody.
+pub fn felt_by_leader(own: f64, neighbours: impl Iterator<Item = f64>) -> f64 {
+    let mut all: Vec<f64> = neighbours.chain([own]).collect();
+    all.sort_by(f64::total_cmp);
+    own.max(all[all.len() / 2])
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_part_rises_evenly_to_its_stop() {
+        let config =
+            Config { checkpoint_bytes: 100, disk_reserve_bytes: 1000, ..Config::default() };
+        #[rustfmt::skip]
+        let table = [
+            // Unflushed, debt, free, reusable; and the three parts.
+            (150, 0.0, 2600, 0, [0.0, 0.0, 0.0]),
+            (200, 0.0, 9000, 0, [0.5, 0.0, 0.0]),
+            (250, 0.25, 9000, 0, [1.0, 0.25, 0.0]),
+            (900, 7.0, 9000, 0, [1.0, 1.0, 0.0]),
+            (0, 0.0, 1400, 0, [0.0, 0.0, 0.75]),
+            (0, 0.0, 1400, 400, [0.0, 0.0, 0.5]),
+            (0, 0.0, 1000, 0, [0.0, 0.0, 1.0]),
+            (0, 0.0, 400, 9000, [0.0, 0.0, 1.0]),
+        ];
+        for (unflushed, compaction, free_bytes, reusable_bytes, parts) in table {
+            let storage = Storage { free_bytes, debt: Debt { compaction, reusable_bytes } };
+            let pressure = Pressure::of(unflushed, storage, &config);
+            assert_eq!([pressure.checkpoints, pressure.compaction, pressure.space], parts);
+            assert_eq!(pressure.level(), parts.into_iter().fold(0.0, f64::max));
+        }
+    }
+
+    #[test]
+    fn background_work_is_at_full_speed_before_writers_are_throttled() {
+        let pressure = Pressure { checkpoints: THROTTLED, compaction: 0.1, space: 0.25 };
+        assert_eq!(pressure.urgencies().map(|(_, urgency)| urgency), [1.0, 0.5, 0.5]);
+    }
+
+    #[test]
+    fn a_leader_feels_its_own_disk_and_those_of_a_majority() {
+        let table: [(_, &[_], _); 5] = [
+            (0.2, &[], 0.2),
+            (0.9, &[0.0, 0.0], 0.9),
+            (0.1, &[0.9, 0.0], 0.1),
+            (0.1, &[0.9, 0.8], 0.8),
+            (0.1, &[0.9], 0.9),
+        ];
+        for (own, neighbours, felt) in table {
+            assert_eq!(felt_by_leader(own, neighbours.iter().copied()), felt);
+        }
+    }
+}
