@@ -14,8 +14,9 @@
 //! `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
 //! of one group, which reads an `env` and writes to an `outbox`; `consensus` is the only module
 //! that knows the `raft` crate. `format` draws every byte that is logged or sent, and
-//! [`inspect`] reads those bytes for the simulator.
+//! [`inspect`] reads those bytes for the simulator. [`admission`] stands in front of it all.
 
+pub mod admission;
 mod api;
 mod catch_up;
 mod checkpoint;

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use flotilla_multiraft::admission::Share;
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
@@ -18,7 +19,6 @@ use tonic::body::Body;
 use tonic::service::Routes;
 use tonic::transport::server::TcpConnectInfo;
 
-use crate::admission::Share;
 use crate::occupancy::Place;
 use crate::ration::Rationed;
 use crate::security::{Caller, Revocable};

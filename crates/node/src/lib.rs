@@ -11,7 +11,6 @@
 //! A write is acknowledged only by the host, which counts this node's copy only when the log
 //! thread reports its sync. Start reading at `node`, and then `host`.
 
-mod admission;
 mod allocator;
 mod chronicle;
 mod clock;

@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::serve::Listener as _;
+use flotilla_multiraft::admission::{Admission, Share};
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
 use hyper_util::service::TowerToHyperService;
 use rand::seq::IndexedRandom;
@@ -20,7 +21,6 @@ use tokio_util::task::TaskTracker;
 use tonic::service::Routes;
 use tonic::transport::server::Connected;
 
-use crate::admission::{Admission, Share};
 use crate::connection::Connection;
 use crate::link::{self, Connector, HandshakeError};
 use crate::metrics::Metrics;

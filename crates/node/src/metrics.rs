@@ -6,6 +6,7 @@ use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Condition, Counters, Host};
 use flotilla_shard::RocksEngine;
 use flotilla_types::WallTime;
@@ -17,7 +18,6 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
-use crate::admission::Admission;
 use crate::host::HostHandle;
 use crate::occupancy::Occupancy;
 use crate::process;

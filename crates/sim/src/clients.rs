@@ -32,7 +32,7 @@ pub(crate) enum Ask {
 /// Who waits for the reply.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Asker {
-    Call { call: u64, attempt: u32 },
+    Call { client: u64, call: u64, attempt: u32 },
     Follower { watch: u64 },
     Nobody,
 }
@@ -152,23 +152,23 @@ impl Sim {
     fn attempt(&mut self, number: u64) {
         let call = self.clients.calls.get_mut(&number).expect("the call is open");
         call.attempt += 1;
-        let (attempt, shard, ask) = (call.attempt, call.shard, call.ask.clone());
+        let Call { client, attempt, shard, .. } = *call;
+        let ask = call.ask.clone();
         // A hint is good for one attempt. An answer renews it.
-        let hint = self.clients.hints.remove(&(call.client, shard));
+        let hint = self.clients.hints.remove(&(client, shard));
         let node = match hint {
             Some(node) => node,
             None if self.dice.chance(0.9) => self.dice.pick(self.map.replicas(shard)),
             None => self.dice.pick(&self.nodes()),
         };
         if attempt == 1 {
-            let client = self.clients.calls[&number].client;
             self.clients.hints.insert((client, shard), node);
         }
         let hasty = self.dice.chance(0.05);
         let timeout =
             if hasty { self.dice.span(us(100), ms(50)) } else { self.dice.span(ms(300), secs(1)) };
         if !self.dice.chance(self.shape.client_loss) {
-            let asker = Asker::Call { call: number, attempt };
+            let asker = Asker::Call { client, call: number, attempt };
             self.send_attempt(node, Attempt { asker, shard, ask, timeout });
         }
         let wait = if self.host(node).is_some() { timeout } else { timeout / 8 };
@@ -225,7 +225,7 @@ impl Sim {
         }
     }
 
-    /// Hands a request to the host.
+    /// Hands a request to the host, if there is room for it.
     pub(crate) fn admit(&mut self, node: NodeId, attempt: Attempt) {
         let began = self.history.tick(self.now());
         let ticket = Ticket { caller: 0, tag: self.clients.next_serial() };
@@ -242,11 +242,16 @@ impl Sim {
             Everything, "n{node} s{} request {}: {:?}", attempt.shard, ticket.tag, attempt.ask
         );
         let deadline = self.host_clocks(node).moment + attempt.timeout;
-        self.give(
-            node,
-            Input::Request(Request { ticket, shard: attempt.shard, deadline, operation }),
-        );
-        self.machines[node].running().pending.insert(ticket.tag, (attempt, began));
+        let (process, shard) = (self.machines[node].running(), attempt.shard);
+        let is_admitted = process.front_end.admit(attempt.asker, ticket.tag, operation.cost());
+        process.pending.insert(ticket.tag, (attempt, began));
+        if is_admitted {
+            self.give(node, Input::Request(Request { ticket, shard, deadline, operation }));
+        } else {
+            self.coverage.hit(Rare::NotAdmitted);
+            let ended = self.history.tick(self.now());
+            self.on_reply(node, ticket, Reply::Failed(Error::Overloaded), ended);
+        }
     }
 
     /// Records a host's reply, and sends it on.
@@ -255,8 +260,9 @@ impl Sim {
         if ticket.caller == WATCHER {
             return self.on_watch_reply(ticket.tag, reply);
         }
-        let Some((attempt, began)) = self.machines[node].running().pending.remove(&ticket.tag)
-        else {
+        let process = self.machines[node].running();
+        process.front_end.on_reply(ticket.tag);
+        let Some((attempt, began)) = process.pending.remove(&ticket.tag) else {
             panic!("node {node} replied twice to one request: {reply:?}");
         };
         match (attempt.ask, &reply) {
@@ -285,7 +291,7 @@ impl Sim {
             (ask, _) => panic!("node {node} answered {ask:?} with {reply:?}"),
         }
         match attempt.asker {
-            Asker::Call { call, attempt } if !self.dice.chance(self.shape.client_loss) => {
+            Asker::Call { call, attempt, .. } if !self.dice.chance(self.shape.client_loss) => {
                 let delay = self.dice.span(us(10), self.shape.network.live_delay);
                 let from = self.machines[node].id;
                 self.agenda

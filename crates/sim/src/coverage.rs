@@ -49,6 +49,7 @@ rare_paths! {
     GuardFailed: "a guard or an increment failed",
     NoQuorum: "a request was refused for want of a quorum",
     Overloaded: "a request was refused for overload",
+    NotAdmitted: "a request was refused before it reached the host",
     DiskFull: "a write was refused for want of space",
     DeadlinePassed: "a request was dropped at its deadline",
     FollowResumed: "a follow stream resumed after a leader failed",

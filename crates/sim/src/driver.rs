@@ -16,10 +16,11 @@ use crate::trace::{Detail, trace};
 
 /// Even a turn that does nothing takes this long, so a host that spins cannot stop the clock.
 const SHORTEST_TURN: Duration = us(20);
+const HOUSEKEEPING_INTERVAL: Duration = ms(100);
 
 pub(crate) enum ProcessEvent {
     Turn,
-    /// Ten times a second: links, free space, and exiting after SIGTERM.
+    /// Ten times a second: admission, links, free space, and exiting after SIGTERM.
     Housekeeping,
     Request(Attempt),
     Sync,
@@ -206,13 +207,14 @@ impl Sim {
         if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
             return self.end(node, Ending::Exit);
         }
+        process.front_end.adapt(HOUSEKEEPING_INTERVAL);
         if (now - process.started).subsec_millis() < 100 {
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share });
             self.give(node, Input::Storage(storage));
         }
         self.time_out_links(node);
         self.dial(node);
-        self.plan(node, ms(100), ProcessEvent::Housekeeping);
+        self.plan(node, HOUSEKEEPING_INTERVAL, ProcessEvent::Housekeeping);
     }
 
     fn trace_replicas(&mut self, node: NodeId) {

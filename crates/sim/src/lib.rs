@@ -5,6 +5,7 @@
 //! A broken promise is a panic. [`run_seed`] improvises a run; a test tells its own story with a [`Sim`].
 //! See `docs/simulator.md`.
 
+mod admission;
 mod agenda;
 mod check;
 mod clients;

@@ -16,6 +16,7 @@ use flotilla_types::{BatchNo, Life, Moment, NodeId};
 use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
+use crate::admission::FrontEnd;
 use crate::check::{Pledges, Tick, WalModel};
 use crate::clients::Attempt;
 use crate::clones::{CLONE, ClonedNode};
@@ -167,6 +168,7 @@ impl IndexMut<NodeId> for Machines {
 
 pub(crate) struct Process {
     pub host: Host,
+    pub front_end: FrontEnd,
     pub log: LogWriter,
     pub custody: Custody,
     /// The host's monotonic clock counts from here.
@@ -238,6 +240,7 @@ impl Sim {
         data.pledges = recovered;
         self.machines[node].process = Some(Process {
             host,
+            front_end: FrontEnd::new(&self.shape),
             log: LogWriter::new(wal, stamps),
             custody,
             started,

@@ -3,12 +3,14 @@
 use std::time::Duration;
 
 use flotilla_multiraft::Config;
+use flotilla_multiraft::admission::{LEAST_REQUEST_LIMIT, Load, SCAN_COST};
 use flotilla_types::{NodeId, limits};
 
 use crate::dice::{Dice, ms, secs, us};
 use crate::network::Quality;
 
 const KIB: usize = 1024;
+const AMPLE_ROOM: Load = Load { requests: LEAST_REQUEST_LIMIT, bytes: 256 << 20 };
 
 #[derive(Clone, Debug)]
 pub struct Shape {
@@ -21,6 +23,8 @@ pub struct Shape {
     pub log: flotilla_wal::Options,
     pub strict_rejoin: bool,
     pub stamp_file: bool,
+    /// The least limit on the requests in flight at a node, and the limit on their bytes.
+    pub admission_limits: Load,
 
     pub network: Quality,
     /// A pipe that is stuck drops the frames beyond this many.
@@ -64,6 +68,7 @@ impl Shape {
             log,
             strict_rejoin: false,
             stamp_file: false,
+            admission_limits: AMPLE_ROOM,
             network: Quality { live_delay: ms(1), bulk_delay: ms(5), loss: 0.0 },
             pipe_frames: 64,
             link_timeouts: 0.0,
@@ -85,11 +90,19 @@ impl Shape {
     /// A large shape costs as much as dozens of small ones, so few seeds have one.
     pub(crate) fn random(dice: &mut Dice) -> Shape {
         let shape = Shape::small(dice);
-        match dice.index(100) {
+        let shape = match dice.index(100) {
             0 => shape.with_many_shards(dice),
             1 => shape.with_large_values(dice),
             _ => shape,
-        }
+        };
+        if dice.chance(0.2) { shape.with_little_room() } else { shape }
+    }
+
+    /// A node admits a few requests at a time, and only one of the largest: a scan, or four values.
+    pub fn with_little_room(mut self) -> Shape {
+        let largest_request = SCAN_COST.max(4 * self.largest_value_bytes);
+        self.admission_limits = Load { requests: 2, bytes: 2 * largest_request };
+        self
     }
 
     fn with_many_shards(mut self, dice: &mut Dice) -> Shape {
@@ -133,6 +146,7 @@ impl Shape {
             shards,
             strict_rejoin: dice.chance(0.1),
             stamp_file: dice.chance(0.3),
+            admission_limits: AMPLE_ROOM,
             network: Quality {
                 live_delay: dice.span(us(100), ms(20)),
                 bulk_delay: dice.span(us(100), ms(100)),

@@ -17,6 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_control::{Control, Membership};
+use flotilla_multiraft::admission::Share;
 use flotilla_proto::metadata;
 use flotilla_security::{Dialer, Pass};
 use flotilla_types::{Error, Moment};
@@ -25,7 +26,6 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::service::services;
 use self::{forward::Forwarder, tail::Tails};
-use crate::admission::Share;
 use crate::clock;
 use crate::host::HostHandle;
 use crate::local::Local;

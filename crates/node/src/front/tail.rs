@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
+use flotilla_multiraft::admission::OVERHEAD_BYTES;
 use flotilla_multiraft::{Operation, Reply};
 use flotilla_types::{Error, Moment, Record, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use crate::host::{Call, HostHandle, Mailbox, OVERHEAD_BYTES, Submission};
+use crate::host::{Call, HostHandle, Mailbox, Submission};
 
 const TAIL_BYTES: usize = 64 << 10;
 /// While all tails together are over their budget. It is part of a follower's price.

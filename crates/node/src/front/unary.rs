@@ -2,6 +2,7 @@
 
 use flotilla_control::Membership;
 use flotilla_multiraft::Reply;
+use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Share};
 use flotilla_proto::v1::call;
 use flotilla_proto::{Request, Response};
 use flotilla_types::{Answer, Error};
@@ -10,8 +11,7 @@ use tonic::Status;
 
 use super::forward::Hop;
 use super::{Context, Front};
-use crate::admission::{Load, Share};
-use crate::host::{Call, Mailbox, OVERHEAD_BYTES, authorise};
+use crate::host::{Call, Mailbox, authorise};
 
 impl Front {
     pub(super) async fn unary(
@@ -36,7 +36,7 @@ impl Front {
 
     pub(super) async fn call_host(&self, context: &Context, call: Call) -> Result<Response, Error> {
         self.host.check_running()?;
-        if !context.share.gate().admit(call.cost()) {
+        if !context.share.gate().admit(call.operation.cost()) {
             return Err(self.overloaded());
         }
         match self

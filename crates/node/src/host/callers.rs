@@ -6,14 +6,14 @@
 use std::sync::Arc;
 use std::time::Instant;
 
+use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES};
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_types::ShardId;
 use foldhash::HashMap;
 
 use super::handle::HostHandle;
 use super::mailbox::Mailbox;
-use super::submission::{Call, OVERHEAD_BYTES, Submission};
-use crate::admission::Load;
+use super::submission::{Call, Submission};
 
 /// The low bits of `Ticket::caller` are the cost, and the rest the entry's number.
 const COST_BITS: u32 = 23;
@@ -60,7 +60,7 @@ impl Callers {
         let (mut entry, mut total_cost) = (Entry::new(mailbox, submitted), 0);
         calls.for_each(|call| match call {
             Ok(call) => {
-                let cost = call.cost();
+                let cost = call.operation.cost();
                 assert!(cost < 1 << COST_BITS, "a request is within the published limits");
                 let Call { tag, shard, operation } = call;
                 let ticket = Ticket { caller: number << COST_BITS | cost as u64, tag };

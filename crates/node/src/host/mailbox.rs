@@ -8,13 +8,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use flotilla_multiraft::Reply;
+use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Share};
 use flotilla_proto::v1;
 use flotilla_types::{Answer, Error, Item, Record};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
-use super::submission::OVERHEAD_BYTES;
-use crate::admission::{Load, Share};
 use crate::encoded_replies::EncodedReplies;
 use crate::transit::{Allowance, Claim, FREE_BYTES};
 
@@ -178,11 +177,11 @@ fn size_of_reply(reply: &Reply) -> usize {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_multiraft::admission::Admission;
     use flotilla_types::{NodeId, ShardId, Written};
     use prost::Message;
 
     use super::*;
-    use crate::admission::Admission;
     use crate::transit::{Allowances, PREFIX_BYTES, Transit};
 
     #[tokio::test]

@@ -15,6 +15,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use flotilla_multiraft::admission::{Admission, SCAN_COST};
 use flotilla_multiraft::{Host, Input, MalformedCommand, Output};
 use flotilla_types::{Moment, Now};
 use mio::{Events, Poll};
@@ -23,8 +24,7 @@ pub use self::alarm::Alarm;
 use self::callers::Callers;
 pub use self::handle::{HostHandle, Message, Status};
 pub use self::mailbox::Mailbox;
-pub use self::submission::{Call, Calls, Client, OVERHEAD_BYTES, Submission, authorise};
-use crate::admission::Admission;
+pub use self::submission::{Call, Calls, Client, Submission, authorise};
 use crate::chronicle::Chronicle;
 use crate::failure::Failure;
 use crate::link::Links;
@@ -175,8 +175,7 @@ impl HostThread {
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
 
-        let is_scan =
-            |(ticket, ..): &mut (_, _, _)| callers::cost_of(*ticket) >= submission::SCAN_COST;
+        let is_scan = |(ticket, ..): &mut (_, _, _)| callers::cost_of(*ticket) >= SCAN_COST;
         self.workers.scan(out.lookups.extract_if(.., is_scan));
         self.workers.look_up(out.lookups.drain(..));
         self.workers.run(&mut out.jobs);

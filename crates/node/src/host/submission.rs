@@ -3,21 +3,14 @@
 use std::sync::Arc;
 
 use flotilla_multiraft::Operation;
+use flotilla_multiraft::admission::{Gate, Load, OVERHEAD_BYTES, Reservation, Share};
 use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_security::{Pass, Role};
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, Query, ShardId, TokenMap};
+use flotilla_types::{Error, Moment, ShardId, TokenMap};
 
 use super::mailbox::Mailbox;
-use crate::admission::{Gate, Load, Reservation, Share};
 use crate::metrics::Metrics;
-
-/// About what a request, reply, item or record takes beyond its own bytes.
-pub const OVERHEAD_BYTES: usize = 128;
-/// A read that may return more than this many items is a scan.
-const SCAN_ITEMS: u32 = 100;
-/// What a scan is charged. Whatever costs this much is kept off the threads of the short reads.
-pub const SCAN_COST: usize = 64 << 10;
 
 /// At least one call.
 pub struct Submission {
@@ -82,19 +75,6 @@ impl Call {
         };
         Call { tag, shard, operation }
     }
-
-    /// The bytes that admission charges for it.
-    pub fn cost(&self) -> usize {
-        match &self.operation {
-            Operation::Write(command) => OVERHEAD_BYTES + command.footprint(),
-            Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
-                if !(1..=SCAN_ITEMS).contains(limit) =>
-            {
-                SCAN_COST
-            }
-            Operation::Read(_) | Operation::Watch { .. } => OVERHEAD_BYTES,
-        }
-    }
 }
 
 /// The sender of a stream's calls.
@@ -125,7 +105,7 @@ impl Client {
         let request = Request::try_from(call).map_err(|error| (tag, error))?;
         authorise(self.pass.as_deref(), &request).map_err(|error| (tag, error))?;
         let call = Call::new(tag, request, tokens);
-        if gate.admit(call.cost()) { Ok(call) } else { Err(overloaded()) }
+        if gate.admit(call.operation.cost()) { Ok(call) } else { Err(overloaded()) }
     }
 }
 

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use flotilla_control::{Control, Membership, Settings};
 use flotilla_disk::IoScheduler;
+use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Host, Input};
 use flotilla_security::{Dialer, Security};
 use flotilla_shard::RocksEngine;
@@ -23,7 +24,6 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 
 use self::addresses::{Addresses, Doors};
-use crate::admission::Admission;
 use crate::data_dir::DataDir;
 use crate::failure::{self, Failure};
 use crate::front::{self, Front};

@@ -35,6 +35,7 @@ impl Sim {
             );
             let owed = machine.process.iter().flat_map(|process| process.pending.values()).next();
             assert!(owed.is_none(), "node {} never replied to {owed:?}", machine.id);
+            machine.process.iter().for_each(|process| process.front_end.check_idle(machine.id));
         }
         // Only now, since new requests could free one that is stuck.
         self.expect_fast_path();

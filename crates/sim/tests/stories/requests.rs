@@ -100,3 +100,15 @@ fn a_watch_that_is_given_up_during_an_election_does_not_outlive_it() {
         append(sim, ROOM, "for nobody");
     });
 }
+
+#[test]
+fn a_write_that_is_not_admitted_is_not_applied_and_the_room_comes_back() {
+    tell(Shape::plain(3, 1).with_little_room(), |sim| {
+        for node in sim.nodes() {
+            sim.inject(Fault::SlowDisk(node, ms(200)));
+        }
+        sim.burst(200, ms(100));
+        sim.run_for(secs(3));
+        assert!(sim.coverage().count(Rare::NotAdmitted) > 0);
+    });
+}

@@ -6,14 +6,24 @@
 //!
 //! A client may hold only a multiple of what is still free (Choudhury and Hahne's dynamic
 //! threshold), so busy clients level out at equal shares and always leave room for a quiet one.
+//!
+//! The host's driver runs this, on any of its threads. It reads no clock, so the simulator does too.
 
 use std::ops::AddAssign;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use flotilla_types::Query;
 
+use crate::Operation;
+
+/// About what a request, reply, item or record takes beyond its own bytes.
+pub const OVERHEAD_BYTES: usize = 128;
+/// A read that may return more than this many items is a scan.
+const SCAN_ITEMS: u32 = 100;
+/// What a scan is charged. Whatever costs this much is kept off the threads of the short reads.
+pub const SCAN_COST: usize = 64 << 10;
 /// Under overload, the requests in flight are those that the node gets through in this time.
 const QUEUE_TIME: Duration = Duration::from_millis(50);
 /// The limit is this many times higher until the node has been crowded for `BURST_TIME`, so that
@@ -21,9 +31,24 @@ const QUEUE_TIME: Duration = Duration::from_millis(50);
 const BURST_ALLOWANCE: usize = 10;
 const BURST_TIME: Duration = Duration::from_secs(1);
 /// Lets an idle node take a sudden load.
-const LEAST_REQUEST_LIMIT: usize = 4096;
+pub const LEAST_REQUEST_LIMIT: usize = 4096;
 /// A client alone gets four fifths of each limit.
 const HELD_PER_FREE: usize = 4;
+
+impl Operation {
+    /// The bytes that admission charges for it.
+    pub fn cost(&self) -> usize {
+        match self {
+            Operation::Write(command) => OVERHEAD_BYTES + command.footprint(),
+            Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
+                if !(1..=SCAN_ITEMS).contains(limit) =>
+            {
+                SCAN_COST
+            }
+            Operation::Read(_) | Operation::Watch { .. } => OVERHEAD_BYTES,
+        }
+    }
+}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
@@ -59,6 +84,7 @@ impl InFlight {
 pub struct Admission {
     in_flight: InFlight,
     request_limit: AtomicUsize,
+    least_request_limit: usize,
     byte_limit: usize,
     /// Since the last `adapt`.
     finished: AtomicUsize,
@@ -73,9 +99,14 @@ struct Trend {
 
 impl Admission {
     pub fn new(byte_limit: usize) -> Admission {
+        Admission::with_limits(LEAST_REQUEST_LIMIT, byte_limit)
+    }
+
+    pub fn with_limits(least_request_limit: usize, byte_limit: usize) -> Admission {
         Admission {
             in_flight: InFlight::default(),
-            request_limit: AtomicUsize::new(LEAST_REQUEST_LIMIT * BURST_ALLOWANCE),
+            request_limit: AtomicUsize::new(least_request_limit * BURST_ALLOWANCE),
+            least_request_limit,
             byte_limit,
             finished: AtomicUsize::new(0),
             trend: Mutex::default(),
@@ -88,10 +119,11 @@ impl Admission {
 
     /// Fits the limit to what happened in the `elapsed` since the last call.
     pub fn adapt(&self, elapsed: Duration) {
-        let Trend { usual_limit, crowded_for } = &mut *self.trend.lock();
+        let Trend { usual_limit, crowded_for } =
+            &mut *self.trend.lock().expect("nothing panics here");
         let fitting = self.finished.swap(0, Relaxed) as f64 * QUEUE_TIME.div_duration_f64(elapsed);
         // It falls only gradually, so that a stall does not cause refusals afterwards.
-        *usual_limit = (*usual_limit * 7 / 8).max(fitting as usize).max(LEAST_REQUEST_LIMIT);
+        *usual_limit = (*usual_limit * 7 / 8).max(fitting as usize).max(self.least_request_limit);
         *crowded_for = if self.in_flight().requests > *usual_limit / 2 {
             (*crowded_for + elapsed).min(2 * BURST_TIME)
         } else {
@@ -169,6 +201,11 @@ pub struct Gate<'a> {
 }
 
 impl Gate<'_> {
+    /// All that it may admit.
+    pub fn room(&self) -> Load {
+        self.room
+    }
+
     pub fn is_full(&self) -> bool {
         self.taken.requests == self.room.requests
     }
