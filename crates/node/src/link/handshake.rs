@@ -216,7 +216,7 @@ mod tests {
     #[test]
     fn a_greeting_and_a_frames_header_keep_their_bytes() {
         let greeting = bytes::Bytes::from(HELLO.encode());
-        let frame = crate::link::frame::header(&[]);
+        let frame = super::super::frame::header(&[]);
         let hex = format!("{greeting:x}\n{frame:x}\n");
         expect_test::expect_file!["../../tests/fixtures/v2/link.hex"].assert_eq(&hex);
     }
