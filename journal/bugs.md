@@ -116,3 +116,4 @@
 | A leader that had just lost its peers judged a request id by its own clock alone, and a wrong one refused a right id | Simulator seeds 7113366 and 7118879 | `fast_path::a_leader_that_has_just_lost_its_peers_does_not_judge_an_id_by_its_own_clock` |
 | A shard founded while checkpoints were behind got no first stamp, and believed clocks that went wrong within the next second | Simulator seed 7112907 | `clocks::a_shard_that_is_founded_while_checkpoints_are_behind_is_told_the_time_at_once` |
 | After many crashes with no batch between them, the WAL stayed over its cap until it next changed segments, though a checkpoint had released it | A story, once the batching timer had changed its timing | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |
+| `recover` ended the strict rejoin of a replica that it could not rescue, because that one's removal was committed but not yet applied. A restored replica could then vote. No run showed a loss | By reading | `recover::a_rescue_that_does_nothing_does_not_end_a_strict_rejoin` |

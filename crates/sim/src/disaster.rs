@@ -174,7 +174,7 @@ impl Sim {
         }
     }
 
-    /// Does as `flotilla recover` does when every node is up. Returns how many shards it touched.
+    /// Does as `flotilla recover` does, with the nodes that are up. Returns how many shards it touched.
     pub fn recover_shards(&mut self) -> usize {
         let mut touched = 0;
         self.epoch = self.epoch.plus(1);
@@ -193,7 +193,8 @@ impl Sim {
                 self.give(survivor.node, Input::Rescue(shard, survivor.high_water, self.epoch));
             } else {
                 self.coverage.hit(Rare::StartedAfresh);
-                let node = self.dice.pick(&self.nodes());
+                let up = self.nodes().into_iter().filter(|&node| self.host(node).is_some());
+                let node = self.dice.pick(&up.collect::<Vec<_>>());
                 self.give(node, Input::StartAfresh(shard, self.epoch));
             }
         }

@@ -30,7 +30,8 @@ const PAST_A_SURVIVOR: Leap = Leap { terms: 1 << 20, serials: 1 << 16 };
 const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
 
 impl Replica {
-    /// Does nothing to a group that has elected a leader since the rescue was planned.
+    /// Does nothing to a group that has elected a leader since the rescue was planned, nor to a
+    /// replica whose removal is committed.
     pub(super) fn rescue(
         &mut self,
         high_water: HighWater,
@@ -38,11 +39,12 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
-        if self.consensus.leader().is_none() || self.consensus.term() <= Term(high_water.term) {
+        let has_elected =
+            self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
+        if !has_elected && self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env) {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
             self.fenced = false;
-            self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
             self.track_leadership(env, out);
         }
     }
@@ -63,7 +65,8 @@ impl Replica {
         replica
     }
 
-    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) {
+    /// Returns whether it could.
+    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) -> bool {
         // An entry that is not known to be committed may still have been acknowledged, so all are
         // kept, short of one that would remove this very replica.
         let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
@@ -78,7 +81,7 @@ impl Replica {
             kept = kept.next();
         }
         if kept < self.consensus.commit() {
-            return;
+            return false;
         }
         let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
         let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
@@ -91,5 +94,6 @@ impl Replica {
             kept,
             &entries,
         );
+        true
     }
 }

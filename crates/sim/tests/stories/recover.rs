@@ -1,8 +1,9 @@
 //! Which copy `recover` carries on from when some are damaged, and what becomes of the others.
 
+use flotilla_multiraft::Host;
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
-use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs};
-use flotilla_types::NodeId;
+use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_types::{Mutation, NodeId};
 
 use crate::{ROOM, append, append_many, cast, each_seed};
 
@@ -116,5 +117,40 @@ fn a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read() {
         }
         recover(sim);
         assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+/// C knows that its own removal is committed, so it cannot go on alone. Slow reads keep it and its
+/// leader from applying that.
+#[test]
+fn a_rescue_that_does_nothing_does_not_end_a_strict_rejoin() {
+    each_seed(Shape { strict_rejoin: true, ..Shape::plain(4, 1) }, |sim| {
+        let [a, _, c] = fill(sim);
+        assert!(sim.change(Change::Leave(c)));
+        let is_joint = |host: &Host| host.shard_report(ROOM).is_some_and(|it| it.voters.len() == 4);
+        assert_eq!(sim.run_to_change(secs(5), is_joint), Some(a));
+        for node in [a, c] {
+            sim.inject(Fault::SlowReads(node, secs(60)));
+        }
+        // The second append tells C's log of the commit.
+        for key in ["never read", "nor this"] {
+            let increment = Mutation::Increment { key: key.into(), delta: 1 };
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+            sim.send_to(a, write);
+            sim.run_for(ms(100));
+        }
+        for node in sim.nodes() {
+            sim.inject(Fault::Kill(node));
+        }
+        sim.heal(&Fault::Kill(c));
+        sim.run_for(secs(1));
+
+        let report = |sim: &Sim| sim.host(c).unwrap().shard_report(ROOM).unwrap();
+        assert!(report(sim).rejoining);
+        sim.recover_shards();
+        sim.run_for(secs(1));
+        assert_eq!(sim.coverage().count(Rare::Rescued), 1);
+        assert!(report(sim).term < 100, "it was rescued after all");
+        assert!(report(sim).rejoining, "it may vote again");
     });
 }
