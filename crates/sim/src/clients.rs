@@ -317,9 +317,7 @@ impl Sim {
             Error::FutureRequestId => {
                 let shard = self.shard_of(&self.history.writes[write.0].write.partition);
                 assert!(
-                    made > self.true_time()
-                        || self.servers_may_be_behind()
-                        || self.is_sole_voter_behind(node, shard),
+                    made > self.true_time() || self.may_be_misled(node, shard),
                     "node {node} said that a past id is from the future"
                 );
                 Rare::IdFromFuture

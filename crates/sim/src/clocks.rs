@@ -35,30 +35,32 @@ impl Sim {
         self.time_from(|source| source.clients)
     }
 
-    /// Whether servers may rightly say that an id from a right clock is from the future. They get as
-    /// long to notice that their clocks are right again as they get after any other failure.
-    pub(crate) fn servers_may_be_behind(&self) -> bool {
-        self.are_behind(self.nodes()) || self.now() < self.servers_behind_until
-    }
-
-    /// Until its group has grown, such a shard has no other clock, whatever nodes have joined.
-    pub(crate) fn is_sole_voter_behind(&self, node: NodeId, shard: ShardId) -> bool {
+    /// Whether `node` may rightly say that an id from a right clock is from the future. It has only
+    /// the clocks of the shard's voters to go by. It gets as long to notice that a peer's is right
+    /// again as it gets after any other failure.
+    pub(crate) fn may_be_misled(&self, node: NodeId, shard: ShardId) -> bool {
         let report = self.host(node).and_then(|host| host.shard_report(shard));
-        report.is_some_and(|it| it.voters == [node]) && self.are_behind([node])
+        let seems_behind = |voter| match voter == self.machines[node].id {
+            true => self.is_behind(node),
+            false => self.is_behind(voter) || self.now() < self.machines[voter].seems_behind_until,
+        };
+        report.is_some_and(|it| may_refuse(it.voters.into_iter().map(seems_behind)))
     }
 
-    /// Whether these nodes' clocks may refuse a right id. One among several must never do that.
     pub(crate) fn are_behind(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
-        let limit = self.true_time() - FAR_BEHIND;
-        let (behind, others): (Vec<_>, Vec<_>) =
-            nodes.into_iter().partition(|&node| self.wall_clock(node) < limit);
-        behind.len() >= 2 || others.is_empty()
+        may_refuse(nodes.into_iter().map(|node| self.is_behind(node)))
+    }
+
+    fn is_behind(&self, node: NodeId) -> bool {
+        self.wall_clock(node) < self.true_time() - FAR_BEHIND
     }
 
     /// Call before any clock is stepped.
     pub(crate) fn note_clocks(&mut self) {
-        if self.are_behind(self.nodes()) {
-            self.servers_behind_until = self.now() + secs(5);
+        for node in self.nodes() {
+            if self.is_behind(node) {
+                self.machines[node].seems_behind_until = self.now() + secs(5);
+            }
         }
     }
 
@@ -87,4 +89,10 @@ impl Sim {
             _ => None,
         })
     }
+}
+
+/// Whether clocks, each of them behind or not, may refuse a right id. One among several never may.
+fn may_refuse(clocks: impl Iterator<Item = bool>) -> bool {
+    let (behind, others): (Vec<_>, Vec<_>) = clocks.partition(|&is_behind| is_behind);
+    behind.len() >= 2 || others.is_empty()
 }

@@ -97,6 +97,8 @@ pub(crate) struct Machine {
     /// The disk operation that the trap makes fail.
     pub trap_at: Option<u64>,
     pub clock_error_ms: i64,
+    /// Until then, peers may go by a reading from when its clock was far behind.
+    pub seems_behind_until: Moment,
 }
 
 impl Machine {
@@ -124,6 +126,7 @@ impl Machine {
             trap: None,
             trap_at: None,
             clock_error_ms: dice.within(0..=2 * skew_ms) as i64 - skew_ms as i64,
+            seems_behind_until: Moment(0),
         }
     }
 

@@ -58,7 +58,6 @@ pub struct Sim {
     pub(crate) faults: Vec<Fault>,
     /// When something last failed or came back. The 5 s promise runs from here.
     pub(crate) disturbed_at: Moment,
-    pub(crate) servers_behind_until: Moment,
     /// Whether the cluster has been at rest at least once.
     pub(crate) has_settled: bool,
     pub(crate) history: History,
@@ -99,7 +98,6 @@ impl Sim {
             followers: Vec::new(),
             faults: Vec::new(),
             disturbed_at: Moment(0),
-            servers_behind_until: Moment(0),
             has_settled: false,
             history: History::default(),
             groups: Groups::default(),
