@@ -65,7 +65,9 @@ impl Sim {
     pub(crate) fn on_refill_due(&mut self, node: NodeId) {
         for shard in self.map.shards().filter(|&it| self.replicas(it).any(|(n, _)| n == node)) {
             let may_hold = |&other: &NodeId| match (self.host(other), &self.machines[other].data) {
-                (Some(host), _) => host.shard_report(shard).is_some_and(|it| !it.quarantined),
+                (Some(host), _) => {
+                    host.shard_report(shard).is_some_and(|it| !it.quarantined && !it.fenced)
+                }
                 (None, data) => !data.condemned && data.wal_model.has_replica(shard),
             };
             let copies = self.nodes().into_iter().filter(|&it| it != node).filter(may_hold).count();
