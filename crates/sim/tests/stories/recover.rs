@@ -82,10 +82,12 @@ fn a_replica_that_awaits_an_upgrade_is_not_passed_over() {
         let [a, b, c] = fill(sim);
         sim.back_up(c);
         append(sim, ROOM, "on a alone");
+        sim.run_for(ms(500));
         sim.inject(Fault::Restore(c, Restore::Blocks));
         sim.inject(Fault::Wipe(b));
         sim.stop_replica(a, ROOM, Malformed);
         recover(sim);
+        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
         sim.inject(Fault::Kill(a));
         sim.heal_all();
         sim.run_for(secs(10));
