@@ -155,3 +155,13 @@ fn an_entry_that_replaces_a_synced_one_is_not_durable() {
     replica.step(Message { from, to, term: Term(3), body });
     assert_eq!((replica.last().term, replica.durable), (Term(3), LogIndex(2)));
 }
+
+/// It would log the entries, and acknowledge them, without ever having entered their term.
+#[test]
+fn a_follower_takes_the_fast_path_only_in_its_own_term() {
+    let (mut replica, from) = new_leader();
+    let to = replica.vote().candidate.unwrap();
+    let body = Body::Ping { commit: LogIndex::ZERO, replicated: LogIndex::ZERO };
+    replica.step(Message { from, to, term: Term(3), body });
+    assert_eq!([2, 3, 4].map(|term| replica.follows(from, Term(term))), [false, true, false]);
+}

@@ -251,7 +251,7 @@ impl Host {
         (self.lanes, self.multi_appends) = (lanes, multi_appends);
     }
 
-    fn env(&self) -> Env<'_> {
+    pub(crate) fn env(&self) -> Env<'_> {
         Env {
             config: &self.config,
             me: self.me,

@@ -215,9 +215,14 @@ impl Sender {
 
 #[inline]
 fn put(list: &mut Outstanding<Sent>, append: &Append) {
+    append.encode(list.push(sent(append)));
+}
+
+#[inline]
+fn sent(append: &Append) -> Sent {
     let last_index = append.last_index();
     let commit = if append.marked { last_index } else { append.commit.min(last_index) };
-    append.encode(list.push(Sent { address: append.address, last_index, commit }));
+    Sent { address: append.address, last_index, commit }
 }
 
 /// A read runs on its first confirmation. With none, it goes to the ordinary ReadIndex.
@@ -242,18 +247,21 @@ mod tests {
     use flotilla_types::ShardId;
 
     use super::*;
+    use crate::entries::EntryId;
     use crate::format::multi_append::Address;
+    use crate::format::run::{Entry, EntryKind, Run};
     use crate::format::{LANES, sections};
     use crate::numbers::{LogIndex, Term};
+
+    const ADDRESS: Address =
+        Address { shard: ShardId(0), leader_serial: 1, follower_serial: 2, term: Term(2) };
 
     #[test]
     fn a_reply_on_one_channel_says_nothing_of_the_other_channels_list_with_its_number() {
         let (peer, mut sender) = (NodeId(2), Sender::default());
         let mut lanes: Vec<_> = (0..LANES).map(|_| Lane::default()).collect();
         sender.begin_session(peer);
-        let address =
-            Address { shard: ShardId(0), leader_serial: 1, follower_serial: 2, term: Term(2) };
-        let sent = Sent { address, last_index: LogIndex(5), commit: LogIndex(4) };
+        let sent = Sent { address: ADDRESS, last_index: LogIndex(5), commit: LogIndex(4) };
         sender.links.get_mut(&peer).unwrap().catch_up.push(sent);
         sender.flush(peer, &mut Vec::new(), &mut Vec::new());
         for (tag, steps) in [(ACKNOWLEDGED, 0), (CATCH_UP_ACKNOWLEDGED, 1)] {
@@ -261,6 +269,24 @@ mod tests {
             ListReply { number: sender.number, exceptions: vec![] }.put_section(&mut frame, tag);
             sender.on_reply(peer, tag, sections(&frame).unwrap()[0].1, &mut lanes).unwrap();
             assert_eq!(lanes.iter().map(Lane::workload).sum::<usize>(), steps);
+        }
+    }
+
+    /// A learner, or a follower that is catching up, must be told of the commit.
+    #[test]
+    fn only_a_marked_append_is_expected_to_commit_by_itself() {
+        let entry = Entry { term: Term(2), kind: EntryKind::Command, data: &[] };
+        let entries: Run = [entry].into_iter().collect();
+        for (marked, expected) in [(true, 5), (false, 3)] {
+            let append = Append {
+                address: ADDRESS,
+                previous: EntryId { term: Term(2), index: LogIndex(4) },
+                commit: LogIndex(3),
+                replicated: LogIndex(3),
+                marked,
+                entries: entries.as_slice(),
+            };
+            assert_eq!(sent(&append).commit, LogIndex(expected));
         }
     }
 }

@@ -29,6 +29,8 @@ mod rescue;
 mod scrub;
 mod status;
 mod stopped;
+#[cfg(test)]
+mod tests;
 mod time;
 mod watches;
 

@@ -1,0 +1,77 @@
+//! Acknowledgements that a run would have to time to the millisecond.
+
+use flotilla_shard::{Engine, MemEngine, Shard, Slot};
+use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, ShardId, WallTime};
+
+use super::fast_path::Sent;
+use super::{Outcome, Replica, Step};
+use crate::env::Env;
+use crate::format::message::{Ballot, Body, Message};
+use crate::format::multi_append::Address;
+use crate::format::run::EntryKind;
+use crate::numbers::{LogIndex, Term};
+use crate::outbox::Outbox;
+use crate::{Config, Host, Identity, Membership, OneCore, Recovery};
+
+fn empty_host() -> Host {
+    let (me, view) = (Identity { node: NodeId(1), life: Life(0) }, MemEngine::default().view());
+    let now = Now { moment: Moment(0), wall: WallTime(0) };
+    let recovery = Recovery::begin(Config::default(), me, 0, view).unwrap();
+    recovery.finish(BatchNo(0), now, &OneCore).unwrap()
+}
+
+fn three_voters() -> Membership {
+    Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))))
+}
+
+/// Node 1 leads term 2, and has applied its log, which all hold. Then it syncs one entry more.
+fn leader_of(membership: Membership, env: &Env) -> Replica {
+    let out = &mut Outbox::default();
+    let mut leader = Replica::found(ShardId(0), membership, Shard::new(Slot(0)), env, out);
+    let hear_from_all = |leader: &mut Replica, body: Body| {
+        for member in &leader.membership.members[1..] {
+            let (from, to, body) = (member.id, leader.id, body.clone());
+            leader.consensus.step(Message { from, to, term: Term(2), body });
+        }
+    };
+    let start = leader.consensus.last();
+    leader.consensus.campaign();
+    for ballot in [Ballot::Trial, Ballot::Election] {
+        hear_from_all(&mut leader, Body::Voted { ballot, granted: true, commit: start });
+    }
+    leader.track_leadership(env, out);
+    let index = leader.consensus.last().index;
+    hear_from_all(&mut leader, Body::Appended { index, commit: start.index });
+    leader.consensus.on_durable(leader.consensus.last());
+    leader.apply_committed(env, out);
+    assert!(leader.consensus.is_established_leader());
+    leader.consensus.propose(EntryKind::Command, &[b""]);
+    leader.consensus.on_durable(leader.consensus.last());
+    leader
+}
+
+/// Whether the fast path commits the last entry when node 2 acknowledges its index in `term`.
+fn commits(mut leader: Replica, term: Term, env: &Env) -> bool {
+    let (follower, last_index) = (leader.membership.members[1].id, leader.consensus.last().index);
+    let (leader_serial, follower_serial) = (leader.id.serial, follower.serial);
+    let address = Address { shard: ShardId(0), leader_serial, follower_serial, term };
+    let step = Step::Acknowledged(follower.node, Sent { address, last_index, commit: LogIndex(1) });
+    let _: Outcome = leader.step(step, env, &mut Outbox::default());
+    leader.consensus.commit() == last_index
+}
+
+/// It was for whatever entry had that index then.
+#[test]
+fn an_acknowledgement_from_an_earlier_term_commits_nothing() {
+    let host = empty_host();
+    let env = &host.env();
+    let commits = |term| commits(leader_of(three_voters(), env), term, env);
+    assert_eq!([Term(1), Term(2)].map(commits), [false, true]);
+}
+
+#[test]
+fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
+    let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Life(0)));
+    let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
+    assert!(!commits(leader_of(joint, &host.env()), Term(2), &host.env()));
+}
