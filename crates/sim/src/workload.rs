@@ -201,7 +201,8 @@ impl Sim {
     }
 
     pub(crate) fn random_query(&mut self, partition: Bytes) -> Query {
-        let limit = self.dice.within(1..=6) as u32;
+        // With no limit it is charged as a scan, and few of those fit in a small node.
+        let limit = if self.dice.chance(0.1) { 0 } else { self.dice.within(1..=6) as u32 };
         match self.dice.index(3) {
             0 => Query::Get { partition, key: self.dice.pick(&KEYS).into() },
             1 => {
