@@ -19,7 +19,7 @@ use crate::format::multi_append::{
 use crate::format::record::{Record, Vote, for_each_record};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{LANES, sections};
-use crate::membership::{Membership, Role};
+use crate::membership::{MemberRole, Membership};
 use crate::numbers::Term;
 use crate::{Channel, Frame};
 
@@ -311,5 +311,5 @@ fn voters(membership: &Membership) -> Voters {
     let all_but = |role| {
         membership.voters().filter(|it| it.role != role).map(|member| member.id.serial).collect()
     };
-    Voters { old: all_but(Role::Incoming), new: all_but(Role::Outgoing) }
+    Voters { old: all_but(MemberRole::Incoming), new: all_but(MemberRole::Outgoing) }
 }

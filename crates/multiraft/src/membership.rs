@@ -15,7 +15,7 @@ pub struct ReplicaId {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum MemberRole {
     Voter,
     Learner,
     /// Votes only in the new half of a joint configuration.
@@ -29,7 +29,7 @@ pub struct Member {
     pub id: ReplicaId,
     /// The disk that holds it. No other disk may take up this id.
     pub life: Life,
-    pub role: Role,
+    pub role: MemberRole,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +42,7 @@ pub struct Membership {
 
 impl Member {
     pub fn votes(&self) -> bool {
-        self.role != Role::Learner
+        self.role != MemberRole::Learner
     }
 }
 
@@ -51,14 +51,14 @@ impl Membership {
         let voter = |((node, life), serial)| Member {
             id: ReplicaId { node, serial },
             life,
-            role: Role::Voter,
+            role: MemberRole::Voter,
         };
         let members: SmallVec<_> = nodes.zip(1..).map(voter).collect();
         Membership { next_serial: members.len() as u32 + 1, members, map_version: 1 }
     }
 
     pub fn sole(id: ReplicaId, life: Life) -> Membership {
-        let members = smallvec![Member { id, life, role: Role::Voter }];
+        let members = smallvec![Member { id, life, role: MemberRole::Voter }];
         Membership { members, next_serial: id.serial + 1, map_version: 1 }
     }
 
@@ -79,7 +79,9 @@ impl Membership {
     }
 
     pub fn is_joint(&self) -> bool {
-        self.members.iter().any(|member| matches!(member.role, Role::Incoming | Role::Outgoing))
+        self.members
+            .iter()
+            .any(|member| matches!(member.role, MemberRole::Incoming | MemberRole::Outgoing))
     }
 
     /// `None` unless there are exactly three voters, `me` is one, and the configuration is not joint.
@@ -104,8 +106,8 @@ impl Membership {
         let (mut old_lead, mut new_lead) = (0, 0);
         for member in self.voters() {
             let vote = if agree(member) { 1 } else { -1 };
-            old_lead += if member.role == Role::Incoming { 0 } else { vote };
-            new_lead += if member.role == Role::Outgoing { 0 } else { vote };
+            old_lead += if member.role == MemberRole::Incoming { 0 } else { vote };
+            new_lead += if member.role == MemberRole::Outgoing { 0 } else { vote };
         }
         old_lead > 0 && new_lead > 0
     }
@@ -113,7 +115,7 @@ impl Membership {
     pub fn with_learner(&self, node: NodeId, life: Life) -> Membership {
         let mut next = self.clone();
         let id = ReplicaId { node, serial: self.next_serial };
-        next.members.push(Member { id, life, role: Role::Learner });
+        next.members.push(Member { id, life, role: MemberRole::Learner });
         next.next_serial += 1;
         next
     }
@@ -130,8 +132,8 @@ impl Membership {
         demote: Option<ReplicaId>,
     ) -> Membership {
         self.with_roles(|member| match Some(member.id) {
-            id if id == promote => Role::Incoming,
-            id if id == demote => Role::Outgoing,
+            id if id == promote => MemberRole::Incoming,
+            id if id == demote => MemberRole::Outgoing,
             _ => member.role,
         })
     }
@@ -140,8 +142,8 @@ impl Membership {
     /// need its vote. By the time its removal commits, a majority has heard.
     pub fn leaving_joint(&self) -> Membership {
         self.with_roles(|member| match member.role {
-            Role::Voter | Role::Incoming => Role::Voter,
-            Role::Learner | Role::Outgoing => Role::Learner,
+            MemberRole::Voter | MemberRole::Incoming => MemberRole::Voter,
+            MemberRole::Learner | MemberRole::Outgoing => MemberRole::Learner,
         })
     }
 
@@ -171,7 +173,7 @@ impl Membership {
         std::iter::successors(step(&start), step).collect()
     }
 
-    fn with_roles(&self, role: impl Fn(&Member) -> Role) -> Membership {
+    fn with_roles(&self, role: impl Fn(&Member) -> MemberRole) -> Membership {
         let mut next = self.clone();
         next.members.iter_mut().for_each(|member| member.role = role(member));
         next
@@ -202,7 +204,8 @@ impl Membership {
     }
 
     pub fn decode(input: &mut Decoder) -> Result<Membership, Malformed> {
-        const ROLES: [Role; 4] = [Role::Voter, Role::Learner, Role::Incoming, Role::Outgoing];
+        const ROLES: [MemberRole; 4] =
+            [MemberRole::Voter, MemberRole::Learner, MemberRole::Incoming, MemberRole::Outgoing];
         let (next_serial, map_version) = (input.varint32()?, input.varint()?);
         let mut membership = Membership { members: SmallVec::new(), next_serial, map_version };
         for _ in 0..input.byte()? {

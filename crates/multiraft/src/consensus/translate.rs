@@ -10,7 +10,7 @@ use super::storage::stand_in;
 use crate::entries::EntryId;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::run::Run;
-use crate::membership::{Membership, ReplicaId, Role};
+use crate::membership::{MemberRole, Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
 
 pub fn raft_id(id: ReplicaId) -> u64 {
@@ -116,17 +116,17 @@ pub fn outbound(m: &eraftpb::Message, replicated: LogIndex) -> Message {
 }
 
 pub fn conf_state(membership: &Membership) -> ConfState {
-    let ids = |roles: &[Role]| {
+    let ids = |roles: &[MemberRole]| {
         let members = membership.members.iter().filter(|member| roles.contains(&member.role));
         members.map(|member| raft_id(member.id)).collect()
     };
-    let old_half: &[Role] =
-        if membership.is_joint() { &[Role::Voter, Role::Outgoing] } else { &[] };
+    let old_half: &[MemberRole] =
+        if membership.is_joint() { &[MemberRole::Voter, MemberRole::Outgoing] } else { &[] };
     ConfState {
-        voters: ids(&[Role::Voter, Role::Incoming]),
+        voters: ids(&[MemberRole::Voter, MemberRole::Incoming]),
         voters_outgoing: ids(old_half),
-        learners: ids(&[Role::Learner]),
-        learners_next: ids(&[Role::Outgoing]),
+        learners: ids(&[MemberRole::Learner]),
+        learners_next: ids(&[MemberRole::Outgoing]),
         ..Default::default()
     }
 }
@@ -149,8 +149,10 @@ pub fn conf_change(old: &Membership, new: &Membership) -> ConfChangeV2 {
     };
     for member in new.members.iter().filter(|&member| old.get(member.id) != Some(member)) {
         match member.role {
-            Role::Voter | Role::Incoming => push(ConfChangeType::AddNode, member.id),
-            Role::Learner | Role::Outgoing => push(ConfChangeType::AddLearnerNode, member.id),
+            MemberRole::Voter | MemberRole::Incoming => push(ConfChangeType::AddNode, member.id),
+            MemberRole::Learner | MemberRole::Outgoing => {
+                push(ConfChangeType::AddLearnerNode, member.id)
+            }
         }
     }
     for member in old.members.iter().filter(|member| new.get(member.id).is_none()) {

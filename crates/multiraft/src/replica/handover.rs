@@ -16,7 +16,7 @@ use super::Replica;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::health::Health;
-use crate::membership::{Member, ReplicaId, Role};
+use crate::membership::{Member, MemberRole, ReplicaId};
 use crate::outbox::Outbox;
 use crate::peers::Peer;
 
@@ -91,7 +91,7 @@ impl Replica {
         acceptable: impl Fn(&Member, Health) -> bool,
     ) -> Option<ReplicaId> {
         self.others()
-            .filter(|member| matches!(member.role, Role::Voter | Role::Incoming))
+            .filter(|member| matches!(member.role, MemberRole::Voter | MemberRole::Incoming))
             .filter(|member| self.is_complete(member, env))
             .filter(|member| env.health_of(member).is_some_and(|it| acceptable(member, it)))
             .min_by_key(|member| self.precedence(member, env))

@@ -7,7 +7,7 @@
 use super::Replica;
 use crate::env::Env;
 use crate::format::run::EntryKind;
-use crate::membership::{Member, Membership, Role};
+use crate::membership::{Member, MemberRole, Membership};
 
 impl Replica {
     pub(super) fn reconfigure(&mut self, env: &Env) {
@@ -27,7 +27,7 @@ impl Replica {
         members.len() == env.target(self.shard).len()
             && members
                 .iter()
-                .all(|member| member.role == Role::Voter && self.is_wanted(member, env))
+                .all(|member| member.role == MemberRole::Voter && self.is_wanted(member, env))
     }
 
     /// Whether the group could move on if only this replica did not lead it.
@@ -71,7 +71,7 @@ impl Replica {
     }
 
     fn is_outgoing(&self) -> bool {
-        self.membership.get(self.id).is_some_and(|me| me.role == Role::Outgoing)
+        self.membership.get(self.id).is_some_and(|me| me.role == MemberRole::Outgoing)
     }
 
     /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.

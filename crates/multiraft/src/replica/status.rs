@@ -9,7 +9,7 @@ use super::Replica;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::message::{Body, ReplicaStatus};
-use crate::membership::{Member, Membership, ReplicaId, Role};
+use crate::membership::{Member, MemberRole, Membership, ReplicaId};
 use crate::outbox::Outbox;
 use crate::report::{Pledge, Report, ShardReport};
 use crate::{Shortfall, Suspicion};
@@ -57,7 +57,8 @@ impl Replica {
             report.loads.push((self.shard, load));
         }
         // Until a group that is growing has left its joint configuration, it needs all its old voters.
-        let seated = self.membership.voters().filter(|voter| voter.role != Role::Incoming).count();
+        let seated =
+            self.membership.voters().filter(|voter| voter.role != MemberRole::Incoming).count();
         let all_complete = self.membership.voters().all(|voter| self.is_complete(voter, env));
         if !all_complete || seated < env.target(self.shard).len() {
             report.under_replicated.push(self.shard);
