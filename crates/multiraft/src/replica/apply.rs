@@ -47,10 +47,10 @@ impl Replica {
             if entry.kind == EntryKind::Membership {
                 return Some(Membership::from_entry(entry.data));
             } else if !entry.data.is_empty() {
-                if self.lead.is_none() {
+                if !self.role.leads() {
                     self.uncounted.restart(env.now);
                 }
-                let watches = self.lead.as_ref().map(|lead| &lead.watches);
+                let watches = self.role.leader().map(|lead| &lead.watches);
                 let mut appended = |partition: &[u8], log: &[u8], position, value: &[u8]| {
                     if let Some(watches) = watches {
                         watches.notify(partition, log, position, value, out);
@@ -92,7 +92,7 @@ impl Replica {
 
     /// A restore adds records without appending them, so a watch that outlived it would have a gap.
     fn end_watches_if_restoring(&mut self, out: &mut Outbox) {
-        if let Some(lead) = &mut self.lead
+        if let Some(lead) = self.role.leader_mut()
             && let Err(error) = self.state.check_serving()
         {
             std::mem::take(&mut lead.watches).end_all(error, out);
@@ -120,7 +120,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
-        let Some(lead) = &mut self.lead else { return };
+        let Some(lead) = self.role.leader_mut() else { return };
         let Some(proposal) = lead.proposals.pop_front_if(|it| it.index == index) else { return };
         if lead.proposals.is_empty() && lead.proposals.capacity() <= 16 {
             out.spare_proposals.give_back(std::mem::take(&mut lead.proposals));
@@ -134,19 +134,19 @@ impl Replica {
 
     pub(super) fn adopt(&mut self, next: Membership, env: &Env, out: &mut Outbox) {
         out.membership_changed = true;
-        if self.lead.is_some() {
+        self.as_leader(|this, lead| {
             let leaving: Vec<_> =
-                self.others().filter(|it| next.get(it.id).is_none()).copied().collect();
+                this.others().filter(|it| next.get(it.id).is_none()).copied().collect();
             for member in leaving {
-                self.end_lag(member.id, out);
-                self.tell(member.id, Body::Removed, out);
+                this.end_lag(lead, member.id, out);
+                this.tell(member.id, Body::Removed, out);
             }
-        }
+        });
         self.consensus.change_membership(&self.membership, &next);
         self.membership = next;
         self.check_life(env.me.life);
         self.removed |= self.membership.has_removed(self.id);
-        if self.lead.is_some() && !self.is_voter() {
+        if self.role.leads() && !self.is_voter() {
             // Raft would carry on leading, and panic at its own removal.
             self.consensus.stand_down();
             self.track_leadership(env, out);
@@ -157,7 +157,7 @@ impl Replica {
         }
         if self.consensus.leader().is_none() {
             // The new members may be able to elect where the old could not.
-            self.election.reconsider(env.now);
+            self.as_candidate(|_, election| election.reconsider(env.now));
         }
     }
 }

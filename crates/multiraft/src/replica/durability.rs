@@ -165,7 +165,7 @@ impl Replica {
     /// next visit: a leader's usually ends before its followers answer, and a follower's
     /// acknowledgements are released by the link.
     pub fn awaited_sync(&self) -> Option<BatchNo> {
-        let &(batch, _) = self.disk.unsynced.first().filter(|_| self.lead.is_some())?;
+        let &(batch, _) = self.disk.unsynced.first().filter(|_| self.role.leads())?;
         let commit = self.consensus.commit();
         let is_ahead = |id| id == self.id || self.consensus.follower(id).matched > commit;
         self.membership.has_quorum(|voter| is_ahead(voter.id)).then_some(batch)

@@ -28,15 +28,16 @@ const BALLOT_TIME: Duration = Duration::from_millis(500);
 /// How often a replica that the map no longer wants asks whether it has been removed.
 const ORPHAN_INTERVAL: Duration = Duration::from_secs(3);
 
+/// What a replica keeps while it knows of no live leader.
 #[derive(Default)]
 pub struct Election {
     campaign_at: Option<Moment>,
-    ask_if_removed_at: Option<Moment>,
+    pub ask_if_removed_at: Option<Moment>,
     tries: u8,
     /// A real election that this replica voted in may take until then.
     ballot_ends_at: Moment,
     /// The term that a leader handed over to this replica.
-    handed_term: Term,
+    pub handed_term: Term,
 }
 
 impl Election {
@@ -50,19 +51,22 @@ impl Election {
         self.campaign_at.get_or_insert(now);
     }
 
-    pub fn was_handed(&self, term: Term) -> bool {
-        self.handed_term == term
+    fn await_ballot(&mut self, ends_at: Moment) {
+        self.ballot_ends_at = ends_at;
+        self.campaign_at = Some(ends_at);
     }
 }
 
 impl Replica {
     pub(super) fn seek_leader(&mut self, env: &Env, out: &mut Outbox) {
-        if self.lead.is_some() {
+        if self.role.leads() {
             return;
         }
         if self.is_quarantined() {
-            self.election.campaign_at = None;
-            return self.ask_if_removed(env, out);
+            return self.as_candidate(|this, election| {
+                election.campaign_at = None;
+                this.ask_if_removed(&mut election.ask_if_removed_at, env, out);
+            });
         }
         if let Some(review) = env.review {
             for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
@@ -70,41 +74,40 @@ impl Replica {
             }
         }
         match self.consensus.leader() {
-            Some(leader) if env.peers.up(leader.node).is_some() => {
-                self.election = Election::default();
-                return;
-            }
+            Some(leader) if env.peers.up(leader.node).is_some() => return self.become_follower(),
             Some(_) => self.consensus.stand_down(),
             None => {}
         }
-        self.ask_if_removed(env, out);
-        self.campaign_when_due(env);
+        self.as_candidate(|this, election| {
+            this.ask_if_removed(&mut election.ask_if_removed_at, env, out);
+            this.campaign_when_due(election, env);
+        });
         self.track_leadership(env, out);
     }
 
-    fn campaign_when_due(&mut self, env: &Env) {
+    fn campaign_when_due(&mut self, election: &mut Election, env: &Env) {
         // Each of these changes only with an event that brings another visit.
         // A congested node could not serve, and each campaign would add to a log that is full.
         let is_able = !env.health.disk_stalled && !env.health.congested;
         // The gate holds back the votes of others, but a sole voter needs none.
         if !self.may_lead() || !is_able || !self.reaches_quorum(env) || env.awaits_witnesses {
-            self.election.campaign_at = None;
-            self.election.tries = 0;
+            election.campaign_at = None;
+            election.tries = 0;
             return;
         }
-        let due = self.election.campaign_at.unwrap_or_else(|| env.now + STAGGER * self.rank(env));
-        self.election.campaign_at = Some(due);
+        let due = election.campaign_at.unwrap_or_else(|| env.now + STAGGER * self.rank(env));
+        election.campaign_at = Some(due);
         if due > env.now {
             return;
         }
         if self.consensus.standing() == Standing::Candidate && !self.has_synced_vote(env) {
             // Our requests have not even left yet.
-            return self.await_ballot(env);
+            return election.await_ballot(self.ballot_end(env));
         }
         self.consensus.campaign();
-        let pause = (FIRST_RETRY * (1 << self.election.tries.min(5))).min(LONGEST_RETRY);
-        self.election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
-        self.election.tries = self.election.tries.saturating_add(1);
+        let pause = (FIRST_RETRY * (1 << election.tries.min(5))).min(LONGEST_RETRY);
+        election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
+        election.tries = election.tries.saturating_add(1);
     }
 
     fn may_lead(&self) -> bool {
@@ -131,14 +134,17 @@ impl Replica {
     }
 
     pub(super) fn await_ballot(&mut self, env: &Env) {
-        self.election.ballot_ends_at = env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env);
-        self.election.campaign_at = Some(self.election.ballot_ends_at);
+        self.as_candidate(|this, election| election.await_ballot(this.ballot_end(env)));
+    }
+
+    fn ballot_end(&self, env: &Env) -> Moment {
+        env.now + BALLOT_TIME + self.jitter(BALLOT_TIME, env)
     }
 
     pub(super) fn on_vote_request(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Body::Vote { ballot, last, .. } = message.body else { return };
         let (candidate, term) = (message.from, self.consensus.term());
-        if self.lead.is_some() && ballot == Ballot::Trial {
+        if self.role.leads() && ballot == Ballot::Trial {
             return self.ping(candidate, out);
         }
         let is_gone = |leader: ReplicaId| leader != self.id && env.peers.up(leader.node).is_none();
@@ -146,6 +152,7 @@ impl Replica {
             self.consensus.stand_down();
         }
         self.consensus.step(message);
+        self.track_leadership(env, out);
         if self.consensus.leader().is_some() {
             return;
         }
@@ -158,7 +165,7 @@ impl Replica {
             self.make_way_for(candidate, last > self.consensus.last(), env);
         } else if standing == Standing::Follower && last < self.consensus.last() {
             // The first in rank cannot win, so there is no point in waiting for it.
-            self.election.campaign_at = Some(env.now.max(self.election.ballot_ends_at));
+            self.as_candidate(|_, it| it.campaign_at = Some(env.now.max(it.ballot_ends_at)));
         }
     }
 
@@ -175,7 +182,7 @@ impl Replica {
             self.consensus.stand_down();
         }
         let not_before = env.now + STAGGER + self.jitter(STAGGER, env);
-        self.election.campaign_at = self.election.campaign_at.max(Some(not_before));
+        self.as_candidate(|_, it| it.campaign_at = it.campaign_at.max(Some(not_before)));
     }
 
     pub(super) fn on_voted(&mut self, message: Message, env: &Env) {
@@ -200,8 +207,9 @@ impl Replica {
             return;
         }
         self.consensus.step(message);
+        self.track_leadership(env, out);
         if self.consensus.standing() == Standing::Candidate {
-            self.election.handed_term = self.consensus.term();
+            self.as_candidate(|this, election| election.handed_term = this.consensus.term());
             self.await_ballot(env);
         }
     }
@@ -214,12 +222,12 @@ impl Replica {
 
     /// A replica that was away while its group moved may know none of the present members. They
     /// answer a removed replica with `Removed`.
-    pub(super) fn ask_if_removed(&mut self, env: &Env, out: &mut Outbox) {
+    pub(super) fn ask_if_removed(&self, next_at: &mut Option<Moment>, env: &Env, out: &mut Outbox) {
         let target = env.target(self.shard);
         if target.is_empty() || target.contains(&env.me.node) {
-            self.election.ask_if_removed_at = None;
-        } else if self.election.ask_if_removed_at.is_none_or(|due| due <= env.now) {
-            self.election.ask_if_removed_at = Some(env.now + ORPHAN_INTERVAL);
+            *next_at = None;
+        } else if next_at.is_none_or(|due| due <= env.now) {
+            *next_at = Some(env.now + ORPHAN_INTERVAL);
             for &node in target {
                 self.tell(ReplicaId { node, serial: 0 }, Body::NotLeading, out);
             }

@@ -49,7 +49,7 @@ impl Replica {
     /// The other two voters, if this replica may use the fast path as a leader (rule 1).
     #[inline]
     fn fast_path_voters(&self) -> Option<[ReplicaId; 2]> {
-        let is_transferring = self.lead.as_ref()?.handover.is_some();
+        let is_transferring = self.role.leader()?.handover.is_some();
         let is_steady =
             self.consensus.is_established_leader() && !is_transferring && self.stopped.is_none();
         self.membership.other_two_voters(self.id).filter(|_| is_steady)
@@ -85,15 +85,17 @@ impl Replica {
         out: &mut Outbox,
         mut send: impl FnMut(NodeId, &Append),
     ) -> Outcome {
-        let voters = self.fast_path_voters().filter(|_| self.has_room_for_write(env));
+        let has_room = self.role.leader().is_some_and(|lead| self.has_room_for_write(lead, env));
+        let voters = self.fast_path_voters().filter(|_| has_room);
         let Some(voters) = voters.filter(|_| self.waiting.is_empty()) else {
             return Outcome::Ordinary(Event::Request(request).into());
         };
         let (wall, previous) = (self.wall_bounds(env), self.consensus.last());
-        self.count_request(env);
-        let Some(command) = self.admit_write(request, previous.index.next(), wall, env, out) else {
-            return Outcome::Done;
-        };
+        let admitted = self.as_leader(|this, lead| {
+            lead.count_request(this.shard, env);
+            this.admit_write(lead, request, previous.index.next(), wall, env, out)
+        });
+        let Some(command) = admitted.flatten() else { return Outcome::Done };
         out.counters.fast_writes += 1;
         let stamped = self.stamp(command, wall, env);
         self.consensus.append_command(&stamped, &mut out.spare_entries);
@@ -171,15 +173,15 @@ impl Replica {
         out: &mut Outbox,
     ) -> Outcome {
         let may_run = self.consensus.term() == term && self.fast_path_voters().is_some();
-        match request.operation {
-            Operation::Read(query) if may_run && !out.has_read_enough() => {
-                self.count_request(env);
-                out.counters.fast_reads += 1;
-                self.run_read(request.ticket, query, env, out);
-                Outcome::Done
-            }
-            _ => Outcome::Ordinary(Event::Request(request).into()),
+        if let Some(lead) = self.role.leader_mut().filter(|_| may_run && !out.has_read_enough())
+            && let Operation::Read(query) = request.operation
+        {
+            lead.count_request(self.shard, env);
+            out.counters.fast_reads += 1;
+            self.run_read(request.ticket, query, env, out);
+            return Outcome::Done;
         }
+        Outcome::Ordinary(Event::Request(request).into())
     }
 
     #[inline]
@@ -208,9 +210,9 @@ impl Replica {
         if let Some(through) = self.disk.take_synced(env.synced) {
             self.consensus.raise_durable(through);
         }
-        if let Some(voters) = voters {
+        if let Some((voters, lead)) = voters.zip(self.role.leader()) {
             self.consensus.commit_by_majority(voters);
-            self.replicated = self.replicated_index(env);
+            self.replicated = self.replicated_index(lead, env);
         }
         self.apply_commands(env, out);
         self.evict(env, out);
@@ -235,7 +237,7 @@ impl Replica {
     fn is_at_rest(&self, env: &Env) -> bool {
         !self.can_apply(env)
             && self.waiting.is_empty()
-            && self.lead.as_ref().is_none_or(|lead| lead.reads.is_empty())
+            && self.role.leader().is_none_or(|lead| lead.reads.is_empty())
             && self.scrub.is_none()
             && self.stopped.is_none()
             && self.rejoin.is_none()
@@ -244,6 +246,6 @@ impl Replica {
     /// The one timer that the fast path can bring forward.
     #[inline]
     pub fn tick_at(&self) -> Moment {
-        self.lead.as_ref().map_or(Moment::NEVER, |lead| lead.wake_at())
+        self.role.leader().map_or(Moment::NEVER, |lead| lead.wake_at())
     }
 }

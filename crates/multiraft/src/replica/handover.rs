@@ -13,6 +13,7 @@ use std::time::Duration;
 use flotilla_types::Moment;
 
 use super::Replica;
+use super::leadership::Leadership;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::health::Health;
@@ -35,19 +36,27 @@ pub struct Handover {
     pub abandon_at: Moment,
 }
 
+impl Leadership {
+    fn begin_handover(&mut self, to: ReplicaId, env: &Env) {
+        if self.handover.is_none() && self.next_handover_at <= env.now {
+            let (map_version, abandon_at) = (env.map_version(), env.now + HANDOVER_TIME);
+            self.handover = Some(Handover { to, map_version, told: false, abandon_at });
+        }
+    }
+}
+
 impl Replica {
-    pub(super) fn hand_over(&mut self, env: &Env, out: &mut Outbox) {
-        let lead = self.leading();
+    pub(super) fn hand_over(&self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
         if lead.handover.take_if(|handover| handover.abandon_at <= env.now).is_some() {
             lead.next_handover_at = env.now + RETRY_AFTER;
         }
         // A newer map may no longer want the successor.
         lead.handover.take_if(|it| !it.told && it.map_version != env.map_version());
-        if let Some(to) = self.forced_successor(env) {
-            self.begin_handover(to, env);
+        if let Some(to) = self.forced_successor(lead, env) {
+            lead.begin_handover(to, env);
         }
-        let Some(Handover { to, told: false, .. }) = self.leading().handover else { return };
-        let last = self.consensus.last().index;
+        let Some(handover) = lead.handover.as_mut().filter(|it| !it.told) else { return };
+        let (to, last) = (handover.to, self.consensus.last().index);
         // If it is stopped, or has a stalled disk or full buffers, what it has begun may never finish.
         let has_finished = self.consensus.entries().applied() == last
             || self.stopped.is_some()
@@ -59,53 +68,45 @@ impl Replica {
         {
             self.ping(to, out);
             self.tell(to, Body::TakeOver, out);
-            self.leading().handover.as_mut().expect("just seen").told = true;
+            handover.told = true;
         }
     }
 
     /// Whether this leader's disk holds the group up, no handover can end that, and the others might
     /// elect a leader by themselves.
-    pub(super) fn should_resign(&self, env: &Env) -> bool {
-        let Some(lead) = self.lead.as_ref().filter(|_| env.health.disk_stalled) else {
+    pub(super) fn should_resign(&self, lead: &Leadership, env: &Env) -> bool {
+        if !env.health.disk_stalled {
             return false;
-        };
+        }
         let can_hand_over = lead.handover.is_some()
-            || (lead.next_handover_at <= env.now && self.forced_successor(env).is_some());
+            || (lead.next_handover_at <= env.now && self.forced_successor(lead, env).is_some());
         // A voter that is out of our reach may be within the others'.
         let may_work = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_slow);
         !can_hand_over && self.membership.has_quorum(may_work)
     }
 
-    fn begin_handover(&mut self, to: ReplicaId, env: &Env) {
-        let lead = self.leading();
-        if lead.handover.is_none() && lead.next_handover_at <= env.now {
-            let (map_version, abandon_at) = (env.map_version(), env.now + HANDOVER_TIME);
-            lead.handover = Some(Handover { to, map_version, told: false, abandon_at });
-        }
-    }
-
     /// The best voter that has caught up, is not on its way out, and is `acceptable`.
     fn successor(
         &self,
+        lead: &Leadership,
         env: &Env,
         acceptable: impl Fn(&Member, Health) -> bool,
     ) -> Option<ReplicaId> {
         self.others()
             .filter(|member| matches!(member.role, MemberRole::Voter | MemberRole::Incoming))
-            .filter(|member| self.is_complete(member, env))
+            .filter(|member| self.is_complete(lead, member, env))
             .filter(|member| env.health_of(member).is_some_and(|it| acceptable(member, it)))
             .min_by_key(|member| self.precedence(member, env))
             .map(|member| member.id)
     }
 
-    fn forced_successor(&self, env: &Env) -> Option<ReplicaId> {
+    fn forced_successor(&self, lead: &Leadership, env: &Env) -> Option<ReplicaId> {
         if self.stopped.is_some() {
             // Even a voter on its way out can serve, and can repair the others.
-            let able = self.others().filter(|it| it.votes() && self.is_complete(it, env));
+            let able = self.others().filter(|it| it.votes() && self.is_complete(lead, it, env));
             return able.min_by_key(|member| self.precedence(member, env)).map(|member| member.id);
         }
-        let misplaced = self.lead.as_ref().is_some_and(|lead| lead.misplaced);
-        if !misplaced && !env.health.is_unfit() {
+        if !lead.misplaced && !env.health.is_unfit() {
             return None;
         }
         let target = env.target(self.shard);
@@ -118,17 +119,17 @@ impl Replica {
         let is_only_overwhelmed = !Health { overwhelmed: false, ..env.health }.is_unfit();
         let would_help = |it: Health| !(is_only_overwhelmed && it.falling_behind);
         if env.health.is_unfit()
-            && let Some(to) = self.successor(env, |member, it| {
+            && let Some(to) = self.successor(lead, env, |member, it| {
                 !it.is_unfit() && !it.disk_slow && would_help(it) && would_keep_it(member)
             })
         {
             Some(to)
-        } else if misplaced && self.is_in_the_way(env) {
+        } else if lead.misplaced && self.is_in_the_way(env) {
             // By another map the successor may be the one in the way, or take us for its own successor.
             let shares_our_map = |member: &Member| {
                 env.peers.holding(member).is_some_and(|it| it.beat.map_version == env.map_version())
             };
-            self.successor(env, |member, _| {
+            self.successor(lead, env, |member, _| {
                 (target.contains(&member.id.node) && shares_our_map(member))
                     || self.membership.is_joint()
             })
@@ -139,7 +140,7 @@ impl Replica {
 
     /// Looks for a better place for this leadership, given the shard's requests a second. Returns
     /// whether to look again soon.
-    pub(super) fn balance(&mut self, load: u64, env: &Env) -> bool {
+    pub(super) fn balance(&self, lead: &mut Leadership, load: u64, env: &Env) -> bool {
         let home = env.target(self.shard).first().copied();
         let is_steady = |since: Moment| since + STEADY_TIME <= env.now;
         let peer = |member: &Member| env.peers.holding(member);
@@ -153,7 +154,7 @@ impl Replica {
         let is_hot = env.load >= BUSY_LOAD && load * 100 >= env.load * 2;
 
         // Each limit for going home is short of its twin for shedding, so a shard stays where it went.
-        let going_home = self.successor(env, |member, health| {
+        let going_home = self.successor(lead, env, |member, health| {
             let at_home = load_with_ours(member);
             let has_room = at_home < BUSY_LOAD * 4 / 5
                 || load * 100 < at_home
@@ -163,7 +164,7 @@ impl Replica {
         });
         let shedding = || {
             let is_far_lighter = |member: &Member| load_with_ours(member) * 130 < env.load * 100;
-            let to = self.successor(env, |it, health| {
+            let to = self.successor(lead, env, |it, health| {
                 is_ready(it, health) && is_far_lighter(it) && quota(it).may_take
             })?;
             (is_hot && env.quota.may_shed && env.shed_permit.swap(false, Ordering::Relaxed))
@@ -173,13 +174,14 @@ impl Replica {
             let is_quicker = |it: &Peer| it.beat.pace.commit_micros < env.pace.commit_micros;
             // A shard that is much of a node's load would take the slowness with it.
             (env.pace.yields(self.shard) && load < BUSY_LOAD.max(env.load / 4)).then_some(())?;
-            self.successor(env, |it, health| {
+            self.successor(lead, env, |it, health| {
                 is_ready(it, health) && peer(it).is_some_and(is_quicker)
             })
         };
-        let has_settled = self.lead.as_ref().is_some_and(|lead| is_steady(lead.since));
-        if has_settled && let Some(to) = going_home.or_else(yielding).or_else(shedding) {
-            self.begin_handover(to, env);
+        if is_steady(lead.since)
+            && let Some(to) = going_home.or_else(yielding).or_else(shedding)
+        {
+            lead.begin_handover(to, env);
         }
         let home_is_willing = self.others().any(|member| {
             Some(member.id.node) == home && env.health_of(member).is_some_and(Health::is_willing)

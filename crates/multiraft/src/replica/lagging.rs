@@ -10,6 +10,8 @@ use std::sync::Arc;
 use flotilla_shard::{SnapshotReader, View};
 
 use super::Replica;
+use super::followers::{Lag, LagStatus};
+use super::leadership::Leadership;
 use crate::catch_up::{Need, Source};
 use crate::entries::EntryId;
 use crate::env::Env;
@@ -24,45 +26,23 @@ use crate::outbox::Outbox;
 /// Only for estimating the time left.
 const TYPICAL_ENTRY_BYTES: u64 = 200;
 
-pub struct Lag {
-    pub to: ReplicaId,
-    /// The last entry sent, or covered by the snapshot. `None` until the snapshot is taken.
-    sent: Option<EntryId>,
-    from_log: bool,
-}
-
 impl Replica {
-    fn lag(&self, id: ReplicaId) -> Option<&Lag> {
-        self.lead.as_ref()?.lags.iter().find(|lag| lag.to == id)
-    }
-
-    fn lag_mut(&mut self, id: ReplicaId) -> Option<&mut Lag> {
-        self.lead.as_mut()?.lags.iter_mut().find(|lag| lag.to == id)
-    }
-
-    pub(super) fn is_lagging(&self, id: ReplicaId) -> bool {
-        self.lag(id).is_some()
-    }
-
-    pub(super) fn awaits_snapshot(&self, id: ReplicaId) -> bool {
-        self.lag(id).is_some_and(|lag| lag.sent.is_none())
-    }
-
     /// Starts or ends the follower's catch-up, as its position calls for.
-    pub(super) fn feed(&mut self, id: ReplicaId, env: &Env, out: &mut Outbox) {
-        let first_cached = self.consensus.entries().first_cached();
-        if let Some(lag) = self.lag(id) {
-            let matched = self.consensus.follower(id).matched;
-            let installed = !lag.from_log && lag.sent.is_some_and(|sent| matched >= sent.index);
-            // Without their terms, what a scan finds cannot be told from entries since replaced.
-            let next = lag.sent.filter(|_| lag.from_log).map(|sent| sent.index.next());
-            if next.is_some_and(|next| next < self.consensus.entries().first_known()) {
-                return self.on_catch_up_failed(id, true, env, out);
+    pub(super) fn feed(
+        &mut self,
+        lead: &mut Leadership,
+        id: ReplicaId,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let entries = self.consensus.entries();
+        let (first_known, first_cached) = (entries.first_known(), entries.first_cached());
+        if let Some(lag) = lead.followers.lag(id) {
+            match lag.status(self.consensus.follower(id).matched, first_known, first_cached) {
+                LagStatus::Continues => return,
+                LagStatus::LogGone => return self.on_catch_up_failed(lead, id, true, env, out),
+                LagStatus::CaughtUp => self.end_lag(lead, id, out),
             }
-            if !installed && matched.next() < first_cached {
-                return;
-            }
-            self.end_lag(id, out);
         }
         let follower = self.consensus.follower(id);
         if follower.next >= first_cached || follower.paused {
@@ -71,14 +51,14 @@ impl Replica {
         let entries = self.consensus.entries();
         let previous = entries.id_at(follower.next.previous());
         match previous.filter(|_| entries.locate(follower.next).is_some()) {
-            None => self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out),
+            None => self.begin_lag(lead, id, Lag::AwaitsSnapshot, env, out),
             // Entries in flight may have been lost, so go back to what it has acknowledged.
             Some(_) if follower.streaming && follower.matched.next() < follower.next => {
                 self.consensus.resume(id);
-                self.feed(id, env, out);
+                self.feed(lead, id, env, out);
             }
             Some(sent) if follower.matched == sent.index => {
-                self.begin_lag(Lag { to: id, sent: Some(sent), from_log: true }, env, out);
+                self.begin_lag(lead, id, Lag::FromLog(sent), env, out);
             }
             // So far this is only a guess at where our logs part.
             Some(guess) => {
@@ -89,31 +69,43 @@ impl Replica {
     }
 
     /// Sends a snapshot to a follower whose state is damaged, however much of the log it has.
-    pub(super) fn repair(&mut self, id: ReplicaId, env: &Env, out: &mut Outbox) {
-        if self.lag(id).is_none_or(|lag| lag.from_log) {
-            self.end_lag(id, out);
-            self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out);
+    pub(super) fn repair(
+        &mut self,
+        lead: &mut Leadership,
+        id: ReplicaId,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if lead.followers.lag(id).is_none_or(Lag::is_from_log) {
+            self.end_lag(lead, id, out);
+            self.begin_lag(lead, id, Lag::AwaitsSnapshot, env, out);
         }
     }
 
-    fn begin_lag(&mut self, lag: Lag, env: &Env, out: &mut Outbox) {
-        if !lag.from_log && self.stopped.is_some() {
-            return self.withhold_snapshot(lag.to);
+    fn begin_lag(
+        &mut self,
+        lead: &mut Leadership,
+        id: ReplicaId,
+        lag: Lag,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if !lag.is_from_log() && self.stopped.is_some() {
+            return self.withhold_snapshot(id);
         }
-        self.consensus.suspend(lag.to);
-        out.needs.push((self.shard, lag.to, Some(self.need(&lag, env))));
-        self.leading().lags.push(lag);
+        self.consensus.suspend(id);
+        out.needs.push((self.shard, id, Some(self.need(lag, env))));
+        lead.followers.set_lag(id, lag);
     }
 
-    pub(super) fn end_lag(&mut self, id: ReplicaId, out: &mut Outbox) {
-        if self.is_lagging(id) {
-            self.leading().lags.retain(|lag| lag.to != id);
+    pub(super) fn end_lag(&mut self, lead: &mut Leadership, id: ReplicaId, out: &mut Outbox) {
+        if lead.followers.end_lag(id) {
             out.needs.push((self.shard, id, None));
             self.consensus.resume(id);
         }
     }
 
-    fn need(&self, lag: &Lag, env: &Env) -> Need {
+    fn need(&self, lag: Lag, env: &Env) -> Need {
         let is_sound = |member: &_| self.is_sound(member, env);
         let urgency = if !self.membership.has_quorum(is_sound) {
             Urgency::Stalled
@@ -123,12 +115,12 @@ impl Replica {
             Urgency::Spare
         };
         let entries = self.consensus.entries();
-        let (source, first) = match lag.sent.filter(|_| lag.from_log) {
-            Some(sent) => {
+        let (source, first) = match lag {
+            Lag::FromLog(sent) => {
                 let batch = entries.locate(sent.index.next()).unwrap_or_default();
                 (Source::Log { index: sent.index.next(), batch }, sent.index)
             }
-            None => (Source::Snapshot, LogIndex::ZERO),
+            Lag::AwaitsSnapshot | Lag::FromSnapshot(_) => (Source::Snapshot, LogIndex::ZERO),
         };
         let missing = entries.last().distance_from(first).unwrap_or(0);
         Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }
@@ -141,15 +133,14 @@ impl Replica {
 
     /// Refreshes each need, and asks again for an acknowledgement that may have been lost. Returns
     /// whether any follower lags.
-    pub(super) fn nudge_lagging(&self, env: &Env, out: &mut Outbox) -> bool {
-        let lags = self.lead.as_ref().map_or(&[][..], |lead| &lead.lags);
-        for lag in lags {
-            out.needs.push((self.shard, lag.to, Some(self.need(lag, env))));
-            if let Some(sent) = lag.sent {
-                self.tell(lag.to, self.append_after(sent, Run::default()), out);
+    pub(super) fn nudge_lagging(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
+        for (id, lag) in lead.followers.lags() {
+            out.needs.push((self.shard, id, Some(self.need(lag, env))));
+            if let Some(sent) = lag.sent() {
+                self.tell(id, self.append_after(sent, Run::default()), out);
             }
         }
-        !lags.is_empty()
+        lead.followers.lags().len() > 0
     }
 
     pub(super) fn on_absent(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
@@ -161,20 +152,21 @@ impl Replica {
             .membership
             .get(id)
             .is_some_and(|member| env.is_up(member) && !self.is_discarded(member));
-        // A replica that has acknowledged something and is now gone must not be made again.
-        if self.lead.is_some()
-            && is_reachable
-            && !self.is_lagging(id)
-            && self.consensus.follower(id).matched == LogIndex::ZERO
-        {
-            self.begin_lag(Lag { to: id, sent: None, from_log: false }, env, out);
-        }
+        self.as_leader(|this, lead| {
+            // A replica that has acknowledged something and is now gone must not be made again.
+            if is_reachable
+                && !lead.followers.is_lagging(id)
+                && this.consensus.follower(id).matched == LogIndex::ZERO
+            {
+                this.begin_lag(lead, id, Lag::AwaitsSnapshot, env, out);
+            }
+        });
     }
 
     /// Whether the catch-up of `id` goes on once it has the log up to `index`.
     #[inline]
     pub(super) fn still_lags_after(&self, id: ReplicaId, index: LogIndex) -> bool {
-        self.lag(id).is_some_and(|lag| lag.from_log)
+        self.role.leader().and_then(|lead| lead.followers.lag(id)).is_some_and(Lag::is_from_log)
             && index.next() < self.consensus.entries().first_cached()
     }
 
@@ -189,12 +181,13 @@ impl Replica {
         first: LogIndex,
         found: Run<&'a [u8]>,
     ) -> Option<Append<'a>> {
-        let &Lag { sent: Some(previous), from_log: true, .. } = self.lag(to)? else { return None };
+        let followers = &mut self.role.leader_mut()?.followers;
+        let Lag::FromLog(previous) = followers.lag(to)? else { return None };
         let (_, unsent) = found.split_at(previous.index.next().distance_from(first)? as usize);
         let ids = unsent.iter().zip(previous.index.next().onwards());
         let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
         let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
-        self.lag_mut(to).expect("just seen").sent = Some(last);
+        followers.set_lag(to, Lag::FromLog(last));
         let (entries, _) = unsent.split_at((last.index - previous.index) as usize);
         // The follower that lags is the last to need these.
         Some(Append { replicated: last.index, ..self.append(to, previous, entries, false) })
@@ -202,15 +195,16 @@ impl Replica {
 
     pub(super) fn on_catch_up_failed(
         &mut self,
+        lead: &mut Leadership,
         to: ReplicaId,
         log_gone: bool,
         env: &Env,
         out: &mut Outbox,
     ) {
-        if self.is_lagging(to) {
-            self.end_lag(to, out);
+        if lead.followers.is_lagging(to) {
+            self.end_lag(lead, to, out);
             if log_gone {
-                self.begin_lag(Lag { to, sent: None, from_log: false }, env, out);
+                self.begin_lag(lead, to, Lag::AwaitsSnapshot, env, out);
             }
         }
     }
@@ -222,7 +216,9 @@ impl Replica {
         view: &Arc<dyn View>,
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
         let applied = self.consensus.entries().applied_id();
-        self.lag_mut(to).filter(|lag| !lag.from_log)?.sent = Some(applied);
+        let followers = &mut self.role.leader_mut()?.followers;
+        followers.lag(to).filter(|lag| !lag.is_from_log())?;
+        followers.set_lag(to, Lag::FromSnapshot(applied));
         // From now on the cache keeps what follows the snapshot.
         self.replicated = LogIndex::ZERO;
         let (shard, from, term) = (self.shard, self.id, self.consensus.term());

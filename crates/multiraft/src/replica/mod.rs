@@ -7,25 +7,28 @@
 //! | To follow | Read |
 //! |---|---|
 //! | A write | `fast_path`, `requests`, `time`, `durability`, `replication`, `apply` |
-//! | A read | `fast_path`, `reads`, or `watches` for a follow |
-//! | A change of leader | `election`, `leadership`, `handover` |
-//! | A replica that is behind, or must move | `lagging`, `reconfigure` |
+//! | A read | `fast_path`, `read_index`, `reads`, or `watches` for a follow |
+//! | A change of leader | `role`, `election`, `leadership`, `handover` |
+//! | A replica that is behind, or must move | `followers`, `lagging`, `reconfigure` |
 //! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
 
 mod apply;
 mod durability;
 mod election;
 mod fast_path;
+mod followers;
 mod handover;
 mod lagging;
 mod leadership;
 mod quarantine;
+mod read_index;
 mod reads;
 mod reconfigure;
 mod rejoin;
 mod replication;
 mod requests;
 mod rescue;
+mod role;
 mod scrub;
 mod status;
 mod stopped;
@@ -44,16 +47,16 @@ use flotilla_types::{Epoch, Moment, ShardId};
 
 use self::durability::Durability;
 pub use self::durability::SavedProgress;
-use self::election::Election;
 pub use self::fast_path::{Outcome, Sent, Step};
-use self::leadership::Leadership;
+use self::followers::StoppedFollower;
 use self::rejoin::Rejoin;
 pub use self::requests::Proposal;
 use self::requests::Waiting;
+use self::role::Role;
 pub use self::scrub::Digested;
 use self::scrub::Scrub;
 pub use self::status::Footprint;
-use self::stopped::{Stopped, StoppedFollower};
+use self::stopped::Stopped;
 use self::time::Uncounted;
 use crate::consensus::Consensus;
 use crate::env::Env;
@@ -79,11 +82,10 @@ pub struct Replica {
     fenced: bool,
     rejoin: Option<Box<Rejoin>>,
     stopped: Option<Box<Stopped>>,
-    /// Invariant: present exactly while Raft says that this replica leads.
-    lead: Option<Box<Leadership>>,
     consensus: Consensus,
     /// As of the last applied entry, or the last committed one once the replica is stopped.
     membership: Membership,
+    role: Role,
     /// Every follower in touch with the leader has the entries up to here.
     replicated: LogIndex,
     disk: Durability,
@@ -91,7 +93,6 @@ pub struct Replica {
     waiting: Waiting,
     scrub: Option<Box<Scrub>>,
     state: Shard,
-    election: Election,
 }
 
 pub enum Event {
@@ -144,8 +145,7 @@ impl Replica {
             fetching: false,
             removed: false,
             disk,
-            election: Election::default(),
-            lead: None,
+            role: Role::Follower,
             waiting: Waiting::default(),
             rejoin: None,
             quarantined: false,
@@ -161,8 +161,7 @@ impl Replica {
             Need::Term => offset_of!(Replica, consensus) + Consensus::TERM_BYTES,
             Need::Members => offset_of!(Replica, replicated),
             Need::Log => offset_of!(Replica, state),
-            Need::Read | Need::Apply => offset_of!(Replica, election),
-            Need::Everything => size_of::<Replica>(),
+            Need::Read | Need::Apply | Need::Everything => size_of::<Replica>(),
         };
         prefetch_start(self, bytes);
     }
@@ -177,7 +176,7 @@ impl Replica {
         if will_apply || need == Need::Read {
             self.state.prefetch(reach);
         }
-        match (reach, self.lead.as_deref()) {
+        match (reach, self.role.leader()) {
             (Reach::Near, lead) => {
                 lead.into_iter().for_each(prefetch);
                 if will_apply {
@@ -205,7 +204,7 @@ impl Replica {
             Event::Message(message, channel) => self.on_message(message, channel, env, out),
             Event::Request(request) => self.on_request(request, env, out),
             Event::Unwatch(ticket) => {
-                if let Some(lead) = &mut self.lead {
+                if let Some(lead) = self.role.leader_mut() {
                     lead.watches.remove(ticket);
                 } else {
                     self.waiting.forget_watch(ticket);
@@ -215,11 +214,13 @@ impl Replica {
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
-            Event::Chores(commands) => self.on_chores(commands, env),
+            Event::Chores(commands) => {
+                self.as_leader(|this, lead| this.on_chores(lead, commands, env));
+            }
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),
             Event::CatchUpFailed { to, log_gone } => {
-                self.on_catch_up_failed(to, log_gone, env, out)
+                self.as_leader(|this, lead| this.on_catch_up_failed(lead, to, log_gone, env, out));
             }
         }
     }
@@ -233,8 +234,7 @@ impl Replica {
         self.apply_committed(env, out);
         self.obey_membership_changes(env, out);
         self.continue_scrub(env, out);
-        if self.lead.is_some() {
-            self.lead_on(env, out);
+        if self.as_leader(|this, lead| this.lead_on(lead, env, out)).is_some() {
             self.record_changes(env, out);
         } else {
             self.turn_waiting_away(env, out);
@@ -245,12 +245,13 @@ impl Replica {
 
     /// When to visit next, if nothing happens before.
     pub fn wake_at(&self, env: &Env) -> Moment {
-        if self.can_apply(env) || self.lead.as_ref().is_some_and(|lead| lead.reads.cut_short) {
+        if self.can_apply(env) || self.role.leader().is_some_and(|lead| lead.has_ready_reads) {
             return env.now;
         }
-        let wake_at = match &self.lead {
-            Some(lead) => lead.wake_at(),
-            None => self.election.wake_at().min(self.waiting.parked_until()),
+        let wake_at = match &self.role {
+            Role::Leader(lead) => lead.wake_at(),
+            Role::Candidate(election) => election.wake_at().min(self.waiting.parked_until()),
+            Role::Follower | Role::Lent => self.waiting.parked_until(),
         };
         let rejoin = self.rejoin.as_deref().map_or(Moment::NEVER, Rejoin::wake_at);
         wake_at.min(rejoin).min(self.scrub.as_deref().map_or(Moment::NEVER, Scrub::wake_at))
@@ -292,12 +293,10 @@ impl Replica {
             Body::Digest { index, digest } => self.on_digest(message.from, index, digest, env, out),
             Body::Diverged { replica } => self.on_diverged(replica, env, out),
             Body::Stopped { reason, applied, is_full } => {
-                self.on_follower_stopped(StoppedFollower {
-                    id: message.from,
-                    reason,
-                    applied,
-                    is_full,
-                })
+                if let Some(lead) = self.role.leader_mut() {
+                    let stopped = StoppedFollower { reason, applied, is_full };
+                    lead.followers.mark_stopped(message.from, stopped);
+                }
             }
             Body::AskStatus { round, membership } => {
                 self.on_ask_status(message.from, round, &membership, env, out)

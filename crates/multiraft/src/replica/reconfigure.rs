@@ -5,17 +5,18 @@
 //! configuration, and remove the learner that the old voter has become.
 
 use super::Replica;
+use super::leadership::Leadership;
 use crate::env::Env;
 use crate::format::run::EntryKind;
 use crate::membership::{Member, MemberRole, Membership};
 
 impl Replica {
-    pub(super) fn reconfigure(&mut self, env: &Env) {
-        if !self.leading().misplaced || env.backlogged || !self.consensus.may_change_membership() {
+    pub(super) fn reconfigure(&mut self, lead: &mut Leadership, env: &Env) {
+        if !lead.misplaced || env.backlogged || !self.consensus.may_change_membership() {
             return;
         }
-        self.leading().misplaced = !self.is_placed(env);
-        if let Some(mut next) = self.next_membership(env) {
+        lead.misplaced = !self.is_placed(env);
+        if let Some(mut next) = self.next_membership(lead, env) {
             next.map_version = next.map_version.max(env.map_version());
             self.consensus.propose(EntryKind::Membership, &[next.to_entry()]);
         }
@@ -50,7 +51,7 @@ impl Replica {
             && !self.is_discarded(member)
     }
 
-    fn next_membership(&self, env: &Env) -> Option<Membership> {
+    fn next_membership(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
         let current = &self.membership;
         if current.is_joint() {
             return (!self.is_outgoing()).then(|| current.leaving_joint());
@@ -61,7 +62,7 @@ impl Replica {
         if let Some(learner) = current.learners().find(|it| !self.is_wanted(it, env)) {
             return Some(current.without_learner(learner.id));
         }
-        self.next_swap(env).or_else(|| {
+        self.next_swap(lead, env).or_else(|| {
             let holds = |node| {
                 current.members.iter().any(|it| it.id.node == node && self.is_wanted(it, env))
             };
@@ -75,12 +76,13 @@ impl Replica {
     }
 
     /// Promotes a learner that has caught up, demotes a voter that is one too many, or both.
-    fn next_swap(&self, env: &Env) -> Option<Membership> {
+    fn next_swap(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
         let current = &self.membership;
-        let promote = current.learners().find(|it| self.is_complete(it, env)).map(|it| it.id);
+        let promote = current.learners().find(|it| self.is_complete(lead, it, env)).map(|it| it.id);
         let voters = current.voters().count() + usize::from(promote.is_some());
         let unwanted = self.others().filter(|it| it.votes() && !self.is_wanted(it, env));
-        let least_useful = unwanted.min_by_key(|it| self.is_complete(it, env)).map(|it| it.id);
+        let least_useful =
+            unwanted.min_by_key(|it| self.is_complete(lead, it, env)).map(|it| it.id);
         let demote = least_useful.filter(|_| voters > env.target(self.shard).len());
         promote.or(demote)?;
         let joint = current.entering_joint(promote, demote);

@@ -1,6 +1,8 @@
 //! Keeping followers in step with the leader, without heartbeats.
 
 use super::Replica;
+use super::followers::Lag;
+use super::leadership::Leadership;
 use crate::Channel;
 use crate::env::{Env, Review};
 use crate::format::message::{Body, Message};
@@ -46,14 +48,16 @@ impl Replica {
     /// An answer to an append or a ping.
     pub(super) fn on_follower(&mut self, message: Message, out: &mut Outbox) {
         let (from, term) = (message.from, message.term);
-        self.forget_follower_stopped(from);
-        let is_rejection = matches!(message.body, Body::Rejected { .. });
-        if is_rejection && term == self.consensus.term() && self.is_lagging(from) {
-            // It answers an append from before the catch-up, or a nudge that overtook it.
-            return;
+        if let Some(lead) = self.role.leader_mut() {
+            lead.followers.mark_running(from);
+            let is_rejection = matches!(message.body, Body::Rejected { .. });
+            if is_rejection && term == lead.term && lead.followers.is_lagging(from) {
+                // It answers an append from before the catch-up, or a nudge that overtook it.
+                return;
+            }
         }
         self.consensus.step(message);
-        if self.lead.is_none() && term <= self.consensus.term() {
+        if !self.role.leads() && term <= self.consensus.term() {
             // A late append may have made it believe in us again.
             self.tell(from, Body::NotLeading, out);
         }
@@ -93,13 +97,13 @@ impl Replica {
 
     /// How far every follower in touch has the committed log.
     #[inline]
-    pub(super) fn replicated_index(&self, env: &Env) -> LogIndex {
+    pub(super) fn replicated_index(&self, lead: &Leadership, env: &Env) -> LogIndex {
         let mut replicated = self.consensus.commit();
         for follower in self.consensus.followers() {
             let is_in_touch = |member: &Member| env.is_up(member) && !self.is_discarded(member);
             if follower.matched < replicated
                 && self.membership.get(follower.id).is_some_and(is_in_touch)
-                && !self.awaits_snapshot(follower.id)
+                && lead.followers.lag(follower.id) != Some(Lag::AwaitsSnapshot)
             {
                 replicated = follower.matched;
             }
@@ -108,7 +112,7 @@ impl Replica {
     }
 
     /// Decides how each follower is fed: as entries are proposed, by catch-up, or not at all.
-    pub(super) fn tend_followers(&mut self, env: &Env, out: &mut Outbox) {
+    pub(super) fn tend_followers(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
         for i in 0..self.membership.members.len() {
             let member = self.membership.members[i];
             if member.id == self.id {
@@ -116,29 +120,35 @@ impl Replica {
             }
             let Some(health) = env.health_of(&member).filter(|_| !self.is_discarded(&member))
             else {
-                self.end_lag(member.id, out);
+                self.end_lag(lead, member.id, out);
                 self.consensus.pause(member.id);
                 continue;
             };
-            let stopped = self.stopped_follower(member.id).copied();
+            let stopped = lead.followers.stopped(member.id);
             if stopped.is_some_and(|it| self.can_repair(&it)) {
-                self.repair(member.id, env, out);
+                self.repair(lead, member.id, env, out);
             } else if stopped.is_some_and(|it| it.is_full) {
-                self.end_lag(member.id, out);
+                self.end_lag(lead, member.id, out);
                 self.consensus.pause(member.id);
-            } else if self.is_lagging(member.id) || self.takes_entries(health, env) {
-                self.feed(member.id, env, out);
+            } else if lead.followers.is_lagging(member.id) || self.takes_entries(health, env) {
+                self.feed(lead, member.id, env, out);
             } else {
                 self.consensus.pause(member.id);
             }
             // The fast path leaves out a follower that has not been sent all before.
             self.consensus.send_unsent(member.id);
         }
-        self.replicated = self.replicated_index(env);
+        self.replicated = self.replicated_index(lead, env);
     }
 
-    pub(super) fn resync_followers(&mut self, review: &Review, env: &Env, out: &mut Outbox) {
-        let open_round = self.leading().reads.open_round();
+    pub(super) fn resync_followers(
+        &mut self,
+        lead: &Leadership,
+        review: &Review,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let open_round = lead.reads.open_round();
         for member in self.membership.members.iter().filter(|member| member.id != self.id) {
             if !env.is_up(member) {
                 continue;
@@ -147,8 +157,8 @@ impl Replica {
             if may_have_missed {
                 self.consensus.forget_expected_commit(member.id);
             }
-            let is_idle =
-                !self.consensus.follower(member.id).streaming && !self.is_lagging(member.id);
+            let is_idle = !self.consensus.follower(member.id).streaming
+                && !lead.followers.is_lagging(member.id);
             if may_have_missed || is_idle {
                 self.ping(member.id, out);
             }
@@ -160,13 +170,19 @@ impl Replica {
 
     /// Tells followers of the last commit once no further entry is going to, and restarts any that
     /// are stuck. Returns whether one still has something to learn.
-    pub(super) fn settle_followers(&self, was_busy: bool, env: &Env, out: &mut Outbox) -> bool {
+    pub(super) fn settle_followers(
+        &self,
+        lead: &Leadership,
+        was_busy: bool,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> bool {
         let (last, commit) = (self.consensus.last().index, self.consensus.commit());
         let mut unsettled = false;
-        for member in self.others().filter(|member| !self.is_lagging(member.id)) {
+        for member in self.others().filter(|member| !lead.followers.is_lagging(member.id)) {
             let follower = self.consensus.follower(member.id);
             let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env))
-                && self.stopped_follower(member.id).is_none_or(|it| !it.is_full);
+                && lead.followers.stopped(member.id).is_none_or(|it| !it.is_full);
             if listens && (follower.matched < last || follower.commit < commit) {
                 unsettled = true;
                 if !was_busy || follower.paused || !follower.streaming {

@@ -11,6 +11,8 @@ use flotilla_types::{Error, Moment, ShardId};
 use smallvec::SmallVec;
 
 use super::Replica;
+use super::leadership::Leadership;
+use super::read_index::ClientRead;
 use super::time::WallBounds;
 use crate::env::Env;
 use crate::membership::Member;
@@ -93,14 +95,20 @@ impl Replica {
         if self.is_quarantined() {
             return out.fail(ticket, Error::NotLeader { leader: env.likely_holder(self.shard) });
         }
-        let Some(lead) = &mut self.lead else { return self.waiting.push(request, env.now, out) };
+        let Some(lead) = self.role.leader_mut() else {
+            return self.waiting.push(request, env.now, out);
+        };
         if self.stopped.is_some() {
             return out.fail(ticket, Error::NotLeader { leader: None });
         }
         lead.requests += 1;
         match request.operation {
             Operation::Write(_) => self.waiting.push(request, env.now, out),
-            Operation::Read(query) => lead.reads.push(ticket, query, deadline, out),
+            Operation::Read(query) => {
+                if let Err(error) = lead.reads.push(ClientRead { ticket, query, deadline }) {
+                    out.fail(ticket, error);
+                }
+            }
             Operation::Watch { partition, log } => lead.watches.add(ticket, partition, log, out),
         }
     }
@@ -121,8 +129,8 @@ impl Replica {
     }
 
     /// Proposes waiting writes while the shard's backlog has room, all in one append.
-    pub(super) fn propose_waiting(&mut self, env: &Env, out: &mut Outbox) {
-        if self.waiting.is_empty() || !self.has_room_for_write(env) {
+    pub(super) fn propose_waiting(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        if self.waiting.is_empty() || !self.has_room_for_write(lead, env) {
             return;
         }
         let wall = self.wall_bounds(env);
@@ -134,7 +142,7 @@ impl Replica {
             .waiting
             .pop_if(|_, _| backlog < env.config.max_unapplied_bytes() && index < last_allowed)
         {
-            if let Some(command) = self.admit_write(request, index.next(), wall, env, out) {
+            if let Some(command) = self.admit_write(lead, request, index.next(), wall, env, out) {
                 index = index.next();
                 backlog += command.len();
                 commands.push(command);
@@ -144,16 +152,16 @@ impl Replica {
             self.waiting = Waiting::default();
         }
         if !commands.is_empty() {
-            self.propose_commands(commands, wall, env);
+            self.propose_commands(lead, commands, wall, env);
         }
     }
 
     /// Whether this leader's backlog can take one more.
     #[inline]
-    pub(super) fn has_room_for_write(&self, env: &Env) -> bool {
+    pub(super) fn has_room_for_write(&self, lead: &Leadership, env: &Env) -> bool {
         let entries = self.consensus.entries();
         // Admission has let go of an overdue write, so nothing else would bound them over all shards.
-        self.lead.as_ref().is_some_and(|lead| lead.overdue_index <= self.consensus.commit())
+        lead.overdue_index <= self.consensus.commit()
             && entries.unapplied_bytes() < env.config.max_unapplied_bytes()
             && entries.last() < entries.applied() + MAX_UNAPPLIED
     }
@@ -161,7 +169,8 @@ impl Replica {
     /// Refuses a write, or returns its command, which the caller must append at `index`.
     #[inline]
     pub(super) fn admit_write(
-        &mut self,
+        &self,
+        lead: &mut Leadership,
         request: Request,
         index: LogIndex,
         wall: WallBounds,
@@ -183,7 +192,6 @@ impl Replica {
             self.judged_by_majority(Error::FutureRequestId, env)
         } else {
             out.counters.proposed_bytes += command.len() as u64;
-            let lead = self.leading();
             if lead.proposals.capacity() == 0 {
                 lead.proposals = out.spare_proposals.take();
             }
@@ -208,7 +216,12 @@ impl Replica {
     }
 
     /// Answers requests whose deadline has passed. Returns whether any others remain.
-    pub(super) fn expire_requests(&mut self, env: &Env, out: &mut Outbox) -> bool {
+    pub(super) fn expire_requests(
+        &mut self,
+        lead: &mut Leadership,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> bool {
         for request in self.waiting.take_all() {
             if request.deadline <= env.now {
                 out.fail(request.ticket, Error::DeadlinePassed);
@@ -216,8 +229,6 @@ impl Replica {
                 self.waiting.push(request, env.now, out);
             }
         }
-        let has_waiting = !self.waiting.queue.is_empty();
-        let lead = self.leading();
         lead.proposals.retain(|proposal| {
             let is_late = proposal.deadline <= env.now;
             if is_late {
@@ -227,7 +238,7 @@ impl Replica {
             !is_late
         });
         lead.proposals.shrink_to(16);
-        let has_reads = lead.reads.expire(env.now, out);
-        has_reads || has_waiting || !lead.proposals.is_empty()
+        lead.reads.expire(env.now, |ticket| out.fail(ticket, Error::DeadlinePassed));
+        !lead.reads.is_empty() || !self.waiting.is_empty() || !lead.proposals.is_empty()
     }
 }

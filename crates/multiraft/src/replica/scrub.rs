@@ -60,9 +60,9 @@ impl Scrub {
 
 impl Replica {
     pub(super) fn begin_scrub(&mut self, env: &Env, out: &mut Outbox) {
-        if self.lead.is_some()
+        if let Some(lead) = self.role.leader()
             && self.is_placed(env)
-            && self.membership.members.iter().all(|it| self.is_complete(it, env))
+            && self.membership.members.iter().all(|it| self.is_complete(lead, it, env))
         {
             let index = self.consensus.last().index;
             self.others().for_each(|member| self.tell(member.id, Body::Scrub { index }, out));
@@ -168,7 +168,7 @@ impl Replica {
             digests: Vec::new(),
             diverged,
         }));
-        match &mut self.lead {
+        match self.role.leader_mut() {
             Some(_) if replica == self.id => self.consensus.stand_down(),
             Some(lead) => lead.misplaced = true,
             None => {}

@@ -32,7 +32,7 @@ impl Replica {
     #[inline]
     pub fn footprint(&self) -> Footprint {
         Footprint {
-            leads: self.lead.is_some(),
+            leads: self.role.leads(),
             leaderless: self.consensus.leader().is_none(),
             rejoining: self.rejoin.is_some(),
             stopped: self.stopped.is_some(),
@@ -51,7 +51,7 @@ impl Replica {
 
     pub fn add_to_report(&self, env: &Env, report: &mut Report) {
         let serves = self.consensus.has_committed_in_term() && self.stopped.is_none();
-        let Some(lead) = self.lead.as_ref().filter(|_| serves) else { return };
+        let Some(lead) = self.role.leader().filter(|_| serves) else { return };
         report.led.push(self.shard);
         if let load @ 1.. = lead.load(env) {
             report.loads.push((self.shard, load));
@@ -59,7 +59,7 @@ impl Replica {
         // Until a group that is growing has left its joint configuration, it needs all its old voters.
         let seated =
             self.membership.voters().filter(|voter| voter.role != MemberRole::Incoming).count();
-        let all_complete = self.membership.voters().all(|voter| self.is_complete(voter, env));
+        let all_complete = self.membership.voters().all(|voter| self.is_complete(lead, voter, env));
         if !all_complete || seated < env.target(self.shard).len() {
             report.under_replicated.push(self.shard);
         }

@@ -11,6 +11,8 @@
 use flotilla_types::NodeId;
 
 use super::Replica;
+use super::followers::StoppedFollower;
+use super::leadership::Leadership;
 use crate::StopReason;
 use crate::env::Env;
 use crate::format::message::Body;
@@ -29,15 +31,6 @@ pub struct Stopped {
     is_full: bool,
     /// Followers that needed a snapshot from it, each with the term in which it led them.
     beyond_log: Vec<(Term, NodeId)>,
-}
-
-/// What a leader has been told by a follower that is stopped.
-#[derive(Clone, Copy)]
-pub struct StoppedFollower {
-    pub id: ReplicaId,
-    pub reason: StopReason,
-    pub applied: LogIndex,
-    pub is_full: bool,
 }
 
 impl Replica {
@@ -111,23 +104,6 @@ impl Replica {
         noted.filter(|(term, _)| *term == self.consensus.term()).map(|&(_, node)| node).collect()
     }
 
-    pub(super) fn on_follower_stopped(&mut self, follower: StoppedFollower) {
-        self.forget_follower_stopped(follower.id);
-        if let Some(lead) = &mut self.lead {
-            lead.stopped_followers.push(follower);
-        }
-    }
-
-    pub(super) fn forget_follower_stopped(&mut self, id: ReplicaId) {
-        if let Some(lead) = &mut self.lead {
-            lead.stopped_followers.retain(|follower| follower.id != id);
-        }
-    }
-
-    pub(super) fn stopped_follower(&self, id: ReplicaId) -> Option<&StoppedFollower> {
-        self.lead.as_ref()?.stopped_followers.iter().find(|follower| follower.id == id)
-    }
-
     /// The follower keeps no entries from before its own state, so an older snapshot is of no use.
     pub(super) fn can_repair(&self, follower: &StoppedFollower) -> bool {
         follower.reason == StopReason::Damaged
@@ -136,10 +112,10 @@ impl Replica {
     }
 
     /// Whether, as its leader sees it, `member` keeps up and has a state that it could serve.
-    pub(super) fn is_complete(&self, member: &Member, env: &Env) -> bool {
+    pub(super) fn is_complete(&self, lead: &Leadership, member: &Member, env: &Env) -> bool {
         let is_stopped = match member.id == self.id {
             true => self.stopped.is_some(),
-            false => self.stopped_follower(member.id).is_some(),
+            false => lead.followers.stopped(member.id).is_some(),
         };
         !is_stopped && self.is_sound(member, env)
     }

@@ -15,6 +15,7 @@ use flotilla_types::{Moment, WallTime, limits};
 use smallvec::SmallVec;
 
 use super::Replica;
+use super::leadership::Leadership;
 use crate::Job;
 use crate::env::{Env, Review};
 use crate::format::run::{Entry, EntryKind};
@@ -102,6 +103,7 @@ impl Replica {
 
     pub(super) fn propose_commands(
         &mut self,
+        lead: &mut Leadership,
         commands: impl IntoIterator<Item = Command>,
         wall: WallBounds,
         env: &Env,
@@ -109,7 +111,7 @@ impl Replica {
         let stamped = commands.into_iter().map(|command| self.stamp(command, wall, env));
         let stamped: SmallVec<[_; 2]> = stamped.collect();
         self.consensus.propose(EntryKind::Command, &stamped);
-        self.leading().proposed = true;
+        lead.proposed = true;
     }
 
     #[inline]
@@ -120,7 +122,7 @@ impl Replica {
     }
 
     /// Takes over the shard's time, on winning an election. A new shard gets its first stamp here.
-    pub(super) fn inherit_time(&mut self, env: &Env) {
+    pub(super) fn inherit_time(&mut self, lead: &mut Leadership, env: &Env) {
         let entries = self.consensus.entries();
         let is_stamped = |entry: Entry| entry.kind == EntryKind::Command && !entry.data.is_empty();
         if entries.from(entries.applied().next()).iter().any(is_stamped) {
@@ -129,45 +131,53 @@ impl Replica {
             && self.state.chores_due().is_some_and(|due| due <= self.state.time())
         {
             // Even if writes are being refused: it shares a record with the term's first entry.
-            self.propose_commands([Command::tick()], self.wall_bounds(env), env);
+            self.propose_commands(lead, [Command::tick()], self.wall_bounds(env), env);
         }
     }
 
-    pub(super) fn count_time_for_returners(&mut self, review: &Review, env: &Env) {
+    pub(super) fn count_time_for_returners(
+        &mut self,
+        lead: &mut Leadership,
+        review: &Review,
+        env: &Env,
+    ) {
         if self.uncounted.peek(env.now) >= MAX_UNCOUNTED_AT_A_RETURN
             && self.state.chores_due().is_some()
             && self.others().any(|member| review.resync.contains(&member.id.node))
         {
-            self.propose_chores(vec![Command::tick()], env);
+            self.propose_chores(lead, vec![Command::tick()], env);
         }
     }
 
     /// Has aged records and expired request ids looked for. Returns how soon to ask again.
-    pub(super) fn start_due_chores(&mut self, env: &Env, out: &mut Outbox) -> Option<Duration> {
+    pub(super) fn start_due_chores(
+        &mut self,
+        lead: &mut Leadership,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Option<Duration> {
         let (due, uncounted) = (self.state.chores_due()?, self.uncounted.peek(env.now));
         let now = self.state.time() + uncounted;
-        if due <= now && self.stopped.is_none() && !self.leading().doing_chores {
-            self.leading().doing_chores = true;
+        if due <= now && self.stopped.is_none() && !lead.doing_chores {
+            lead.doing_chores = true;
             out.jobs.push(Job::chores(self.shard, self.state.chores(now, env.view)));
         } else if uncounted >= MAX_UNCOUNTED {
-            self.propose_chores(vec![Command::tick()], env);
+            self.propose_chores(lead, vec![Command::tick()], env);
         }
         Some((due - now).min(MAX_UNCOUNTED.saturating_sub(uncounted)))
     }
 
-    pub(super) fn on_chores(&mut self, commands: Vec<Command>, env: &Env) {
-        let Some(lead) = &mut self.lead else { return };
+    pub(super) fn on_chores(&mut self, lead: &mut Leadership, commands: Vec<Command>, env: &Env) {
         lead.doing_chores = false;
-        self.propose_chores(commands, env);
+        self.propose_chores(lead, commands, env);
     }
 
     /// Chores that cannot be proposed now are simply found again.
-    fn propose_chores(&mut self, commands: Vec<Command>, env: &Env) {
-        let is_free =
-            self.leading().handover.is_none() && self.stopped.is_none() && !env.backlogged;
+    fn propose_chores(&mut self, lead: &mut Leadership, commands: Vec<Command>, env: &Env) {
+        let is_free = lead.handover.is_none() && self.stopped.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
         if is_free && !commands.is_empty() && backlog < env.config.max_unapplied_bytes() {
-            self.propose_commands(commands, self.wall_bounds(env), env);
+            self.propose_commands(lead, commands, self.wall_bounds(env), env);
         }
     }
 }
