@@ -15,6 +15,8 @@ pub struct Config {
     /// The longest that a busy node lets requests gather. `None` to go by its neighbours and `cores`.
     pub batch_delay: Option<Duration>,
     pub cores: usize,
+    /// A turn gets a thread for each this many steps. Fewer are over before one could be woken.
+    pub steps_per_thread: usize,
     /// How many replicas each lane visits in a turn, when all must look at their surroundings again.
     pub review_stride: usize,
     pub request_id_window: Duration,
@@ -81,6 +83,7 @@ impl Default for Config {
             yield_when_slow: true,
             batch_delay: None,
             cores: 4,
+            steps_per_thread: 500,
             review_stride: 32,
             request_id_window: Duration::from_secs(600),
             checkpoint_bytes: 64 << 20,

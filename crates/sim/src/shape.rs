@@ -134,6 +134,8 @@ impl Shape {
         config.entry_cache_bytes = dice.pick(&[0, KIB, 16 * KIB, 1024 * KIB]);
         config.checkpoint_interval = dice.pick(&[secs(1), secs(5), secs(30)]);
         config.review_stride = dice.pick(&[1, 32]);
+        // Splits even the smallest turns into parts, in half the runs.
+        config.steps_per_thread = if config.review_stride == 1 { 1 } else { 500 };
         config.batch_delay = dice.chance(0.4).then(|| dice.span(us(100), ms(20)));
         config.shard_backlog_bytes = dice.pick(&[2, 16, 2048]) * KIB;
         config.catch_up_bytes_per_s = dice.pick(&[None, Some(512 << 10), Some(64 << 20)]);

@@ -37,11 +37,6 @@ use crate::syncs::Syncs;
 use crate::throttle::Throttle;
 use crate::{Config, Cores, Identity, Map, Output, Release, Request, Suspicion};
 
-/// A turn with fewer steps than this is over sooner than other cores could be woken for it.
-const PARALLEL_STEPS: usize = 1024;
-/// Each further thread is one more that may lose its core while the turn waits for it.
-const STEPS_PER_THREAD: usize = 400;
-
 pub struct Host {
     config: Config,
     me: Identity,
@@ -233,21 +228,12 @@ impl Host {
         let mut lanes = std::mem::take(&mut self.lanes);
         let mut multi_appends = std::mem::take(&mut self.multi_appends);
         let env = self.env();
-        multi_appends.run(fires, &mut lanes, &env);
         let review = &self.review;
-        let run = |lane: &mut Lane| {
+        multi_appends.run(fires, &mut lanes, &env, cores, |lane| {
             if lane.wake_at() <= env.now {
                 lane.run(review, &env);
             }
-        };
-        let workload: usize = lanes.iter().map(Lane::workload).sum();
-        let worth_threads = if workload < PARALLEL_STEPS { 1 } else { workload / STEPS_PER_THREAD };
-        if worth_threads.min(self.config.cores) == 1 {
-            // One long list is prefetched better than sixteen short ones.
-            lanes.iter_mut().for_each(|lane| multi_appends.ready.take_from(lane));
-            multi_appends.ready.run(&mut lanes[..], &env);
-        }
-        cores.for_each(&mut lanes, worth_threads, run);
+        });
         (self.lanes, self.multi_appends) = (lanes, multi_appends);
     }
 

@@ -2,7 +2,7 @@
 
 use flotilla_types::ShardId;
 
-use super::{Lane, Lanes, NO_EVENT, for_each_prefetched};
+use super::{Lane, NO_EVENT, for_each_prefetched};
 use crate::Request;
 use crate::env::Env;
 use crate::numbers::Term;
@@ -56,13 +56,13 @@ impl Ready {
         self.steps.len() + self.reads.len()
     }
 
-    pub fn take_from(&mut self, lane: &mut Lane) {
-        self.steps.append(&mut lane.ready.steps);
-        self.reads.append(&mut lane.ready.reads);
-    }
-
-    /// Commits, applies and answers.
-    pub fn run(&mut self, lanes: &mut (impl Lanes + ?Sized), env: &Env) {
+    /// Commits, applies and answers. One long list is prefetched better than one for each lane.
+    pub fn run(&mut self, lanes: &mut [Lane], env: &Env) {
+        for Lane { ready, .. } in lanes.iter_mut() {
+            self.steps.append(&mut ready.steps);
+            self.reads.append(&mut ready.reads);
+            ready.shrink();
+        }
         let need = |&(shard, _): &(ShardId, Step)| (shard, Need::Apply);
         for_each_prefetched(lanes, &mut self.steps, need, |lane, (shard, step)| {
             lane.fast(shard, env, |replica, out| replica.step(step, env, out));
@@ -75,6 +75,10 @@ impl Ready {
             }
             lane.fast(shard, env, |replica, out| replica.finish_read(term, request, env, out));
         });
+        self.shrink();
+    }
+
+    fn shrink(&mut self) {
         self.steps.shrink_to(4096);
         self.reads.shrink_to(1024);
     }

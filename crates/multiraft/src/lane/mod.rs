@@ -1,7 +1,7 @@
 //! A sixteenth of a node's replicas. Lanes share nothing mutable, so a big turn runs them in parallel.
 //!
-//! A lane's work is proportional to the replicas that something has happened to. It takes the fast
-//! path's steps first. Then it gathers events, sorts them by shard, and visits each replica once.
+//! A lane's work is proportional to the replicas that something has happened to. After the fast
+//! path's steps it gathers events, sorts them by shard, and visits each replica once.
 
 mod agenda;
 mod births;
@@ -9,6 +9,8 @@ mod fast_path;
 mod prefetch;
 mod seat;
 mod table;
+
+use std::slice;
 
 use bytes::Bytes;
 use flotilla_shard::Slot;
@@ -18,7 +20,7 @@ use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 use self::agenda::Agenda;
 pub use self::births::{Birth, Grave};
 pub use self::fast_path::Ready;
-pub use self::prefetch::{Lanes, for_each_prefetched};
+pub use self::prefetch::for_each_prefetched;
 use self::table::Table;
 use crate::checkpoint::LaneChanges;
 use crate::env::{Env, Review};
@@ -110,9 +112,6 @@ impl Lane {
         for birth in std::mem::take(&mut self.births) {
             self.deliver(birth, env);
         }
-        let mut ready = std::mem::take(&mut self.ready);
-        ready.run(self, env);
-        self.ready = ready;
         self.decode_sections(env.me.node);
         self.fire_timers(env.now);
         self.make_visits(env);
@@ -174,7 +173,9 @@ impl Lane {
         visits.sort_unstable();
         let mut by_shard: Vec<_> = visits.chunk_by(|a, b| a.0 == b.0).collect();
         let need = |visit: &&[(ShardId, u32)]| (visit[0].0, Need::Everything);
-        for_each_prefetched(self, &mut by_shard, need, |lane, visit| lane.visit(visit, env));
+        for_each_prefetched(slice::from_mut(self), &mut by_shard, need, |lane, visit| {
+            lane.visit(visit, env)
+        });
         self.events.clear();
         self.events.shrink_to(512);
     }
@@ -212,12 +213,12 @@ impl Lane {
         let mut releases = self.changes.take_to_release(stride);
         let mut saves = self.changes.take_to_save(stride - releases.len());
         let need = |&shard: &ShardId| (shard, Need::Read);
-        for_each_prefetched(self, &mut releases, need, |lane, shard| {
+        for_each_prefetched(slice::from_mut(self), &mut releases, need, |lane, shard| {
             if let Some(seat) = lane.seats.get_mut(shard) {
                 seat.replica.state().checkpointed();
             }
         });
-        for_each_prefetched(self, &mut saves, need, Lane::save);
+        for_each_prefetched(slice::from_mut(self), &mut saves, need, Lane::save);
     }
 
     fn save(&mut self, shard: ShardId) {

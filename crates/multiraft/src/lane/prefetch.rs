@@ -14,29 +14,16 @@ use crate::replica::Need;
 /// Items between one stage and the next.
 const DISTANCE: usize = 3;
 
-/// All of a host's lanes, or the one that a thread is running.
-pub trait Lanes {
-    fn of(&mut self, shard: ShardId) -> &mut Lane;
-}
-
-impl Lanes for [Lane] {
-    #[inline]
-    fn of(&mut self, shard: ShardId) -> &mut Lane {
-        &mut self[lane_of(shard)]
-    }
-}
-
-impl Lanes for Lane {
-    #[inline]
-    fn of(&mut self, _: ShardId) -> &mut Lane {
-        self
-    }
+/// `lanes` is all of a host's, or an aligned half, quarter and so on that holds the shard.
+#[inline]
+fn lane(lanes: &mut [Lane], shard: ShardId) -> &mut Lane {
+    &mut lanes[lane_of(shard) & (lanes.len() - 1)]
 }
 
 /// Empties `items`, calling `act` with each and its shard's lane.
 #[inline]
 pub fn for_each_prefetched<T>(
-    lanes: &mut (impl Lanes + ?Sized),
+    lanes: &mut [Lane],
     items: &mut Vec<T>,
     need: impl Fn(&T) -> (ShardId, Need),
     mut act: impl FnMut(&mut Lane, T),
@@ -48,12 +35,12 @@ pub fn for_each_prefetched<T>(
         for stage in 0..4 {
             let place = newest.wrapping_sub(done + stage * DISTANCE);
             if let Some((shard, need)) = rest.as_slice().get(place).map(&need) {
-                lanes.of(shard).prefetch(shard, need, stage);
+                lane(lanes, shard).prefetch(shard, need, stage);
             }
         }
         if newest >= 4 * DISTANCE {
             let item = rest.next().expect("it has passed through every stage");
-            act(lanes.of(need(&item).0), item);
+            act(lane(lanes, need(&item).0), item);
             done += 1;
         }
     }

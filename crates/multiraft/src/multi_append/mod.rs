@@ -5,27 +5,39 @@
 //! means to a replica is in `replica/fast_path.rs`.
 
 mod batching;
+mod check;
 mod outstanding;
 mod receiver;
 mod sender;
 
-use flotilla_types::{BatchNo, NodeId};
+use flotilla_types::{BatchNo, NodeId, ShardId};
 
 pub use self::batching::Batching;
+use self::check::{Check, Verdict};
 pub use self::receiver::Receiver;
+use self::sender::Draft;
 pub use self::sender::Sender;
-use crate::Map;
 use crate::env::Env;
+use crate::format::{LANES, lane_of};
 use crate::lane::{Lane, Ready};
 use crate::links::Link;
+use crate::{Cores, Map, Request};
 
 #[derive(Default)]
 pub struct MultiAppends {
     pub sender: Sender,
-    /// The lanes' work, in a turn that one thread runs.
-    pub ready: Ready,
     /// One for each session, so that no number outlives it.
     pub receivers: Map<NodeId, Receiver>,
+    /// One for each part. They are empty between turns, and kept for their memory.
+    buffers: Vec<(Draft, Ready)>,
+}
+
+/// A turn's work for some adjacent lanes, which one thread does. A small turn has one part.
+struct Part<'a> {
+    lanes: &'a mut [Lane],
+    check: Check<'a>,
+    requests: Vec<Request>,
+    buffers: &'a mut (Draft, Ready),
 }
 
 impl MultiAppends {
@@ -39,15 +51,54 @@ impl MultiAppends {
         self.receivers.remove(&peer);
     }
 
-    /// Does what must come before the lanes run. Clients' requests go only if the timer `fires`.
-    pub fn run(&mut self, fires: bool, lanes: &mut [Lane], env: &Env) {
+    /// Takes the fast path's steps, and then calls `visit` with each lane, on as many threads as the
+    /// work is worth. Clients' requests go only if the timer `fires`.
+    pub fn run(
+        &mut self,
+        fires: bool,
+        lanes: &mut [Lane],
+        env: &Env,
+        cores: &impl Cores,
+        visit: impl Fn(&mut Lane) + Sync,
+    ) {
         self.sender.begin_turn(env.synced, env.now);
-        for (&peer, receiver) in &mut self.receivers {
-            receiver.run(peer, lanes, env);
-        }
         self.sender.repack(lanes);
-        if fires {
-            self.sender.send_requests(lanes, env);
+        let requests = if fires { self.sender.take_requests() } else { Vec::new() };
+        let mut lists = Vec::new();
+        for (&peer, receiver) in &mut self.receivers {
+            receiver.begin_turn(peer, &mut lists, lanes, env);
+        }
+        let (check, numbers) = Check::of(&lists);
+        lanes[0].out.counters.bad_frames += numbers.iter().filter(|it| it.is_none()).count() as u64;
+
+        let steps =
+            check.workload() + requests.len() + lanes.iter().map(Lane::workload).sum::<usize>();
+        let threads = (steps / env.config.steps_per_thread).clamp(1, env.config.cores);
+        // More parts than threads, since some threads begin late.
+        let count = if threads == 1 { 1 } else { (2 * threads).next_power_of_two().min(LANES) };
+        self.buffers.resize_with(count.max(self.buffers.len()), Default::default);
+        let work = check.deal(count).zip(deal(requests, count, |it| it.shard));
+        let mut parts: Vec<_> = (lanes.chunks_mut(LANES / count).zip(work).zip(&mut self.buffers))
+            .map(|((lanes, (check, requests)), buffers)| Part { lanes, check, requests, buffers })
+            .collect();
+        cores.for_each(&mut parts, threads, |Part { lanes, check, requests, buffers }| {
+            let (draft, ready) = buffers;
+            check.run(&lists, lanes, env);
+            draft.add(requests, lanes, env);
+            ready.run(lanes, env);
+            lanes.iter_mut().for_each(&visit);
+        });
+
+        let mut verdicts: Vec<_> = lists.iter().map(|_| Verdict::default()).collect();
+        for Part { check, buffers: (draft, _), .. } in parts {
+            check.report(&mut verdicts);
+            self.sender.send(draft, env);
+        }
+        for ((list, number), verdict) in lists.iter().zip(numbers).zip(verdicts) {
+            if let Some(number) = number {
+                let receiver = self.receivers.get_mut(&list.peer).expect("it has a session");
+                receiver.reply(list, number, verdict, env);
+            }
         }
     }
 
@@ -59,4 +110,19 @@ impl MultiAppends {
         }
         self.receivers.get_mut(&peer).expect("it has a session").flush(link, issued);
     }
+}
+
+/// Splits `items` among the parts that hold their shards, keeping each shard's in order.
+fn deal<T>(
+    items: Vec<T>,
+    parts: usize,
+    shard: impl Fn(&T) -> ShardId,
+) -> impl Iterator<Item = Vec<T>> {
+    if parts == 1 {
+        return vec![items].into_iter();
+    }
+    let room = items.len() * 3 / (2 * parts);
+    let mut dealt: Vec<_> = (0..parts).map(|_| Vec::with_capacity(room)).collect();
+    items.into_iter().for_each(|item| dealt[lane_of(shard(&item)) * parts / LANES].push(item));
+    dealt.into_iter()
 }

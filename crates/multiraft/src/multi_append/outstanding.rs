@@ -39,6 +39,18 @@ impl<T> Outstanding<T> {
         &mut self.open_bytes
     }
 
+    /// Moves `items`, whose encoding is `bytes`, to the open list.
+    pub fn append(&mut self, items: &mut Vec<T>, bytes: &mut Vec<u8>) {
+        self.open_length += items.len();
+        self.items.extend(items.drain(..));
+        if self.open_bytes.is_empty() {
+            std::mem::swap(&mut self.open_bytes, bytes);
+        } else {
+            self.open_bytes.extend_from_slice(bytes);
+            recycle(bytes);
+        }
+    }
+
     /// Ends the open list, if it has anything, and adds it to `frame` as a section.
     pub fn close(&mut self, number: Number, tag: u8, frame: &mut Vec<u8>) {
         if self.open_length == 0 {

@@ -1,22 +1,21 @@
-//! The follower's side of one session: checks each item of a list, and replies with its number.
+//! The follower's side of one session: replies to each list with its number, and commits what is settled.
 
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use flotilla_types::codec::Malformed;
 use flotilla_types::{BatchNo, NodeId, ShardId};
 
+use super::check::{List, Verdict};
 use crate::Channel;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::lane_of;
 use crate::format::multi_append::{
-    ACKNOWLEDGED, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number, READS,
-    decode_list,
+    ACKNOWLEDGED, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number, READS,
 };
-use crate::lane::{Lane, for_each_prefetched};
+use crate::lane::Lane;
 use crate::links::Link;
-use crate::replica::{Event, Need, Outcome, Step};
+use crate::replica::Step;
 
 #[derive(Default)]
 pub struct Receiver {
@@ -45,82 +44,37 @@ impl Receiver {
         self.settled = self.settled.max(through);
     }
 
-    pub(super) fn run(&mut self, peer: NodeId, lanes: &mut [Lane], env: &Env) {
+    /// Commits what has been settled, and moves the lists that have come to `lists`.
+    pub(super) fn begin_turn(
+        &mut self,
+        peer: NodeId,
+        lists: &mut Vec<List>,
+        lanes: &mut [Lane],
+        env: &Env,
+    ) {
         let is_committed = |it: &mut Accepted| it.number <= self.settled && it.batch <= env.synced;
         while let Some(accepted) = self.uncommitted.pop_front_if(is_committed) {
             for (shard, id) in accepted.entries {
                 lanes[lane_of(shard)].push_step(shard, Step::Committed(id));
             }
         }
-        for (tag, channel, section) in std::mem::take(&mut self.inbox) {
-            let outcome = match tag {
-                READS => self.confirm(peer, &section, lanes),
-                _ => self.append(peer, channel, &section, lanes, env),
-            };
-            lanes[0].out.counters.bad_frames += u64::from(outcome.is_err());
-        }
+        let inbox = self.inbox.drain(..);
+        lists.extend(inbox.map(|(tag, channel, section)| List { peer, tag, channel, section }));
     }
 
-    /// Needs no sync: any vote that a replica has cast is for a term that it still knows.
-    fn confirm(
-        &mut self,
-        peer: NodeId,
-        section: &[u8],
-        lanes: &mut [Lane],
-    ) -> Result<(), Malformed> {
-        let (number, mut reads) = decode_list(section, Address::decode)?;
-        let (mut exceptions, mut position) = (Vec::new(), 0);
-        for_each_prefetched(
-            lanes,
-            &mut reads,
-            |it| (it.shard, Need::Term),
-            |lane, address| {
-                if !lane.replica(address.shard).is_some_and(|it| it.follows(peer, address)) {
-                    exceptions.push(position);
-                }
-                position += 1;
-            },
-        );
-        ListReply { number, exceptions }.put_section(&mut self.confirmations, CONFIRMED);
-        Ok(())
-    }
-
-    fn append(
-        &mut self,
-        peer: NodeId,
-        channel: Channel,
-        section: &Bytes,
-        lanes: &mut [Lane],
-        env: &Env,
-    ) -> Result<(), Malformed> {
-        let (number, mut appends) = decode_list(section, Append::decode)?;
-        let (mut exceptions, mut position) = (Vec::new(), 0);
-        let mut entries = Vec::with_capacity(appends.len());
-        let need = |it: &Append| (it.address.shard, Need::Log);
-        for_each_prefetched(lanes, &mut appends, need, |lane, append| {
-            let (Address { shard, term, .. }, mut is_accepted) = (append.address, false);
-            lane.fast(shard, env, |replica, out| {
-                is_accepted = replica.accept(peer, &append, channel, env, out);
-                Outcome::Done
-            });
-            if !is_accepted {
-                exceptions.push(position);
-                lane.out.counters.exceptions += 1;
-                let message = append.to_message(peer, env.me.node, section);
-                lane.push_after_messages(shard, Event::Message(message, channel));
-            } else if append.marked && channel == Channel::Live {
-                entries.push((shard, EntryId { term, index: append.last_index() }));
-            } else {
-                lane.push_step(shard, Step::Advance);
-            }
-            position += 1;
-        });
+    /// Once every item of `list` has been checked.
+    pub(super) fn reply(&mut self, list: &List, number: Number, verdict: Verdict, env: &Env) {
+        let Verdict { mut exceptions, entries } = verdict;
         if !entries.is_empty() {
             self.uncommitted.push_back(Accepted { number, batch: env.log.current, entries });
         }
-        let tag = if channel == Channel::Live { ACKNOWLEDGED } else { CATCH_UP_ACKNOWLEDGED };
-        ListReply { number, exceptions }.put_section(&mut self.acknowledgements, tag);
-        Ok(())
+        let (replies, tag) = match (list.tag, list.channel) {
+            (READS, _) => (&mut self.confirmations, CONFIRMED),
+            (_, Channel::Live) => (&mut self.acknowledgements, ACKNOWLEDGED),
+            (_, Channel::Bulk) => (&mut self.acknowledgements, CATCH_UP_ACKNOWLEDGED),
+        };
+        exceptions.sort_unstable();
+        ListReply { number, exceptions }.put_section(replies, tag);
     }
 
     pub(super) fn flush(&mut self, link: &mut Link, issued: BatchNo) {

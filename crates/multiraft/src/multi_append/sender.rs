@@ -12,7 +12,8 @@ use crate::catch_up::Scanned;
 use crate::env::Env;
 use crate::format::lane_of;
 use crate::format::multi_append::{
-    ACKNOWLEDGED, APPENDS, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number, READS,
+    ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
+    READS,
 };
 use crate::lane::{Lane, for_each_prefetched};
 use crate::numbers::Term;
@@ -53,6 +54,54 @@ struct PendingRead {
     term: Term,
     /// The lists that name it and have had no reply.
     awaited: u8,
+}
+
+/// What one thread has made of its part of a turn's requests, for [`Sender::send`].
+#[derive(Default)]
+pub(super) struct Draft {
+    /// For each peer, with their encoding.
+    appends: Map<NodeId, (Vec<Sent>, Vec<u8>)>,
+    /// Each with the voters to ask, of which at least one is up.
+    reads: Vec<(Request, [(NodeId, Address); 2])>,
+}
+
+impl Draft {
+    /// Appends each write to its shard's log. What the fast path cannot take goes to its lane.
+    pub fn add(&mut self, requests: &mut Vec<Request>, lanes: &mut [Lane], env: &Env) {
+        let need = |request: &Request| match request.operation {
+            Operation::Write(_) => (request.shard, Need::Log),
+            _ => (request.shard, Need::Members),
+        };
+        for_each_prefetched(lanes, requests, need, |lane, request| match request.operation {
+            Operation::Write(_) => self.add_write(request, lane, env),
+            _ => self.add_read(request, lane, env),
+        });
+    }
+
+    #[inline]
+    fn add_write(&mut self, request: Request, lane: &mut Lane, env: &Env) {
+        let shard = request.shard;
+        if !lane.holds(shard) {
+            return lane.push(shard, Event::Request(request));
+        }
+        let send = |peer, append: &Append| {
+            let (items, bytes) = self.appends.entry(peer).or_default();
+            items.push(sent(append));
+            append.encode(bytes);
+        };
+        lane.fast(shard, env, |replica, out| replica.propose_fast(request, env, out, send));
+    }
+
+    #[inline]
+    fn add_read(&mut self, request: Request, lane: &mut Lane, env: &Env) {
+        let shard = request.shard;
+        let voters =
+            (env.now < request.deadline).then(|| lane.replica(shard)?.read_confirmers()).flatten();
+        match voters.filter(|it| it.iter().any(|&(peer, _)| env.peers.up(peer).is_some())) {
+            Some(voters) => self.reads.push((request, voters)),
+            None => lane.push(shard, Event::Request(request)),
+        }
+    }
 }
 
 impl Sender {
@@ -145,48 +194,28 @@ impl Sender {
         }
     }
 
-    pub(super) fn send_requests(&mut self, lanes: &mut [Lane], env: &Env) {
-        let (mut requests, mut has_sent) = (std::mem::take(&mut self.requests), false);
-        let need = |request: &Request| match request.operation {
-            Operation::Write(_) => (request.shard, Need::Log),
-            _ => (request.shard, Need::Members),
-        };
-        for_each_prefetched(lanes, &mut requests, need, |lane, request| {
-            if !matches!(request.operation, Operation::Write(_)) {
-                return self.send_read(request, lane, env);
-            }
-            let send = |peer, append: &Append| {
-                has_sent = true;
-                put(&mut self.links.get_mut(&peer).expect("it is up").appends, append);
-            };
-            let shard = request.shard;
-            if !lane.holds(shard) {
-                return lane.push(shard, Event::Request(request));
-            }
-            lane.fast(shard, env, |replica, out| replica.propose_fast(request, env, out, send));
-        });
-        requests.shrink_to(4096);
-        self.requests = requests;
-        if has_sent {
-            self.unsettled.push_back((self.number, env.log.current, env.now));
-        }
+    pub(super) fn take_requests(&mut self) -> Vec<Request> {
+        let capacity = self.requests.len().min(4096);
+        std::mem::replace(&mut self.requests, Vec::with_capacity(capacity))
     }
 
-    fn send_read(&mut self, request: Request, lane: &mut Lane, env: &Env) {
-        let (shard, key) = (request.shard, self.reads.vacant_key());
-        let (mut term, mut awaited) = (Term::default(), 0);
-        let voters =
-            (env.now < request.deadline).then(|| lane.replica(shard)?.read_confirmers()).flatten();
-        for (peer, address) in voters.into_iter().flatten() {
-            if env.peers.up(peer).is_some() {
-                address.encode(self.links.get_mut(&peer).expect("it is up").reads.push(key));
-                (term, awaited) = (address.term, awaited + 1);
+    /// Adds to this turn's lists.
+    pub(super) fn send(&mut self, draft: &mut Draft, env: &Env) {
+        for (peer, (sent, bytes)) in draft.appends.iter_mut().filter(|(_, it)| !it.0.is_empty()) {
+            self.links.get_mut(peer).expect("it is up").appends.append(sent, bytes);
+            if self.unsettled.back().is_none_or(|&(number, ..)| number < self.number) {
+                self.unsettled.push_back((self.number, env.log.current, env.now));
             }
         }
-        if awaited == 0 {
-            return lane.push(shard, Event::Request(request));
+        for (request, voters) in draft.reads.drain(..) {
+            let (key, mut awaited) = (self.reads.vacant_key(), 0);
+            for (peer, address) in voters.iter().filter(|(peer, _)| env.peers.up(*peer).is_some()) {
+                address.encode(self.links.get_mut(peer).expect("it is up").reads.push(key));
+                awaited += 1;
+            }
+            let term = voters[0].1.term;
+            self.reads.insert(PendingRead { request: Some(request), term, awaited });
         }
-        self.reads.insert(PendingRead { request: Some(request), term, awaited });
     }
 
     /// Turns what scans of the WAL have found into appends for the followers that lack it.
@@ -199,7 +228,7 @@ impl Sender {
                 if let Some(append) =
                     replica.and_then(|it| it.repack(to, first, entries.as_slice()))
                 {
-                    put(catch_up, &append);
+                    append.encode(catch_up.push(sent(&append)));
                 }
             });
         }
@@ -211,11 +240,6 @@ impl Sender {
         lists.reads.close(self.number, READS, live);
         lists.catch_up.close(self.number, APPENDS, bulk);
     }
-}
-
-#[inline]
-fn put(list: &mut Outstanding<Sent>, append: &Append) {
-    append.encode(list.push(sent(append)));
 }
 
 #[inline]
@@ -248,7 +272,6 @@ mod tests {
 
     use super::*;
     use crate::entries::EntryId;
-    use crate::format::multi_append::Address;
     use crate::format::run::{Entry, EntryKind, Run};
     use crate::format::{LANES, sections};
     use crate::numbers::{LogIndex, Term};
