@@ -117,3 +117,4 @@
 | A shard founded while checkpoints were behind got no first stamp, and believed clocks that went wrong within the next second | Simulator seed 7112907 | `clocks::a_shard_that_is_founded_while_checkpoints_are_behind_is_told_the_time_at_once` |
 | After many crashes with no batch between them, the WAL stayed over its cap until it next changed segments, though a checkpoint had released it | A story, once the batching timer had changed its timing | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |
 | `recover` ended the strict rejoin of a replica that it could not rescue, because that one's removal was committed but not yet applied. A restored replica could then vote. No run showed a loss | By reading | `recover::a_rescue_that_does_nothing_does_not_end_a_strict_rejoin` |
+| After every node was restored from a copy, `recover` left the shards that kept a majority in the old epoch, so they handed out positions and versions twice | An independent check, with real processes | `epochs::after_every_node_is_restored_recover_moves_every_shard_past_what_it_handed_out` |

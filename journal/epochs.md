@@ -20,5 +20,14 @@ epoch it is given.
 The 32 is a compromise. A larger gap allows for more recoveries of the old cluster, and brings positions sooner past 2^53, where
 JSON readers that use floating point go wrong. With 32 that takes 16 restores in a row.
 
+At first only rescued shards began the new epoch. A check then stopped a cluster, copied it, wrote, and restored every node. No copy
+convicted another, so `recover` found nothing to rescue, and the next append got position 2 again (measured: the last test in
+`epochs.rs`). Nothing on such disks shows that history was lost. So now every leader follows the map's epoch, with one small entry for
+each shard, and `recover` waits for that. Jumping only before a shard's next write would spare those entries, but puts a check on the
+fast path, and leaves an idle shard to a later leader that may have an old map.
+
+A restore raises the map's epoch before it claims a shard, so a blank shard must stay blank when it jumps. It goes to the epoch's base,
+and a used one to one above that, which needs no new field.
+
 Two restores of one backup share no state, and a backup may be read-only, so nothing can order them but the operator. `--epoch` is
 for that. [Operations](../docs/operations.md#epochs) says exactly what is promised.

@@ -3,6 +3,8 @@
 //!
 //! The directory goes first, since the lost nodes must be removed from the map, and so shut out of
 //! every link, before any other shard carries on without them. Every step is safe to repeat.
+//!
+//! It also begins a new epoch in every shard, since nothing shows which of them have lost history.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -31,6 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 #[derive(Debug)]
 pub struct Recovery {
     dialer: Dialer,
+    addrs: Vec<String>,
     map: ClusterMap,
     /// They will be removed from the cluster.
     pub lost: BTreeSet<NodeId>,
@@ -89,6 +92,7 @@ impl Recovery {
         let (remains, unreadable) = find_replicas(dialer, &map, &survey, leaderless).await?;
         let mut recovery = Recovery {
             dialer: dialer.clone(),
+            addrs: addrs.to_vec(),
             map,
             lost,
             rescues: Vec::new(),
@@ -124,8 +128,13 @@ impl Recovery {
         self.rescues.push(Rescue { shard, node, survivor });
     }
 
-    /// Returns once every rescued shard has a leader, giving each step `patience`.
-    pub async fn carry_out(&self, patience: Duration) -> Result<(), RecoverError> {
+    /// Returns the new epoch, which is `least_epoch` or later, once every rescued shard has a leader
+    /// and no shard but those that wait can use an older one. Each step is given `patience`.
+    pub async fn carry_out(
+        &self,
+        least_epoch: Epoch,
+        patience: Duration,
+    ) -> Result<Epoch, RecoverError> {
         let (directory, shards): (Vec<_>, Vec<_>) =
             self.rescues.iter().partition(|rescue| rescue.shard == ShardId::DIRECTORY);
         if !self.rescues.is_empty() {
@@ -135,16 +144,38 @@ impl Recovery {
         self.rescue(&directory, self.map.epoch(), patience).await?;
         let lost = Kind::Lost(wire::Lost { nodes: self.lost.iter().map(|node| node.0).collect() });
         let rescuer = directory.first().map(|rescue| rescue.node);
-        let deadline = Instant::now() + patience;
-        while let Err(status) =
-            controller::submit_to(&self.dialer, &self.map, rescuer, lost.clone()).await
-        {
-            if Instant::now() >= deadline {
-                return Err(status.into());
+        let epoch = self.map.epoch().plus(1).max(least_epoch);
+        for change in [lost, Kind::Epoch(epoch.0.into())] {
+            let deadline = Instant::now() + patience;
+            while let Err(status) =
+                controller::submit_to(&self.dialer, &self.map, rescuer, change.clone()).await
+            {
+                if Instant::now() >= deadline {
+                    return Err(status.into());
+                }
+                sleep(RETRY_PAUSE).await;
             }
-            sleep(RETRY_PAUSE).await;
         }
-        self.rescue(&shards, self.map.epoch().plus(1), patience).await
+        self.rescue(&shards, epoch, patience).await?;
+        self.await_epoch(epoch, patience).await
+    }
+
+    async fn await_epoch(&self, epoch: Epoch, patience: Duration) -> Result<Epoch, RecoverError> {
+        let waiting: BTreeSet<_> = self.waiting.iter().map(|&(shard, _)| shard).collect();
+        let deadline = Instant::now() + patience;
+        loop {
+            let (map, survey) = newest_map(&self.dialer, &self.addrs).await?;
+            let behind = survey.not_in_epoch(&map, epoch.max(map.epoch()));
+            match behind.iter().filter(|shard| !waiting.contains(shard)).count() {
+                0 => return Ok(epoch.max(map.epoch())),
+                left if Instant::now() >= deadline => {
+                    return Err(RecoverError::Interrupted(format!(
+                        "{left} shards have yet to begin epoch {epoch}"
+                    )));
+                }
+                _ => sleep(RETRY_PAUSE).await,
+            }
+        }
     }
 
     /// The shards begin in the newest map's epoch, which must have reached `epoch`.
@@ -314,6 +345,7 @@ mod tests {
         let lost = lost.iter().copied().map(NodeId).collect();
         let mut recovery = Recovery {
             dialer: Dialer::default(),
+            addrs: vec![],
             map: map(1, 3),
             lost,
             rescues: vec![],
@@ -337,6 +369,24 @@ mod tests {
             (recovery.rescues, recovery.waiting),
             (vec![], vec![(ShardId(0), vec![NodeId(2)])])
         );
+    }
+
+    #[test]
+    fn a_shard_is_in_the_new_epoch_once_its_leader_has_begun_it_or_all_its_nodes_know_of_it() {
+        // Each node is its map's epoch, the shards that it leads, and those of them that are behind.
+        let is_behind = |nodes: &[(u32, &[u32], &[u32])]| {
+            let report = |&(epoch, led, older): &(u32, &[u32], &[u32])| {
+                let (led, in_older_epoch) = (led.to_vec(), older.to_vec());
+                wire::NodeReport { epoch, led, in_older_epoch, ..Default::default() }
+            };
+            let reports = (1..).map(NodeId).zip(nodes.iter().map(report)).collect();
+            Survey { reports }.not_in_epoch(&map(1, 3), Epoch(1)).contains(&ShardId(0))
+        };
+        assert!(!is_behind(&[(1, &[0], &[]), (0, &[], &[])]));
+        assert!(is_behind(&[(1, &[0], &[0]), (1, &[], &[]), (1, &[], &[])]));
+        assert!(is_behind(&[(0, &[0], &[]), (1, &[], &[]), (1, &[], &[])]));
+        assert!(!is_behind(&[(1, &[], &[]), (1, &[], &[]), (1, &[], &[])]));
+        assert!(is_behind(&[(1, &[], &[]), (1, &[], &[])]));
     }
 
     #[test]

@@ -10,13 +10,13 @@ use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
 use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
 use flotilla_security::Dialer;
-use flotilla_types::{NodeId, ShardId, WallTime};
+use flotilla_types::{Epoch, NodeId, ShardId, WallTime};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
 use crate::control::Shared;
 use crate::dial::{Client, FAN_OUT, call};
-use crate::{LocalNode, overview, wire};
+use crate::{LocalNode, overview, spread, wire};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 /// Answers queue behind each other at the node that asks.
@@ -84,6 +84,24 @@ impl Survey {
             .iter()
             .flat_map(|(&node, r)| r.led.iter().map(move |&s| (ShardId(s), node)))
             .collect()
+    }
+
+    /// The shards that could still hand out a position from before `epoch`. A leader that has the
+    /// map begins its epoch before any write, so a shard with no leader is safe if all its nodes have it.
+    pub fn not_in_epoch(&self, map: &ClusterMap, epoch: Epoch) -> Vec<ShardId> {
+        let knows = |report: &wire::NodeReport| report.epoch >= epoch.0.into();
+        let is_told =
+            |node| spread::is_removed(map, node) || self.reports.get(&node).is_some_and(knows);
+        let behind = self
+            .reports
+            .values()
+            .flat_map(|it| if knows(it) { &it.in_older_epoch } else { &it.led });
+        let (behind, leaders): (BTreeSet<_>, _) = (behind.collect(), self.leaders());
+        let is_behind = |shard: &ShardId| match leaders.contains_key(shard) {
+            true => behind.contains(&shard.0),
+            false => !map.possible_holders(*shard).all(is_told),
+        };
+        map.shards().filter(is_behind).collect()
     }
 
     /// The shards that lack a leader, or have a voter missing, down or catching up.
@@ -174,6 +192,8 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         map_version: report.map_version,
         replicas: (counters.replicas as u32).saturating_sub(directory.len() as u32),
         led: report.led.iter().map(|shard| shard.0).collect(),
+        epoch: report.epoch.0.into(),
+        in_older_epoch: report.in_older_epoch.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
         neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
         quarantined_replicas: counters.quarantined as u32,

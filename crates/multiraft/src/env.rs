@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
-use flotilla_types::{BatchNo, Moment, NodeId, ShardId, WallTime};
+use flotilla_types::{BatchNo, Epoch, Moment, NodeId, ShardId, WallTime};
 
 use crate::entries::LogSpan;
 use crate::health::Health;
@@ -85,6 +85,10 @@ impl Env<'_> {
 
     pub fn map_version(&self) -> u64 {
         self.map.map_or(0, |map| map.version())
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.map.map_or(Epoch(0), |map| map.epoch())
     }
 
     /// Where the map wants `shard`, in order of preference for leadership.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_shard::Slot;
-use flotilla_types::{Life, NodeId, ShardId};
+use flotilla_types::{Epoch, Life, NodeId, ShardId};
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
@@ -89,6 +89,8 @@ pub struct PeerReport {
 pub struct Report {
     pub counters: Counters,
     pub map_version: u64,
+    /// Of that map.
+    pub epoch: Epoch,
     pub peers: Vec<PeerReport>,
     /// The shards that this node leads, having committed in its term.
     pub led: Vec<ShardId>,
@@ -96,6 +98,8 @@ pub struct Report {
     pub under_replicated: Vec<ShardId>,
     /// Of those, the ones whose members are not yet what the map asks for.
     pub moving: Vec<ShardId>,
+    /// Of those, the ones that have yet to begin `epoch`.
+    pub in_older_epoch: Vec<ShardId>,
     /// Of those, the ones that are in use, with their requests a second.
     pub loads: Vec<(ShardId, u64)>,
     pub condition: Condition,

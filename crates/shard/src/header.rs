@@ -52,8 +52,14 @@ impl Default for Header {
 impl Header {
     /// Skips `count` versions, and any more that lie before `epoch`.
     pub fn jump(&mut self, count: u64, epoch: Epoch) {
-        let target = self.counter.saturating_add(count).max(epoch.base());
+        let start = epoch.base() + u64::from(!self.is_unused());
+        let target = self.counter.saturating_add(count).max(start);
         self.counter = self.counter.max(target.min(LONGEST_JUMP));
+    }
+
+    /// Whether no version has been handed out. Only then does a jump end at an epoch's very base.
+    pub fn is_unused(&self) -> bool {
+        self.counter == Epoch::of(self.counter).base()
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {

@@ -90,6 +90,11 @@ impl Origin {
 }
 
 impl Shard {
+    /// The epoch in which it hands out versions and positions.
+    pub fn epoch(&self) -> Epoch {
+        Epoch::of(self.header.counter)
+    }
+
     /// A shard that holds only part of a backup must answer no read and take no write.
     #[inline]
     pub fn check_serving(&self) -> Result<(), Error> {
@@ -101,9 +106,9 @@ impl Shard {
     }
 
     pub(crate) fn restore(&mut self, backup: u64, step: RestoreStep) -> Result<Effects, Error> {
-        let Header { origin, counter, ref ids, .. } = self.header;
+        let Header { origin, ref ids, .. } = self.header;
         let is_ours = backup != 0 && origin.backup == backup;
-        let is_blank = origin == Origin::NONE && counter == 0 && ids.is_empty();
+        let is_blank = origin == Origin::NONE && self.header.is_unused() && ids.is_empty();
         match step {
             _ if !is_ours && !is_blank => {
                 return Err(invalid("the shard already holds data; restore into a new cluster"));

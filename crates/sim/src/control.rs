@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Input;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found, plan};
-use flotilla_types::{ClusterId, NodeId};
+use flotilla_types::{ClusterId, Epoch, NodeId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, us};
@@ -76,6 +76,11 @@ impl Sim {
         for node in self.nodes_in(NodeState::Drained) {
             self.set_state(node, NodeState::Active);
         }
+    }
+
+    pub(crate) fn begin_epoch(&mut self) -> Epoch {
+        self.publish(Delta { epoch: self.map.epoch().plus(1), ..self.map.next_delta() });
+        self.map.epoch()
     }
 
     fn nodes_in(&self, state: NodeState) -> Vec<NodeId> {

@@ -177,7 +177,7 @@ impl Sim {
     /// Does as `flotilla recover` does, with the nodes that are up. Returns how many shards it touched.
     pub fn recover_shards(&mut self) -> usize {
         let mut touched = 0;
-        self.epoch = self.epoch.plus(1);
+        let epoch = self.begin_epoch();
         for shard in self.map.clone().shards() {
             let remains =
                 Remains(self.replicas(shard).map(|(node, it)| Remnant::new(node, it)).collect());
@@ -190,12 +190,12 @@ impl Sim {
             trace!(self, Story, "s{shard} is recovered from {:?}", remains.survivor());
             if let Some(survivor) = remains.survivor() {
                 self.coverage.hit(Rare::Rescued);
-                self.give(survivor.node, Input::Rescue(shard, survivor.high_water, self.epoch));
+                self.give(survivor.node, Input::Rescue(shard, survivor.high_water, epoch));
             } else {
                 self.coverage.hit(Rare::StartedAfresh);
                 let up = self.nodes().into_iter().filter(|&node| self.host(node).is_some());
                 let node = self.dice.pick(&up.collect::<Vec<_>>());
-                self.give(node, Input::StartAfresh(shard, self.epoch));
+                self.give(node, Input::StartAfresh(shard, epoch));
             }
         }
         touched

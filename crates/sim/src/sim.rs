@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{Host, NotStoppable, ShardReport};
 use flotilla_placement::ClusterMap;
-use flotilla_types::{Epoch, Moment, NodeId, ShardId, WallTime};
+use flotilla_types::{Moment, NodeId, ShardId, WallTime};
 
 use crate::agenda::Agenda;
 use crate::check::{Groups, History};
@@ -49,8 +49,6 @@ pub struct Sim {
     pub(crate) founding_map: Arc<ClusterMap>,
     /// The newest map. Nodes learn of it late.
     pub(crate) map: Arc<ClusterMap>,
-    /// Of the last recovery.
-    pub(crate) epoch: Epoch,
     pub(crate) clients: Clients,
     pub(crate) workload: Workload,
     pub(crate) followers: Vec<Follower>,
@@ -91,7 +89,6 @@ impl Sim {
             network: Network::new(shape.network, shape.pipe_frames),
             founding_map: map.clone(),
             map,
-            epoch: Epoch(0),
             machines,
             clients: Clients::default(),
             workload: Workload::new(&shape, &mut dice),

@@ -59,9 +59,15 @@ id! {
 }
 
 impl Epoch {
+    const SHIFT: u32 = 44;
+
+    pub fn of(version: u64) -> Epoch {
+        Epoch((version >> Epoch::SHIFT).try_into().unwrap_or(u16::MAX))
+    }
+
     /// Every version and position of this epoch is above this.
     pub fn base(self) -> u64 {
-        u64::from(self.0) << 44
+        u64::from(self.0) << Epoch::SHIFT
     }
 
     pub fn plus(self, epochs: u16) -> Epoch {

@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use flotilla_control::{Recovery, Rescue};
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{Epoch, NodeId, ShardId};
 use serde_json::{Value, json};
 
 use crate::ClientOptions;
@@ -26,6 +26,11 @@ pub struct Args {
     #[arg(long)]
     accept_data_loss: bool,
 
+    /// Begin this epoch or a later one. If the nodes were restored from copies that are older than an
+    /// earlier recovery, give one above the epoch that that one printed
+    #[arg(long, default_value_t = 0, hide_default_value = true)]
+    epoch: u16,
+
     #[command(flatten)]
     client: ClientOptions,
 }
@@ -38,20 +43,25 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     }
     let lost = args.lost.into_iter().map(NodeId).collect();
     let recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
-    if args.accept_data_loss {
-        recovery.carry_out(args.client.timeout).await?;
-    }
-    let outcome = if args.dry_run { "This was a dry run: nothing has changed." } else { "Done." };
+    let epoch = match args.accept_data_loss {
+        true => Some(recovery.carry_out(Epoch(args.epoch), args.client.timeout).await?),
+        false => None,
+    };
+    let outcome = match epoch {
+        Some(epoch) => format!("new versions and positions are in epoch {epoch}\nDone."),
+        None => "This was a dry run: nothing has changed.".into(),
+    };
     let waiting =
         recovery.waiting.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
     let value = json!({
         "dry_run": args.dry_run,
+        "epoch": epoch,
         "removed": recovery.lost,
         "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
         "waiting": waiting.collect::<Vec<_>>(),
         "unreadable": recovery.unreadable,
     });
-    args.client.print(&value, describe(&recovery)? + outcome)
+    args.client.print(&value, describe(&recovery)? + &outcome)
 }
 
 fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {

@@ -73,3 +73,35 @@ async fn a_restored_shard_that_twice_loses_every_replica_begins_higher_each_time
     positions.push(next_position(&last).await);
     assert!(positions.is_sorted_by(|earlier, later| earlier < later), "{positions:?}");
 }
+
+/// No copy convicts another, so every shard keeps its majority. Some are still empty in the copies.
+#[tokio::test]
+async fn after_every_node_is_restored_recover_moves_every_shard_past_what_it_handed_out() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.found(3, 4).await;
+    next_position(&cluster).await;
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
+    cluster.restart_all();
+    let next_positions = async |cluster: &Cluster| {
+        let (client, mut positions) = (cluster.client().await, Vec::new());
+        for room in 0..20 {
+            let written = client.write(append(&format!("room-{room}"), "record")).await.unwrap();
+            positions.push(written.effects[0].version);
+        }
+        positions
+    };
+    let mut highest = next_positions(&cluster).await.into_iter().max();
+
+    // The second time, the map too has forgotten the first recovery.
+    for flags in ["", " --epoch 2"] {
+        cluster.kill(cluster.nodes());
+        cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.restart_all();
+        cluster.await_whole().await;
+        cluster.run(&format!("recover --accept-data-loss{flags}")).await.text();
+        let positions = next_positions(&cluster).await;
+        assert!(positions.iter().copied().min() > highest, "{positions:?} follow {highest:?}");
+        highest = positions.into_iter().max();
+    }
+}

@@ -55,6 +55,7 @@ impl Host {
         let mut report = Report {
             counters: self.counters(),
             map_version: env.map.map_or(0, |map| map.version()),
+            epoch: env.epoch(),
             peers: self.peers(),
             condition: self.condition(),
             ..Report::default()

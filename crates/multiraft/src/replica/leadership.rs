@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flotilla_types::{Error, Moment, ShardId};
+use flotilla_types::{Epoch, Error, Moment, ShardId};
 
 use super::Replica;
 use super::followers::Followers;
@@ -42,6 +42,8 @@ pub struct Leadership {
     pub next_handover_at: Moment,
     /// The members may differ from what the map asks for.
     pub misplaced: bool,
+    /// What it proposes from now on is of this epoch, or a later one.
+    pub epoch: Epoch,
     pub doing_chores: bool,
     /// Since the last tick.
     pub requests: u64,
@@ -67,6 +69,7 @@ impl Leadership {
             handover: None,
             next_handover_at: now,
             misplaced: true,
+            epoch: Epoch(0),
             doing_chores: false,
             requests: 0,
             proposed: false,
@@ -148,6 +151,7 @@ impl Replica {
         self.serve_reads(lead, env, out);
         self.hand_over(lead, env, out);
         if lead.handover.is_none() && self.stopped.is_none() {
+            self.follow_epoch(lead, env);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
         }

@@ -7,11 +7,15 @@
 //! The lost replicas may have gone further than the survivor knows. So terms, replica ids, versions
 //! and positions all leap past anything that they can have used, and any of them that is heard from
 //! again is told that it has been removed.
+//!
+//! A group that kept its majority may have lost history too, if all its disks were restored, and
+//! nothing shows it. So every shard follows the epoch of the map, which each recovery raises.
 
 use flotilla_shard::{Command, Shard, Stamp};
 use flotilla_types::{Epoch, ShardId};
 
 use super::Replica;
+use super::leadership::Leadership;
 use crate::HighWater;
 use crate::env::Env;
 use crate::format::run::EntryKind;
@@ -46,6 +50,14 @@ impl Replica {
             self.rejoin = None;
             self.fenced = false;
             self.track_leadership(env, out);
+        }
+    }
+
+    /// Even if writes are being refused, since the fast path will not look at the epoch.
+    pub(super) fn follow_epoch(&mut self, lead: &mut Leadership, env: &Env) {
+        if lead.epoch.max(self.state.epoch()) < env.epoch() {
+            lead.epoch = env.epoch();
+            self.propose_commands(lead, [Command::jump(0, lead.epoch)], self.wall_bounds(env), env);
         }
     }
 

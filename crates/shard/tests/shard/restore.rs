@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use flotilla_shard::{Command, MemEngine, RestoreProgress, RestoreStep, check_chunk};
-use flotilla_types::{Epoch, Error, LogRange, Mutation, Query, Write, limits};
+use flotilla_types::{Epoch, Error, LogRange, Mutation, Query, RequestId, Write, limits};
 
 use crate::replica::*;
 
@@ -118,4 +118,19 @@ fn a_shard_never_goes_back_whatever_epoch_it_is_given() {
         assert!(next > epoch.base() && next > last + (1 << 40));
         last = next;
     }
+}
+
+#[test]
+fn a_new_epoch_makes_a_shard_neither_blank_nor_used() {
+    let (mut blank, mut used) = (Replica::in_memory(), Replica::in_memory());
+    let write = used.new_write(used.wall(), append(1));
+    used.send(&Write { id: RequestId::NONE, ..write }).unwrap();
+    let takes_a_backup = [&mut blank, &mut used].map(|replica| {
+        for epoch in [1, 2].map(Epoch) {
+            replica.propose(Command::jump(0, epoch)).unwrap();
+            assert_eq!(replica.shard.epoch(), epoch);
+        }
+        step(replica, RestoreStep::Claim(Epoch(32))).is_ok()
+    });
+    assert_eq!(takes_a_backup, [true, false]);
 }
