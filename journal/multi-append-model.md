@@ -84,6 +84,52 @@ when a confirmed read runs; and that the log still holds an entry under rule 7.
 | OrdinaryAckIsNotShared, RowMissesSnapshot, SnapshotMissesRow | Ruled out while each fact has one home. The model assumes that, so only tests of the real code can show it |
 | LogOnlyAckCountsAsComplete, ListIgnoresLogOnly | Not modelled: log-only voters are not built |
 
+## Its bugs in the real code (measured)
+
+Of the model's 55 bugs, 47 are planted in `faults/planted` and caught: 29 by the simulator's seeds, 9 by its stories, and 9 by unit tests.
+The code's structure rules out the other 8. The code had `AssumedCommitOutlivesSession` before anyone planted it. No seed showed that,
+since every run ends with a write to each shard.
+
+This is `make planted` on `26f36a6`. Seeds run from 0, and each number is the first that failed.
+
+| Bugs | The verdict, or what else caught them |
+|---|---|
+| `ConfirmationIsCumulative` 4, `ConfirmationIgnoresExceptions` 11, `ReadJoinsEarlierRequest` 18 | "a deposed leader's answer" |
+| `FastPathBeforeOwnTermApplied` 23 | "a stale answer" |
+| `CheckCutsTail` 144, `ExceptionRaisesCommit` 1, `ReplyIgnoresFastRecords` 0, `AckBeforeSync` 0 | "acknowledged entries that it had not synced" |
+| `SettledBeforeSync` 1 | "called an entry settled that it had not synced" |
+| `CheckIgnoresReplica` 18, `CheckAllowsOlderTerm` 1, `ReadCheckIgnoresTerm` 1 | "confirmed a read for a term or a replica that it had left" |
+| `AckCommitsOlderTerm` 100 | "counted the copies of an earlier term's entry" |
+| `ExceptionIsDropped` 20, `AcceptedListOutlivesSession` 32 | "a replica lags" |
+| `FastPathAppliesMembership` 8 | "leaders propose only valid steps" |
+| `CatchUpIsMarked` 1 | "marked and of an earlier term" |
+| `CheckpointSavesBetweenPaths` 0 | "must reflect all of its records" |
+| `CheckIgnoresPreviousTerm` 1 | "only `raft` may cut or overlap a log" |
+| `CheckpointSkipsShard` 25 | "restarted without what it had synced" |
+| `AckIsCumulative` 16, `AckIgnoresExceptions` 16, `OwnCopyCountsBeforeSync` 0, `FastRecordOmitsCommit` 75, `AckOfLearnerCounts` 109, `SettledOutlivesSession` 4, `FollowerCommitsException` 39, `LearnerIsMarked` 109, `FollowerCommitsBeforeOwnSync` 9 | "committed an entry that no majority had synced" |
+| `CheckIgnoresSenderAndRejoin`, `ExceptionsGoFirst`, `UnconfirmedReadIsForgotten`, `OwnSyncDoesNotCommit`, `ReadIsSentToLearner`, `SentListOutlivesSession`, `ReadListOutlivesSession`, `AssumedCommitOutlivesSession`, `CatchUpSendsReplacedEntry` | A story each |
+| `CheckAllowsNewerTerm`, `FastPathWithFourVoters`, `FastPathWhileJoint`, `AckIgnoresTerm`, `AckCommitsWhileJoint`, `InputOutlivesSession`, `CatchUpOutlivesSession`, `CommitIsAssumedWithoutMark`, `CatchUpSharesNumbers` | A unit test each |
+
+The simulator does not reliably show the nine that have a unit test. They need a coincidence of a few milliseconds, or another clause
+hides them. Four escaped all of 3,000 seeds: `CheckAllowsNewerTerm`, `AckIgnoresTerm`, `AckCommitsWhileJoint` and `CommitIsAssumedWithoutMark`.
+There was an argument for why each does little harm here, but this model has already proved one such argument wrong, so they got tests.
+
+| Ruled out | Why |
+|---|---|
+| `ExceptionIsLogged`, `CheckLogsDuplicate`, `FastRecordsAreLoggedLast`, `CheckpointKeepsOldAsOf` | One function logs for both paths. It logs only what the row holds, into one buffer, and notes the batch. The patch for `ReplyIgnoresFastRecords` takes that note out |
+| `SnapshotMissesFastApply` | There is one applied index |
+| `WriteIsAnsweredBeforeApplying` | The answer is the outcome of applying |
+| `AckOutlivesSession` | Held replies are in the link, which is dropped with its session |
+| `CatchUpFromDeposedLeader` | What a follower lacks is kept in the leadership, and ends with it |
+
+`Consensus::load` and `store` have 23 more patches, one for each fact that they could forget. Seeds catch 15, and tests the other 8.
+
+The guess that few seeds start the batching timer was wrong: 15,167 of 20,000 do. The ordinary path is not starved either. It confirms
+reads in 17,178 of them, and takes exceptions in 12,386.
+
+A patch can apply and plant nothing. `CheckpointSavesBetweenPaths` lost its place when the turn was rearranged, and `patch` put it
+somewhere harmless. Now all of a patch's context must match.
+
 ## What it does not check
 
 - The real code, or the `raft` crate. It has a small Raft of its own, without pre-votes, and one shard.
