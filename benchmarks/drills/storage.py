@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import statistics
 import subprocess
 import time
@@ -13,6 +14,7 @@ from harness import MB, Cluster, report
 VALUE_BYTES = 16_000
 SMALL_NODE = {"memory": "1 GiB", "log_cap": "256 MiB"}
 SECONDS = 180
+TRACED = re.compile(r"^flotilla_(\w+_pressure|disk_free|engine|background|writes|leaders)(?:_bytes\w*|_total|_budget\w+)? (.+)", re.MULTILINE)
 
 
 def overwrites(live_mb):
@@ -24,20 +26,25 @@ def flood(name, cluster, workload, mb_per_s):
     """A stall is a time in which the cluster acknowledged no write at all."""
     load = cluster.load(mb_per_s * MB / VALUE_BYTES, SECONDS, workload=workload, warmup=0)
     end, stall, most_pressure = time.time() + SECONDS, 0, 0
-    writes, changed = cluster.total("writes"), None
+    writes, changed, shown = cluster.total("writes"), None, 0
     while (now := time.time()) < end:
         before, writes = writes, cluster.total("writes")
         stall = max(stall, now - (changed or now))
         changed = now if writes > before else changed
         most_pressure = max(most_pressure, cluster.nodes[0].metric("storage_pressure"))
+        if harness.options.verbose and now > shown + 2:
+            shown, page = now, cluster.nodes[0].get("/metrics") or ""
+            harness.detail(*(f"{name} {float(value):.3g}" for name, value in TRACED.findall(page)))
         time.sleep(0.05)
-    crashed = sum(node.process.poll() is not None for node in cluster.nodes)
+    crashed = [node for node in cluster.nodes if node.process.poll() is not None]
+    for node in crashed:
+        harness.detail(node.id, Path(f"{node.dir}.log").read_text()[-300:])
     load.show("writes_per_s")
     rates = [second["writes_per_s"] * VALUE_BYTES / MB for second in load.seconds()[SECONDS // 2:]]
     report(
         name,
         f"of {mb_per_s} MB/s offered, the second half took {statistics.mean(rates):.1f}, and its slowest second "
-        f"{min(rates):.1f}; longest stall {stall:.1f} s; pressure up to {most_pressure:.2f}; {crashed} nodes crashed",
+        f"{min(rates):.1f}; longest stall {stall:.1f} s; pressure up to {most_pressure:.2f}; {len(crashed)} nodes crashed",
         "1 s, no crash", stall <= 1 and not crashed,
     )
 

@@ -18,7 +18,7 @@ pub const THROTTLED: f64 = 0.5;
 /// Above this, writers get less than they have been getting.
 pub const SLOWED: f64 = 0.75;
 /// Free space begins to count when this many checkpoints would use up all but the reserve.
-const CHECKPOINTS_OF_WARNING: f64 = 16.0;
+const CHECKPOINTS_OF_WARNING: f64 = 32.0;
 
 /// What the driver measures.
 #[derive(Clone, Copy, Debug)]
@@ -63,23 +63,25 @@ impl Pressure {
         self.checkpoints.max(self.compaction)
     }
 
-    /// For the [scheduler](flotilla_disk::IoScheduler). Writers are the last to give way.
+    /// For the [scheduler](flotilla_disk::IoScheduler). Checkpoints are seconds from their stop where
+    /// compaction is minutes from its, so they come first.
     pub fn urgencies(self) -> [(IoClass, f64); 3] {
-        let parts = [
-            (IoClass::Checkpoint, self.checkpoints),
-            (IoClass::Compaction, self.compaction.max(self.space)),
-            (IoClass::Deletion, self.space),
-        ];
-        parts.map(|(class, part)| (class, (part / THROTTLED).min(1.0)))
+        let [checkpoints, compaction, space] =
+            [self.checkpoints, self.compaction, self.space].map(|part| (part / THROTTLED).min(1.0));
+        [
+            (IoClass::Checkpoint, checkpoints),
+            (IoClass::Compaction, compaction.max(space) * (1.0 - checkpoints)),
+            (IoClass::Deletion, space),
+        ]
     }
 }
 
-/// What a leader slows its writers by. A write needs this disk and a majority, so one neighbour
-/// alone slows nobody.
-pub fn felt_by_leader(own: f64, neighbours: impl Iterator<Item = f64>) -> f64 {
+/// A write needs a majority, so one neighbour alone slows nobody. With more than three nodes, the
+/// median stands in for each copyset's own majority.
+pub fn of_majority(own: f64, neighbours: impl Iterator<Item = f64>) -> f64 {
     let mut all: Vec<f64> = neighbours.chain([own]).collect();
     all.sort_by(f64::total_cmp);
-    own.max(all[all.len() / 2])
+    all[all.len() / 2]
 }
 
 #[cfg(test)]
@@ -93,12 +95,12 @@ mod tests {
         #[rustfmt::skip]
         let table = [
             // Unflushed, debt, free, reusable; and the three parts.
-            (150, 0.0, 2600, 0, [0.0, 0.0, 0.0]),
+            (150, 0.0, 4200, 0, [0.0, 0.0, 0.0]),
             (200, 0.0, 9000, 0, [0.5, 0.0, 0.0]),
             (250, 0.25, 9000, 0, [1.0, 0.25, 0.0]),
             (900, 7.0, 9000, 0, [1.0, 1.0, 0.0]),
-            (0, 0.0, 1400, 0, [0.0, 0.0, 0.75]),
-            (0, 0.0, 1400, 400, [0.0, 0.0, 0.5]),
+            (0, 0.0, 1800, 0, [0.0, 0.0, 0.75]),
+            (0, 0.0, 1800, 800, [0.0, 0.0, 0.5]),
             (0, 0.0, 1000, 0, [0.0, 0.0, 1.0]),
             (0, 0.0, 400, 9000, [0.0, 0.0, 1.0]),
         ];
@@ -112,21 +114,29 @@ mod tests {
 
     #[test]
     fn background_work_is_at_full_speed_before_writers_are_throttled() {
-        let pressure = Pressure { checkpoints: THROTTLED, compaction: 0.1, space: 0.25 };
-        assert_eq!(pressure.urgencies().map(|(_, urgency)| urgency), [1.0, 0.5, 0.5]);
+        let table = [
+            ([0.0, THROTTLED, 0.0], [0.0, 1.0, 0.0]),
+            ([0.0, 0.1, 0.25], [0.0, 0.5, 0.5]),
+            ([0.25, 0.9, 0.0], [0.5, 0.5, 0.0]),
+            ([THROTTLED, 0.9, 0.9], [1.0, 0.0, 1.0]),
+        ];
+        for ([checkpoints, compaction, space], expected) in table {
+            let urgencies = Pressure { checkpoints, compaction, space }.urgencies();
+            assert_eq!(urgencies.map(|(_, urgency)| urgency), expected);
+        }
     }
 
     #[test]
-    fn a_leader_feels_its_own_disk_and_those_of_a_majority() {
+    fn one_disk_of_three_does_not_make_a_majority() {
         let table: [(_, &[_], _); 5] = [
             (0.2, &[], 0.2),
-            (0.9, &[0.0, 0.0], 0.9),
+            (0.9, &[0.0, 0.0], 0.0),
             (0.1, &[0.9, 0.0], 0.1),
             (0.1, &[0.9, 0.8], 0.8),
             (0.1, &[0.9], 0.9),
         ];
-        for (own, neighbours, felt) in table {
-            assert_eq!(felt_by_leader(own, neighbours.iter().copied()), felt);
+        for (own, neighbours, expected) in table {
+            assert_eq!(of_majority(own, neighbours.iter().copied()), expected);
         }
     }
 }

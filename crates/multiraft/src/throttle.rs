@@ -1,7 +1,7 @@
 //! Slows a leader's writers as [storage pressure](crate::pressure) rises.
 //!
 //! Nobody knows how much the disk can take, so the limit is a multiple of what has been let through
-//! of late: twice that at first, the same at [`SLOWED`], and an eighth just before the stop. Under a
+//! of late: twice that at first, the same at [`SLOWED`], and next to nothing just before the stop. Under a
 //! steady overload it settles where the disk keeps up. Writes over the limit wait in a short queue,
 //! and those that do not fit are refused.
 
@@ -13,9 +13,11 @@ use flotilla_types::Moment;
 use crate::pressure::{SLOWED, THROTTLED};
 
 const MOST_MULTIPLE: f64 = 2.0;
-const LEAST_MULTIPLE: f64 = 0.125;
+const LEAST_MULTIPLE: f64 = 1.0 / 32.0;
 /// The usual rate is an average over about this long.
-const MEMORY: Duration = Duration::from_secs(5);
+const MEMORY: Duration = Duration::from_secs(3);
+/// Or this long while writers are slowed, since a compaction may take that to show any effect.
+const LIMITED_MEMORY: Duration = Duration::from_secs(15);
 const LEAST_USUAL_BYTES_PER_S: f64 = 1e6;
 /// Pressure falls in steps, as checkpoints and compactions end. The limit stays for this long, or
 /// writers would rush in after each step and be stopped before the next.
@@ -66,9 +68,11 @@ impl<T> Throttle<T> {
             self.limit_bytes_per_s = None;
             return;
         }
-        let kept = self.usual_bytes_per_s * (1.0 - elapsed.div_duration_f64(MEMORY)).max(0.0);
+        let is_slowed = self.limit_bytes_per_s.is_some() && pressure > SLOWED;
+        let memory = if is_slowed { LIMITED_MEMORY } else { MEMORY };
+        let kept = self.usual_bytes_per_s * (1.0 - elapsed.div_duration_f64(memory)).max(0.0);
         self.usual_bytes_per_s =
-            LEAST_USUAL_BYTES_PER_S.max(kept + recent_bytes / MEMORY.as_secs_f64());
+            LEAST_USUAL_BYTES_PER_S.max(kept + recent_bytes / memory.as_secs_f64());
         if pressure > THROTTLED {
             self.lingers_until = now + LINGER;
         }
@@ -166,7 +170,7 @@ mod tests {
 
     #[test]
     fn the_limit_falls_as_pressure_rises() {
-        for (pressure, expected) in [(0.0, 50), (0.6, 50), (0.75, 50), (0.875, 25), (0.99, 6)] {
+        for (pressure, expected) in [(0.0, 50), (0.6, 50), (0.75, 50), (0.875, 25), (0.99, 2)] {
             let mut flood = Flood::at_full_rate();
             flood.mb_per_s(20, pressure);
             assert_eq!(flood.mb_per_s(100, pressure), expected, "at {pressure}");
@@ -199,8 +203,8 @@ mod tests {
     fn the_limit_goes_soon_after_the_pressure() {
         let mut flood = Flood::at_full_rate();
         assert!(flood.mb_per_s(20_000, 0.99) < 5);
-        assert!(flood.mb_per_s(5_000, 0.0) < 10);
-        flood.mb_per_s(10, 0.0);
+        assert!(flood.mb_per_s(1_000, 0.0) < 40);
+        flood.mb_per_s(4_010, 0.0);
         assert_eq!(flood.mb_per_s(100, 0.0), 50);
     }
 }

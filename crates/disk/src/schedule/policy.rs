@@ -2,8 +2,8 @@
 //!
 //! The classes that are at work share one budget. As in LEDBAT, the budget is cut when the WAL's
 //! syncs take longer than they do on a quiet disk, and otherwise grows slowly. Two things override
-//! it, since work that is put off for too long stops writes altogether: checkpoints always outpace
-//! the WAL, and a class that is urgent gets a multiple of its share.
+//! it, since work that is put off for too long stops writes altogether: checkpoints and compaction
+//! keep pace with the WAL, and a class that is urgent gets a multiple of its share.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::IoClass;
 
 /// The budget is revised this often.
 const ROUND: Duration = Duration::from_millis(100);
-const LEAST_BUDGET_BYTES_PER_S: f64 = 64e6;
+const LEAST_BUDGET_BYTES_PER_S: f64 = 16e6;
 const MOST_BUDGET_BYTES_PER_S: f64 = 640e6;
 const GROWTH_BYTES_PER_S: f64 = 8e6;
 const CUT: f64 = 0.7;
@@ -21,6 +21,10 @@ const TOLERANCE: Duration = Duration::from_millis(2);
 const CREEP: f64 = 1.002;
 /// A checkpoint is written in about a third of the time that the WAL took to call for it.
 const CHECKPOINT_LEAD: f64 = 3.0;
+/// Compaction may always read and write again what the WAL has brought, and half as much besides.
+const COMPACTION_LEAD: f64 = 3.0;
+/// A shard may be waiting for its snapshot, and its receiver has a budget of its own.
+const LEAST_SNAPSHOT_BYTES_PER_S: f64 = 64e6;
 /// Discarding costs a disk about as much as writing this share of the bytes.
 const DELETION_WEIGHT: f64 = 0.25;
 
@@ -100,10 +104,12 @@ impl Policy {
     fn bytes_per_s(&self, now: Duration, class: IoClass) -> f64 {
         let is_at_work = |it: &&Class| it.paid_at.is_some_and(|paid_at| now < paid_at + ROUND);
         let share = self.budget_bytes_per_s / self.classes.iter().filter(is_at_work).count() as f64;
+        let compaction = share.max(COMPACTION_LEAD * self.wal_bytes_per_s);
         let unhurried = match class {
             IoClass::Checkpoint => share.max(CHECKPOINT_LEAD * self.wal_bytes_per_s),
-            IoClass::Snapshot | IoClass::Compaction => share,
-            IoClass::Deletion => share / DELETION_WEIGHT,
+            IoClass::Snapshot => share.max(LEAST_SNAPSHOT_BYTES_PER_S),
+            IoClass::Compaction => compaction,
+            IoClass::Deletion => compaction / DELETION_WEIGHT,
         };
         unhurried / (1.0 - self.classes[class as usize].urgency).powi(2)
     }
@@ -170,11 +176,11 @@ mod tests {
             (1, 0, 0.0, &[Compaction], &[640]),
             (3, 0, 0.0, &[Compaction, Snapshot], &[320, 320]),
             (1, 0, 0.0, &[Deletion], &[2560]),
-            (20, 0, 0.0, &[Compaction], &[64]),
-            (20, 0, 0.0, &[Checkpoint, Compaction], &[32, 32]),
-            (20, 40, 0.0, &[Checkpoint, Compaction], &[120, 32]),
-            (20, 0, 0.5, &[Compaction, Snapshot], &[128, 32]),
-            (20, 0, 1.0, &[Compaction, Snapshot], &[5244, 32]),
+            (20, 0, 0.0, &[Compaction], &[16]),
+            (20, 0, 0.0, &[Checkpoint, Compaction], &[8, 8]),
+            (20, 40, 0.0, &[Checkpoint, Compaction], &[120, 120]),
+            (20, 0, 0.5, &[Compaction, Snapshot], &[32, 64]),
+            (20, 0, 1.0, &[Compaction, Snapshot], &[5244, 64]),
         ];
         for (sync_ms, wal_mb_per_s, urgency, classes, expected) in table {
             let mut node = Node { wal_mb_per_s, ..Node::default() };
@@ -187,11 +193,11 @@ mod tests {
     #[test]
     fn the_budget_is_cut_within_a_second_and_comes_back_over_several() {
         let mut node = Node::default();
-        let budgets = [(1, 1), (1, 20), (2, 1), (6, 1)].map(|(seconds, sync_ms)| {
+        let budgets = [(1, 1), (1, 20), (2, 1), (7, 1)].map(|(seconds, sync_ms)| {
             node.run(seconds, sync_ms, &[Compaction]);
             (node.policy.budget_bytes_per_s() / 1e8).round()
         });
-        assert_eq!(budgets, [6.0, 1.0, 2.0, 6.0]);
+        assert_eq!(budgets, [6.0, 0.0, 2.0, 6.0]);
     }
 
     #[test]

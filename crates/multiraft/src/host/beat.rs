@@ -8,7 +8,7 @@ use flotilla_types::{Moment, ShardId};
 
 use super::Host;
 use crate::format::lane_of;
-use crate::pressure::felt_by_leader;
+use crate::pressure::of_majority;
 use crate::quota::Quota;
 use crate::replica::Event;
 
@@ -29,8 +29,8 @@ impl Host {
         if self.config.yield_when_slow {
             self.vitals.stopwatch.on_beat(now, counters, self.peers.paces());
         }
-        self.vitals.felt_pressure =
-            felt_by_leader(self.vitals.pressure.level(), self.peers.pressures());
+        self.vitals.majority_pressure =
+            of_majority(self.vitals.slowing_pressure(), self.peers.pressures());
         let strained = self.vitals.traffic.strained;
         self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);

@@ -76,7 +76,9 @@ impl Host {
 
     pub(super) fn tend_throttle(&mut self) {
         let now = self.vitals.now.moment;
-        self.throttle.revise(now, self.vitals.felt_pressure.max(self.vitals.pressure.level()));
+        // Only this node's own stop refuses writes. Another's must still hold them back.
+        let others = self.vitals.majority_pressure.min(0.99);
+        self.throttle.revise(now, self.vitals.slowing_pressure().max(others));
         while let Some(verdict) = self.throttle.poll(now) {
             self.on_verdict(verdict);
         }

@@ -131,7 +131,7 @@ impl Host {
             load: self.vitals.traffic.requests_per_s.min(u32::MAX.into()),
             quota: self.vitals.quota,
             pace: self.vitals.stopwatch.pace,
-            pressure: (self.vitals.pressure.level() * 100.0) as u8,
+            pressure: (self.vitals.slowing_pressure() * 100.0) as u8,
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
         };
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);

@@ -11,7 +11,7 @@ use super::traffic::Traffic;
 use crate::checkpoint::Demand;
 use crate::health::Health;
 use crate::pace::Stopwatch;
-use crate::pressure::{Pressure, SLOWED, Storage};
+use crate::pressure::{Pressure, SLOWED, Storage, THROTTLED};
 use crate::quota::Quota;
 use crate::report::Counters;
 
@@ -38,8 +38,8 @@ pub struct Vitals {
     backlog: Backlog,
     pub storage: Storage,
     pub pressure: Pressure,
-    /// With the neighbours' taken into account, at the last beat.
-    pub felt_pressure: f64,
+    /// What a majority is under, at the last beat.
+    pub majority_pressure: f64,
     pub told_to_retire: bool,
 }
 
@@ -61,9 +61,14 @@ impl Vitals {
             backlog: Backlog { owed: Duration::ZERO, noted_at: now.moment },
             storage: Storage { free_bytes: u64::MAX, debt: Debt::default() },
             pressure: Pressure::default(),
-            felt_pressure: 0.0,
+            majority_pressure: 0.0,
             told_to_retire: false,
         }
+    }
+
+    /// Writes to a full disk are refused, not slowed, so that those which free space get through.
+    pub fn slowing_pressure(&self) -> f64 {
+        if self.health.disk_low { self.pressure.backlog() } else { self.pressure.level() }
     }
 }
 
@@ -108,8 +113,7 @@ impl Host {
             self.vitals.stalls.note(awake, !was.disk_stalled);
         }
         // A stall or a full disk has moved leadership already, and has its own rule for forgiveness.
-        let pressure = self.vitals.pressure;
-        let level = if was.disk_low { pressure.backlog() } else { pressure.level() };
+        let level = self.vitals.slowing_pressure();
         let is_slowed = level > SLOWED || was.congested;
         let owed = self.vitals.backlog.note(awake, is_slowed && !disk_stalled);
         let owes =
@@ -137,7 +141,8 @@ impl Host {
                 || self.syncs.unsynced_bytes >= config.unsynced_bytes,
             catching_up: self.intake.is_active(),
             overwhelmed: owes(BACKLOG_PATIENCE, was.overwhelmed),
-            falling_behind: owes(BACKLOG_PATIENCE / 8, was.falling_behind),
+            falling_behind: owes(BACKLOG_PATIENCE / 8, was.falling_behind)
+                || level > if was.falling_behind { THROTTLED / 2.0 } else { THROTTLED },
         }
     }
 
