@@ -114,7 +114,6 @@ impl Node {
     fn open_engine(&self, config: &Config) -> Result<Arc<dyn Engine>, Failure> {
         let options = RocksOptions {
             cache_bytes: config.engine_cache_bytes(),
-            background_threads: (process::cores() / 2).clamp(1, 2),
             scheduler: self.scheduler.clone(),
         };
         let engine = RocksEngine::open(self.data_dir.engine_path(), options);

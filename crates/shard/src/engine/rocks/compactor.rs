@@ -3,7 +3,7 @@
 //! Each merge has a thread of its own at a low CPU priority, so an idle engine has none.
 //! RocksDB checks and completes every request, so a stale plan costs a retry and never data.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -13,24 +13,31 @@ use flotilla_disk::{IoScheduler, lower_priority};
 use parking_lot::{Condvar, Mutex};
 use rocksdb::{
     BottommostLevelCompaction, CompactOptions, CompactionCancellationToken, CompactionOptions, DB,
-    DBCompressionType, ErrorKind, properties,
+    ErrorKind, LiveFile, properties,
 };
 
 use super::damage::Damage;
 use super::options::{FILE_BYTES, PIECE_BYTES};
+use super::pieces::{self, File};
 use super::shredder::Shredder;
 use super::tiers::{self, DEEPEST, Plan, Shelf, Tiers};
-use super::view::approximate_bytes;
 use crate::keys::Key;
 use crate::{Debt, EngineError};
 
+/// Merges may borrow a third of the free disk beyond this. Writers go on meanwhile.
+const SPARED_DISK_BYTES: u64 = 1 << 30;
 const FREE_DISK_SHARE: u64 = 3;
+/// Enough for a run to be merged in many pieces.
+const FILES_PER_RUN: u64 = 128;
+const LEAST_FILE_BYTES: u64 = 512 << 10;
+/// However much room there is, a piece is no more than this share of a large engine.
+const PIECE_ONE_IN: u64 = 8;
+/// At once, besides that of level 0. With only one, runs would pile up over a merge that takes minutes.
+const DEEP_MERGES: usize = 2;
 const FLOOD_BYTES_PER_S: f64 = 16e6;
 
 pub(super) struct Compactor {
     db: Arc<DB>,
-    /// Besides one for the newest runs, which must never wait behind long merges.
-    most_threads: usize,
     cancel: Arc<CompactionCancellationToken>,
     scheduler: Arc<IoScheduler>,
     damage: Damage,
@@ -46,22 +53,18 @@ struct State {
     merging_bytes: u64,
     bulk_load: bool,
     last_checkpoint: Option<Instant>,
+    /// What merges have dropped since the janitor last asked.
+    shed_bytes: u64,
     threads: Vec<JoinHandle<()>>,
     failure: Option<EngineError>,
     stopping: bool,
 }
 
 impl Compactor {
-    pub fn new(
-        db: Arc<DB>,
-        scheduler: Arc<IoScheduler>,
-        damage: Damage,
-        most_threads: usize,
-    ) -> Arc<Compactor> {
+    pub fn new(db: Arc<DB>, scheduler: Arc<IoScheduler>, damage: Damage) -> Arc<Compactor> {
         let cancel = Arc::new(CompactionCancellationToken::new());
         Arc::new(Compactor {
             db,
-            most_threads,
             cancel,
             scheduler,
             damage,
@@ -77,7 +80,9 @@ impl Compactor {
 
     pub fn shelves(&self) -> Result<Vec<Shelf>, EngineError> {
         let mut shelves = BTreeMap::new();
-        for file in self.db.live_files()? {
+        let mut files = self.db.live_files()?;
+        files.sort_by_key(|file| file.largest_seqno);
+        for file in files {
             let level = file.level as usize;
             let shelf =
                 shelves.entry(level).or_insert(Shelf { level, bytes: 0, files: Vec::new() });
@@ -85,6 +90,10 @@ impl Compactor {
             shelf.files.push(file.name);
         }
         Ok(shelves.into_values().collect())
+    }
+
+    pub fn take_shed_bytes(&self) -> u64 {
+        std::mem::take(&mut self.state.lock().shed_bytes)
     }
 
     pub fn debt(&self) -> Debt {
@@ -148,15 +157,16 @@ impl Compactor {
         let shelves = self.shelves()?;
         let all_room_bytes = self.room_bytes()?;
         loop {
-            let room_bytes = all_room_bytes.saturating_sub(state.merging_bytes);
+            let room_bytes = all_room_bytes / (state.claims.len() as u64 + 1);
             let deep = state.claims.iter().filter(|claim| *claim.start() > 0).count();
             let tiers =
                 Tiers { shelves: &shelves, claims: &state.claims, bulk_load: state.bulk_load };
-            // With only one, a merge that takes minutes would let runs pile up until commits wait.
-            let has_thread = deep < self.most_threads.max(2);
+            let has_thread = deep < DEEP_MERGES;
             let (levels, inputs) = match tiers.plan(has_thread.then_some(room_bytes)) {
                 Some(Plan::Merge { shelves: group, levels }) => {
-                    (levels, Some(shelves[group].to_vec()))
+                    let mut inputs = shelves[group].to_vec();
+                    inputs[0].narrow_if_newest(room_bytes);
+                    (levels, Some(inputs))
                 }
                 Some(Plan::PushDown) => (0..=DEEPEST, None),
                 None => {
@@ -169,7 +179,7 @@ impl Compactor {
             state.threads.push(thread::Builder::new().name("merge".into()).spawn(move || {
                 lower_priority();
                 match inputs {
-                    Some(inputs) => this.merge_and_shred(&inputs, output),
+                    Some(inputs) => this.merge_as_planned(&inputs, output),
                     None => this.finish(output, bytes, this.push_down(None)),
                 }
             })?);
@@ -178,64 +188,140 @@ impl Compactor {
         }
     }
 
-    fn merge_and_shred(self: &Arc<Self>, shelves: &[Shelf], level: usize) {
+    /// Merges the files of `shelves` that reach into `range`, and whatever lies below them.
+    fn merge(
+        &self,
+        shelves: &[Shelf],
+        level: usize,
+        range: Option<&Range<Key>>,
+    ) -> Result<(), EngineError> {
+        let file_bytes =
+            (tiers::bytes(shelves) / FILES_PER_RUN).clamp(LEAST_FILE_BYTES, FILE_BYTES);
         let names = shelves.iter().flat_map(|shelf| &shelf.files);
-        let shredder =
-            Shredder::hold(names.map(|name| self.db.path().join(name.trim_start_matches('/'))));
-        self.finish(level, tiers::bytes(shelves), self.merge(shelves, level));
-        shredder.run(&self.scheduler, || self.state.lock().stopping);
-    }
-
-    fn merge(&self, shelves: &[Shelf], level: usize) -> Result<(), EngineError> {
-        let mut options = CompactionOptions::default();
-        options.set_compression(DBCompressionType::None);
-        options.set_output_file_size_limit(FILE_BYTES);
-        options.set_max_subcompactions(self.most_threads as u32);
-        options.set_canceled(self.cancel.clone());
-        let files: Vec<_> = shelves.iter().flat_map(|shelf| shelf.files.clone()).collect();
-        match self.db.compact_files(&options, &files, level as i32) {
-            Ok(_) => Ok(()),
-            Err(error)
-                if matches!(error.kind(), ErrorKind::Aborted | ErrorKind::InvalidArgument) =>
-            {
-                // The files changed after the plan was made.
-                thread::sleep(Duration::from_millis(10));
-                Ok(())
+        if shelves[0].level == 0 {
+            return self.merge_piece(names.collect(), level, file_bytes).map(drop);
+        }
+        let (mut pending, levels): (HashSet<_>, _) =
+            (names.cloned().collect(), shelves[0].level..=level);
+        loop {
+            let live = self.db.live_files()?;
+            let all_bytes: u64 = live.iter().map(|file| file.size as u64).sum();
+            let most_bytes =
+                self.room_bytes()?.min((all_bytes / PIECE_ONE_IN).max(4 * PIECE_BYTES));
+            let describe = |file: LiveFile| {
+                let keys = file.start_key.unwrap_or_default()..=file.end_key.unwrap_or_default();
+                let is_wanted = range.is_none_or(|it| {
+                    it.start[..] <= keys.end()[..] && keys.start()[..] < it.end[..]
+                });
+                let is_pending = is_wanted && pending.contains(&file.name);
+                File {
+                    name: file.name,
+                    level: file.level as usize,
+                    bytes: file.size as u64,
+                    keys,
+                    is_pending,
+                }
+            };
+            let mut files: Vec<_> =
+                live.into_iter().map(describe).filter(|it| levels.contains(&it.level)).collect();
+            files.sort_by(|a, b| (a.level, a.keys.start()).cmp(&(b.level, b.keys.start())));
+            let Some(piece) = pieces::next(&files, most_bytes) else { return Ok(()) };
+            piece.iter().for_each(|file| _ = pending.remove(&file.name));
+            if !self.merge_piece(
+                piece.iter().map(|file| &file.name).collect(),
+                level,
+                file_bytes,
+            )? {
+                return Ok(());
             }
-            Err(error) => Err(error.into()),
         }
     }
 
-    /// Merges level 0, if it is among `shelves`, and as many more of the first as fit in `bytes`.
-    fn merge_newest(&self, shelves: &[Shelf], bytes: u64) -> Result<(), EngineError> {
-        let fits =
-            |&end: &usize| shelves[end - 1].level == 0 || tiers::bytes(&shelves[..end]) <= bytes;
-        let Some(end) = (1..=shelves.len()).take_while(fits).last() else { return Ok(()) };
-        self.merge(
-            &shelves[..end],
-            Tiers { shelves, claims: &[], bulk_load: false }.output_level(&(0..end)),
-        )
+    /// Returns false if the files changed after the plan was made.
+    fn merge_piece(
+        &self,
+        names: Vec<&String>,
+        level: usize,
+        file_bytes: u64,
+    ) -> Result<bool, EngineError> {
+        let mut options = CompactionOptions::default();
+        options.set_output_file_size_limit(file_bytes);
+        options.set_canceled(self.cancel.clone());
+        let shredder = Shredder::hold(
+            names.iter().map(|name| self.db.path().join(name.trim_start_matches('/'))),
+        );
+        match self.db.compact_files(&options, names, level as i32) {
+            Ok(_) => {}
+            Err(error)
+                if matches!(error.kind(), ErrorKind::Aborted | ErrorKind::InvalidArgument) =>
+            {
+                thread::sleep(Duration::from_millis(10));
+                return Ok(false);
+            }
+            Err(error) => return Err(error.into()),
+        }
+        shredder.run(&self.scheduler, || self.state.lock().stopping);
+        Ok(true)
+    }
+
+    fn merge_as_planned(self: &Arc<Self>, shelves: &[Shelf], level: usize) {
+        let result = self.merge(shelves, level, None);
+        let output = self.shelves().into_iter().flatten().find(|shelf| shelf.level == level);
+        self.state.lock().shed_bytes +=
+            output.map_or(0, |it| tiers::bytes(shelves).saturating_sub(it.bytes));
+        self.finish(level, tiers::bytes(shelves), result);
+    }
+
+    /// Merges the first `count` shelves.
+    fn merge_newest(&self, shelves: &[Shelf], count: usize) -> Result<(), EngineError> {
+        let level = Tiers { shelves, claims: &[], bulk_load: false }.output_level(&(0..count));
+        self.merge(&shelves[..count], level, None)
     }
 
     /// How much of the disk all the merges together may borrow.
     fn room_bytes(&self) -> Result<u64, EngineError> {
+        Ok((self.free_bytes()?.saturating_sub(SPARED_DISK_BYTES) / FREE_DISK_SHARE)
+            .max(PIECE_BYTES))
+    }
+
+    pub fn free_bytes(&self) -> Result<u64, EngineError> {
         let disk = rustix::fs::statvfs(self.db.path()).map_err(std::io::Error::from)?;
-        Ok((disk.f_bavail * disk.f_frsize / FREE_DISK_SHARE).max(PIECE_BYTES))
+        Ok(disk.f_bavail * disk.f_frsize)
     }
 
     /// The caller has claimed every level.
     fn push_down(&self, range: Option<Range<Key>>) -> Result<(), EngineError> {
         // RocksDB would merge level 0 straight into the next run, however large, in one piece.
-        self.merge_newest(&self.shelves()?, 0)?;
+        let mut left =
+            self.shelves()?.first().filter(|it| it.level == 0).map_or(0, |it| it.files.len());
+        while left > 0 {
+            let mut shelves = self.shelves()?;
+            shelves[0].narrow_if_newest(self.room_bytes()?);
+            left = left.saturating_sub(shelves[0].files.len());
+            self.merge_newest(&shelves, 1)?;
+        }
         // Checkpoints that arrive from now on are merged above the claim.
-        let mut shelves = self.shelves()?;
-        shelves.retain(|shelf| shelf.level > 0);
-        self.state.lock().claims = vec![shelves.first().map_or(DEEPEST, |s| s.level)..=DEEPEST];
-        // RocksDB rewrites what it pushes at every level, empty or not. Small runs can jump those.
-        let range_bytes =
-            range.as_ref().map_or(u64::MAX, |range| approximate_bytes(&self.db, range));
-        self.merge_newest(&shelves, self.room_bytes()?.min(range_bytes))?;
+        let top = self.shelves()?.iter().map(|it| it.level).find(|&it| it > 0).unwrap_or(DEEPEST);
+        self.state.lock().claims = vec![top..=DEEPEST];
+        // A small run has few files, and so makes large pieces, until it has joined a larger one.
+        for _ in top..=DEEPEST {
+            let (mut shelves, room_bytes) = (self.shelves()?, self.room_bytes()?);
+            shelves.retain(|shelf| shelf.level >= top);
+            let fits = |&count: &usize| tiers::piece_bytes(&shelves[..count]) <= room_bytes;
+            let Some(count) = (1..=shelves.len()).rfind(fits) else { break };
+            if count == shelves.len() {
+                return self.merge(&shelves, DEEPEST, range.as_ref());
+            }
+            self.merge_newest(&shelves, count)?;
+            if count == 1 {
+                break;
+            }
+        }
+        self.push_level_by_level(range)
+    }
 
+    /// RocksDB cuts what it pushes to suit the next run, but rewrites it at every level on the way.
+    fn push_level_by_level(&self, range: Option<Range<Key>>) -> Result<(), EngineError> {
         let mut options = CompactOptions::default();
         options.set_exclusive_manual_compaction(false);
         // Not `ForceOptimized`, which gives up at the first piece that holds only fresh files.

@@ -2,9 +2,10 @@
 //!
 //! Merges sweep out the garbage that they come across, but a few bytes of trim mark may be hiding
 //! gigabytes that no merge is due for. So each commit estimates how much it made obsolete, and once
-//! a key space is a quarter garbage, that space is compacted.
+//! a quarter of the engine is garbage, or less if the disk is nearly full, the key spaces that hold
+//! most of it are compacted.
 //!
-//! The janitor's thread exists only while there is such a space.
+//! The janitor's thread exists only while there is such work.
 
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
@@ -22,6 +23,9 @@ use crate::{EngineError, View};
 pub(super) const SPACES: [Space; 4] = [Space::Logs, Space::Ids, Space::Items, Space::Records];
 const LEAST_GARBAGE_BYTES: u64 = 64 << 10;
 const GARBAGE_ONE_IN: u64 = 4;
+/// Less garbage than that is collected if it is this share of the free disk, and of the engine.
+const OF_FREE_ONE_IN: u64 = 8;
+const LEAST_ONE_IN: u64 = 32;
 /// Between looks at whether the older views are gone.
 const PAUSE: Duration = Duration::from_millis(100);
 
@@ -62,7 +66,11 @@ impl Janitor {
         let Footprint { garbage } = footprint;
         let mut state = self.0.state.lock();
         state.seal.checkpoint = checkpoint;
-        state.seal.garbage.iter_mut().zip(garbage).for_each(|(total, more)| *total += more);
+        let owed = state.seal.garbage.iter().sum::<u64>().max(1);
+        let left = 1.0 - self.0.compactor.take_shed_bytes().min(owed) as f64 / owed as f64;
+        for (total, more) in state.seal.garbage.iter_mut().zip(garbage) {
+            *total = (*total as f64 * left) as u64 + more;
+        }
         state.seal.save()?;
         if !state.working && !self.0.worth_compacting(state.seal.garbage).is_empty() {
             state.thread.take().map(JoinHandle::join);
@@ -103,7 +111,8 @@ impl Shared {
             for index in spaces {
                 MutexGuard::unlocked(&mut state, || self.compactor.reclaim(SPACES[index].range()));
                 if !state.stopping {
-                    state.seal.garbage[index] -= garbage[index];
+                    state.seal.garbage[index] =
+                        state.seal.garbage[index].saturating_sub(garbage[index]);
                 }
             }
             // If this fails, the next commit will too, and will report it.
@@ -117,9 +126,14 @@ impl Shared {
     }
 
     fn worth_compacting(&self, garbage: Garbage) -> Vec<usize> {
+        let sizes = SPACES.map(|space| self.size(space));
+        let (all, all_garbage) = (sizes.iter().sum::<u64>(), garbage.iter().sum::<u64>());
+        let free_bytes = self.compactor.free_bytes().unwrap_or(u64::MAX);
+        let enough = (free_bytes / OF_FREE_ONE_IN).clamp(all / LEAST_ONE_IN, all / GARBAGE_ONE_IN);
+        // Some space has at least its share of the garbage. Those with under half of theirs are left.
         let worthwhile = |&index: &usize| {
-            garbage[index] >= LEAST_GARBAGE_BYTES
-                && garbage[index] >= self.size(SPACES[index]) / GARBAGE_ONE_IN
+            let share = all_garbage as f64 * sizes[index] as f64 / all.max(1) as f64;
+            all_garbage >= enough && garbage[index] >= LEAST_GARBAGE_BYTES.max(share as u64 / 2)
         };
         (0..SPACES.len()).filter(worthwhile).collect()
     }

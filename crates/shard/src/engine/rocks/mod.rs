@@ -12,6 +12,7 @@ mod damage;
 mod janitor;
 mod manifest;
 mod options;
+mod pieces;
 mod rows;
 mod sample;
 mod seal;
@@ -97,8 +98,7 @@ impl RocksEngine {
         }
         let rows = Arc::new(Rows::new(settings.row_cache_bytes(), number));
         let current = Mutex::new(views.create(db.clone(), rows.clone(), number));
-        let threads = settings.background_threads.max(1);
-        let compactor = Compactor::new(db.clone(), scheduler.clone(), damage.clone(), threads);
+        let compactor = Compactor::new(db.clone(), scheduler.clone(), damage.clone());
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal);
         let incoming = Mutex::new(incoming);
         let direct_io = options::allows_direct_io(&path.join("CURRENT"));

@@ -15,9 +15,9 @@ use super::tiers::LEVELS;
 use super::view::GarbageFilters;
 use crate::{EngineError, keys};
 
-pub(super) const FILE_BYTES: u64 = 64 << 20;
+pub(super) const FILE_BYTES: u64 = 32 << 20;
 /// The most that one step of pushing runs down should read, and so the free disk that it needs.
-pub(super) const PIECE_BYTES: u64 = 256 << 20;
+pub(super) const PIECE_BYTES: u64 = 96 << 20;
 const STEP_BYTES: u64 = flotilla_disk::STEP_BYTES as u64;
 /// One read from the disk costs about as much CPU as loading this much of a file in bulk.
 const COLD_READ_BYTES: u64 = 32 << 10;
@@ -26,15 +26,12 @@ const COLD_READ_BYTES: u64 = 32 << 10;
 pub struct RocksOptions {
     /// Bounds the memory for rows and blocks together. It fills only as they are read.
     pub cache_bytes: usize,
-    /// How many long merges may run at once, though never fewer than two, and how many threads each
-    /// may split into. They exist only while merging, at a low CPU priority.
-    pub background_threads: usize,
     pub scheduler: Arc<IoScheduler>,
 }
 
 impl Default for RocksOptions {
     fn default() -> RocksOptions {
-        RocksOptions { cache_bytes: 256 << 20, background_threads: 2, scheduler: Arc::default() }
+        RocksOptions { cache_bytes: 256 << 20, scheduler: Arc::default() }
     }
 }
 

@@ -102,7 +102,7 @@ impl View for RocksView {
     }
 }
 
-pub(super) fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
+fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
     if range.is_empty() {
         return 0;
     }

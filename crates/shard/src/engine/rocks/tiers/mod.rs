@@ -9,9 +9,9 @@
 //!         ▪ ▪ ▪      ■       ■       ■■■■      ■■■■■■■■■■■■■■■■
 //! ```
 //!
-//! A merge needs as much free disk as it reads. When that is not to be had, the runs are instead
-//! pushed down level by level, a bounded piece at a time. The empty level above each run is where
-//! what lies over it gets cut into such pieces.
+//! A merge goes in [pieces](super::pieces), and needs as much free disk as one of them reads. When a
+//! run has too few files for that, the runs are instead pushed down level by level. The empty level
+//! above each run is where what lies over it gets cut up.
 //!
 //! Runs cannot be moved, only rewritten. One that lands above a merge under way is left floating
 //! over empty levels, so under steady load they would climb until no level was left. Two rules stop
@@ -43,7 +43,19 @@ const FAR_LONGER: u64 = 8;
 pub(super) struct Shelf {
     pub level: usize,
     pub bytes: u64,
+    /// Oldest first.
     pub files: Vec<String>,
+}
+
+impl Shelf {
+    /// Leaves of level 0 only about as many of the oldest checkpoints as fit, but at least two.
+    pub fn narrow_if_newest(&mut self, room_bytes: u64) {
+        if self.level == 0 && self.bytes > room_bytes {
+            let each_bytes = self.bytes.div_ceil(self.files.len() as u64);
+            self.files.truncate((room_bytes / each_bytes).max(2) as usize);
+            self.bytes = each_bytes * self.files.len() as u64;
+        }
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -79,7 +91,7 @@ impl Tiers<'_> {
             return Some(self.merge(newest));
         }
         let room_bytes = room_bytes?;
-        let fits = |group: &Range<usize>| bytes(&self.shelves[group.clone()]) <= room_bytes;
+        let fits = |group: &Range<usize>| piece_bytes(&self.shelves[group.clone()]) <= room_bytes;
         let largest = self.shelves[deep.clone()].iter().map(weight).max()?;
         let matters = |&shelf: &usize| weight(&self.shelves[shelf]) * NEGLIGIBLE_ONE_IN > largest;
         let base = deep.clone().rfind(matters)?;
@@ -166,8 +178,9 @@ impl Tiers<'_> {
     fn above_all_claims(&self, all: Range<usize>, room_bytes: u64) -> Option<Range<usize>> {
         let is_claimed = |shelf: &Shelf| self.claims.iter().any(|it| it.contains(&shelf.level));
         let groups = (all.start + RUNS_PER_TIER / 2..=all.end).map(|end| all.start..end);
-        let is_possible =
-            |shelves: &[Shelf]| bytes(shelves) <= room_bytes && !shelves.iter().any(is_claimed);
+        let is_possible = |shelves: &[Shelf]| {
+            piece_bytes(shelves) <= room_bytes && !shelves.iter().any(is_claimed)
+        };
         groups.take_while(|group| is_possible(&self.shelves[group.clone()])).last()
     }
 
@@ -185,6 +198,13 @@ pub(super) fn runs(shelves: &[Shelf]) -> usize {
 
 pub(super) fn bytes(shelves: &[Shelf]) -> u64 {
     shelves.iter().map(|shelf| shelf.bytes).sum()
+}
+
+/// About the least that one piece of their merge reads.
+pub(super) fn piece_bytes(shelves: &[Shelf]) -> u64 {
+    let newer = shelves.split_last().map_or(&[][..], |(_, newer)| newer);
+    let pieces = newer.iter().map(|shelf| shelf.files.len()).min().unwrap_or(usize::MAX);
+    bytes(shelves) / pieces.max(1) as u64
 }
 
 fn weight(shelf: &Shelf) -> u64 {

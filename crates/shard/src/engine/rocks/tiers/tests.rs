@@ -69,7 +69,7 @@ impl Model {
                 Some(Plan::PushDown) => (0..=DEEPEST, self.shelves.clone()),
                 Some(Plan::Merge { shelves, levels }) => {
                     let inputs = self.shelves[shelves].to_vec();
-                    assert!(*levels.start() == 0 || bytes(&inputs) <= room_bytes);
+                    assert!(*levels.start() == 0 || piece_bytes(&inputs) <= room_bytes);
                     (levels, inputs)
                 }
             };
