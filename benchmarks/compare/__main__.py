@@ -3,6 +3,7 @@ for each run. See benchmarks/compare/README.md."""
 
 import argparse
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -13,6 +14,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 
 from cases import CASES, COMPARISON, GROUPS, ROOT
+from report import rounded
 
 BASELINE_COMMIT = "9c1ec62"
 WORK = ROOT / "target/compare"
@@ -33,11 +35,16 @@ def parse_options():
     option("--rounds", int, None, "default: 3 of the comparison's cases, and 1 of the others")
     option("--step", int, 5, "the seconds of each step of a search")
     option("--rate", int, None, "writes/s: where a search starts, or the rate that holds")
-    option("--duration", int, None, "the measured seconds of a steady case")
-    option("--cores-per-node", int, 4, "the first three times this many cores go to the nodes")
+    option("--duration", int, None, "the measured seconds of a steady or sustained case")
+    option("--cores-per-node", int, None, "default: 4, or 2 in most sustained cases. The nodes get the first cores")
     option("--load-cores", int, 8, "and at most this many more to the load generator")
     option("--memory-mib", int, 1024, "each node's `memory` setting, in the case of that name")
-    option("--cap-mib", int, 2560, "each node's cgroup limit, in `soak`")
+    option("--cap-mib", int, None, "each node's cgroup limit in a sustained case (default: mostly 2560)")
+    option("--shards", int, None, "in a sustained case (default: mostly 40000)")
+    option("--fill-gb", float, None, "the data of `trim`, `fill` or a YCSB mix (default: 5, 40, 10.7)")
+    parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE",
+                        help="a line of the nodes' configuration, in a sustained case")
+    parser.add_argument("--no-backup", action="store_true", help="skip the backup that measures live data")
     option("--port", int, 7400, "the first of Flotilla's six")
     option("--dir", path, WORK / "data", "on the disk to be measured")
     option("--results", path, WORK / "results.jsonl", "each line is also appended here")
@@ -81,15 +88,9 @@ def prepare(options):
         options.baseline = options.baseline or build_baseline()
 
 
-def rounded(figure):
-    if not isinstance(figure, float):
-        return figure
-    return round(figure) if figure >= 100 else float(f"{figure:.3g}")
-
-
 def run(name, options):
     """A failure is recorded like any result, and the next case still runs."""
-    log = WORK / "runs" / f"{time.strftime('%Y%m%d-%H%M%S')}-{name}.log"
+    log = WORK / "runs" / f"{time.strftime('%Y%m%d-%H%M%S')}-{os.getpid()}-{name}.log"
     with open(log, "a") as options.log:
         try:
             figures = CASES[name](options)
@@ -98,8 +99,7 @@ def run(name, options):
             figures = {"failed": f"{error}"[:200]}
     if "failed" in figures:
         print(f"{name} failed: see {log}", file=sys.stderr)
-    figures = {key: rounded(figure) for key, figure in figures.items()}
-    line = json.dumps({"case": name} | figures, separators=(",", ":"))
+    line = json.dumps({"case": name} | rounded(figures), separators=(",", ":"))
     with open(options.results, "a") as results:
         print(line, file=results)
     print(line, flush=True)

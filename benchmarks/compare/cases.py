@@ -1,26 +1,28 @@
 """The cases. Each takes the command line's options, and returns its figures."""
 
-import contextlib
-import itertools
 import json
 from functools import partial
 from pathlib import Path
 
 import hardware
-from cluster import NODES, Cluster, memory_cgroup, run_for_json, split_cores
+from cluster import NODES, USUAL_CORES, Cluster, run_for_json, split_cores
+from report import USER_BYTES
+from sustained import SUSTAINED, YCSB
 
 ROOT = Path(__file__).resolve().parents[2]
 STEP_WARMUP_S = 1
-# The mean size of the value in a write.
-USER_BYTES = {"puts": 200, "chat": 116}
+
+
+def cores_per_node(options):
+    return options.cores_per_node or USUAL_CORES
 
 
 def first_rate(options, usual):
-    return options.rate or usual * options.cores_per_node // 4
+    return options.rate or usual * cores_per_node(options) // USUAL_CORES
 
 
 def search_peer(system, shards, start, options):
-    node_cores, load_cores = split_cores(options.cores_per_node, options.load_cores)
+    node_cores, load_cores = split_cores(cores_per_node(options), options.load_cores)
     command = [options.peers, "run", "--json", "--find-rate", "--dir", options.dir]
     command += ["--system", system, "--shards", shards, "--rate", first_rate(options, start)]
     command += ["--server-cpus", node_cores, "--client-cpus", load_cores]
@@ -65,7 +67,7 @@ def baseline(workload, shards, start, options):
 
 
 def doubled_cores(workload, shards, start, options):
-    return search(workload, shards, start, options, cores_per_node=2 * options.cores_per_node)
+    return search(workload, shards, start, options, cores_per_node=2 * cores_per_node(options))
 
 
 def bounded_memory(options):
@@ -107,33 +109,14 @@ def steady_load(cluster, workload, rate, warmup_s, duration_s):
         "disk_bytes_per_user_byte": after and (after - before) / NODES / max(user_bytes, 1),
         "rss_mb": cluster.peak_rss_mb(),
     }
-    return figures | verdict(report), report
+    return figures | verdict(report)
 
 
 def hold(workload, shards, share, options):
     rate = share * holding_rate(options, f"{workload}-{shards}")
     duration_s = options.duration or 60
     with Cluster(options, shards) as cluster:
-        return steady_load(cluster, workload, rate, duration_s // 2, duration_s)[0]
-
-
-def soak(options):
-    rate = holding_rate(options, "chat-40000")
-    with contextlib.ExitStack() as stack:
-        cap = partial(memory_cgroup, limit_bytes=options.cap_mib << 20)
-        cgroups = [stack.enter_context(cap(node)) for node in range(NODES)]
-        # Should the disk run out, the nodes refuse writes while the machine still has room.
-        cluster = stack.enter_context(Cluster(options, 40_000, config='disk_reserve = "3 GiB"'))
-        cluster.restart_in(cgroups)
-        duration_s = options.duration or 600
-        figures, report = steady_load(cluster, "chat", rate, duration_s // 60, duration_s)
-        clean = itertools.takewhile(lambda second: not second["errors"], report["seconds"])
-        return figures | {
-            "seconds_without_error": len(list(clean)),
-            "last_window_p99_ms": report["windows"][-1]["write_p99_ms"],
-            "stored_mb": cluster.stored_mb(),
-            "cap_mb": options.cap_mib * 2**20 / 1e6,
-        }
+        return steady_load(cluster, workload, rate, duration_s // 2, duration_s)
 
 
 def lone_write(options):
@@ -167,7 +150,6 @@ STEADY = {
     "hold-chat": partial(hold, "chat", 40_000, 1),
     "half-rate": partial(hold, "chat", 40_000, 0.5),
     "lone-write": lone_write,
-    "soak": soak,
 }
 VARIANTS = {
     "double-cores": partial(doubled_cores, "chat", 40_000, 150_000),
@@ -180,5 +162,5 @@ VARIANTS = {
     "unary": partial(search, "chat", 40_000, 15_000, flags=["--unary"]),
     "tls": partial(search, "chat", 40_000, 100_000, secure=True),
 }
-GROUPS = {"comparison": COMPARISON, "steady": STEADY, "variants": VARIANTS}
-CASES = COMPARISON | STEADY | VARIANTS
+GROUPS = {"comparison": COMPARISON, "steady": STEADY, "variants": VARIANTS, "sustained": SUSTAINED, "ycsb": YCSB}
+CASES = COMPARISON | STEADY | VARIANTS | SUSTAINED | YCSB

@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 
 NODES = 3
+USUAL_CORES = 4
 START_LIMIT_S = 180
 MB = 1e6
 
@@ -57,8 +58,9 @@ class Cluster(contextlib.ExitStack):
         super().__init__()
         self.options, self.shards, self.secure, self.config = options, shards, secure, config
         self.binary, self.size = binary or options.binary, size
-        per_node = cores_per_node or options.cores_per_node
-        self.node_cores, self.load_cores = split_cores(per_node, options.load_cores, size)
+        self.cores_per_node = cores_per_node or options.cores_per_node or USUAL_CORES
+        self.node_cores, self.load_cores = split_cores(self.cores_per_node, options.load_cores, size)
+        self.admin_env = self.client_env = os.environ
 
     def __enter__(self):
         try:
@@ -85,7 +87,20 @@ class Cluster(contextlib.ExitStack):
             time.sleep(0.1)
         self.nodes = json.loads(self.manifest.read_text())["nodes"]
         self.pids = [node["pid"] for node in self.nodes]
+        if self.secure:
+            self.add_users()
         self.settle()
+
+    def add_users(self):
+        """The load comes from a user who may touch only its own partitions, so that the rules are at work."""
+        def user(*rights):
+            token = subprocess.check_output([self.binary, "cert", "token", "--dir", certs, *rights], text=True)
+            return os.environ | {"FLOTILLA_TLS_CA": str(certs / "ca.crt"), "FLOTILLA_TOKEN": token.strip()}
+
+        certs = self.dir / "certs"
+        self.admin_env = user("operator", "--role", "admin", "--prefix", "")
+        self.client_env = user("load", "--role", "write", "--prefix", "bench-")
+        time.sleep(2)  # Nodes look for changes once a second.
 
     def settle(self):
         """Shards that elected a leader in a hurry hand over to the preferred one."""
@@ -94,44 +109,56 @@ class Cluster(contextlib.ExitStack):
     def restart_in(self, cgroups):
         """A cgroup is not charged for what a process had before it joined."""
         stop(self.local)
-        self.pids = []
-        for node, cgroup in zip(self.nodes, cgroups):
+        self.cgroups = cgroups
+        self.start_in_cgroups()
+        self.settle()
+
+    def crash_and_restart(self):
+        """Returns the seconds from the start until every shard had a leader. Only after `restart_in`."""
+        for process in self.processes:
+            process.kill()
+            process.wait()
+        began = time.monotonic()
+        self.start_in_cgroups()
+        return time.monotonic() - began
+
+    def start_in_cgroups(self):
+        self.processes = []
+        for node, cgroup in zip(self.nodes, self.cgroups):
             join = ["sh", "-c", 'echo $$ >"$0" && exec "$@"', cgroup / "cgroup.procs"]
-            process = subprocess.Popen(join + node["argv"], stderr=self.options.log)
+            self.processes.append(process := subprocess.Popen(join + node["argv"], stderr=self.options.log))
             self.callback(process.wait)
             self.callback(process.kill)
-            self.pids.append(process.pid)
+        self.pids = [process.pid for process in self.processes]
         deadline = time.monotonic() + START_LIMIT_S
         while not self.is_ready():
             if time.monotonic() > deadline:
                 raise RuntimeError("the cluster did not restart")
-            time.sleep(0.5)
-        self.settle()
+            time.sleep(0.05 + self.shards / 100_000)
+
+    def admin(self, *args, check=True):
+        addrs = ",".join(node["addr"] for node in self.nodes)
+        command = ["taskset", "-c", self.load_cores, self.binary, *map(str, args), "--json", "--addr", addrs]
+        return json.loads(subprocess.run(command, capture_output=True, check=check, env=self.admin_env).stdout or "{}")
 
     def status(self):
         """Empty if no node answers."""
-        addrs = ",".join(node["addr"] for node in self.nodes)
-        command = [self.binary, "status", "--json", "--addr", addrs]
-        return json.loads(subprocess.run(command, capture_output=True).stdout or "{}")
+        return self.admin("status", check=False)
 
     def is_ready(self):
         status = self.status()
         return status.get("leaderless") == 0 and all(node["up"] for node in status["nodes"])
 
-    def bench(self, workload, rate, warmup_s, duration_s, *flags):
+    def bench(self, workload, rate, warmup_s, duration_s, *flags, limit_s=0):
         """Leaves the whole result, and a page of charts, beside the log."""
         kept = Path(self.options.log.name)
         command = ["taskset", "-c", self.load_cores, self.binary, "bench", "--json", *flags]
         command += ["--cluster", self.manifest, "--workload", workload, "--rate", round(rate)]
         command += ["--warmup", f"{warmup_s}s", "--duration", f"{duration_s}s"]
         command += ["--report", kept.with_suffix(".html")]
-        if self.secure:
-            admin = self.dir / "certs/client.admin"
-            command += ["--tls-ca", admin.with_name("ca.crt")]
-            command += ["--tls-cert", f"{admin}.crt", "--tls-key", f"{admin}.key"]
         steps = 20 if "--find-rate" in flags else 1
-        limit_s = steps * (warmup_s + duration_s + 15) + 120
-        report = run_for_json(command, limit_s, stderr=self.options.log)
+        limit_s += steps * (warmup_s + duration_s + 15) + 120
+        report = run_for_json(command, limit_s, stderr=self.options.log, env=self.client_env)
         kept.with_suffix(".json").write_text(json.dumps(report))
         return report
 
@@ -148,10 +175,9 @@ class Cluster(contextlib.ExitStack):
             stat = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat").read_text()
             return int(stat.split()[6]) * 512
 
-    def stored_mb(self):
-        """By the first node. `du` complains of files that a merge has just deleted, and carries on."""
-        du = subprocess.run(["du", "-sk", self.nodes[0]["data_dir"]], capture_output=True)
-        return int(du.stdout.split()[0]) * 1024 / MB
+    def own_written_bytes(self):
+        """What the first node has handed to the kernel, its replies included."""
+        return int(Path(f"/proc/{self.pids[0]}/io").read_text().split("wchar:")[1].split()[0])
 
 
 @contextlib.contextmanager

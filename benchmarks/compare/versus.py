@@ -22,7 +22,7 @@ from cluster import Cluster, stop
 
 ROOT = Path(__file__).resolve().parents[2]
 WORK = ROOT / "target/compare"
-ENGINE_THREADS = "read|scan|checkpoint|background|merge|janitor|rocksdb.*"
+ENGINE_THREADS = "read|fetch|scan|checkpoint|background|compaction|merge|janitor|rocksdb.*"
 SAMPLE_EVERY_S = 0.5
 CATCH_UP_LIMIT_S = 300
 LATENCIES = "write_p50_ms", "write_p99_ms", "read_p50_ms", "read_p99_ms"
