@@ -150,7 +150,7 @@ impl Compactor {
     fn start_merges_in(self: &Arc<Self>, state: &mut State) -> Result<(), EngineError> {
         if state.stopping || !self.can_merge(state) {
             // Slowing writers would not help.
-            *self.debt.lock() = Debt::default();
+            self.debt.lock().compaction = 0.0;
             return Ok(());
         }
         state.threads.retain(|thread| !thread.is_finished());
@@ -250,18 +250,21 @@ impl Compactor {
         let shredder = Shredder::hold(
             names.iter().map(|name| self.db.path().join(name.trim_start_matches('/'))),
         );
-        match self.db.compact_files(&options, names, level as i32) {
-            Ok(_) => {}
+        let borrowed_bytes = shredder.bytes();
+        self.debt.lock().reusable_bytes += borrowed_bytes;
+        let outcome = self.db.compact_files(&options, names, level as i32);
+        shredder.run(&self.scheduler, || self.state.lock().stopping);
+        self.debt.lock().reusable_bytes -= borrowed_bytes;
+        match outcome {
+            Ok(_) => Ok(true),
             Err(error)
                 if matches!(error.kind(), ErrorKind::Aborted | ErrorKind::InvalidArgument) =>
             {
                 thread::sleep(Duration::from_millis(10));
-                return Ok(false);
+                Ok(false)
             }
-            Err(error) => return Err(error.into()),
+            Err(error) => Err(error.into()),
         }
-        shredder.run(&self.scheduler, || self.state.lock().stopping);
-        Ok(true)
     }
 
     fn merge_as_planned(self: &Arc<Self>, shelves: &[Shelf], level: usize) {

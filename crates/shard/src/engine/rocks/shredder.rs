@@ -33,6 +33,10 @@ impl Shredder {
         Shredder(files.take_while(|file| (file.as_raw_fd() as u64) < most).collect())
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().flat_map(File::metadata).map(|it| it.len()).sum()
+    }
+
     /// Frees all that is left as soon as it `must_stop`.
     pub fn run(self, scheduler: &IoScheduler, must_stop: impl Fn() -> bool) {
         thread::sleep(READS_END_WITHIN);
