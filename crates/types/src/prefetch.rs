@@ -28,11 +28,11 @@ pub fn prefetch_start<T: ?Sized>(value: &T, length: usize) {
     line(start.wrapping_add(length.saturating_sub(1)));
 }
 
-/// Starts loading the end of `items`, and the space where the next will go.
+/// Starts loading the end of `items`, and this many `lines` of the space where the next will go.
 #[inline(always)]
-pub fn prefetch_end<T>(items: &[T]) {
+pub fn prefetch_end<T>(items: &[T], lines: usize) {
     let end = items.as_ptr_range().end.cast::<u8>();
-    [end.wrapping_sub(1), end.wrapping_add(CACHE_LINE - 1)].into_iter().for_each(line);
+    (0..=lines).for_each(|count| line(end.wrapping_sub(1).wrapping_add(count * CACHE_LINE)));
 }
 
 #[inline(always)]

@@ -57,6 +57,8 @@ impl Replica {
                     }
                 };
                 match self.state.apply(entry.data, env.view, &mut appended) {
+                    // Moving the outcome would wait for the stores to the buffer, which is cold.
+                    Applied::Done(_) if watches.is_none() => {}
                     Applied::Done(outcome) => self.answer(index, outcome, env, out),
                     Applied::Malformed(error) => {
                         out.malformed.push(MalformedCommand {

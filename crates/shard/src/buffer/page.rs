@@ -60,7 +60,7 @@ impl Page {
 
     #[inline]
     pub(super) fn prefetch(&self) {
-        prefetch_end(&self.bytes);
+        prefetch_end(&self.bytes, 4);
     }
 
     pub(super) fn reserve(&mut self, bytes: usize) {

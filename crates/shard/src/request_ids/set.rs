@@ -47,7 +47,7 @@ impl IdSet {
 
     #[inline]
     pub fn prefetch(&self) {
-        flotilla_types::prefetch::prefetch_end(&self.sorted);
+        flotilla_types::prefetch::prefetch_end(&self.sorted, 1);
     }
 
     /// When the oldest and the newest were made.
