@@ -14,6 +14,7 @@ use crate::membership::Member;
 use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::quota::Quota;
+use crate::transfer_budget::TransferBudget;
 use crate::{Config, Identity, Suspicion};
 
 /// The same for all lanes, and fixed for the turn.
@@ -52,6 +53,7 @@ pub struct Env<'a> {
     pub pace: Pace,
     /// Whoever takes this may move its leadership to even out load. One at a time avoids overshoot.
     pub shed_permit: &'a AtomicBool,
+    pub transfer_budget: &'a TransferBudget,
     /// Set for one visit to every replica, after peers, health or the map have changed.
     pub review: Option<&'a Review>,
 }

@@ -48,6 +48,7 @@ mod salvage;
 mod stoppable;
 mod syncs;
 mod throttle;
+mod transfer_budget;
 mod unsafe_recovery;
 
 pub use api::{

@@ -42,6 +42,7 @@ impl Host {
         let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
         self.vitals.routine_tick = Duration::from_secs(seconds);
         self.shed_permit.renew(now);
+        self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
         self.begin_scrubs();
         self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);

@@ -35,6 +35,7 @@ use crate::report::Counters;
 use crate::stoppable::StoppableCheck;
 use crate::syncs::Syncs;
 use crate::throttle::Throttle;
+use crate::transfer_budget::TransferBudget;
 use crate::{Config, Cores, Identity, Map, Output, Release, Request, Suspicion};
 
 pub struct Host {
@@ -66,6 +67,7 @@ pub struct Host {
     review: Review,
     entry_window: EntryWindow,
     shed_permit: ShedPermit,
+    transfer_budget: TransferBudget,
     scrubbed_until: WallTime,
     multi_appends: MultiAppends,
     batching: Batching,
@@ -129,6 +131,7 @@ impl Host {
             needs_review: false,
             review: Review::default(),
             shed_permit: ShedPermit::new(now.moment),
+            transfer_budget: TransferBudget::default(),
             scrubbed_until: now.wall,
             multi_appends: MultiAppends::default(),
             batching: Batching::default(),
@@ -262,6 +265,7 @@ impl Host {
             quota: self.vitals.quota,
             pace: self.vitals.stopwatch.pace,
             shed_permit: &self.shed_permit.available,
+            transfer_budget: &self.transfer_budget,
             review: None,
         }
     }

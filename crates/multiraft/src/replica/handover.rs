@@ -179,7 +179,10 @@ impl Replica {
             })
         };
         if is_steady(lead.since)
-            && let Some(to) = going_home.or_else(yielding).or_else(shedding)
+            && let Some(to) = going_home
+                .filter(|_| env.transfer_budget.take(load))
+                .or_else(yielding)
+                .or_else(shedding)
         {
             lead.begin_handover(to, env);
         }
