@@ -165,13 +165,13 @@ impl Replica {
         lead.tick_at = Moment::NEVER;
 
         self.ask_if_removed(&mut lead.ask_if_removed_at, env, out);
-        if was_busy {
+        // Thousands of shards lag together, and a review brings their ticks forward if need be.
+        if self.nudge_lagging(lead, env, out) || was_busy {
             lead.tick_by(env.now + env.routine_tick);
         }
         let unfinished = [
             self.expire_requests(lead, env, out),
             self.settle_followers(lead, was_busy, env, out),
-            self.nudge_lagging(lead, env, out),
             self.balance(lead, load, env),
             lead.misplaced,
             self.stopped.is_some(),
