@@ -16,6 +16,7 @@ import (
 const (
 	probeAgainAfter = 150 * time.Millisecond
 	probeTimeout    = 3 * time.Second
+	mostProbed      = 128 // Shards, roughly, when the rest may idle.
 )
 
 // Owes reports whether a shard has yet to acknowledge any of the probes sent after the given time.
@@ -23,7 +24,9 @@ func (l *Load) Owes(shard uint32, since history.Time) bool {
 	return l.isProbed(shard) && history.Time(l.served[shard].Load()) <= since
 }
 
-func (l *Load) isProbed(shard uint32) bool { return !l.options.LetShardsIdle || shard%8 == 0 }
+func (l *Load) isProbed(shard uint32) bool {
+	return !l.options.LetShardsIdle || shard%max(8, l.Shards()/mostProbed) == 0
+}
 
 func (l *Load) startProbes() {
 	var ctx context.Context

@@ -83,7 +83,7 @@ func (r *round) chooseShape(dir string) {
 		logMiB *= 8
 	}
 	r.shape = cluster.Options{
-		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: shards, Rigged: r.network != nil,
+		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: cmp.Or(r.shards, shards), Rigged: r.network != nil,
 		Config: fmt.Sprintf(nodeConfig, logMiB, idWindow, nemesis.DeadAfter),
 	}
 }
@@ -112,7 +112,7 @@ func (r *round) record(ctx context.Context, duration time.Duration) (faults int,
 		defer cancel()
 	}
 	workload := r.load
-	workload.LetShardsIdle = r.shape.Shards == manyShards
+	workload.LetShardsIdle = r.shape.Shards >= manyShards
 	attacker := &nemesis.Nemesis{
 		Cluster: nodes, Network: r.network, Load: load.Start(connected, workload), Faults: r.faults,
 		Dice: r.dice, Log: log, Dir: filepath.Join(r.shape.Dir, cluster.ScratchDir),

@@ -25,7 +25,7 @@ type campaign struct {
 	binary, out     string
 	seed            uint64
 	duration, round time.Duration
-	nodes           int
+	nodes, shards   int
 	keep, keepGoing bool
 	load            load.Options
 	faults          []nemesis.Fault
@@ -68,6 +68,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.DurationVar(&c.duration, "duration", 0, "how long to attack; 0 is one round with each fault once")
 	flags.DurationVar(&c.round, "round", 3*time.Minute, "how long to attack one cluster")
 	flags.IntVar(&c.nodes, "nodes", 0, "at least 3; 0 lets each round's seed choose")
+	flags.IntVar(&c.shards, "shards", 0, "0 lets each round's seed choose")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
 	flags.BoolVar(&c.keep, "keep", false, "leave the evidence of rounds that pass too")
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
