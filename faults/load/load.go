@@ -23,7 +23,7 @@ type Options struct {
 	Rate          int           // Operations a second, at most.
 	ProbeInterval time.Duration // For each shard.
 	Bulky         bool          // Larger values, so that the nodes have much to merge.
-	// Probes keep a shard busy. With this, seven in eight get none, and so are mostly idle when a fault strikes.
+	// Probes keep a shard busy. With this, at least seven in eight get none, and so are mostly idle when a fault strikes.
 	LetShardsIdle bool
 }
 
@@ -39,6 +39,7 @@ type Load struct {
 
 	served  []atomic.Int64 // For each shard, when the newest acknowledged probe was sent.
 	opened  atomic.Int64
+	ids     sharedIDs
 	mu      sync.Mutex
 	retired []string
 }

@@ -7,8 +7,6 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"github.com/google/uuid"
-
 	"flotilla/faults/history"
 )
 
@@ -23,8 +21,6 @@ const counter = "count"
 func pick[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
 
 func anyLog() string { return pick(logs[0], logs[0], logs[1]) }
-
-func newID() string { return uuid.Must(uuid.NewV7()).String() }
 
 func (r *room) nextRequest() history.Request {
 	request := history.Request{Room: r.name}
@@ -41,7 +37,7 @@ func (r *room) nextRequest() history.Request {
 			request.Guards = []history.Guard{r.nextGuard(m.Name)}
 		}
 	}
-	request.ID = newID()
+	request.ID = r.ids.next(r.name)
 	return request
 }
 

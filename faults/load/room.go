@@ -23,6 +23,7 @@ const (
 type room struct {
 	name       string
 	labelEnd   string
+	ids        *sharedIDs
 	operations atomic.Int64
 	unknowns   atomic.Int64
 	labels     atomic.Int64
@@ -33,7 +34,7 @@ type room struct {
 }
 
 func (l *Load) runRoom(name string) {
-	r := &room{name: name, versions: map[string][]uint64{}, records: map[string][]uint64{}}
+	r := &room{name: name, ids: &l.ids, versions: map[string][]uint64{}, records: map[string][]uint64{}}
 	if l.options.Bulky {
 		r.labelEnd = client.Bulky
 	}
