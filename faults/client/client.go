@@ -24,6 +24,7 @@ type Client struct {
 	stop    context.CancelFunc
 	routes  atomic.Pointer[routes]
 	leaders sync.Map // From a shard to a guess at its leader's id.
+	gate    gate
 
 	mu    sync.Mutex
 	nodes map[string]*node
@@ -45,6 +46,7 @@ type Target struct {
 func Connect(recorder *history.Recorder, addrs []string) (*Client, error) {
 	c := &Client{Recorder: recorder, nodes: map[string]*node{}}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.gate.open()
 	if err := c.discover(addrs); err != nil {
 		c.Close()
 		return nil, err
@@ -104,14 +106,20 @@ func (c *Client) Attempt(op *history.Operation, to Target, timeout time.Duration
 
 	attempt := history.Attempt{Node: to.Node, Streamed: to.Streamed, Sent: c.Now()}
 	var reply *api.Reply
-	if to.Streamed {
+	leave, admitted := c.gate.enter(cancel)
+	if admitted && to.Streamed {
 		reply = n.stream.call(ctx, c, n.store, call)
-	} else {
+	} else if admitted {
 		reply = callUnary(ctx, n.store, call)
 	}
+	leave()
 	attempt.Received = c.Now()
 
-	decode(&op.Request, reply, &attempt)
+	if admitted {
+		decode(&op.Request, reply, &attempt)
+	} else {
+		attempt.Outcome, attempt.Reason = history.NotApplied, "NotSent"
+	}
 	c.Edit(func(*history.Record) { op.Attempts = append(op.Attempts, attempt) })
 	if attempt.Leader != 0 || !attempt.IsAnswer() {
 		c.leaders.Store(op.Shard, attempt.Leader)
@@ -124,6 +132,11 @@ func (c *Client) Follow(ctx context.Context, follow *history.Follow, advanced fu
 	const silence = 3 * time.Second // A stream gives a sign of life every second.
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
+	leave, admitted := c.gate.enter(hangUp)
+	defer leave()
+	if !admitted {
+		return
+	}
 	watchdog := time.AfterFunc(silence, hangUp)
 	defer watchdog.Stop()
 

@@ -60,8 +60,8 @@ func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
 			return c, err
 		}
 	}
-	return c, shell.Run(options.Binary, "init", "--addr", strings.Join(Addrs(c.Members), ","), "--timeout", "60s",
-		"--shards", strconv.Itoa(options.Shards), "--nodes", strconv.Itoa(options.Nodes))
+	_, err := c.Command("init", "--timeout", "60s", "--shards", strconv.Itoa(options.Shards), "--nodes", strconv.Itoa(options.Nodes))
+	return c, err
 }
 
 func (c *Cluster) newNode(name, ip string) (*Node, error) {
@@ -75,6 +75,11 @@ func (c *Cluster) newNode(name, ip string) (*Node, error) {
 		return nil, err
 	}
 	return n, n.StepClock(0)
+}
+
+// Command runs a client command against the members, and returns what it printed.
+func (c *Cluster) Command(args ...string) (string, error) {
+	return shell.Pipe("", slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(Addrs(c.Members), ",")})...)
 }
 
 // Close kills every node, and removes their disks.

@@ -3,6 +3,8 @@ package cluster
 import (
 	"bytes"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -87,6 +89,21 @@ func (n *Node) Start() error {
 		n.cluster.recorder.Edit(func(record *history.Record) { record.Exits = append(record.Exits, exit) })
 	}()
 	return nil
+}
+
+// WhyNotStoppable returns "" if the node says that its shards can do without it.
+func (n *Node) WhyNotStoppable() string {
+	direct := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 5 * time.Second}
+	reply, err := direct.Get("http://" + n.IP + ":" + httpPort + "/stoppable")
+	if err != nil {
+		return err.Error()
+	}
+	defer reply.Body.Close()
+	if reply.StatusCode == http.StatusOK {
+		return ""
+	}
+	why, _ := io.ReadAll(reply.Body)
+	return reply.Status + ": " + string(why)
 }
 
 // MayExit says whether a fault now gives the node a reason to stop by itself.

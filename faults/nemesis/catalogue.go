@@ -37,6 +37,7 @@ var Catalogue = []Fault{
 	{"clock-step", stepClock, rigged | mixes},
 	{"clock-step-majority", stepMostClocks, rigged},
 	{"clock-step-all", stepAllClocks, rigged},
+	{"clock-scatter", scatterClocks, rigged | extra},
 	{"crowd", crowd, 0},
 
 	{"isolate", isolate, rigged | mixes},
@@ -48,10 +49,12 @@ var Catalogue = []Fault{
 	{"loss", losePackets, rigged | mixes},
 	{"isolate-and-survey", isolateAndSurvey, rigged | extra},
 	{"slow-node", slowNode, rigged | extra},
+	{"churn", churn, rigged | extra},
 
 	{"power-loss", cutPower, rigged | mixes},
 	{"power-loss-all", cutAllPower, rigged},
 	{"power-loss-in-recovery", cutPowerInRecovery, rigged},
+	{"unsynced-majority", unsyncedMajority, rigged | extra},
 
 	{"slow-disk", slowDisk, rigged | mixes},
 	{"hung-disk", hangDisk, rigged | mixes},
@@ -66,6 +69,11 @@ var Catalogue = []Fault{
 	{"forgetful-majority", forgetfulMajority, rigged | grave},
 	{"rolled-back-majority", rolledBackMajority, rigged | grave},
 	{"damaged-majority", damagedMajority, rigged | grave},
+	{"half-lost-disk", loseHalfOfDisk, grave | extra},
+	{"half-lost-majority", halfLostMajority, rigged | grave | extra},
+	{"replaced-majority", replacedMajority, rigged | grave | extra},
+	{"empty-every-disk", emptyEveryDisk, grave | extra},
+	{"restore-all", restoreAll, rigged | grave | extra},
 	{"clone", cloneNode, grave},
 	{"clone-across-a-cut", cloneAcrossACut, rigged | grave | extra},
 

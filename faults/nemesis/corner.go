@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"flotilla/faults/cluster"
+	"flotilla/faults/disk"
 	"flotilla/faults/history"
 	"flotilla/faults/network"
 )
@@ -28,6 +30,17 @@ func forgetfulMajority(t *turn) {
 	} else {
 		t.restore(backup, t.victim, harm)
 	}
+	c.reunite(c.noMajority())
+}
+
+// replacedMajority brings back, block by block, a disk that the cluster has since replaced.
+func replacedMajority(t *turn) {
+	image := t.victim.Disk.AfterPowerCut()
+	emptyDisk(t)
+	t.awaitWhole()
+	c := t.cutOffAnother()
+	c.killTheOtherTwo()
+	t.must(t.victim.Disk.Boot(image))
 	c.reunite(c.noMajority())
 }
 
@@ -60,6 +73,23 @@ func damagedMajority(t *turn) {
 	oneOf(t, t.flipBits, t.cutFile)(c.killTheOtherTwo())
 	c.reunite(history.Harm{})
 	t.replaceDamagedDisk()
+}
+
+// unsyncedMajority hangs the victim's disk while a peer is cut off, so that nothing more may be
+// acknowledged. Whatever is, is missed when the victim loses power and carries on with that peer.
+func unsyncedMajority(t *turn) {
+	t.awaitWhole()
+	c := t.cutOffAnother()
+	time.Sleep(time.Second)
+	t.hold()
+	t.note(doubtful(c.cutOff, c.victim, c.remembers), "%v's disk hangs, and %v is about to be killed", t.victim, c.remembers)
+	t.victim.Disk.SetHealth(disk.Health{Hung: true})
+	time.Sleep(t.between(100*time.Millisecond, 1500*time.Millisecond))
+	c.remembers.Signal(syscall.SIGKILL)
+	t.powerCycleAside(t.victim)
+	c.remembers.Kill()
+	c.reunite(history.Harm{})
+	t.note(history.Harm{}, "ended")
 }
 
 // A corner is the worst moment for the victim's disk to go wrong: one peer has missed some writes,

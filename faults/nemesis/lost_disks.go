@@ -29,6 +29,19 @@ func emptyDisk(t *turn) {
 	t.maybeInterruptRefill()
 }
 
+// emptyEveryDisk empties one node after another, each the moment that it says it can be spared.
+func emptyEveryDisk(t *turn) {
+	harm := doubtful(t.Cluster.Members...)
+	for _, node := range shuffled(t.dice, t.Cluster.Members) {
+		t.await(node.Name+" to be stoppable", node.WhyNotStoppable)
+		t.note(harm, "emptying %v", node)
+		node.Kill()
+		t.wipe(node)
+		t.must(node.Start())
+	}
+	t.excuseAll()
+}
+
 func restoreOldFiles(t *turn) {
 	backup := t.copyData(t.victim)
 	t.hold()
@@ -121,7 +134,7 @@ func cloneAcrossACut(t *turn) {
 
 // copyData copies a node's directory as of one moment. The pause counts as harm of its own.
 func (t *turn) copyData(node *cluster.Node) (backup string) {
-	backup = filepath.Join(t.Dir, "backup")
+	backup = filepath.Join(t.Dir, node.Name+".backup")
 	copying := t.newTurn(t.name, node)
 	copying.note(doubtful(node), "pausing %v to copy its files", node)
 	node.Pause()

@@ -77,6 +77,32 @@ func (t *turn) stepClocksTogether(nodes []*cluster.Node) {
 	}
 }
 
+// scatterClocks gives each node a wrong clock of its own, and crashes nodes meanwhile, so that they
+// start and take over with it. As long as none is behind, that may cost no more time than the crashes.
+func scatterClocks(t *turn) {
+	members, signs, harm := t.Cluster.Members, []time.Duration{1}, history.Harm{}
+	if t.coin() {
+		signs, harm = append(signs, -1), doubtful(members...)
+		harm.ClocksBehind = true
+	}
+	crashing := t.newTurn(t.name, t.victim)
+	for range 2 {
+		t.note(harm, "scattering the clocks")
+		for _, node := range members {
+			offset := oneOf(t, 0, 45*time.Second, 11*time.Minute, 13*time.Hour, 400*24*time.Hour) * oneOf(t, signs...)
+			t.note(harm, "%v's clock is off by %v", node, offset)
+			t.must(node.StepClock(offset))
+		}
+		time.Sleep(2 * time.Second)
+		crashing.victim = oneOf(t, members...)
+		t.must(crashing.play(oneOf(t, kill, killAll, cutAllPower)))
+		t.hold()
+	}
+	t.stepClocks(members, 0)
+	t.note(history.Harm{}, "the clocks are right")
+	t.hold()
+}
+
 // stepClocks returns once the nodes have noticed.
 func (t *turn) stepClocks(nodes []*cluster.Node, offset time.Duration) {
 	for _, node := range nodes {

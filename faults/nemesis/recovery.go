@@ -50,6 +50,14 @@ func (t *turn) recover() {
 	}
 }
 
+// excuseAll ends a fault that gave every node cause to suspect its disk.
+func (t *turn) excuseAll() {
+	t.awaitWhole()
+	for _, node := range t.Cluster.Members {
+		node.NewSuspicion()
+	}
+}
+
 // reviveMembers restarts nodes that stopped unasked. The record has their exits already.
 func (t *turn) reviveMembers() {
 	for _, node := range t.Cluster.Members {
