@@ -10,10 +10,11 @@
 //!
 //! Groups are never ticked and send no heartbeats, so an idle one costs only memory.
 //!
-//! From the top down: `host` runs turns and owns what is per node (`peers`, `links`, `syncs`,
-//! `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a `replica` is one member
-//! of one group, which reads an `env` and writes to an `outbox`; `consensus` is the only module
-//! that knows the `raft` crate. `format` draws every byte that is logged or sent, and
+//! From the top down: `host` runs turns and owns what is per node (`multi_append`, `peers`, `links`,
+//! `syncs`, `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a
+//! `replica` is one member of one group, which reads an `env` and writes to an `outbox`; `consensus`
+//! is the only module that knows the `raft` crate.
+//! `format` draws every byte that is logged or sent, and
 //! [`inspect`] reads those bytes for the simulator. [`admission`] stands in front of it all.
 
 pub mod admission;
