@@ -41,7 +41,11 @@ impl Front {
         }
         match self
             .host
-            .call(call, context.deadline, Mailbox::charged_to(context.share.clone()))
+            .call(
+                call,
+                context.deadline,
+                Mailbox::for_call(context.share.clone(), &context.allowance),
+            )
             .await?
         {
             Reply::Written(written) => Ok(Response::Written(written)),

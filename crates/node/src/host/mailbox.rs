@@ -39,25 +39,23 @@ struct Waiting {
     replies: VecDeque<(u64, Reply)>,
     /// Of `replies`.
     reply_bytes: usize,
-    stream: Option<StreamState>,
-}
-
-struct StreamState {
-    encoded: EncodedReplies,
-    /// For all that waits, since a stream is collected only as fast as its client reads.
-    claim: Claim,
+    /// Only for a stream.
+    encoded: Option<EncodedReplies>,
+    /// For all that waits, since the front end or the client may be slow to collect it.
+    claim: Option<Claim>,
 }
 
 impl Mailbox {
-    pub fn charged_to(share: Arc<Share>) -> Mailbox {
-        Mailbox { share: Some(share), ..Mailbox::default() }
+    /// It is also full as soon as its connection has no more room in transit.
+    pub fn for_call(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
+        let waiting = Mutex::new(Waiting { claim: Some(allowance.count(0)), ..Waiting::default() });
+        Mailbox { share: Some(share), waiting, arrived: Notify::new() }
     }
 
-    /// It is also full as soon as its connection has no more room in transit.
     pub fn for_stream(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
-        let stream = StreamState { encoded: EncodedReplies::default(), claim: allowance.count(0) };
-        let waiting = Mutex::new(Waiting { stream: Some(stream), ..Waiting::default() });
-        Mailbox { waiting, ..Mailbox::charged_to(share) }
+        let mut mailbox = Mailbox::for_call(share, allowance);
+        mailbox.waiting.get_mut().encoded = Some(EncodedReplies::default());
+        mailbox
     }
 
     /// `finished` is what the requests were charged. Returns whether the mailbox was empty, in which
@@ -72,7 +70,7 @@ impl Mailbox {
         }
         let mut waiting = self.waiting.lock();
         let before = waiting.bytes();
-        let room = waiting.stream.as_ref().map_or(usize::MAX, |stream| stream.claim.room());
+        let room = waiting.claim.as_ref().map_or(usize::MAX, Claim::room);
         let most_bytes = before.saturating_add(room).max(FREE_BYTES);
         for (tag, mut reply) in replies {
             let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
@@ -115,11 +113,11 @@ impl Mailbox {
 
 impl Waiting {
     fn bytes(&self) -> usize {
-        self.reply_bytes + self.stream.as_ref().map_or(0, |stream| stream.encoded.byte_count())
+        self.reply_bytes + self.encoded.as_ref().map_or(0, EncodedReplies::byte_count)
     }
 
     fn push(&mut self, tag: u64, reply: Reply, bytes: usize) {
-        if let Some(StreamState { encoded, .. }) = &mut self.stream
+        if let Some(encoded) = &mut self.encoded
             && bytes <= SHORT_REPLY_BYTES
             && encoded.byte_count() < COLLECTION_BYTES / 2
         {
@@ -133,7 +131,7 @@ impl Waiting {
     fn take(&mut self) -> Option<(EncodedReplies, Vec<(u64, Reply)>)> {
         let stop_at =
             Some(self.bytes()).filter(|&bytes| bytes > 0)?.saturating_sub(COLLECTION_BYTES);
-        let encoded = self.stream.as_mut().map(|stream| std::mem::take(&mut stream.encoded));
+        let encoded = self.encoded.as_mut().map(std::mem::take);
         let mut replies = Vec::new();
         while let Some(reply) = self.replies.pop_front_if(|_| self.reply_bytes > stop_at) {
             self.reply_bytes -= size_of_reply(&reply.1);
@@ -148,7 +146,7 @@ impl Waiting {
 
     fn update_claim(&mut self) {
         let bytes = self.bytes();
-        self.stream.iter_mut().for_each(|stream| stream.claim.resize(bytes));
+        self.claim.iter_mut().for_each(|claim| claim.resize(bytes));
     }
 }
 
@@ -183,6 +181,20 @@ mod tests {
 
     use super::*;
     use crate::transit::{Allowances, PREFIX_BYTES, Transit};
+
+    #[test]
+    fn answers_to_plain_calls_count_while_the_front_end_has_yet_to_collect_them() {
+        let allowance = Allowances::new(Arc::new(Transit::new(8 << 20))).of(None);
+        let share = Arc::new(Share::new(Arc::new(Admission::new(0))));
+        let item = Item { key: "".into(), value: vec![0; 1 << 20].into(), version: 1 };
+        let mailboxes: Vec<_> =
+            (0..100).map(|_| Mailbox::for_call(share.clone(), &allowance)).collect();
+        for mailbox in &mailboxes {
+            let answer = Reply::Answer(Answer::Item(Some(item.clone())));
+            mailbox.deliver([(0, answer)], Load::default());
+        }
+        assert!(mailboxes.iter().map(|it| it.waiting.lock().bytes()).sum::<usize>() < 8 << 20);
+    }
 
     #[tokio::test]
     async fn a_stream_gets_each_reply_once_whichever_thread_encodes_it_and_then_holds_nothing() {
