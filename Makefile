@@ -52,7 +52,7 @@ stubs:
 
 # Regenerates the fixtures of the current formats, after a change to one: see docs/formats.md.
 fixtures: build
-	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v2
+	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v3
 	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
 
 # The judge's own tests, and then each fault once.
@@ -80,7 +80,7 @@ bench: build
 	@scripts/install-tools.sh clients
 	python3 benchmarks/compare $(BENCH_FLAGS)
 
-# Runs the five fuzzers side by side, for DURATION each: see fuzz/README.md.
+# Runs the six fuzzers side by side, for DURATION each: see fuzz/README.md.
 fuzz: DURATION := 10m
 fuzz: tools
 	fuzz/run.sh $(DURATION)

@@ -56,9 +56,7 @@ libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
         now = now + Duration::from_secs(tag >> 1 & 0xff);
         if tag & 1 == 1 {
             replicas[1].restart();
-            for chore in replicas[0].chores(now) {
-                replicas.iter_mut().for_each(|it| drop(it.apply(chore.clone(), now).unwrap()));
-            }
+            replicas.iter_mut().for_each(|it| drop(it.apply(Command::tick(), now).unwrap()));
         }
         let reply = match Request::try_from(call) {
             Err(error) => v1::Reply::new(tag, error),
@@ -66,7 +64,7 @@ libfuzzer_sys::fuzz_target!(init: sow("requests", seeds()), |input: &[u8]| {
             Ok(Request::Read(query)) => {
                 let answer = replicas[0].read(query.clone());
                 assert_eq!(replicas[1].read(query), answer);
-                v1::Reply::new(tag, answer)
+                v1::Reply::new(tag, answer.unwrap())
             }
         };
         assert_eq!(v1::Reply::decode(&reply.encode_to_vec()[..]).unwrap(), reply);

@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_fuzz::replica::{Replica, START, queries, write};
+use flotilla_fuzz::replica::{KINDS, Replica, START, queries, set_max_ages, write};
 use flotilla_fuzz::sow;
 use flotilla_shard::{Command, RestoreStep};
 use flotilla_types::Epoch;
@@ -18,7 +18,8 @@ const AS_RESTORE: u8 = 2;
 
 fn seeds() -> Vec<Vec<u8>> {
     let mut replica = Replica::default();
-    (0..14).for_each(|serial| _ = replica.apply(Command::write(&write(serial)), START));
+    (0..2 * KINDS - 3).for_each(|serial| _ = replica.apply(Command::write(&write(serial)), START));
+    (1..3).for_each(|it| _ = replica.apply(set_max_ages(it), START + Duration::from_millis(1100)));
     let seed = |(flags, chunk_bytes)| {
         let mut seed = vec![flags];
         replica.chunks(chunk_bytes).iter().for_each(|chunk| seed.blob(chunk));
@@ -44,8 +45,8 @@ fn exercise(mut replica: Replica) {
             assert!(round == 0 || replica.digest() == digest);
         }
         let now = START + Duration::from_secs(5 * round);
-        (10..17).for_each(|serial| _ = replica.apply(Command::write(&write(serial)), now));
-        replica.chores(now).into_iter().for_each(|chore| _ = replica.apply(chore, now));
+        (40..40 + KINDS).for_each(|serial| _ = replica.apply(Command::write(&write(serial)), now));
+        _ = replica.apply(set_max_ages(3 + round as u8), now);
     }
 }
 

@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::pace::Meter;
 use crate::{Error, Progress, for_each_shard};
 
-pub(crate) const FORMAT: u8 = 2;
+pub(crate) const FORMAT: u8 = 3;
 const MANIFEST: &str = "manifest";
 
 #[derive(Debug)]

@@ -171,7 +171,7 @@ impl Judge {
         match answer {
             Answer::Item(item) => self.check_item(place, floor, item.as_ref()),
             Answer::Log(page) => self.check_latest(place, floor.newest, page),
-            Answer::Scan(_) => Err(WRONG_KIND),
+            Answer::Scan(_) | Answer::Names(_) => Err(WRONG_KIND),
         }
     }
 
@@ -281,7 +281,7 @@ mod tests {
 
     /// The record at position 10 * n has stamp n.
     fn page(positions: &[u64], trimmed_before: Option<u64>, more: bool) -> Answer {
-        let record = |&position| Record { position, value: value(LOG, position / 10) };
+        let record = |&position| Record::undated(position, value(LOG, position / 10));
         Answer::Log(LogPage {
             records: positions.iter().map(record).collect(),
             trimmed_before,

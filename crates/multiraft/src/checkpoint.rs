@@ -243,6 +243,7 @@ impl Checkpointer {
                     (SavedNode::KEY, Some(node.encode())),
                     (TESTIMONY_KEY, Some(testimony.encode())),
                 ];
+                let dropped = dropped.into_iter().map(Into::into).collect();
                 let mut parts = vec![Checkpoint { shards: intake.freeze(), records, dropped }];
                 parts.extend(lanes.iter_mut().map(|lane| std::mem::take(&mut lane.changes.saved)));
                 Stage::Syncing { through: node.must_reach, parts }

@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use flotilla_shard::{
-    Checkpoint, Chores, Command, Engine, EngineError, Fetch, Fetched, Slot, SnapshotReader, View,
-};
+use flotilla_shard::{Checkpoint, Engine, EngineError, Fetch, Fetched, Slot, SnapshotReader, View};
 use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
@@ -53,7 +51,6 @@ pub enum JobError {
 
 enum Work {
     Fetch(ShardId, Slot, Fetch),
-    Chores(ShardId, Chores),
     /// For the scrub at the given index.
     Digest(ShardId, LogIndex, Box<SnapshotReader>),
     /// In parts, since joining them would take the host's thread milliseconds.
@@ -68,7 +65,6 @@ enum Work {
 
 pub(crate) enum Finished {
     Fetch(ShardId, Slot, Fetched),
-    Chores(ShardId, Vec<Command>),
     Digest(ShardId, LogIndex, Digested),
     Checkpoint(Arc<dyn View>),
     CatchUp(NodeId, u64, ErrandDone),
@@ -80,10 +76,6 @@ pub(crate) enum Finished {
 impl Job {
     pub(crate) fn fetch(shard: ShardId, slot: Slot, fetch: Fetch) -> Job {
         Job(Work::Fetch(shard, slot, fetch))
-    }
-
-    pub(crate) fn chores(shard: ShardId, chores: Chores) -> Job {
-        Job(Work::Chores(shard, chores))
     }
 
     pub(crate) fn digest(shard: ShardId, index: LogIndex, reader: Box<SnapshotReader>) -> Job {
@@ -102,7 +94,7 @@ impl Job {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(_) => JobKind::Checkpoint,
-            Work::Chores(..) | Work::Digest(..) | Work::CatchUp { .. } => JobKind::Background,
+            Work::Digest(..) | Work::CatchUp { .. } => JobKind::Background,
         }
     }
 
@@ -122,17 +114,13 @@ impl Job {
                 Ok(fetched) => (Finished::Fetch(shard, slot, fetched), None),
                 Err(error) => (Finished::FailedFetch, Some((Some(shard), error))),
             },
-            Work::Chores(shard, chores) => match chores.run() {
-                Ok(commands) => (Finished::Chores(shard, commands), None),
-                Err(error) => (Finished::Failed, Some((Some(shard), error))),
-            },
             Work::Digest(shard, index, reader) => match Digested::read(reader) {
                 Ok(step) => (Finished::Digest(shard, index, step), None),
                 Err(error) => (Finished::Failed, Some((Some(shard), error))),
             },
             Work::Checkpoint(parts) => {
                 let view = engine.commit(Checkpoint::join(parts))?;
-                (Finished::Checkpoint(view), engine.damage().map(|error| (None, error)))
+                (Finished::Checkpoint(view), engine.damage().first().map(|it| (None, it.error())))
             }
             Work::CatchUp { peer, session, errand, chunk_bytes } => {
                 let mut done = errand.run(log, chunk_bytes)?;

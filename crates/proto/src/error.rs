@@ -28,6 +28,7 @@ impl From<Error> for v1::Error {
                 wire.message = message;
                 Reason::Invalid
             }
+            Error::NoSuchRecord => Reason::Invalid,
             Error::NoQuorum => Reason::NoQuorum,
             Error::Overloaded => Reason::Overloaded,
             Error::DiskFull => Reason::DiskFull,
@@ -102,7 +103,7 @@ fn code(error: &Error) -> Code {
         Error::NotLeader { .. } | Error::NoQuorum | Error::Interrupted => Code::Unavailable,
         Error::Overloaded | Error::DiskFull => Code::ResourceExhausted,
         Error::DeadlinePassed => Code::DeadlineExceeded,
-        Error::Invalid(_) | Error::FutureRequestId => Code::InvalidArgument,
+        Error::Invalid(_) | Error::NoSuchRecord | Error::FutureRequestId => Code::InvalidArgument,
         Error::GuardFailed { .. } | Error::NotACounter => Code::FailedPrecondition,
         Error::CounterOverflow => Code::OutOfRange,
         Error::Unauthenticated => Code::Unauthenticated,

@@ -34,6 +34,7 @@ impl From<Answer> for reply::Result {
             Answer::Item(item) => Self::Get(item.into()),
             Answer::Scan(page) => Self::Scan(page.into()),
             Answer::Log(page) => Self::Read(page.into()),
+            Answer::Names(_) => Error::Invalid("the protocol has no lists".into()).into(),
         }
     }
 }
@@ -139,14 +140,14 @@ impl From<v1::ReadReply> for LogPage {
 }
 
 impl From<Record> for v1::Record {
-    fn from(Record { position, value }: Record) -> v1::Record {
+    fn from(Record { position, value, .. }: Record) -> v1::Record {
         v1::Record { position, value }
     }
 }
 
 impl From<v1::Record> for Record {
     fn from(v1::Record { position, value }: v1::Record) -> Record {
-        Record { position, value }
+        Record::undated(position, value)
     }
 }
 

@@ -106,6 +106,7 @@ impl TryFrom<v1::ReadRequest> for Query {
 }
 
 impl From<Query> for call::Request {
+    /// One that the protocol lacks becomes an empty batch, which every node refuses.
     fn from(query: Query) -> call::Request {
         match query {
             Query::Get { partition, key } => Self::Get(v1::GetRequest { partition, key }),
@@ -117,9 +118,11 @@ impl From<Query> for call::Request {
                     LogRange::LATEST => None,
                     LogRange::From(position) => Some(Range::From(position)),
                     LogRange::Before(position) => Some(Range::Before(position)),
+                    LogRange::Since(_) => return Self::Batch(v1::BatchRequest::default()),
                 };
                 Self::Read(v1::ReadRequest { partition, log, range, limit })
             }
+            Query::ListLogs { .. } => Self::Batch(v1::BatchRequest::default()),
         }
     }
 }
@@ -235,6 +238,12 @@ impl From<Write> for call::Request {
                 let max_age_ms = max_age_ms(max_age);
                 Self::SetMaxAge(v1::SetMaxAgeRequest { partition, request_id, log, max_age_ms })
             }
+            other => Self::Batch(v1::BatchRequest {
+                partition,
+                request_id,
+                guards: Vec::new(),
+                mutations: vec![other.into()],
+            }),
         }
     }
 }
@@ -256,6 +265,8 @@ impl From<Guard> for v1::Guard {
             // No key is ever at version 0, nor at this one, so the guard fails as it should.
             Condition::Version(0) => u64::MAX,
             Condition::Version(version) => version,
+            // The protocol lacks these, so they must never hold.
+            Condition::Exists | Condition::LogEndsAt(_) => u64::MAX,
         };
         v1::Guard { key: guard.key, version }
     }
@@ -286,6 +297,12 @@ impl From<Mutation> for v1::Mutation {
             Mutation::Append { log, record } => (log, Kind::Append(record)),
             Mutation::Trim { log, before } => (log, Kind::TrimBefore(before)),
             Mutation::SetMaxAge { log, max_age } => (log, Kind::MaxAgeMs(max_age_ms(max_age))),
+            // The protocol lacks these. Every node refuses a mutation of no kind.
+            Mutation::PutWithTtl { .. }
+            | Mutation::Erase { .. }
+            | Mutation::DropLog { .. }
+            | Mutation::DropKeys { .. }
+            | Mutation::DropPartition => return v1::Mutation::default(),
         };
         v1::Mutation { name, kind: Some(kind) }
     }

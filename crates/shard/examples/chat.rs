@@ -159,7 +159,7 @@ impl Host {
             self.spent.read += timed(|| {
                 for (shard, query) in queries {
                     let kind = usize::from(matches!(query, Query::Read { .. }));
-                    if let Read::Deferred(lookup) = self.shards[shard].read(query, &self.view) {
+                    if let Ok(Read::Deferred(lookup)) = self.shards[shard].read(query, &self.view) {
                         deferred[kind].push(lookup);
                     }
                 }
@@ -175,7 +175,7 @@ impl Host {
     fn apply(&mut self, shard: usize, command: &Bytes) {
         let shard = &mut self.shards[shard];
         let before = shard.buffered_bytes();
-        while let Applied::Needs(fetch) = shard.apply(command, &self.view, &mut |_, _, _, _| {}) {
+        while let Applied::Needs(fetch) = shard.apply(command, &self.view, &mut |_| {}) {
             shard.supply(fetch.run().expect("fetch"));
         }
         self.buffered_bytes += shard.buffered_bytes() - before;

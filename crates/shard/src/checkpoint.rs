@@ -5,14 +5,16 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::WallTime;
-use flotilla_types::codec::Decoder;
+use flotilla_types::codec::{Decoder, Encode};
 use flotilla_types::prefetch::{Reach, prefetch};
 
 use crate::buffer::{Buffer, Entry};
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
+use crate::max_ages::MaxAges;
+use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
-use crate::{Direction, EngineError, Shard, Slot, View};
+use crate::{Direction, EngineError, Shard, Slot, SlotRange, View};
 
 /// How many shards or entries ahead their memory is fetched.
 const LOOK_AHEAD: usize = 4;
@@ -21,7 +23,11 @@ const LOOK_AHEAD: usize = 4;
 #[derive(Debug)]
 pub struct Frozen {
     pub(crate) slot: Slot,
+    /// Among its replica's freezes.
+    pub(crate) number: u32,
     pub(crate) header: Header,
+    /// If they changed.
+    pub(crate) max_ages: Option<Arc<MaxAges>>,
     pub(crate) buffer: Arc<Buffer>,
     pub(crate) ids: IdSets,
 }
@@ -29,12 +35,13 @@ pub struct Frozen {
 /// Everything that one commit saves, in any order.
 #[derive(Debug, Default)]
 pub struct Checkpoint {
-    /// At most one for each slot.
+    /// At most one for each replica.
     pub shards: Vec<Frozen>,
     /// The host's own records, each number at most once. `None` deletes.
     pub records: Vec<(u64, Option<Vec<u8>>)>,
-    /// Slots whose data goes for good, even if they are in `shards` too.
-    pub dropped: Vec<Slot>,
+    /// Data that goes for good, even if it is in `shards` too. Request ids go only with a whole
+    /// slot, and otherwise when they are next compacted.
+    pub dropped: Vec<SlotRange>,
 }
 
 /// Takes a key and its value, or `None` to delete it.
@@ -54,38 +61,42 @@ impl Checkpoint {
 
     /// The keys to delete. No change lies within them.
     pub(crate) fn dropped_ranges(&self) -> impl Iterator<Item = Range<Key>> {
-        self.dropped.iter().flat_map(|&slot| Space::OF_SHARDS.map(|space| space.slot_range(slot)))
+        self.dropped.iter().flat_map(|dropped| dropped.key_ranges())
     }
 
     /// Hands `store` the last change to each key, in key order.
     pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
         self.records.sort_unstable_by_key(|&(number, _)| number);
         self.dropped.sort_unstable();
-        self.shards.retain(|frozen| self.dropped.binary_search(&frozen.slot).is_err());
-        self.shards.sort_by_cached_key(|frozen| frozen.slot);
+        self.shards.retain(|frozen| !is_dropped(frozen.slot_range(), &self.dropped));
+        self.shards.sort_by_cached_key(|frozen| (frozen.slot, frozen.header.tokens.first));
 
         for (number, record) in &self.records {
             store(&keys::host(*number), record.as_deref())?;
         }
-        let mut header = Vec::new();
-        for frozen in &self.shards {
-            header.clear();
-            frozen.header.encode(&mut header);
-            store(&Space::Headers.head(frozen.slot), Some(&header))?;
-        }
-        let [logs, items, records] = self.sorted_entries();
-        logs.iter().try_for_each(|entry| store(entry.key, entry.value))?;
-        let mut scratch = Default::default();
-        for Frozen { slot, ids, .. } in prefetched(&self.shards, Frozen::prefetch_ids) {
-            packs::write(*slot, ids, &mut scratch, |key, pack| store(key, Some(pack)))?;
-        }
-        let entries = [&items, &records].map(|entries| prefetched(entries, Entry::prefetch));
-        entries.into_iter().flatten().try_for_each(|entry| store(entry.key, entry.value))
+        let mut value = Vec::new();
+        self.shards.iter().try_for_each(|frozen| frozen.write_header(&mut value, store))?;
+        self.write_ids(store)?;
+        let [marks, items, records] = self.sorted_entries();
+        let entries = [&marks, &items].map(|entries| prefetched(entries, Entry::prefetch));
+        entries.into_iter().flatten().try_for_each(|entry| store(entry.key, entry.value))?;
+        write_records(&records, store)
     }
 
-    /// Those of logs, of items and of records. Sorting shard by shard keeps the work in the cache.
+    /// The replicas of a slot share its packs.
+    fn write_ids(&self, store: &mut Store) -> Result<(), EngineError> {
+        let mut scratch = Default::default();
+        let mut ahead = prefetched(&self.shards, Frozen::prefetch_ids);
+        for shards in self.shards.chunk_by(|a, b| a.slot == b.slot) {
+            let sets = ahead.by_ref().take(shards.len()).flat_map(|frozen| &frozen.ids);
+            packs::write(shards[0].slot, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
+        }
+        Ok(())
+    }
+
+    /// Those of marks, of items and of records. Sorting shard by shard keeps the work in the cache.
     fn sorted_entries(&self) -> [Vec<Entry<'_>>; 3] {
-        let (mut logs, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        let (mut marks, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut entries = Vec::new();
         for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
             entries.extend(frozen.buffer.entries());
@@ -95,17 +106,56 @@ impl Checkpoint {
             entries.dedup_by_key(|entry| entry.key);
             for entry in entries.drain(..) {
                 match Space::of(entry.key) {
-                    Some(Space::Logs) => logs.push(entry),
+                    Some(Space::Marks) => marks.push(entry),
                     Some(Space::Items) => items.push(entry),
                     _ => records.push(entry),
                 }
             }
         }
-        [logs, items, records]
+        [marks, items, records]
     }
 }
 
+/// `dropped` is in order.
+fn is_dropped(replica: SlotRange, dropped: &[SlotRange]) -> bool {
+    let from_its_slot = &dropped[dropped.partition_point(|it| it.slot < replica.slot)..];
+    let mut in_its_slot = from_its_slot.iter().take_while(|it| it.slot == replica.slot);
+    in_its_slot.any(|it| it.tokens.contains(replica.tokens.first))
+}
+
+/// Packs each log's records together.
+fn write_records(records: &[Entry], store: &mut Store) -> Result<(), EngineError> {
+    let (mut joiner, mut ahead) = (Joiner::default(), prefetched(records, Entry::prefetch));
+    let log = |entry: &Entry<'_>| keys::without_position(entry.key).len();
+    let of_one_log = |a: &Entry, b: &Entry| a.key[..log(a)] == b.key[..log(b)];
+    for records in records.chunk_by(of_one_log) {
+        for &Entry { key, value } in ahead.by_ref().take(records.len()) {
+            match value {
+                Some(pack) if records.len() > 1 => joiner.push(key, pack, store)?,
+                _ => store(key, value)?,
+            }
+        }
+        joiner.flush(store)?;
+    }
+    Ok(())
+}
+
 impl Frozen {
+    fn slot_range(&self) -> SlotRange {
+        SlotRange { slot: self.slot, tokens: self.header.tokens }
+    }
+
+    fn write_header(&self, value: &mut Vec<u8>, store: &mut Store) -> Result<(), EngineError> {
+        value.clear();
+        self.header.encode(value);
+        value.varint(self.number.into());
+        store(&self.slot_range().header(), Some(value))?;
+        let Some(max_ages) = &self.max_ages else { return Ok(()) };
+        value.clear();
+        max_ages.encode(value);
+        store(&self.slot_range().max_ages(), Some(value))
+    }
+
     pub(crate) fn prefetch_entries(&self, reach: Reach) {
         match reach {
             Reach::Near => prefetch(&*self.buffer),
@@ -139,7 +189,7 @@ pub(crate) fn prefetched<T>(items: &[T], fetch: impl Fn(&T, Reach)) -> impl Iter
 pub struct Stored {
     /// In order.
     pub records: Vec<(u64, Bytes)>,
-    /// Every slot that was ever frozen and not dropped, in order.
+    /// Every replica that was ever frozen and not dropped, in order.
     pub shards: Vec<Shard>,
 }
 
@@ -151,9 +201,14 @@ pub fn load(view: &Arc<dyn View>) -> Result<Stored, EngineError> {
         stored.records.push((number, Bytes::copy_from_slice(record)));
         Ok(true)
     })?;
-    view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, header| {
-        let header = Header::decode(&mut Decoder(header))?;
-        stored.shards.push(load_shard(&**view, keys::slot_of(key)?, header)?);
+    view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, value| {
+        if keys::is_header(key) {
+            let (header, freezes) = Header::decode_stored(value)?;
+            let shard = load_shard(&**view, keys::slot_of(key)?, header)?;
+            stored.shards.push(Shard { freezes, ..shard });
+        } else if let Some(shard) = stored.shards.last_mut() {
+            shard.max_ages = Some(Arc::new(MaxAges::decode(&mut Decoder(value))?));
+        }
         Ok(true)
     })?;
     Ok(stored)

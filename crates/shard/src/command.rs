@@ -4,11 +4,10 @@
 //! kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ body
 //!
 //! 1 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
-//!             guard      key │ 0 (absent), or 1 │ version
-//!             mutation   kind u8 │ key or log │ value, or a number
+//!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
+//!             mutation   kind u8 │ key, prefix or log │ [value] │ [number]
 //! 2 jump    count of versions to skip │ epoch to reach
-//! 3 sweep   as of counter │ as of time │ next due │ shortest age │ count │ trims
-//!             trim       partition │ log │ before │ time of the newest record that goes
+//! 3 ages    the list of rules for maximum ages
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
 //! ```
 //!
@@ -18,7 +17,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Condition, Epoch, Mutation, RequestId, ShardTime, WallTime, Write, limits};
+use flotilla_types::{
+    Condition, Epoch, MaxAgeRules, Mutation, RequestId, Token, WallTime, Write, limits,
+};
 use smallvec::SmallVec;
 
 use crate::RestoreStep;
@@ -29,7 +30,7 @@ use crate::values::{age_code, decode_age};
 
 const WRITE: u8 = 1;
 const JUMP: u8 = 2;
-const SWEEP: u8 = 3;
+const SET_MAX_AGES: u8 = 3;
 const RESTORE: u8 = 4;
 
 const PUT: u8 = 1;
@@ -38,6 +39,11 @@ const INCREMENT: u8 = 3;
 const APPEND: u8 = 4;
 const TRIM: u8 = 5;
 const SET_MAX_AGE: u8 = 6;
+const PUT_WITH_TTL: u8 = 7;
+const ERASE: u8 = 8;
+const DROP_LOG: u8 = 9;
+const DROP_KEYS: u8 = 10;
+const DROP_PARTITION: u8 = 11;
 
 const BODY_AT: usize = 17;
 /// About what a shard adds to an operation, besides its partition.
@@ -105,19 +111,11 @@ impl Command {
         Command { bytes, only_frees_space: false, growth_bytes: 0 }
     }
 
-    pub(crate) fn sweep(sweep: &Sweep) -> Command {
-        let mut bytes = start(SWEEP, BODY_AT);
-        bytes.varint(sweep.as_of_counter);
-        bytes.varint(sweep.as_of_time.0);
-        bytes.varint(sweep.next_due.0);
-        bytes.varint(age_code(sweep.shortest_age));
-        bytes.varint(sweep.trims.len() as u64);
-        for trim in &sweep.trims {
-            bytes.blob(&trim.partition);
-            bytes.blob(&trim.log);
-            bytes.varint(trim.before);
-            bytes.varint(trim.newest.0);
-        }
+    /// Replaces the shard's rules, unless it has this version or a later one. The list must be
+    /// [valid](MaxAgeRules::validate), or the command would stop every replica.
+    pub fn set_max_ages(list: &MaxAgeRules) -> Command {
+        let mut bytes = start(SET_MAX_AGES, BODY_AT);
+        list.encode(&mut bytes);
         Command { bytes, only_frees_space: true, growth_bytes: 0 }
     }
 
@@ -166,16 +164,18 @@ fn encode_batch(write: &Write, out: &mut impl Encode) {
         out.blob(&guard.key);
         match guard.condition {
             Condition::Absent => out.varint(0),
-            Condition::Version(version) => {
-                out.varint(1);
-                out.varint(version);
-            }
+            Condition::Version(version) => [1, version].into_iter().for_each(|n| out.varint(n)),
+            Condition::Exists => out.varint(2),
+            Condition::LogEndsAt(end) => [3, end].into_iter().for_each(|n| out.varint(n)),
         }
     }
     out.varint(write.mutations.len() as u64);
     for mutation in &write.mutations {
         let (kind, name, value, number) = match mutation {
             Mutation::Put { key, value } => (PUT, key, Some(value), None),
+            Mutation::PutWithTtl { key, value, ttl } => {
+                (PUT_WITH_TTL, key, Some(value), Some(age_code(Some(*ttl))))
+            }
             Mutation::Delete { key } => (DELETE, key, None, None),
             Mutation::Increment { key, delta } => (INCREMENT, key, None, Some(*delta as u64)),
             Mutation::Append { log, record } => (APPEND, log, Some(record), None),
@@ -183,6 +183,10 @@ fn encode_batch(write: &Write, out: &mut impl Encode) {
             Mutation::SetMaxAge { log, max_age } => {
                 (SET_MAX_AGE, log, None, Some(age_code(*max_age)))
             }
+            Mutation::Erase { log, position } => (ERASE, log, None, Some(*position)),
+            Mutation::DropLog { log } => (DROP_LOG, log, None, None),
+            Mutation::DropKeys { prefix } => (DROP_KEYS, prefix, None, None),
+            Mutation::DropPartition => (DROP_PARTITION, &Bytes::new(), None, None),
         };
         out.varint(kind.into());
         out.blob(name);
@@ -234,54 +238,40 @@ impl Stamp {
 pub(crate) enum Body<'a> {
     Write(Batch<'a>),
     Jump(u64, Epoch),
-    Sweep(Sweep),
+    SetMaxAges(MaxAgeRules),
     Restore(u64, RestoreStep<'a>),
-}
-
-impl Body<'_> {
-    pub fn operations(&self) -> usize {
-        match self {
-            Body::Write(batch) => batch.guards.len() + batch.changes.len(),
-            Body::Sweep(sweep) => sweep.trims.len(),
-            Body::Jump(..) | Body::Restore(..) => 1,
-        }
-    }
 }
 
 /// A [`Write`] that borrows from its command.
 pub(crate) struct Batch<'a> {
     pub id: Option<ScopedId>,
     pub partition: &'a [u8],
+    pub token: Token,
     pub guards: Vec<(&'a [u8], Condition)>,
-    /// Each with the name of its key or log.
+    /// Each with the name of its key or log, or its prefix.
     pub changes: SmallVec<[(&'a [u8], Change<'a>); 1]>,
 }
 
 #[derive(Clone, Copy)]
 pub(crate) enum Change<'a> {
-    Put(&'a [u8]),
+    /// With its TTL.
+    Put(&'a [u8], Option<Duration>),
     Delete,
     Increment(i64),
     Append(&'a [u8]),
     Trim(u64),
     SetMaxAge(Option<Duration>),
+    Erase(u64),
+    DropLog,
+    DropKeys,
+    DropPartition,
 }
 
-/// What a leader found when it looked through the logs that have a maximum age.
-pub(crate) struct Sweep {
-    pub as_of_counter: u64,
-    pub as_of_time: ShardTime,
-    pub next_due: ShardTime,
-    pub shortest_age: Option<Duration>,
-    pub trims: Vec<AgedRecords>,
-}
-
-pub(crate) struct AgedRecords {
-    pub partition: Vec<u8>,
-    pub log: Vec<u8>,
-    pub before: u64,
-    /// When the last of them was appended.
-    pub newest: ShardTime,
+impl Change<'_> {
+    #[inline]
+    pub fn takes_a_version(self) -> bool {
+        !matches!(self, Change::Trim(_))
+    }
 }
 
 #[inline]
@@ -296,7 +286,7 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
     let body = match kind {
         WRITE => Body::Write(decode_batch(decoder)?),
         JUMP => Body::Jump(decoder.varint()?, decoder.varint32()?.try_into()?),
-        SWEEP => Body::Sweep(decode_sweep(decoder)?),
+        SET_MAX_AGES => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         RESTORE => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command")),
     };
@@ -310,13 +300,16 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
 fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
     let id = RequestId(decoder.array()?);
     let partition = decode_name(decoder)?;
-    let id = (id != RequestId::NONE).then(|| ScopedId::new(id, partition));
-    let mut batch = Batch { id, partition, guards: Vec::new(), changes: SmallVec::new() };
+    let token = Token::of(partition);
+    let id = (id != RequestId::NONE).then(|| ScopedId::new(id, partition, token));
+    let mut batch = Batch { id, partition, token, guards: Vec::new(), changes: SmallVec::new() };
     for _ in 0..decode_count(decoder)? {
         let key = decode_name(decoder)?;
         let condition = match decoder.byte()? {
             0 => Condition::Absent,
             1 => Condition::Version(decoder.varint()?),
+            2 => Condition::Exists,
+            3 => Condition::LogEndsAt(decoder.varint()?),
             _ => return Err(Malformed("unknown kind of guard")),
         };
         batch.guards.push((key, condition));
@@ -325,12 +318,17 @@ fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
         let kind = decoder.byte()?;
         let name = decode_name(decoder)?;
         let change = match kind {
-            PUT => Change::Put(decoder.blob()?),
+            PUT => Change::Put(decoder.blob()?, None),
+            PUT_WITH_TTL => Change::Put(decoder.blob()?, decode_age(decoder)?),
             DELETE => Change::Delete,
             INCREMENT => Change::Increment(decoder.varint()? as i64),
             APPEND => Change::Append(decoder.blob()?),
             TRIM => Change::Trim(decoder.varint()?),
             SET_MAX_AGE => Change::SetMaxAge(decode_age(decoder)?),
+            ERASE => Change::Erase(decoder.varint()?),
+            DROP_LOG => Change::DropLog,
+            DROP_KEYS => Change::DropKeys,
+            DROP_PARTITION => Change::DropPartition,
             _ => return Err(Malformed("unknown kind of mutation")),
         };
         batch.changes.push((name, change));
@@ -346,25 +344,6 @@ fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malform
         3 => RestoreStep::Finish { chunks: decoder.varint32()? },
         _ => return Err(Malformed("unknown step of a restore")),
     })
-}
-
-fn decode_sweep(decoder: &mut Decoder) -> Result<Sweep, Malformed> {
-    let mut sweep = Sweep {
-        as_of_counter: decoder.varint()?,
-        as_of_time: ShardTime(decoder.varint()?),
-        next_due: ShardTime(decoder.varint()?),
-        shortest_age: decode_age(decoder)?,
-        trims: Vec::new(),
-    };
-    for _ in 0..decode_count(decoder)? {
-        sweep.trims.push(AgedRecords {
-            partition: decode_name(decoder)?.to_vec(),
-            log: decode_name(decoder)?.to_vec(),
-            before: decoder.varint()?,
-            newest: ShardTime(decoder.varint()?),
-        });
-    }
-    Ok(sweep)
 }
 
 #[inline]

@@ -1,96 +1,29 @@
-//! What a command must know before it can run, and how the rest of it is read from the engine.
+//! How what a command must know, and the buffers do not, is read from the engine.
 //!
 //! One command's work is bounded twice over. It reads each key once, and stops at
-//! [`limits::BATCH_READ_BYTES`]. And it reads in short fetches, each of which goes to the back of
-//! the node's queue, so other shards wait little and the disk is seen to make progress.
+//! [`limits::BATCH_READ_BYTES`](flotilla_types::limits::BATCH_READ_BYTES). And it reads in short
+//! fetches, each of which goes to the back of the node's queue, so other shards wait little and the
+//! disk is seen to make progress.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
-use flotilla_types::codec::Malformed;
-use flotilla_types::limits;
 use foldhash::fast::FixedState;
 
-use crate::keys::{Key, Space};
+use crate::facts::{Facts, Need};
+use crate::keys::{self, Key, Parts, Space};
+use crate::log::{Found, Log};
 use crate::request_ids::Outcome;
 use crate::request_ids::packs::Search;
 use crate::scoped_id::ScopedId;
-use crate::values::{self, LogState};
-use crate::{EngineError, Slot, View};
+use crate::{EngineError, Shard, Slot, View, stored};
 
 /// A fetch ends with the read that takes it past this.
 const FETCH_BYTES: usize = 2 << 20;
 /// The least that a read counts for, since the engine reads whole blocks.
 const READ_BYTES: usize = 16 << 10;
-
-/// The state of the keys and logs that one command depends on. Empty for a blind write.
-#[derive(Debug, Default)]
-pub(crate) struct Facts {
-    pub items: HashMap<Key, Option<ItemState>, FixedState>,
-    pub logs: HashMap<Key, LogState, FixedState>,
-    /// If the request id has been applied before.
-    pub first_outcome: Option<Outcome>,
-    /// Of the values of `items`, as they were found.
-    value_bytes: usize,
-}
-
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct ItemState {
-    pub version: u64,
-    /// `None` if the value is not a number.
-    pub counter: Option<i64>,
-    /// What it took to read.
-    value_bytes: usize,
-}
-
-impl ItemState {
-    /// After the command itself has changed it.
-    pub fn written(version: u64, counter: Option<i64>) -> ItemState {
-        ItemState { version, counter, value_bytes: 0 }
-    }
-}
-
-impl Facts {
-    pub fn new(first_outcome: Option<Outcome>) -> Facts {
-        Facts { first_outcome, ..Facts::default() }
-    }
-
-    /// More facts cannot change this back, so replicas agree on it whichever keys they read first.
-    pub fn is_over_limit(&self) -> bool {
-        self.value_bytes > limits::BATCH_READ_BYTES
-    }
-
-    /// Returns false if `other` does not know `key`.
-    pub fn learn_from(&mut self, other: &Facts, key: &Key) -> bool {
-        let item = other.items.get(key).map(|&item| self.learn_item(key, item));
-        item.is_some()
-            || other.logs.get(key).map(|&log| self.logs.insert(key.clone(), log)).is_some()
-    }
-
-    pub fn learn(&mut self, key: &Key, stored: Option<&[u8]>) -> Result<(), Malformed> {
-        if Space::of(key) == Some(Space::Logs) {
-            self.logs
-                .insert(key.clone(), stored.map(LogState::decode).transpose()?.unwrap_or_default());
-        } else {
-            let item = stored.map(values::split).transpose()?;
-            let state = |(version, value): (u64, &[u8])| ItemState {
-                version,
-                counter: values::parse_counter(value),
-                value_bytes: value.len(),
-            };
-            self.learn_item(key, item.map(state));
-        }
-        Ok(())
-    }
-
-    fn learn_item(&mut self, key: &Key, item: Option<ItemState>) {
-        if self.items.insert(key.clone(), item).is_none() {
-            self.value_bytes += item.map_or(0, |item| item.value_bytes);
-        }
-    }
-}
 
 /// What the engine held for later commands, of keys and ids that were not in memory.
 ///
@@ -110,8 +43,9 @@ pub struct Fetch(pub(crate) Box<Missing>);
 pub(crate) struct Missing {
     view: Arc<dyn View>,
     slot: Slot,
+    last_drop: u64,
     pub later_ids: Vec<ScopedId>,
-    pub later_keys: Vec<Key>,
+    pub later_needs: Vec<Need>,
     /// It travels along, since a checkpoint may empty the buffers meanwhile.
     known: Fetched,
 }
@@ -120,49 +54,58 @@ pub(crate) struct Missing {
 #[derive(Debug)]
 pub struct Fetched {
     pub(crate) command: Bytes,
-    pub(crate) facts: Facts,
-    /// This and `keys` were not in memory, so every later view says the same of them.
+    pub(crate) facts: Box<Facts>,
+    /// This and `needs` were not in memory, so every later view says the same of them. Only records
+    /// may have been, if they were hard to find there.
     pub(crate) id: Option<Box<Search>>,
-    pub(crate) keys: Vec<Key>,
+    pub(crate) needs: Vec<Need>,
     pub(crate) foreseen: Option<Box<Foreseen>>,
 }
 
 impl Fetched {
     /// Whether the command's outcome can be decided.
     pub(crate) fn is_complete(&self) -> bool {
-        let needs_no_keys = self.keys.is_empty() || self.facts.is_over_limit();
+        let needs_no_keys = self.needs.is_empty() || self.facts.is_over_limit();
         self.facts.first_outcome.is_some() || (self.id.is_none() && needs_no_keys)
     }
 }
 
-impl Fetch {
-    pub(crate) fn new(known: Fetched, slot: Slot, view: &Arc<dyn View>) -> Fetch {
-        let (later_ids, later_keys) = Default::default();
-        Fetch(Box::new(Missing { view: view.clone(), slot, later_ids, later_keys, known }))
+impl Shard {
+    pub(crate) fn fetch(&self, known: Fetched, view: &Arc<dyn View>) -> Fetch {
+        let partition = known.needs.iter().find_map(|need| match need {
+            Need::Record { log, .. } => Parts::of(log).ok().map(|parts| parts.partition),
+            Need::Item(_) | Need::Log(_) => None,
+        });
+        let ranges = partition.map(|it| [Space::Marks, Space::Records].map(|s| it.keys(s)));
+        let view = ranges.map_or_else(|| view.clone(), |ranges| self.overlay(&ranges, view));
+        let (later_ids, later_needs) = Default::default();
+        let (slot, last_drop) = (self.slot, self.header.last_drop);
+        Fetch(Box::new(Missing { view, slot, last_drop, later_ids, later_needs, known }))
     }
+}
 
+impl Fetch {
     /// May wait for the disk. The command may need another fetch afterwards.
     pub fn run(self) -> Result<Fetched, EngineError> {
-        let Missing { view, slot, later_ids, later_keys, mut known } = *self.0;
-        let mut reader = Reader { view: &*view, bytes_left: FETCH_BYTES };
+        let Missing { view, slot, last_drop, later_ids, later_needs, mut known } = *self.0;
+        let mut reader = Reader { view: &*view, last_drop, bytes_left: FETCH_BYTES };
         if let Some(search) = &mut known.id
             && let Poll::Ready(outcome) = reader.search(search)?
         {
             (known.id, known.facts.first_outcome) = (None, outcome);
         }
         while reader.has_budget() && !known.is_complete() {
-            let key = known.keys.pop().expect("an unfinished search leaves no budget");
-            known.facts.learn(&key, reader.get(&key)?.as_deref())?;
+            let need = known.needs.pop().expect("an unfinished search leaves no budget");
+            reader.learn(need, &mut known.facts)?;
         }
         for id in later_ids {
             if let Poll::Ready(outcome) = reader.search(&mut Search::new(slot, id))? {
                 known.foreseen.get_or_insert_default().ids.insert(id, outcome);
             }
         }
-        for key in later_keys {
+        for need in later_needs {
             if reader.has_budget() {
-                let facts = &mut known.foreseen.get_or_insert_default().facts;
-                facts.learn(&key, reader.get(&key)?.as_deref())?;
+                reader.learn(need, &mut known.foreseen.get_or_insert_default().facts)?;
             }
         }
         Ok(known)
@@ -172,6 +115,7 @@ impl Fetch {
 /// Counts what one fetch reads.
 struct Reader<'a> {
     view: &'a dyn View,
+    last_drop: u64,
     bytes_left: usize,
 }
 
@@ -180,10 +124,41 @@ impl Reader<'_> {
         self.bytes_left > 0
     }
 
-    fn get(&mut self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
-        let stored = self.view.get(key)?;
-        self.charge(stored.as_ref().map_or(0, Bytes::len));
-        Ok(stored)
+    fn learn(&mut self, need: Need, facts: &mut Facts) -> Result<(), EngineError> {
+        let mut bytes = 0;
+        match need {
+            Need::Item(key) => {
+                let stored = stored::item(self.view, &key, self.last_drop)?;
+                bytes = stored.as_ref().map_or(0, Bytes::len);
+                facts.learn_item(key, stored.as_deref())?;
+            }
+            Need::Log(key) => {
+                let state = stored::log_state(self.view, &key, self.last_drop)?;
+                facts.logs.insert(key, state);
+            }
+            Need::Record { log, at_most } => {
+                let record = self.record(&log, at_most, &mut bytes)?;
+                facts.records.insert((log, at_most), record);
+            }
+        }
+        self.charge(bytes);
+        Ok(())
+    }
+
+    fn record(
+        &self,
+        log: &Key,
+        at_most: u64,
+        bytes: &mut usize,
+    ) -> Result<Option<Found>, EngineError> {
+        let mut found = None;
+        Log { view: self.view, key: log }.newest_first(1..at_most.saturating_add(1), |record| {
+            (found, *bytes) = (Some(Found::from(record)), record.value.len());
+            false
+        })?;
+        let Some(record) = found.filter(|it| it.position == at_most) else { return Ok(found) };
+        let erasure = self.view.get(&keys::erasure(log, at_most))?;
+        Ok(Some(record.erased_if(erasure.is_some())))
     }
 
     /// Pending only if the budget has run out.

@@ -7,7 +7,7 @@
 //! ```
 //!
 //! A [`Shard`] never waits for a disk. Whatever needs the engine comes back as a value to run on
-//! another thread: a [`Fetch`], a [`Lookup`], [`Chores`] or a [`SnapshotReader`].
+//! another thread: a [`Fetch`], a [`Lookup`] or a [`SnapshotReader`].
 //!
 //! Outcomes, answers and digests depend only on the commands applied, never on when a replica
 //! checkpointed, compacted, restarted or took a snapshot.
@@ -17,30 +17,36 @@ mod buffer;
 mod checkpoint;
 mod chores;
 mod command;
+mod drops;
 mod engine;
+mod facts;
 mod fetch;
 mod garbage;
 mod header;
 mod keys;
+mod lifetimes;
+mod log;
+mod max_ages;
+mod pack;
 mod read;
 mod request_ids;
 mod restore;
 mod scoped_id;
 mod shard;
 mod snapshot;
-mod tail;
+mod stored;
 mod values;
 
-pub use apply::Applied;
+pub use apply::{Appended, Applied};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
-pub use chores::Chores;
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
 #[cfg(feature = "rocks")]
 pub use engine::rocks::{RocksEngine, RocksOptions, RocksStats};
-pub use engine::{Debt, Direction, Engine, EngineError, View, Visitor};
+pub use engine::{Damage, Debt, Direction, Engine, EngineError, View, Visitor};
 pub use fetch::{Fetch, Fetched};
-pub use keys::Slot;
+pub use garbage::ids_kept_from;
+pub use keys::{Class, Slot, SlotRange};
 pub use read::{Lookup, Read};
 pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use shard::Shard;

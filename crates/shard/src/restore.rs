@@ -5,7 +5,7 @@
 //! arrive late, and the outcome of each says how far the restore has come.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Effect, Effects, Epoch, Error, limits};
+use flotilla_types::{Effect, Effects, Epoch, Error, MaxAgeRules, limits};
 
 use crate::Shard;
 use crate::header::{Header, LEAP, LONGEST_JUMP};
@@ -124,6 +124,10 @@ impl Shard {
             }
             RestoreStep::Finish { chunks } if is_ours && chunks == origin.progress.chunks => {
                 self.header.origin.progress.finished = true;
+                // This cluster has its own rules, and counts their versions from the start.
+                if *self.max_ages() != MaxAgeRules::default() {
+                    self.replace_max_ages(MaxAgeRules::default());
+                }
             }
             _ => return Err(invalid("a step of the restore is out of order")),
         }
@@ -139,14 +143,22 @@ impl Shard {
         if chunk.number > origin.progress.chunks {
             return Err(OUT_OF_ORDER);
         }
+        if theirs.tokens.intersection(ours.tokens) != Some(ours.tokens) {
+            return Err(Malformed("a chunk is of a shard that did not hold all these tokens"));
+        }
         origin.progress.chunks = chunk.number.saturating_add(1);
         // The shard's time goes on from the backup's, and ids may have been forgotten since.
         let Header { time, ids, .. } = if chunk.number == 0 { theirs } else { ours };
+        if theirs.time > *time {
+            return Err(Malformed("a chunk is from another snapshot"));
+        }
         let header = Header {
+            tokens: ours.tokens,
             counter: ours.counter.max(theirs.counter + LEAP),
             time: *time,
             ids: ids.clone(),
             origin,
+            lifetimes: theirs.lifetimes.clone(),
             ..*theirs
         };
         self.absorb(chunk, header)

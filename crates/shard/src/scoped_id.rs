@@ -10,8 +10,8 @@
 //! Within a partition, different ids stay different. Two partitions share an id only if both hashes
 //! collide, which is one chance in 2^96, and the seed keeps anyone from choosing names that do.
 
-use flotilla_types::{RequestId, WallTime};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use flotilla_types::{RequestId, Token, WallTime};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Sorts by age, as a [`RequestId`] does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -21,12 +21,12 @@ impl ScopedId {
     pub const MAX: ScopedId = ScopedId([u8::MAX; _]);
 
     #[inline]
-    pub fn new(id: RequestId, partition: &[u8]) -> ScopedId {
+    pub fn new(id: RequestId, partition: &[u8], token: Token) -> ScopedId {
         let id = u128::from_be_bytes(id.0);
         let (high, low) = ((id >> 64) as u64, id as u64);
         // Adding keeps the ids that a client counts out within a millisecond in order.
         let low = low.wrapping_add(xxh3_64_with_seed(partition, high));
-        ScopedId::from_parts(high, low, (xxh3_64(partition) >> 32) as u32)
+        ScopedId::from_parts(high, low, token.0)
     }
 
     /// No id made at `time` or later sorts before this.
@@ -38,6 +38,10 @@ impl ScopedId {
     #[inline]
     pub fn time(self) -> WallTime {
         WallTime((self.rank().0 >> 80) as u64)
+    }
+
+    pub fn token(self) -> Token {
+        Token(self.rank().1)
     }
 
     /// Orders ids as their bytes do, in a few instructions.

@@ -19,13 +19,15 @@ pub enum Error {
     FutureRequestId,
     #[error("not applied: {0}")]
     Invalid(String),
-    /// `guard` counts from 0. `version` is the key's, if it exists.
+    /// `guard` counts from 0. `version` is the key's, or the position of the log's last record.
     #[error("not applied: guard {guard} failed")]
     GuardFailed { guard: u32, version: Option<u64> },
     #[error("not applied: the key's value is not a 64-bit decimal integer")]
     NotACounter,
     #[error("not applied: the counter would overflow")]
     CounterOverflow,
+    #[error("not applied: the log has no record to erase at that position")]
+    NoSuchRecord,
     #[error("not applied: the cluster needs TLS, and a token or client certificate that it knows")]
     Unauthenticated,
     #[error("not applied: permission denied; the user's role or prefixes do not allow this")]

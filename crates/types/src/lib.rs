@@ -4,6 +4,7 @@ pub mod codec;
 mod error;
 mod ids;
 pub mod limits;
+mod max_age;
 pub mod prefetch;
 mod read;
 mod time;
@@ -13,7 +14,8 @@ mod write;
 
 pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
-pub use read::{Answer, Item, LogPage, LogRange, Query, Record, ScanPage};
+pub use max_age::{MaxAgeRule, MaxAgeRules};
+pub use read::{Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage};
 pub use time::{Moment, Now, ShardTime, WallTime};
 pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};

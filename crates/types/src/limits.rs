@@ -18,6 +18,8 @@ pub const BATCH_OPERATIONS: usize = 4096;
 pub const PAGE_ITEMS: u32 = 1000;
 /// A page ends with the item that takes it past this size.
 pub const PAGE_BYTES: usize = 1 << 20;
+/// Maximum ages that are set by a prefix or a name, in one cluster.
+pub const MAX_AGE_RULES: usize = 64;
 /// How far ahead of the servers' clocks a request id may be.
 pub const REQUEST_ID_LEAD: Duration = Duration::from_secs(60);
 

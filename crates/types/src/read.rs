@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::Error;
 use crate::limits::check_name;
+use crate::{Error, WallTime};
 
 /// A `limit` is clamped to [`PAGE_ITEMS`](crate::limits::PAGE_ITEMS); 0 asks for that many.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -25,6 +25,13 @@ pub enum Query {
         range: LogRange,
         limit: u32,
     },
+    /// The names of the logs that hold a record, in no promised order.
+    ListLogs {
+        partition: Bytes,
+        /// The last name of the page before.
+        after: Option<Bytes>,
+        limit: u32,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,6 +40,8 @@ pub enum LogRange {
     From(u64),
     /// The newest records before this position.
     Before(u64),
+    /// The oldest records after the last one that is dated before this time.
+    Since(WallTime),
 }
 
 impl LogRange {
@@ -44,6 +53,7 @@ pub enum Answer {
     Item(Option<Item>),
     Scan(ScanPage),
     Log(LogPage),
+    Names(NamePage),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -63,7 +73,27 @@ pub struct ScanPage {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Record {
     pub position: u64,
+    /// When it was appended, by the servers' clocks. It falls only after they were set back.
+    pub time: WallTime,
+    pub kind: RecordKind,
+    /// Empty unless it is data.
     pub value: Bytes,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RecordKind {
+    Data,
+    /// It was data once.
+    Erased,
+    /// The marker that erasing the record at this position appended.
+    Erasure(u64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NamePage {
+    pub names: Vec<Bytes>,
+    /// Whether a limit ended the page, so that there may be more.
+    pub more: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -76,11 +106,19 @@ pub struct LogPage {
     pub more: bool,
 }
 
+impl Record {
+    /// Data whose time is not known.
+    pub fn undated(position: u64, value: Bytes) -> Record {
+        Record { position, time: WallTime::UNKNOWN, kind: RecordKind::Data, value }
+    }
+}
+
 impl Query {
     pub fn partition(&self) -> &Bytes {
         let (Query::Get { partition, .. }
         | Query::Scan { partition, .. }
-        | Query::Read { partition, .. }) = self;
+        | Query::Read { partition, .. }
+        | Query::ListLogs { partition, .. }) = self;
         partition
     }
 
@@ -94,6 +132,9 @@ impl Query {
                 check_name("end key", end.as_deref().unwrap_or_default())
             }
             Query::Read { log, .. } => check_name("log name", log),
+            Query::ListLogs { after, .. } => {
+                check_name("log name", after.as_deref().unwrap_or_default())
+            }
         }
     }
 }

@@ -7,7 +7,8 @@ use std::time::{Duration, SystemTime};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Moment(pub u64);
 
-/// Milliseconds since 1970. It may be wrong or step, so it only ever dates request ids.
+/// Milliseconds since 1970. It may be wrong or step, so it dates request ids and records, and
+/// never expires data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WallTime(pub u64);
 

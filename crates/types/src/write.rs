@@ -20,6 +20,7 @@ pub struct Write {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Guard {
+    /// Or the log's name.
     pub key: Bytes,
     pub condition: Condition,
 }
@@ -28,6 +29,9 @@ pub struct Guard {
 pub enum Condition {
     Absent,
     Version(u64),
+    Exists,
+    /// The last record that can be read is at this position. 0 is a log with none.
+    LogEndsAt(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,6 +39,12 @@ pub enum Mutation {
     Put {
         key: Bytes,
         value: Bytes,
+    },
+    /// The key reads as absent once `ttl` has passed. An increment keeps that time, a put does not.
+    PutWithTtl {
+        key: Bytes,
+        value: Bytes,
+        ttl: Duration,
     },
     Delete {
         key: Bytes,
@@ -53,17 +63,32 @@ pub enum Mutation {
         log: Bytes,
         before: u64,
     },
-    /// Has records trimmed once they are older than `max_age`. `None` keeps them.
+    /// Has records trimmed once they are older than `max_age`. `None` leaves them to the
+    /// [rules](crate::MaxAgeRule), if any applies.
     SetMaxAge {
         log: Bytes,
         max_age: Option<Duration>,
     },
+    /// Removes a record's bytes, and appends a marker that says so.
+    Erase {
+        log: Bytes,
+        position: u64,
+    },
+    /// Trims all of a log's records, and forgets its own maximum age.
+    DropLog {
+        log: Bytes,
+    },
+    DropKeys {
+        prefix: Bytes,
+    },
+    /// Drops every key and every log.
+    DropPartition,
 }
 
 /// What one mutation did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Effect {
-    /// The key's new version, the record's position, or the log's trim mark.
+    /// The key's new version, the record's or marker's position, or the log's trim mark.
     pub version: u64,
     /// The result of an increment.
     pub counter: Option<i64>,
@@ -108,17 +133,24 @@ impl Write {
     /// Whether it only gives space back, and so is allowed on a nearly full disk.
     pub fn only_frees_space(&self) -> bool {
         use Mutation::*;
-        self.mutations.iter().all(|m| matches!(m, Delete { .. } | Trim { .. } | SetMaxAge { .. }))
+        self.mutations.iter().all(|mutation| match mutation {
+            Put { .. } | PutWithTtl { .. } | Increment { .. } | Append { .. } => false,
+            Delete { .. } | Trim { .. } | SetMaxAge { .. } | Erase { .. } => true,
+            DropLog { .. } | DropKeys { .. } | DropPartition => true,
+        })
     }
 }
 
 impl Mutation {
     fn name_and_value(&self) -> (&[u8], &[u8]) {
         match self {
-            Mutation::Put { key, value } => (key, value),
+            Mutation::Put { key, value } | Mutation::PutWithTtl { key, value, .. } => (key, value),
             Mutation::Append { log, record } => (log, record),
             Mutation::Delete { key } | Mutation::Increment { key, .. } => (key, &[]),
             Mutation::Trim { log, .. } | Mutation::SetMaxAge { log, .. } => (log, &[]),
+            Mutation::Erase { log, .. } | Mutation::DropLog { log } => (log, &[]),
+            Mutation::DropKeys { prefix } => (prefix, &[]),
+            Mutation::DropPartition => (&[], &[]),
         }
     }
 }

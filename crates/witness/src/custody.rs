@@ -19,7 +19,7 @@ use crate::stamp_file::{Place, StampFile, StampFiles};
 use crate::tripwires::{self, STAMP, Seal};
 
 /// Of the whole directory.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 const IDENTITY: &str = "identity";
 const CONDEMNED: &str = "identity.condemned";
 

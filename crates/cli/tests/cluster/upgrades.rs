@@ -19,8 +19,9 @@ use flotilla_types::{Item, LogPage, Query, Record};
 use crate::harness::{Cluster, eventually, flotilla};
 
 /// Made by `make fixtures`.
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v2");
-const OLD_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v1");
+const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3");
+const OLD_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v");
+const OLD_FORMATS: [u8; 2] = [1, 2];
 const FIXTURE_ADDR: &str = "127.70.76.1:13000";
 
 /// Reads at `addr` itself, whatever its routes say.
@@ -33,7 +34,7 @@ async fn holds_the_fixtures_data(addr: &str) {
         unreachable!()
     };
     let records = [(2, "second"), (3, "third"), (7, "logged")];
-    let records = records.map(|(position, value)| Record { position, value: value.into() }).into();
+    let records = records.map(|(position, value)| Record::undated(position, value.into())).into();
     assert_eq!(
         LogPage::from(store.read(read).await.unwrap().into_inner()),
         LogPage { records, trimmed_before: Some(2), more: false }
@@ -53,7 +54,7 @@ fn copy(from: &str, to: &Path) {
 }
 
 #[tokio::test]
-async fn a_data_directory_of_format_2_is_opened_and_read() {
+async fn a_data_directory_of_format_3_is_opened_and_read() {
     let cluster = Cluster::stopped(1, "");
     let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
     copy(&format!("{FIXTURES}/node"), &directory);
@@ -72,7 +73,7 @@ async fn a_data_directory_of_format_2_is_opened_and_read() {
 }
 
 #[tokio::test]
-async fn a_backup_of_format_2_is_restored() {
+async fn a_backup_of_format_3_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
     cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
@@ -88,29 +89,36 @@ fn survey(path: &Path) -> BTreeMap<PathBuf, (SystemTime, Vec<u8>)> {
 }
 
 #[tokio::test]
-async fn a_directory_of_format_1_is_refused_and_left_untouched() {
-    let cluster = Cluster::stopped(1, "");
-    let directory = cluster.data_dir(0);
-    copy(&format!("{OLD_FIXTURES}/node"), &directory);
-    // The old version may have stopped just before it set its files aside.
-    for identity in ["identity", "identity.condemned"] {
-        fs::rename(directory.join("identity"), directory.join(identity)).unwrap();
-        let before = survey(&directory);
-        let complaint = "it has format 1, and this version reads only format 2";
-        cluster.try_node(0, 0).await.fails(1, complaint);
-        assert!(before == survey(&directory), "the directory was touched");
+async fn a_directory_of_an_earlier_format_is_refused_and_left_untouched() {
+    for format in OLD_FORMATS {
+        let cluster = Cluster::stopped(1, "");
+        let directory = cluster.data_dir(0);
+        copy(&format!("{OLD_FIXTURES}{format}/node"), &directory);
+        // The old version may have stopped just before it set its files aside.
+        for identity in ["identity", "identity.condemned"] {
+            fs::rename(directory.join("identity"), directory.join(identity)).unwrap();
+            let before = survey(&directory);
+            let complaint = format!("it has format {format}, and this version reads only format 3");
+            cluster.try_node(0, 0).await.fails(1, &complaint);
+            assert!(before == survey(&directory), "the directory was touched");
+        }
     }
 }
 
 #[tokio::test]
-async fn a_backup_of_format_1_is_refused_and_left_untouched() {
+async fn a_backup_of_an_earlier_format_is_refused_and_left_untouched() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
-    let backup = PathBuf::from(OLD_FIXTURES).join("backup");
-    let before = survey(&backup);
-    let refused = cluster.run(&format!("restore {}", backup.display())).await;
-    refused.fails(1, "the backup has format 1, and this version reads only format 2");
-    assert!(before == survey(&backup), "the backup was touched");
+    for format in OLD_FORMATS {
+        let backup = PathBuf::from(format!("{OLD_FIXTURES}{format}/backup"));
+        let before = survey(&backup);
+        let refused = cluster.run(&format!("restore {}", backup.display())).await;
+        refused.fails(
+            1,
+            &format!("the backup has format {format}, and this version reads only format 3"),
+        );
+        assert!(before == survey(&backup), "the backup was touched");
+    }
     cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
 }
 
@@ -123,10 +131,10 @@ async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
     let identity = read_checked(&disk, "identity").unwrap().unwrap();
     // All that a later version has to keep is the number at the front.
-    write_atomic(&disk, "identity", b"\x03\0\0\0anything").unwrap();
+    write_atomic(&disk, "identity", b"\x04\0\0\0anything").unwrap();
 
     let before = survey(disk.root());
-    cluster.try_node(0, 0).await.fails(1, "it has format 3, and this version reads only format 2");
+    cluster.try_node(0, 0).await.fails(1, "it has format 4, and this version reads only format 3");
     assert!(before == survey(disk.root()), "the directory was touched");
 
     write_atomic(&disk, "identity", &identity).unwrap();
@@ -149,7 +157,7 @@ async fn a_rolling_restart_under_load_fails_no_request() {
         while !stopping.load(Relaxed) {
             let value = writes.fetch_add(1, Relaxed).to_string();
             let position = client.append(room.clone(), "log", value.clone()).await.unwrap();
-            let record = Record { position, value: value.into() };
+            let record = Record::undated(position, value.into());
             let latest = client.read(room.clone(), "log", LogRange::LATEST, 1).await.unwrap();
             assert_eq!(latest.records, std::slice::from_ref(&record));
             assert_eq!(follower.next().await.unwrap(), Followed::Record(record));

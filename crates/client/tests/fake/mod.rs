@@ -133,7 +133,7 @@ impl State {
         let Mutation::Append { record, .. } = &write.mutations[0] else { panic!("only appends") };
         let version = *self.outcomes.entry(write.id).or_insert_with(|| {
             let position = 10 * (self.log.len() as u64 + 1);
-            self.log.push(Record { position, value: record.clone() });
+            self.log.push(Record::undated(position, record.clone()));
             position
         });
         let effects = [Effect { version, counter: None }].into();

@@ -193,7 +193,6 @@ impl Host {
                 self.vitals.fetches.end(self.vitals.awake.now());
                 self.push(shard, Event::Fetched(slot, fetched))
             }
-            Finished::Chores(shard, commands) => self.push(shard, Event::Chores(commands)),
             Finished::Digest(shard, index, step) => self.push(shard, Event::Digested(index, step)),
             Finished::Checkpoint(view) => self.on_checkpoint(view),
             Finished::CatchUp(peer, number, done) => {

@@ -82,7 +82,7 @@ impl Host {
 
     /// Reads this node's own copy, however stale. It is for comparing replicas, never for clients.
     pub fn peek(&self, shard: ShardId, query: Query) -> Option<Read> {
-        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.peek(query, &self.view))
+        self.lanes[lane_of(shard)].replica(shard)?.peek(query, &self.view)
     }
 
     /// Returns whether they have changed.

@@ -1,6 +1,6 @@
 //! Committed entries take effect, in order, and their clients are answered.
 
-use flotilla_shard::{Applied, Fetched, Slot};
+use flotilla_shard::{Appended, Applied, Fetched, Slot};
 use flotilla_types::{Effects, Error, Written};
 
 use super::Replica;
@@ -51,9 +51,9 @@ impl Replica {
                     self.uncounted.restart(env.now);
                 }
                 let watches = self.role.leader().map(|lead| &lead.watches);
-                let mut appended = |partition: &[u8], log: &[u8], position, value: &[u8]| {
+                let mut appended = |appended: &Appended| {
                     if let Some(watches) = watches {
-                        watches.notify(partition, log, position, value, out);
+                        watches.notify(appended, out);
                     }
                 };
                 match self.state.apply(entry.data, env.view, &mut appended) {

@@ -44,7 +44,6 @@ pub struct Leadership {
     pub misplaced: bool,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
-    pub doing_chores: bool,
     /// Since the last tick.
     pub requests: u64,
     pub proposed: bool,
@@ -70,7 +69,6 @@ impl Leadership {
             next_handover_at: now,
             misplaced: true,
             epoch: Epoch(0),
-            doing_chores: false,
             requests: 0,
             proposed: false,
             load: 0,
@@ -179,7 +177,7 @@ impl Replica {
         if unfinished.contains(&true) {
             lead.tick_by(env.now + TICK);
         }
-        if let Some(wait) = self.start_due_chores(lead, env, out) {
+        if let Some(wait) = self.tick_if_due(lead, env) {
             lead.tick_by(env.now + wait.max(TICK));
         }
     }

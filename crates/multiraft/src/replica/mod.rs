@@ -41,7 +41,7 @@ use std::hash::BuildHasher;
 use std::mem::offset_of;
 use std::time::Duration;
 
-use flotilla_shard::{Command, Fetched, Shard, Slot};
+use flotilla_shard::{Fetched, Shard, Slot};
 use flotilla_types::prefetch::{Reach, prefetch, prefetch_start};
 use flotilla_types::{Epoch, Moment, ShardId};
 
@@ -104,7 +104,6 @@ pub enum Event {
     /// The host has something to say to another member.
     Tell(ReplicaId, Body),
     Fetched(Slot, Fetched),
-    Chores(Vec<Command>),
     /// It is this shard's turn.
     Scrub,
     /// A step of the scrub at this index.
@@ -214,9 +213,6 @@ impl Replica {
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
-            Event::Chores(commands) => {
-                self.as_leader(|this, lead| this.on_chores(lead, commands, env));
-            }
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),
             Event::CatchUpFailed { to, log_gone } => {

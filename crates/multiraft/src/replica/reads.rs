@@ -34,10 +34,10 @@ impl Replica {
     #[inline]
     pub(super) fn run_read(&self, ticket: Ticket, query: Query, env: &Env, out: &mut Outbox) {
         out.counters.reads += 1;
-        if let Err(error) = self.state.check_serving() {
-            return out.fail(ticket, error);
-        }
-        let read = self.state.read(query, env.view);
+        let read = match self.state.read(query, env.view) {
+            Ok(read) => read,
+            Err(error) => return out.fail(ticket, error),
+        };
         out.read_bytes += read.copied_bytes();
         match read {
             Read::Ready(answer) => out.replies.push((ticket, Reply::Answer(answer))),

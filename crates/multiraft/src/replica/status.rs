@@ -111,8 +111,8 @@ impl Replica {
         .find_map(|(holds, shortfall)| holds.then_some(shortfall))
     }
 
-    pub fn peek(&self, query: Query, view: &Arc<dyn View>) -> Read {
-        self.state.read(query, view)
+    pub fn peek(&self, query: Query, view: &Arc<dyn View>) -> Option<Read> {
+        self.state.read(query, view).ok()
     }
 
     pub fn pledge(&self) -> Pledge {

@@ -5,7 +5,7 @@
 //! commands the shard's time never gains on real time, and a record's age by it is never too great.
 //! What it loses, in a failover or while every replica is down, only makes things expire late.
 //!
-//! The stamp also has the wall time, which matters only to request ids.
+//! The stamp also has the wall time, which dates request ids and records.
 
 use std::time::Duration;
 
@@ -16,11 +16,9 @@ use smallvec::SmallVec;
 
 use super::Replica;
 use super::leadership::Leadership;
-use crate::Job;
 use crate::env::{Env, Review};
 use crate::format::run::{Entry, EntryKind};
 use crate::membership::Member;
-use crate::outbox::Outbox;
 
 /// A restart loses the time that no command has counted. So while anything waits to expire, an
 /// otherwise idle leader counts it this often.
@@ -145,39 +143,26 @@ impl Replica {
             && self.state.chores_due().is_some()
             && self.others().any(|member| review.resync.contains(&member.id.node))
         {
-            self.propose_chores(lead, vec![Command::tick()], env);
+            self.propose_tick(lead, env);
         }
     }
 
-    /// Has aged records and expired request ids looked for. Returns how soon to ask again.
-    pub(super) fn start_due_chores(
-        &mut self,
-        lead: &mut Leadership,
-        env: &Env,
-        out: &mut Outbox,
-    ) -> Option<Duration> {
+    /// Lets request ids, records and keys expire in an idle shard. Returns how soon to ask again.
+    pub(super) fn tick_if_due(&mut self, lead: &mut Leadership, env: &Env) -> Option<Duration> {
         let (due, uncounted) = (self.state.chores_due()?, self.uncounted.peek(env.now));
         let now = self.state.time() + uncounted;
-        if due <= now && self.stopped.is_none() && !lead.doing_chores {
-            lead.doing_chores = true;
-            out.jobs.push(Job::chores(self.shard, self.state.chores(now, env.view)));
-        } else if uncounted >= MAX_UNCOUNTED {
-            self.propose_chores(lead, vec![Command::tick()], env);
+        if due <= now || uncounted >= MAX_UNCOUNTED {
+            self.propose_tick(lead, env);
         }
         Some((due - now).min(MAX_UNCOUNTED.saturating_sub(uncounted)))
     }
 
-    pub(super) fn on_chores(&mut self, lead: &mut Leadership, commands: Vec<Command>, env: &Env) {
-        lead.doing_chores = false;
-        self.propose_chores(lead, commands, env);
-    }
-
-    /// Chores that cannot be proposed now are simply found again.
-    fn propose_chores(&mut self, lead: &mut Leadership, commands: Vec<Command>, env: &Env) {
+    /// One that cannot be proposed now is still due later.
+    fn propose_tick(&mut self, lead: &mut Leadership, env: &Env) {
         let is_free = lead.handover.is_none() && self.stopped.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
-        if is_free && !commands.is_empty() && backlog < env.config.max_unapplied_bytes() {
-            self.propose_commands(lead, commands, self.wall_bounds(env), env);
+        if is_free && backlog < env.config.max_unapplied_bytes() {
+            self.propose_commands(lead, [Command::tick()], self.wall_bounds(env), env);
         }
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use flotilla_types::{Error, Record};
+use flotilla_shard::Appended;
+use flotilla_types::Error;
 
 use crate::outbox::Outbox;
 use crate::{Reply, Ticket};
@@ -40,20 +41,10 @@ impl Watches {
         }
     }
 
-    pub fn notify(
-        &self,
-        partition: &[u8],
-        log: &[u8],
-        position: u64,
-        value: &[u8],
-        out: &mut Outbox,
-    ) {
-        let Some(tickets) = self.watchers.get(partition).and_then(|logs| logs.get(log)) else {
-            return;
-        };
-        for ticket in tickets {
-            let record = Record { position, value: Bytes::copy_from_slice(value) };
-            out.replies.push((*ticket, Reply::Appended(record)));
+    pub fn notify(&self, appended: &Appended, out: &mut Outbox) {
+        let logs = self.watchers.get(appended.partition);
+        for ticket in logs.and_then(|logs| logs.get(appended.log)).into_iter().flatten() {
+            out.replies.push((*ticket, Reply::Appended(appended.record())));
         }
     }
 

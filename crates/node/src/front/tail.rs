@@ -121,7 +121,7 @@ mod tests {
     use super::*;
 
     fn appended(position: u64) -> Reply {
-        Reply::Appended(Record { position, value: vec![0; TAIL_BYTES / 3].into() })
+        Reply::Appended(Record::undated(position, vec![0; TAIL_BYTES / 3].into()))
     }
 
     fn positions(tail: &Tail, since: u64) -> Option<Vec<u64>> {

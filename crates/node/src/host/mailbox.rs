@@ -167,6 +167,7 @@ fn size_of_reply(reply: &Reply) -> usize {
             Reply::Written(written) => size_of_val(&written.effects[..]),
             Reply::Answer(Answer::Item(item)) => item.iter().map(size_of_item).sum(),
             Reply::Answer(Answer::Scan(page)) => page.items.iter().map(size_of_item).sum(),
+            Reply::Answer(Answer::Names(page)) => page.names.iter().map(|name| name.len()).sum(),
             Reply::Answer(Answer::Log(page)) => page.records.iter().map(size_of_record).sum(),
             Reply::Appended(record) => record.value.len(),
             Reply::Watching | Reply::Failed(_) => 0,

@@ -13,7 +13,6 @@ use std::mem;
 use std::ops::Range;
 use std::sync::{Arc, LazyLock};
 
-use flotilla_types::codec::Encode;
 use flotilla_types::prefetch::prefetch;
 use foldhash::fast::RandomState;
 use hashbrown::{HashTable, hash_table};
@@ -21,12 +20,13 @@ use hashbrown::{HashTable, hash_table};
 pub(crate) use self::overlay::Overlay;
 pub(crate) use self::page::Entry;
 use self::page::{Page, Place};
-use crate::keys::{self, Key};
+use crate::drops::Drops;
+use crate::keys::{self, Key, Space};
 
 /// Bounds what a scan looks through on the caller's thread, and what growing a page copies.
 const PAGE_BYTES: usize = 128 << 10;
-/// Room for an entry's preamble and its leading number.
-const ENTRY_OVERHEAD: usize = 24;
+/// Room for an entry's preamble and its leading numbers.
+const ENTRY_OVERHEAD: usize = 32;
 
 /// Random, so that clients cannot choose colliding keys. No result depends on the index's order.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
@@ -37,11 +37,13 @@ pub(crate) struct Buffer {
     open: Page,
     full: Vec<Arc<Page>>,
     full_bytes: usize,
+    /// The marks of dropped keys once more, in order, since a reader knows no mark's prefix.
+    pub drops: Drops,
     /// Records came from a snapshot, newest first, so their links run the wrong way.
     pub installed: bool,
 }
 
-/// The last entry whose [group](keys::group) has this hash. Groups that collide share a chain, and
+/// The last entry whose [group](group_of) has this hash. Groups that collide share a chain, and
 /// readers tell them apart, so a write never has to look at an older entry.
 #[derive(Clone, Copy, Debug)]
 struct Indexed {
@@ -79,18 +81,25 @@ impl Buffer {
         }
     }
 
-    /// Stores an item with its version, or a record with its time.
+    /// `write_value` adds a few numbers to `value_bytes`.
     #[inline]
-    pub fn put_numbered(&mut self, key: &[u8], number: u64, value: &[u8]) {
-        let write = |out: &mut Vec<u8>| {
-            out.varint(number);
-            out.extend_from_slice(value);
-        };
-        self.push(key, value.len(), Some(write));
+    pub fn put_sized(
+        &mut self,
+        key: &[u8],
+        value_bytes: usize,
+        write_value: impl FnOnce(&mut Vec<u8>),
+    ) {
+        self.push(key, value_bytes, Some(write_value));
     }
 
     pub fn put(&mut self, key: &[u8], write_value: impl FnOnce(&mut Vec<u8>)) {
-        self.push(key, 0, Some(write_value));
+        self.put_sized(key, 0, write_value);
+    }
+
+    /// Stores a mark beside its partition's items, and its copy.
+    pub fn put_mark(&mut self, key: &[u8], write_value: impl Fn(&mut Vec<u8>)) {
+        self.put(key, &write_value);
+        self.put(&Space::Marks.twin(key), &write_value);
     }
 
     pub fn delete(&mut self, key: &[u8]) {
@@ -99,8 +108,8 @@ impl Buffer {
 
     /// The entries of `group`, newest first.
     #[inline]
-    pub fn history(&self, group: &[u8]) -> impl Iterator<Item = Entry<'_>> {
-        let hash = short_hash(group);
+    pub fn history(&self, group: impl AsRef<[u8]>) -> impl Iterator<Item = Entry<'_>> {
+        let hash = short_hash(group.as_ref());
         let last = self.index.find(widen(hash), |indexed| indexed.hash == hash);
         let mut next = last.map_or(Place::NOWHERE, |indexed| indexed.place);
         let chain = std::iter::from_fn(move || {
@@ -109,7 +118,7 @@ impl Buffer {
             next = page.previous(offset);
             Some(page.entry(offset))
         });
-        chain.filter(move |entry| keys::group(entry.key) == group)
+        chain.filter(move |entry| group_of(entry.key) == group.as_ref())
     }
 
     /// Every entry, oldest first.
@@ -118,10 +127,10 @@ impl Buffer {
         pages.flat_map(Page::entries).map(|(_, entry)| entry)
     }
 
-    /// Lays at least the entries within `range` over what `overlay` already has.
-    pub fn share(&self, range: &Range<Key>, overlay: &mut Overlay) {
+    /// Lays at least the entries within `ranges` over what `overlay` already has.
+    pub fn share(&self, ranges: &[Range<Key>], overlay: &mut Overlay) {
         overlay.pages.extend(self.full.iter().cloned());
-        let extract = self.open.extract(range);
+        let extract = self.open.extract(ranges);
         if extract.len() > 0 {
             overlay.copied_bytes += extract.len();
             overlay.pages.push(Arc::new(extract));
@@ -139,7 +148,7 @@ impl Buffer {
         self.open.reserve(bytes);
 
         let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
-        let hash = short_hash(keys::group(key));
+        let hash = short_hash(group_of(key));
         let matches = |indexed: &Indexed| indexed.hash == hash;
         let previous = match self.index.entry(widen(hash), matches, |indexed| widen(indexed.hash)) {
             hash_table::Entry::Occupied(last) => mem::replace(&mut last.into_mut().place, place),
@@ -150,6 +159,12 @@ impl Buffer {
         };
         self.open.push(key, previous, write);
     }
+}
+
+/// A log's records are one group, and any other key is a group by itself.
+#[inline]
+fn group_of(key: &[u8]) -> &[u8] {
+    if Space::of(key) == Some(Space::Records) { keys::without_position(key) } else { key }
 }
 
 #[inline]
@@ -165,14 +180,18 @@ pub(crate) fn widen(hash: u32) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use crate::{Shard, Slot, keys};
+    use crate::keys::Partition;
+    use crate::{Shard, Slot};
 
     #[test]
     fn only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took() {
         let room_after_a_burst = |has_gone_quiet| {
             let mut shard = Shard::new(Slot(1));
             for number in 0..1000u32 {
-                shard.change().active.delete(&keys::item(Slot(1), b"room", &number.to_be_bytes()));
+                shard
+                    .change()
+                    .active
+                    .delete(&Partition::new(Slot(1), b"room").item(&number.to_be_bytes()));
             }
             shard.freeze();
             if has_gone_quiet {

@@ -3,12 +3,13 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
 use super::page::{Entry, Page};
-use crate::keys::{self, Key};
+use crate::header::Header;
+use crate::keys::{self, Key, Space};
 use crate::{Direction, EngineError, View, Visitor};
 
 #[derive(Debug)]
@@ -17,11 +18,44 @@ pub(crate) struct Overlay {
     pub(super) pages: Vec<Arc<Page>>,
     pub(super) copied_bytes: usize,
     base: Arc<dyn View>,
+    frozen: Option<FrozenPages>,
+}
+
+/// The pages of a checkpoint that is under way.
+#[derive(Debug)]
+struct FrozenPages {
+    count: usize,
+    header: Key,
+    freeze: u32,
+    are_in_base: OnceLock<bool>,
 }
 
 impl Overlay {
     pub fn new(base: Arc<dyn View>) -> Overlay {
-        Overlay { pages: Vec::new(), copied_bytes: 0, base }
+        Overlay { pages: Vec::new(), copied_bytes: 0, base, frozen: None }
+    }
+
+    /// Says that the pages so far are those of `freeze`, which is saved under `header`.
+    pub fn end_frozen(&mut self, header: Key, freeze: u32) {
+        let (count, are_in_base) = (self.pages.len(), OnceLock::new());
+        self.frozen = Some(FrozenPages { count, header, freeze, are_in_base });
+    }
+
+    /// An item may be laid over itself. A record may not, since the base has packed it with others
+    /// under another key.
+    fn pages_for(&self, range: &Range<Key>) -> Result<&[Arc<Page>], EngineError> {
+        let Some(frozen) = &self.frozen else { return Ok(&self.pages) };
+        let (old, new) = self.pages.split_at(frozen.count);
+        let is_of_records = Space::of(&range.start) == Some(Space::Records);
+        if !is_of_records || old.iter().all(|it| it.sorted(&range.start, &range.end).is_empty()) {
+            return Ok(&self.pages);
+        }
+        if frozen.are_in_base.get().is_none() {
+            let stored = self.base.get(&frozen.header)?;
+            let saved = stored.map(|stored| Header::decode_stored(&stored)).transpose()?;
+            _ = frozen.are_in_base.set(saved.is_some_and(|(_, freeze)| freeze == frozen.freeze));
+        }
+        Ok(if frozen.are_in_base.get() == Some(&true) { new } else { &self.pages })
     }
 
     pub fn into_view(self) -> Arc<dyn View> {
@@ -45,7 +79,7 @@ impl View for Overlay {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        let mut changes = Merge::new(&self.pages, range, direction);
+        let mut changes = Merge::new(self.pages_for(range)?, range, direction);
         let mut going = true;
         self.base.scan(range, direction, &mut |key, value| {
             let mut replaced = false;

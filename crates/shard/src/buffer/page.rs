@@ -122,11 +122,11 @@ impl Page {
         })
     }
 
-    /// A copy of the entries within `range`.
-    pub(super) fn extract(&self, range: &Range<Key>) -> Page {
+    /// A copy of the entries within `ranges`.
+    pub(super) fn extract(&self, ranges: &[Range<Key>]) -> Page {
         let mut page = Page::default();
         for (_, Entry { key, value }) in self.entries() {
-            if (&range.start[..]..&range.end[..]).contains(&key) {
+            if ranges.iter().any(|range| (&range.start[..]..&range.end[..]).contains(&key)) {
                 let copy = value.map(|value| |out: &mut Vec<u8>| out.extend_from_slice(value));
                 page.push(key, Place::NOWHERE, copy);
             }

@@ -8,18 +8,18 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::garbage::Sieve;
+use crate::garbage::Compaction;
 use crate::keys::{self, Key, Space};
 use crate::{Checkpoint, Direction, Engine, EngineError, Slot, View, Visitor};
 
-/// Drops trimmed records and expired ids at once, the earliest that any engine may.
+/// Compacts everything at each commit, the earliest that any engine may.
 #[derive(Debug, Default)]
 pub struct MemEngine(Mutex<Arc<Image>>);
 
 #[derive(Default)]
 struct Image(BTreeMap<Bytes, Bytes>, Arc<Faults>);
 
-/// The slots whose logs, items and records cannot be read, in any of an engine's views.
+/// The slots whose marks, items and records cannot be read, in any of an engine's views.
 type Faults = Mutex<BTreeMap<Slot, EngineError>>;
 
 impl MemEngine {
@@ -27,7 +27,7 @@ impl MemEngine {
         MemEngine::default()
     }
 
-    /// From now on, reading a log, item or record that is stored in `slot` fails with `error`.
+    /// From now on, reading a mark, item or record that is stored in `slot` fails with `error`.
     pub fn spoil(&self, slot: Slot, error: EngineError) {
         self.0.lock().1.lock().insert(slot, error);
     }
@@ -73,27 +73,36 @@ impl Engine for MemEngine {
             };
             Ok(())
         })?;
-        let mut doomed = Vec::new();
         for range in checkpoint.dropped_ranges() {
-            doomed.extend(image.within(&range).map(|(key, _)| key.clone()));
+            let doomed: Vec<_> = image.within(&range).map(|(key, _)| key.clone()).collect();
+            doomed.iter().for_each(|key| _ = image.0.remove(key));
         }
-        let mut sieve = Sieve::default();
-        for key in image.0.keys() {
-            if sieve.is_garbage(key, &image)? {
-                doomed.push(key.clone());
-            }
-        }
-        for key in doomed {
-            image.0.remove(&key);
-        }
-        *current = Arc::new(Image(image.0, current.1.clone()));
+        *current = Arc::new(Image(compact(Arc::new(image))?, current.1.clone()));
         Ok(current.clone())
     }
 }
 
+fn compact(image: Arc<Image>) -> Result<BTreeMap<Bytes, Bytes>, EngineError> {
+    let (mut compaction, mut left) = (Compaction::new(image.clone()), Vec::new());
+    // What comes out as it went in is shared with the older views.
+    let mut keep = |input: Option<(&Bytes, &Bytes)>, key: &[u8], value: Option<&[u8]>| {
+        let copy = Bytes::copy_from_slice;
+        left.extend(value.map(|value| match input {
+            Some((old_key, old)) if std::ptr::eq(&**old, value) => (old_key.clone(), old.clone()),
+            _ => (copy(key), copy(value)),
+        }));
+        Ok(())
+    };
+    for input @ (key, value) in &image.0 {
+        compaction.push(key, Some(value), &mut |key, value| keep(Some(input), key, value))?;
+    }
+    compaction.finish(&mut |key, value| keep(None, key, value))?;
+    Ok(left.into_iter().collect())
+}
+
 impl Image {
     fn check_readable(&self, key: &[u8]) -> Result<(), EngineError> {
-        let Some(Space::Logs | Space::Items | Space::Records) = Space::of(key) else {
+        let Some(Space::Marks | Space::Items | Space::Records) = Space::of(key) else {
             return Ok(());
         };
         self.1.lock().get(&keys::slot_of(key)?).cloned().map_or(Ok(()), Err)

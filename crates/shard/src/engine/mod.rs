@@ -1,5 +1,6 @@
 //! Where checkpoints are kept: an ordered map with one writer and immutable views.
 
+mod damage;
 pub(crate) mod memory;
 #[cfg(feature = "rocks")]
 pub(crate) mod rocks;
@@ -8,10 +9,12 @@ use std::cmp::Ordering;
 use std::fmt::Debug;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
 
+pub use self::damage::Damage;
 use crate::Checkpoint;
 use crate::keys::Key;
 
@@ -28,9 +31,20 @@ pub trait Engine: Send + Sync {
         Debt::default()
     }
 
-    /// Damage that it has come across by itself, as in a compaction. Commits still succeed.
-    fn damage(&self) -> Option<EngineError> {
-        None
+    /// The damage that it has come across so far. A read that needs those keys fails. Other reads,
+    /// and commits, still succeed.
+    fn damage(&self) -> Vec<Damage> {
+        Vec::new()
+    }
+
+    /// Asks that whatever is garbage in the last checkpoint, or was overwritten or dropped before it,
+    /// leave the files `within` this time, even if nothing more is committed. It returns at once. A
+    /// restart forgets the request.
+    fn purge(&self, _within: Duration) {}
+
+    /// Whether bytes that it was asked to purge may still be on the disk.
+    fn is_purging(&self) -> bool {
+        false
     }
 }
 
@@ -44,8 +58,8 @@ pub struct Debt {
     pub reusable_bytes: u64,
 }
 
-/// One checkpoint. Nothing that a shard could ask of it ever changes, though trimmed records and
-/// expired ids may vanish. Holding one keeps space from being reclaimed.
+/// One checkpoint. Nothing that a shard could ask of it ever changes, though
+/// [garbage](crate::garbage) may vanish. Holding one keeps space from being reclaimed.
 pub trait View: Send + Sync + Debug {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError>;
 

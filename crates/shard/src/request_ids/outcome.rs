@@ -1,4 +1,4 @@
-//! A write's outcome, as it is remembered (format 2).
+//! A write's outcome, as it is remembered (format 3).
 //!
 //! ```text
 //! varint 2 × version                  one effect and no counter: nearly every write
@@ -9,6 +9,7 @@
 //!           2                                      not a counter
 //!           3                                      the counter would overflow
 //!           4                                      it would read too much
+//!           5                                      no such record
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -46,6 +47,7 @@ impl<'a> Remembered<'a> {
             Err(Error::NotACounter) => scratch.push(2),
             Err(Error::CounterOverflow) => scratch.push(3),
             Err(error) if *error == reads_too_much() => scratch.push(4),
+            Err(Error::NoSuchRecord) => scratch.push(5),
             Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
         }
         Remembered::Details(scratch)
@@ -67,6 +69,7 @@ impl<'a> Remembered<'a> {
             2 => Err(Error::NotACounter),
             3 => Err(Error::CounterOverflow),
             4 => Err(reads_too_much()),
+            5 => Err(Error::NoSuchRecord),
             _ => return Err(Malformed("unknown kind of outcome")),
         })
     }

@@ -1,4 +1,4 @@
-//! Request ids as the engine stores them: many to a key (format 2).
+//! Request ids as the engine stores them: many to a key (format 3).
 //!
 //! ```text
 //! (last 16 bytes of the scoped id │ outcome)*     in order; the key supplies the first 4
@@ -27,12 +27,12 @@ const SHARED: usize = 4;
 /// Packs the ids of `sets`, and hands `store` each key and value in order.
 pub(crate) fn write<'a>(
     slot: Slot,
-    sets: &'a [Arc<IdSet>],
+    sets: impl Iterator<Item = &'a Arc<IdSet>>,
     (ids, pack): &mut (Vec<(ScopedId, Remembered<'a>)>, Vec<u8>),
     mut store: impl FnMut(&[u8], &[u8]) -> Result<(), EngineError>,
 ) -> Result<(), EngineError> {
     ids.clear();
-    ids.extend(sets.iter().flat_map(|set| set.iter()));
+    ids.extend(sets.flat_map(|set| set.iter()));
     ids.sort_by_key(|&(id, _)| id.rank());
     ids.dedup_by_key(|(id, _)| *id);
     for ids in ids.chunk_by(|a, b| period(a.0) == period(b.0)) {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use expect_test::expect_file;
 use flotilla_shard::{Command, RestoreStep};
-use flotilla_types::{Condition, Epoch, Guard, Mutation};
+use flotilla_types::{Condition, Epoch, Guard, MaxAgeRule, MaxAgeRules, Mutation, Write};
 
 use crate::replica::*;
 
@@ -28,13 +28,29 @@ fn commands_and_chunks_keep_their_bytes() {
     let mut refused = replica.new_write(START, put("key", 1));
     refused.guards.push(Guard { key: "key".into(), condition: Condition::Version(9) });
     let plain = replica.new_write(START, append(1));
-    let mut commands = Vec::from([&write, &refused, &plain].map(Command::write));
+    let mut rest = replica.new_write(START, Mutation::Erase { log: LOG, position: 1 });
+    rest.guards.push(Guard { key: "key".into(), condition: Condition::Exists });
+    rest.guards.push(Guard { key: LOG, condition: Condition::LogEndsAt(6) });
+    rest.mutations.extend([
+        Mutation::PutWithTtl {
+            key: "brief".into(),
+            value: "v".into(),
+            ttl: Duration::from_secs(9),
+        },
+        Mutation::DropLog { log: "old".into() },
+        Mutation::DropKeys { prefix: "co".into() },
+    ]);
+    let drop =
+        Write { partition: "closed".into(), ..replica.new_write(START, Mutation::DropPartition) };
+    let mut commands = Vec::from([&write, &refused, &plain, &rest, &drop].map(Command::write));
+    let rule = MaxAgeRule { prefix: "ro".into(), log: Some(LOG), max_age: Duration::from_secs(60) };
+    commands.push(Command::set_max_ages(&MaxAgeRules { version: 4, rules: vec![rule] }));
     commands.iter().for_each(|command| _ = replica.propose(command.clone()));
     let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
-    expect_file!["../fixtures/v2/chunks.hex"].assert_eq(&hex(&chunks));
+    expect_file!["../fixtures/v3/chunks.hex"].assert_eq(&hex(&chunks));
 
     replica.now = START + Duration::from_secs(5);
-    commands.extend(replica.find_chores());
+    commands.push(Command::tick());
     commands.push(Command::jump(300, Epoch(0)));
     commands.push(Command::begin_epoch(Epoch(2)));
     let finish = RestoreStep::Finish { chunks: 1 };
@@ -43,5 +59,5 @@ fn commands_and_chunks_keep_their_bytes() {
     commands.extend(steps.map(|step| Command::restore(7, step)));
     let stamped: Vec<_> =
         commands.into_iter().map(|it| it.stamp(stamp(Duration::from_secs(5), START))).collect();
-    expect_file!["../fixtures/v2/commands.hex"].assert_eq(&hex(&stamped));
+    expect_file!["../fixtures/v3/commands.hex"].assert_eq(&hex(&stamped));
 }

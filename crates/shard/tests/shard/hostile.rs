@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_shard::{Command, MemEngine, Shard, Slot};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
-use flotilla_types::{Condition, Guard, LogRange, Mutation, Query, Write};
+use flotilla_types::{
+    Condition, Guard, LogRange, MaxAgeRule, MaxAgeRules, Mutation, Query, Token, Write,
+};
 use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
@@ -15,13 +17,27 @@ use crate::replica::*;
 /// A replica that has applied every kind of mutation, and the write that did it.
 fn with_some_of_everything() -> (Replica<MemEngine>, Write) {
     let mut replica = Replica::in_memory();
+    replica.write(Mutation::DropPartition);
     replica.write(append(2));
+    let erased = replica.write(append(2));
+    replica.propose(set_rules(1)).unwrap();
+    replica.now = replica.now + Duration::from_secs(1);
+    replica.propose(set_rules(2)).unwrap();
     let mut write = replica.new_write(START, put("key", 2));
     write.guards.push(Guard { key: "other".into(), condition: Condition::Absent });
+    write.guards.push(Guard { key: LOG, condition: Condition::LogEndsAt(erased) });
     write.mutations.extend([
+        Mutation::PutWithTtl {
+            key: "brief".into(),
+            value: "7".into(),
+            ttl: Duration::from_secs(7),
+        },
+        Mutation::Erase { log: LOG, position: erased },
+        Mutation::DropKeys { prefix: "o".into() },
+        Mutation::DropLog { log: "other".into() },
         Mutation::Increment { key: "count".into(), delta: 3 },
         Mutation::Delete { key: "other".into() },
-        Mutation::Trim { log: LOG, before: 2 },
+        Mutation::Trim { log: LOG, before: 3 },
         Mutation::SetMaxAge { log: LOG, max_age: Some(Duration::from_secs(1)) },
         append(2),
     ]);
@@ -29,17 +45,33 @@ fn with_some_of_everything() -> (Replica<MemEngine>, Write) {
     (replica, write)
 }
 
+/// Each version raises the age, which leaves the one before to be remembered.
+fn set_rules(version: u64) -> Command {
+    let rule =
+        |log, ms| MaxAgeRule { prefix: "ro".into(), log, max_age: Duration::from_millis(ms) };
+    let rules = vec![rule(None, 500 * version), rule(Some(LOG), 9000)];
+    Command::set_max_ages(&MaxAgeRules { version, rules })
+}
+
 /// Uses all of the state, before and after a trip through the engine and through a snapshot.
 fn exercise(mut replica: Replica<MemEngine>, write: &Write) {
     for _ in 0..2 {
-        replica.read(read_log(LogRange::LATEST, 0));
-        replica.read(read_log(LogRange::From(0), 0));
-        replica.read(Query::Get { partition: ROOM, key: "key".into() });
-        replica.read(Query::Scan { partition: ROOM, start: Bytes::new(), end: None, limit: 0 });
+        let ranges =
+            [LogRange::LATEST, LogRange::From(0), LogRange::Before(4), LogRange::Since(START)];
+        let queries = [
+            Query::Get { partition: ROOM, key: "key".into() },
+            Query::Scan { partition: ROOM, start: Bytes::new(), end: None, limit: 0 },
+            Query::ListLogs { partition: ROOM, after: None, limit: 0 },
+        ];
+        let queries = queries.into_iter().chain(ranges.map(|range| read_log(range, 9)));
+        let reads = queries.map(|query| replica.shard.read(query, &replica.view));
+        let reads = reads.chain([replica.shard.list_partitions(None, 0, &replica.view)]);
+        // A mangled header may leave the partition to another shard.
+        reads.filter(Result::is_ok).for_each(|read| _ = finish(read).unwrap());
         _ = replica.send(write);
         _ = replica.send(&Write { id: request_id(START, 99), ..write.clone() });
         replica.now = replica.now + Duration::from_secs(5);
-        replica.find_chores().into_iter().for_each(|chore| _ = replica.propose(chore));
+        _ = replica.propose(Command::tick());
         let mut copy = Shard::new(Slot(2));
         for chunk in chunks(replica.shard.snapshot(&replica.view), 50) {
             copy.install(&chunk).unwrap();
@@ -78,8 +110,19 @@ fn extreme_writes() -> impl Strategy<Value = Write> {
         (name(), value()).prop_map(|(log, record)| Mutation::Append { log, record }),
         (name(), number()).prop_map(|(log, before)| Mutation::Trim { log, before }),
         (name(), age).prop_map(|(log, max_age)| Mutation::SetMaxAge { log, max_age }),
+        (name(), value(), select(&[Duration::ZERO, Duration::MAX][..]))
+            .prop_map(|(key, value, ttl)| Mutation::PutWithTtl { key, value, ttl }),
+        (name(), number()).prop_map(|(log, position)| Mutation::Erase { log, position }),
+        name().prop_map(|log| Mutation::DropLog { log }),
+        name().prop_map(|prefix| Mutation::DropKeys { prefix }),
+        Just(Mutation::DropPartition),
     ];
-    let condition = prop_oneof![Just(Condition::Absent), number().prop_map(Condition::Version)];
+    let condition = prop_oneof![
+        Just(Condition::Absent),
+        Just(Condition::Exists),
+        number().prop_map(Condition::Version),
+        number().prop_map(Condition::LogEndsAt)
+    ];
     let guard = (name(), condition).prop_map(|(key, condition)| Guard { key, condition });
     (name(), guard, count(), mutation, count()).prop_map(
         |(partition, guard, guards, mutation, mutations)| Write {
@@ -113,11 +156,11 @@ proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases * 20))]
 
     #[test]
-    fn a_mangled_command_does_no_harm(sweep: bool, edits in edits()) {
+    fn a_mangled_command_does_no_harm(of_rules: bool, edits in edits()) {
         let (mut replica, write) = with_some_of_everything();
         replica.now = replica.now + Duration::from_secs(5);
-        let command = match sweep {
-            true => replica.find_chores().remove(0),
+        let command = match of_rules {
+            true => set_rules(9),
             false => Command::write(&Write { id: request_id(START, 98), ..write.clone() }),
         };
         let command = command.stamp(stamp(Duration::from_secs(5), replica.now));
@@ -167,7 +210,9 @@ fn a_chunk_with_a_trim_mark_beyond_the_next_position_is_refused() {
     let mut empty = Replica::in_memory();
     let chunk = chunks(empty.shard.snapshot(&empty.view), 1).remove(0);
     for mark in [1, 2] {
-        let mut chunk = [&chunk[..chunk.len() - 4], b"\x03\x04\x01p\x01l\x02", &[mark, 0]].concat();
+        let key = [&Token::of(b"p").0.to_be_bytes()[..], b"\x01p\x01\x01l"].concat();
+        let state = [6, 0, mark, 0, 0, 0, 0];
+        let mut chunk = [&chunk[..chunk.len() - 4], &[5, 9], &key, &state].concat();
         chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
         assert_eq!(Shard::new(Slot(2)).install(&chunk.into()).is_ok(), mark == 1);
     }

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use flotilla_types::Mutation;
+use bytes::Bytes;
+use flotilla_shard::{Command, MemEngine};
+use flotilla_types::{Answer, LogRange, MaxAgeRule, MaxAgeRules, Mutation, Write};
 
 use crate::replica::*;
 
@@ -10,6 +12,19 @@ const MINUTE: Duration = Duration::from_secs(60);
 
 fn set_max_age(max_age: Option<Duration>) -> Mutation {
     Mutation::SetMaxAge { log: LOG, max_age }
+}
+
+/// For every log, or for none.
+fn set_rule(replica: &mut Replica<MemEngine>, max_age: Option<Duration>) {
+    let rules = max_age.map(|max_age| MaxAgeRule { prefix: Bytes::new(), log: None, max_age });
+    let list =
+        MaxAgeRules { version: replica.shard.max_ages().version + 1, rules: Vec::from_iter(rules) };
+    replica.propose(Command::set_max_ages(&list)).unwrap();
+}
+
+fn trimmed_before(replica: &Replica<MemEngine>, from: u64) -> Option<u64> {
+    let Answer::Log(page) = replica.read(read_log(LogRange::From(from), 0)) else { panic!() };
+    page.trimmed_before
 }
 
 #[test]
@@ -34,56 +49,77 @@ fn records_go_when_they_are_too_old_and_then_the_shard_falls_idle() {
 }
 
 #[test]
-fn a_sweep_spares_a_log_whose_age_was_lifted_while_it_ran() {
+fn one_rule_expires_any_number_of_logs_and_a_busy_shard_needs_no_command_for_it() {
     let mut replica = Replica::in_memory();
-    replica.write(append(1));
-    replica.write(set_max_age(Some(MINUTE)));
-    replica.now = replica.now + MINUTE * 2;
-    let sweep = replica.find_chores().remove(0);
-
-    replica.write(set_max_age(None));
-    replica.propose(sweep).unwrap();
-    replica.wait(MINUTE * 60);
-    assert_eq!((replica.positions(), replica.shard.chores_due()), (vec![1], None));
-}
-
-#[test]
-fn a_record_appended_while_a_sweep_ran_is_not_forgotten() {
-    let mut replica = Replica::in_memory();
-    replica.write(set_max_age(Some(MINUTE)));
-    replica.now = replica.now + MINUTE;
-    let sweep = replica.find_chores().remove(0);
-
-    replica.write(append(1));
-    replica.propose(sweep).unwrap();
-    replica.wait(MINUTE * 2);
-    assert_eq!(replica.positions(), []);
-}
-
-#[test]
-fn a_sweep_that_ran_ahead_of_the_shards_time_trims_nothing_early() {
-    let mut replica = Replica::in_memory();
-    replica.write(append(1));
-    replica.write(set_max_age(Some(MINUTE)));
-    let ahead = replica.shard_time() + MINUTE * 60;
-    let sweep = replica.shard.chores(ahead, &replica.view).run().unwrap().remove(0);
-    replica.propose(sweep).unwrap();
-    assert_eq!(replica.positions(), [1]);
-    replica.wait(MINUTE * 2);
-    assert_eq!(replica.positions(), []);
-}
-
-#[test]
-fn more_aged_logs_than_fit_in_one_sweep_are_all_trimmed() {
-    let mut replica = Replica::in_memory();
-    let mut write = replica.new_write(START, set_max_age(Some(MINUTE)));
-    for number in 0..1000 {
-        let log = bytes::Bytes::from(number.to_string());
-        write.mutations.push(Mutation::SetMaxAge { log: log.clone(), max_age: Some(MINUTE) });
-        write.mutations.push(Mutation::Append { log, record: vec![0; 1000].into() });
+    set_rule(&mut replica, Some(MINUTE));
+    for room in 0..1000 {
+        let write = replica.new_write(replica.now, append(1000));
+        replica.send(&Write { partition: room.to_string().into(), ..write }).unwrap();
     }
-    replica.send(&write).unwrap();
-    replica.wait(MINUTE * 2);
+    for _ in 0..61 {
+        assert_eq!(replica.wait(Duration::from_millis(999)), 0);
+        replica.write(put("key", 1));
+    }
     replica.checkpoint();
-    assert!(replica.engine.stored_bytes() < 50_000);
+    assert!(replica.engine.stored_bytes() < 70_000);
+    assert_eq!(replica.fetches, 0);
+}
+
+#[test]
+fn a_reader_is_told_of_expired_records_only_if_it_missed_one() {
+    let mut replica = Replica::in_memory();
+    set_rule(&mut replica, Some(MINUTE));
+    let last = replica.write(append(1));
+    (0..9).for_each(|key| _ = replica.write(put(key, 1)));
+    replica.wait(MINUTE * 60);
+    for _ in ["buffered", "compacted"] {
+        assert_eq!(trimmed_before(&replica, last), Some(last + 1));
+        assert_eq!(trimmed_before(&replica, last + 1), None);
+        replica.reload();
+    }
+}
+
+#[test]
+fn what_has_expired_does_not_come_back_when_an_age_is_lifted() {
+    for is_own in [false, true] {
+        let mut replica = Replica::in_memory();
+        let set = |replica: &mut Replica<_>, age| match is_own {
+            true => _ = replica.write(set_max_age(age)),
+            false => set_rule(replica, age),
+        };
+        set(&mut replica, Some(MINUTE));
+        replica.write(append(1));
+        replica.wait(MINUTE * 2);
+        let kept = replica.write(append(1));
+        set(&mut replica, None);
+        replica.wait(MINUTE * 60);
+        assert_eq!((replica.positions(), replica.shard.chores_due()), (vec![kept], None));
+    }
+}
+
+#[test]
+fn a_log_is_not_expired_by_a_rule_that_ended_while_it_had_its_own_age() {
+    let mut replica = Replica::in_memory();
+    replica.write(set_max_age(Some(MINUTE * 1000)));
+    set_rule(&mut replica, Some(MINUTE));
+    let kept = replica.write(append(1));
+    replica.wait(MINUTE * 10);
+    set_rule(&mut replica, Some(MINUTE * 100));
+    replica.write(set_max_age(None));
+    replica.reload();
+    assert_eq!(replica.positions(), [kept]);
+    replica.wait(MINUTE * 100);
+    assert_eq!(replica.positions(), []);
+}
+
+#[test]
+fn changing_a_rule_again_and_again_takes_no_more_space() {
+    let mut replica = Replica::in_memory();
+    let mut sizes = (0..100).map(|round| {
+        set_rule(&mut replica, [Some(MINUTE), Some(MINUTE * 100), None][round % 3]);
+        replica.wait(MINUTE * 10);
+        replica.checkpoint();
+        replica.engine.stored_bytes()
+    });
+    assert!(sizes.all(|bytes| bytes < 120));
 }

@@ -15,7 +15,7 @@ fn reads_that_the_buffers_can_answer_do_not_wait_for_the_engine() {
     (0..9).for_each(|_| _ = replica.write(append(1)));
     (0..10_000).for_each(|key| _ = replica.write(put(key, 100)));
 
-    let is_ready = |query| matches!(replica.shard.read(query, &replica.view), Read::Ready(_));
+    let is_ready = |query| matches!(replica.shard.read(query, &replica.view), Ok(Read::Ready(_)));
     assert!(is_ready(Query::Get { partition: ROOM, key: "7".into() }));
     assert!(is_ready(read_log(LogRange::LATEST, 10)));
     assert!(is_ready(read_log(LogRange::From(first), 0)));
@@ -72,7 +72,8 @@ fn what_was_read_once_needs_no_lookup_and_keeps_up_with_every_change() {
         replica.write(change);
         for _ in ["buffered", "stored"] {
             for query in &queries {
-                let Read::Ready(answer) = replica.shard.read(query.clone(), &replica.view) else {
+                let Ok(Read::Ready(answer)) = replica.shard.read(query.clone(), &replica.view)
+                else {
                     panic!("{query:?} needs a lookup")
                 };
                 assert_eq!(answer, twin.read(query.clone()));

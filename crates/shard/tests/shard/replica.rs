@@ -60,7 +60,7 @@ impl<E: Engine> Replica<E> {
 
     pub fn try_apply(&mut self, command: &Bytes) -> Result<Outcome, codec::Malformed> {
         loop {
-            match self.shard.apply(command, &self.view, &mut |_, _, _, _| {}) {
+            match self.shard.apply(command, &self.view, &mut |_| {}) {
                 Applied::Done(outcome) => return Ok(outcome),
                 Applied::Malformed(error) => return Err(error),
                 Applied::Needs(fetch) => self.shard.supply(fetch.run().unwrap()),
@@ -124,10 +124,6 @@ impl<E: Engine> Replica<E> {
         self.shard = load(&self.view).unwrap().shards.pop().unwrap();
     }
 
-    pub fn find_chores(&mut self) -> Vec<Command> {
-        self.shard.chores(self.shard_time(), &self.view).run().unwrap()
-    }
-
     /// Lets time pass, doing each chore when it is due. Returns how many there were.
     pub fn wait(&mut self, span: Duration) -> usize {
         let (end, mut chores) = (self.now + span, 0);
@@ -137,9 +133,7 @@ impl<E: Engine> Replica<E> {
                 break;
             }
             self.now = due;
-            let commands = self.find_chores();
-            assert!(!commands.is_empty(), "a chore was due");
-            commands.into_iter().for_each(|command| _ = self.propose(command).unwrap());
+            self.propose(Command::tick()).unwrap();
             chores += 1;
         }
         self.now = end;
@@ -153,8 +147,8 @@ pub fn stamp(elapsed: Duration, wall: WallTime) -> Stamp {
     Stamp { elapsed_ms, wall, id_window_ms }
 }
 
-pub fn finish(read: Read) -> Result<Answer, EngineError> {
-    match read {
+pub fn finish(read: Result<Read, Error>) -> Result<Answer, EngineError> {
+    match read.unwrap() {
         Read::Ready(answer) => Ok(answer),
         Read::Deferred(lookup) => lookup.run(),
     }

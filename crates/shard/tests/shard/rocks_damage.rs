@@ -123,7 +123,7 @@ fn damage_that_only_a_merge_meets_is_reported_and_neither_fails_nor_stalls_a_com
 
     (0..100).for_each(|_| _ = replica.engine.commit(Default::default()).unwrap());
     let damage = replica.engine.damage();
-    assert!(matches!(damage, Some(EngineError::Damaged(_))), "{damage:?}");
+    assert!(damage.iter().any(|it| it.touches(replica.shard.slot_range())), "{damage:?}");
 }
 
 /// Runs itself as a child process that commits until it is killed.

@@ -82,7 +82,7 @@ fn trimmed_records_give_their_space_back_from_behind_many_newer_ones() {
 fn a_dropped_slot_gives_its_space_back() {
     let (mut replica, _directory) =
         filled_with(|n| if n % 2 == 0 { append(4000) } else { put(n, 4000) });
-    let dropped = vec![replica.shard.slot()];
+    let dropped = vec![replica.shard.slot_range()];
     replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
     shrinks_below(MB / 5, &replica.engine);
 }
@@ -96,7 +96,7 @@ fn dropping_a_slot_spares_its_neighbours() {
         (0..100).for_each(|_| _ = replica.write(append(10_000)));
         replica.checkpoint();
     }
-    let dropped = vec![Slot(255), Slot(u32::MAX)];
+    let dropped = vec![Slot(255).into(), Slot(u32::MAX).into()];
     replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
     shrinks_below(5 * MB / 2, &replica.engine);
 

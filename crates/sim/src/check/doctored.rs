@@ -17,7 +17,7 @@ fn honest() -> History {
     let mut signatures = Vec::new();
     for (number, value) in [(1, "one"), (2, "two")] {
         let id = RequestId([number; 16]);
-        let signature = Record { position: 2 * u64::from(number), value: id.0.to_vec().into() };
+        let signature = Record::undated(2 * u64::from(number), id.0.to_vec().into());
         let put = Mutation::Put { key: KEY.into(), value: value.into() };
         let sign = Mutation::Append { log: LEDGER, record: signature.value.clone() };
         let mutations = vec![put, sign].into();

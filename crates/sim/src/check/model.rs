@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use flotilla_types::{
-    Condition, Effect, Error, Item, LogPage, LogRange, Mutation, Record, ScanPage, Write, limits,
+    Condition, Effect, Error, Item, LogPage, LogRange, Mutation, Record, ScanPage, WallTime, Write,
+    limits,
 };
 
 /// Every state that a partition has been in. State `n` is the one after its first `n` writes.
@@ -46,13 +47,13 @@ impl Model {
                     if records.last().is_some_and(|(_, last)| last.position >= version) {
                         return Err("its position does not rise".into());
                     }
-                    records
-                        .push((self.writes, Record { position: version, value: record.clone() }));
+                    records.push((self.writes, Record::undated(version, record.clone())));
                 }
                 Mutation::Trim { log, before } => {
                     self.marks.entry(log.clone()).or_default().push((self.writes, *before));
                 }
                 Mutation::SetMaxAge { .. } => {}
+                other => unimplemented!("no client sends {other:?}"),
             }
         }
         Ok(())
@@ -74,6 +75,7 @@ impl Model {
             let wanted = match guard.condition {
                 Condition::Absent => None,
                 Condition::Version(version) => Some(version),
+                other => unimplemented!("no client sends {other:?}"),
             };
             if version != wanted {
                 return Some(Error::GuardFailed { guard: number as u32, version });
@@ -136,17 +138,18 @@ impl Model {
         let in_range = match range {
             LogRange::From(position) => &records[first.max(find(position))..],
             LogRange::Before(position) => &records[first..first.max(find(position))],
+            LogRange::Since(_) => unimplemented!("no client reads from a time"),
         };
         let sizes = in_range.iter().map(|(_, record)| record.value.len());
         let count = match range {
-            LogRange::From(_) => page_len(limit, sizes),
+            LogRange::From(_) | LogRange::Since(_) => page_len(limit, sizes),
             LogRange::Before(_) => page_len(limit, sizes.rev()),
         };
         let expected = match range {
-            LogRange::From(_) => &in_range[..count],
+            LogRange::From(_) | LogRange::Since(_) => &in_range[..count],
             LogRange::Before(_) => &in_range[in_range.len() - count..],
         };
-        expected.iter().map(|(_, record)| record).eq(&page.records)
+        expected.iter().map(|(_, record)| record.clone()).eq(page.records.iter().map(undated))
             && (page.more || count == in_range.len())
     }
 
@@ -154,6 +157,11 @@ impl Model {
     pub fn records(&self, log: &Bytes) -> &[(usize, Record)] {
         up_to(self.writes, self.logs.get(log))
     }
+}
+
+/// No client is told a record's time, so the model does not know it.
+pub(super) fn undated(record: &Record) -> Record {
+    Record { time: WallTime::UNKNOWN, ..record.clone() }
 }
 
 /// Whether `page` shows a log that has not yet been trimmed to `mark`.

@@ -16,7 +16,7 @@ use bytes::Bytes;
 use flotilla_types::{Answer, Effect, Effects, LogPage, Mutation, Query, Write};
 
 use super::history::{Followed, History, ReadRecord, Stream, Tick, WriteRecord};
-use super::model::{Model, ignores_trim};
+use super::model::{Model, ignores_trim, undated};
 
 /// A log that is never trimmed. A write signs it by appending its request id, as its last mutation.
 pub(crate) const LEDGER: Bytes = Bytes::from_static(b"ledger");
@@ -225,7 +225,7 @@ impl<'a> Partition<'a> {
                 }
                 Followed::Record(record) => {
                     assert_eq!(
-                        Some(record),
+                        Some(&undated(record)),
                         records.next(),
                         "following {name:?} gave a gap or a repeat"
                     );

@@ -199,7 +199,7 @@ async fn read_pages(
         all.more = page.more;
         let (Some(first), Some(last)) = (page.records.first(), page.records.last()) else { break };
         range = match range {
-            LogRange::From(_) => LogRange::From(last.position + 1),
+            LogRange::From(_) | LogRange::Since(_) => LogRange::From(last.position + 1),
             LogRange::Before(_) => LogRange::Before(first.position),
         };
         all.records.extend(page.records);

@@ -112,7 +112,7 @@ async fn write(
     while !stopping.load(Relaxed) {
         let value = Bytes::from(format!("{:>record_bytes$}", records.len()));
         let position = insist(&client, append(&room, value.clone())).await.effects[0].version;
-        let record = Record { position, value };
+        let record = Record::undated(position, value);
         let latest = client.read(room.clone(), LOG, LogRange::LATEST, 1).await.unwrap().records;
         assert!(latest == [record.clone()], "{room}: a stale read after position {position}");
         records.push(record);

@@ -20,7 +20,7 @@ use super::view::LiveViews;
 use crate::keys::Space;
 use crate::{EngineError, View};
 
-pub(super) const SPACES: [Space; 4] = [Space::Logs, Space::Ids, Space::Items, Space::Records];
+pub(super) const SPACES: [Space; 4] = [Space::Ids, Space::Marks, Space::Items, Space::Records];
 const LEAST_GARBAGE_BYTES: u64 = 64 << 10;
 const GARBAGE_ONE_IN: u64 = 4;
 /// Less garbage than that is collected if it is this share of the free disk, and of the engine.

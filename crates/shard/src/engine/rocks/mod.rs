@@ -41,7 +41,7 @@ use crate::{Checkpoint, Debt, Engine, EngineError, View};
 
 /// Holds the format and the number of the last checkpoint, as two varints.
 const ENGINE_KEY: &[u8] = &[0];
-const FORMAT: u64 = 2;
+const FORMAT: u64 = 3;
 const INCOMING: &str = "incoming";
 
 pub struct RocksEngine {
@@ -171,8 +171,9 @@ impl Engine for RocksEngine {
         self.compactor.debt()
     }
 
-    fn damage(&self) -> Option<EngineError> {
-        self.damage.get().cloned()
+    fn damage(&self) -> Vec<crate::Damage> {
+        let Some(EngineError::Damaged(why)) = self.damage.get() else { return Vec::new() };
+        vec![crate::Damage::everywhere(why.clone())]
     }
 }
 

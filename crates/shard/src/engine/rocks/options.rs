@@ -143,7 +143,7 @@ pub(super) fn ingestion() -> IngestExternalFileOptions {
 fn for_files(tables: BlockBasedOptions) -> Options {
     let mut options = Options::default();
     options.set_compression_type(DBCompressionType::None);
-    options.set_prefix_extractor(SliceTransform::create("flotilla.1", keys::group, Some(|_| true)));
+    options.set_prefix_extractor(SliceTransform::create("flotilla.2", keys::group, Some(|_| true)));
     options.set_block_based_table_factory(&tables);
     options
 }
@@ -151,7 +151,7 @@ fn for_files(tables: BlockBasedOptions) -> Options {
 fn tables() -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
     tables.set_block_size(8 << 10);
-    // Filters hold groups, not keys: one entry for an item, and one for all of a log's records.
+    // Filters hold groups, not keys: one entry for a partition's items, and one for a log's records.
     tables.set_bloom_filter(10.0, false);
     tables.set_whole_key_filtering(false);
     tables

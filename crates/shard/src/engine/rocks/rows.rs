@@ -17,9 +17,10 @@ use parking_lot::Mutex;
 
 use crate::buffer::{Entry, widen};
 use crate::checkpoint::prefetched;
-use crate::keys::{self, Space};
-use crate::tail::Tail;
-use crate::values::{self, LogState};
+use crate::keys::{self, Kind, Parts, Space};
+use crate::pack::{self, Origin};
+use crate::read::tail::Tail;
+use crate::values::LogState;
 use crate::{Frozen, Slot};
 
 const STRIPE_BYTES: usize = 1 << 20;
@@ -104,16 +105,21 @@ impl Rows {
         let read: Vec<_> = read.collect();
         let read = prefetched(&read, |frozen, reach| frozen.prefetch_entries(reach));
         for Entry { key, value } in read.flat_map(|frozen| frozen.buffer.entries()) {
-            match Space::of(key) {
-                Some(Space::Records) => self.change(&keys::log_of(key), checkpoint, |tail| {
+            match Parts::of(key).map(|parts| parts.kind) {
+                Ok(Kind::Item) => self.change(key, checkpoint, |_| Some(value.unwrap_or_default())),
+                Ok(Kind::Pack) => self.change(&keys::log_of(key), checkpoint, |tail| {
                     with_record(Tail::decode(tail), key, value?)
                 }),
-                Some(Space::Logs) => self.change(key, checkpoint, |tail| {
-                    let mut tail = Tail::decode(tail);
-                    tail.mark = LogState::decode(value?).ok()?.mark;
-                    Some(tail.encode(None))
-                }),
-                _ => self.change(key, checkpoint, |_| Some(value.unwrap_or_default())),
+                Ok(Kind::Erasure) => self.change(&keys::log_of(key), checkpoint, |_| None::<&[u8]>),
+                Ok(Kind::Log) if Space::of(key) == Some(Space::Items) => {
+                    self.change(key, checkpoint, |tail| {
+                        let mut tail = Tail::decode(tail);
+                        tail.state = LogState::decode(value?).ok()?;
+                        Some(tail.encode(None))
+                    });
+                }
+                // Readers trust no row that may be older than a drop.
+                _ => {}
             }
         }
     }
@@ -147,9 +153,8 @@ impl Rows {
 
 /// Only a snapshot brings records out of order.
 fn with_record(tail: Tail, key: &[u8], stored: &[u8]) -> Option<Vec<u8>> {
-    let (position, value) = (keys::position_of(key).ok()?, values::split(stored).ok()?.1);
-    let is_newest = tail.records().next().is_none_or(|(newest, _)| newest < position);
-    is_newest.then(|| tail.encode(Some((position, value))))
+    let record = pack::newest(key, stored).ok()?;
+    (pack::origin(stored) == Origin::Appended).then(|| tail.encode(Some(record)))
 }
 
 impl Stripe {
@@ -203,7 +208,7 @@ mod tests {
     const SLOT: Slot = Slot(1);
 
     fn key(number: u32) -> keys::Key {
-        keys::item(SLOT, b"room", &number.to_be_bytes())
+        keys::Partition::new(SLOT, b"room").item(&number.to_be_bytes())
     }
 
     fn putting(key: &[u8], value: &[u8]) -> [Frozen; 1] {

@@ -3,11 +3,9 @@
 
 use std::ops::Range;
 
-use flotilla_types::codec::Decoder;
-
 use super::janitor::{Footprint, SPACES};
 use crate::header::Header;
-use crate::keys::{self, Key, Space};
+use crate::keys::{self, Key, Kind, Parts, Space};
 use crate::values::LogState;
 use crate::{EngineError, View};
 
@@ -29,8 +27,10 @@ impl Sample {
     #[inline]
     pub fn offer(&mut self, key: &[u8], value: Option<&[u8]>) {
         let (strided, value) = match Space::of(key) {
-            Some(Space::Headers) => (&mut self.0[0], value),
-            Some(Space::Logs) => (&mut self.0[1], value),
+            Some(Space::Headers) if keys::is_header(key) => (&mut self.0[0], value),
+            Some(Space::Marks) if Parts::of(key).is_ok_and(|it| it.kind == Kind::Log) => {
+                (&mut self.0[1], value)
+            }
             Some(Space::Items) => (&mut self.0[2], None),
             _ => return,
         };
@@ -79,14 +79,14 @@ impl Sample {
 
 /// The ids or records between the old and the new value of a header or a log.
 fn condemned(key: &[u8], old: Option<&[u8]>, new: &[u8]) -> Result<Range<Key>, EngineError> {
-    if Space::of(key) == Some(Space::Logs) {
+    if Space::of(key) == Some(Space::Marks) {
         let old = old.map(LogState::decode).transpose()?.unwrap_or_default();
         return Ok(keys::records(key, old.mark..LogState::decode(new)?.mark));
     }
     let slot = keys::slot_of(key)?;
     // Ids are forgotten from the oldest on.
     let oldest_id = |stored| -> Result<_, EngineError> {
-        let ids = Header::decode(&mut Decoder(stored))?.ids;
+        let ids = Header::decode_stored(stored)?.0.ids;
         Ok(ids.remembered().first().map(|dates| keys::first_id_pack(slot, dates.start)))
     };
     let end = oldest_id(new)?.unwrap_or_else(|| Space::Ids.slot_range(slot).end);

@@ -19,7 +19,7 @@ use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilt
 use rocksdb::{CompactionDecision, DB, ReadOptions, Snapshot};
 
 use super::rows::Rows;
-use crate::garbage::Sieve;
+use crate::garbage::{Sieve, Verdict};
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
 
@@ -69,9 +69,9 @@ impl View for RocksView {
         let mut options = self.pinned.read_options();
         options.set_iterate_range(start..end);
         // Within one group, the filters rule out most files.
-        options.set_total_order_seek(keys::group(start) != keys::group(end));
+        options.set_total_order_seek(keys::group_of_range(range).is_none());
         // A range as wide as a shard is read once, and must not push the hot blocks out.
-        options.fill_cache(end.len() > keys::HEAD);
+        options.fill_cache(end.len() > keys::NAME_AT);
         let mut iterator = self.pinned.borrow_owner().raw_iterator_opt(options);
         match direction {
             Direction::Forward => iterator.seek(start),
@@ -180,7 +180,8 @@ pub(super) struct GarbageFilters {
 
 pub(super) struct GarbageFilter {
     shared: GarbageFilters,
-    sieve: Sieve,
+    /// With the view that it judges by, which it does not keep alive.
+    sieve: (Sieve, Weak<RocksView>),
     stint_bytes: usize,
 }
 
@@ -188,7 +189,7 @@ impl CompactionFilterFactory for GarbageFilters {
     type Filter = GarbageFilter;
 
     fn create(&mut self, _: CompactionFilterContext) -> GarbageFilter {
-        GarbageFilter { shared: self.clone(), sieve: Sieve::default(), stint_bytes: 0 }
+        GarbageFilter { shared: self.clone(), sieve: Default::default(), stint_bytes: 0 }
     }
 
     fn name(&self) -> &CStr {
@@ -204,10 +205,24 @@ impl CompactionFilter for GarbageFilter {
             let bytes = 2 * std::mem::take(&mut self.stint_bytes);
             self.shared.scheduler.admit(IoClass::Compaction, bytes);
         }
-        match self.sieve.is_garbage(key, &*self.shared.views) {
-            Ok(true) => CompactionDecision::Remove,
+        let Some(view) = self.sieve.1.upgrade().or_else(|| {
+            let oldest = self.shared.views.oldest().ok()?;
+            self.sieve = (Sieve::default(), Arc::downgrade(&oldest));
+            Some(oldest)
+        }) else {
+            return CompactionDecision::Keep;
+        };
+        match self.sieve.0.judge(key, value, &*view) {
+            // RocksDB leaves a tombstone for as long as one is needed.
+            Ok(Verdict::Drop | Verdict::Delete) => CompactionDecision::Remove,
+            // SAFETY: the binding asks for too long a life. RocksDB copies the value before it calls
+            // this filter again or drops it, and only those change the sieve.
+            #[expect(unsafe_code, reason = "the binding has no way to return an owned value")]
+            Ok(Verdict::Replace(value)) => {
+                CompactionDecision::Change(unsafe { &*std::ptr::from_ref(value) })
+            }
             // Keeping is always safe, and whoever needs the unreadable mark will report it.
-            Ok(false) | Err(_) => CompactionDecision::Keep,
+            Ok(Verdict::Keep) | Err(_) => CompactionDecision::Keep,
         }
     }
 

@@ -7,16 +7,17 @@ mod subject;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Command, Engine, MemEngine, Stamp};
+use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot, SlotRange, Stamp};
 use flotilla_types::*;
 use proptest::prelude::*;
 
-use self::steps::{Batch, Disturbance, Step, history};
-use self::subject::{Appends, Subject};
-use crate::reference::Reference;
+use self::steps::{Batch, Disturbance, ELSEWHERE, Step, history};
+use self::subject::Subject;
+use crate::reference::{Appends, Reference};
 use crate::replica::{Outcome, Replica, START, request_id};
 
 const WINDOW: Duration = Duration::from_secs(30);
+const MISSED: Error = Error::NotLeader { leader: None };
 
 proptest! {
     #[test]
@@ -48,7 +49,9 @@ struct World<'a> {
 
 impl<'a> World<'a> {
     fn new(engine: &'a dyn Engine) -> World<'a> {
-        let (subject, twin) = (Subject::new(engine), Replica::in_memory());
+        let tokens = TokenRange { first: Token::of(b""), last: Token::of(b"a") };
+        let (subject, mut twin) = (Subject::new(engine, tokens), Replica::in_memory());
+        twin.shard = Shard::new(SlotRange { slot: Slot(1), tokens });
         World {
             reference: Reference::default(),
             subject,
@@ -79,7 +82,26 @@ impl<'a> World<'a> {
                     self.propose(Command::jump(count, Epoch(0))).0.unwrap();
                     self.reference.data.counter += count;
                 }
-                Step::Read(query) => self.subject.expect(&query, &self.reference.read(&query)),
+                Step::SetMaxAges { newer_by, rules } => {
+                    let version = self.twin.shard.max_ages().version + newer_by;
+                    let list = MaxAgeRules { version, rules };
+                    self.propose(Command::set_max_ages(&list)).0.unwrap();
+                    if newer_by > 0 {
+                        self.reference.data.set_rules(list.rules);
+                    }
+                }
+                Step::Read(query) => self.read(query),
+                Step::ReadSince { partition, log, record, offset_ms, limit } => {
+                    let records = self.reference.data.records(&partition, &log);
+                    let time =
+                        if records.is_empty() { self.wall() } else { record.get(&records).time };
+                    let range = LogRange::Since(WallTime(time.0.strict_add_signed(offset_ms)));
+                    self.read(Query::Read { partition, log, range, limit });
+                }
+                Step::ListPartitions { after, limit } => {
+                    let answer = self.reference.data.list_partitions(after.as_ref(), limit);
+                    self.subject.expect_partitions(after, limit, answer);
+                }
                 Step::CheckpointDuringFetch => self.subject.checkpoint_during_fetch = true,
                 Step::Disturb(disturbance) => {
                     self.subject.disturb(disturbance);
@@ -90,13 +112,21 @@ impl<'a> World<'a> {
         }
     }
 
+    fn read(&mut self, query: Query) {
+        let answer = match query.partition() == ELSEWHERE {
+            true => Err(MISSED),
+            false => Ok(self.reference.data.read(&query)),
+        };
+        self.subject.expect(&query, answer);
+    }
+
     fn wall(&self) -> WallTime {
         WallTime((START.0 + self.now.0).strict_add_signed(self.clock_error_ms))
     }
 
     fn propose(&mut self, command: Command) -> (Outcome, Appends) {
         let stamp = Stamp {
-            elapsed_ms: (self.now.0 - self.reference.time.0) as u32,
+            elapsed_ms: (self.now.0 - self.reference.data.time.0) as u32,
             wall: self.wall(),
             id_window_ms: WINDOW.as_millis() as u32,
         };
@@ -108,12 +138,9 @@ impl<'a> World<'a> {
     }
 
     fn write_anew(&mut self, batch: Batch, skew_ms: i64) {
-        let Batch { partition, mut guards, informed, mutations } = batch;
-        for guard in guards.iter_mut().filter(|_| informed) {
-            let get = Query::Get { partition: partition.clone(), key: guard.key.clone() };
-            if let Answer::Item(Some(item)) = self.reference.read(&get) {
-                guard.condition = Condition::Version(item.version);
-            }
+        let Batch { partition, mut guards, informed, mut mutations } = batch;
+        if informed {
+            self.inform(&partition, &mut guards, &mut mutations);
         }
         let id =
             request_id(WallTime(self.wall().0.strict_add_signed(skew_ms)), self.sent.len() as u64);
@@ -122,10 +149,32 @@ impl<'a> World<'a> {
         self.sent.push(write);
     }
 
+    fn inform(&self, partition: &Bytes, guards: &mut [Guard], mutations: &mut [Mutation]) {
+        let data = &self.reference.data;
+        for Guard { key, condition } in guards {
+            let get = Query::Get { partition: partition.clone(), key: key.clone() };
+            if let Condition::LogEndsAt(end) = condition {
+                *end = data.records(partition, key).last().map_or(0, |last| last.position);
+            } else if let Answer::Item(Some(item)) = data.read(&get) {
+                *condition = Condition::Version(item.version);
+            }
+        }
+        for mutation in mutations {
+            if let Mutation::Erase { log, position } = mutation {
+                let records = data.records(partition, log);
+                let record = records.get(*position as usize % records.len().max(1));
+                *position = record.map_or(*position, |record| record.position);
+            }
+        }
+    }
+
     fn write(&mut self, write: &Write) {
         let command = Command::write(write);
         assert_eq!(command.id(), Some(write.id));
         let (outcome, appends) = self.propose(command);
+        if write.partition == ELSEWHERE {
+            return assert_eq!((outcome, appends), (Err(MISSED), Vec::new()));
+        }
         let is_expired = outcome == Err(Error::ExpiredRequestId);
         assert!(
             self.reference.allows_expiry(write.id, is_expired, WINDOW),
@@ -134,44 +183,19 @@ impl<'a> World<'a> {
         if is_expired {
             return assert_eq!(appends, []);
         }
-        let (expected, ran) = self.reference.write(write);
-        assert_eq!(outcome, expected, "{write:?}");
-        let effects = outcome.into_iter().flatten().filter(|_| ran);
-        let expected = write.mutations.iter().zip(effects).filter_map(|(mutation, effect)| {
-            let Mutation::Append { log, record } = mutation.clone() else { return None };
-            Some((write.partition.clone(), log, effect.version, record))
-        });
-        assert_eq!(appends, Vec::from_iter(expected));
+        assert_eq!((outcome, appends), self.reference.write(write), "{write:?}");
     }
 
-    /// When exactly a sweep comes is the shard's choice, so the reference follows it, within bounds.
+    /// Nothing expires unless the shard's time moves, so it must ask for a tick soon enough.
     fn do_chores(&mut self) {
-        let commands = self.twin.shard.chores(self.now, &self.twin.view).run().unwrap();
-        assert_eq!(self.subject.chores(self.now), commands);
-        commands.into_iter().for_each(|command| _ = self.propose(command).0.unwrap());
+        if self.twin.shard.chores_due().is_some_and(|due| due <= self.now) {
+            self.propose(Command::tick()).0.unwrap();
+        }
         let due = self.twin.shard.chores_due();
         assert!(due.is_none_or(|due| due > self.now), "chores never end");
-
-        for ((partition, name), log) in &mut self.reference.data.logs {
-            let mark = trim_mark(&self.twin, partition, name);
-            for (time, record) in &log.records {
-                let expiry = log.max_age.map(|age| *time + age);
-                if record.position < mark {
-                    assert!(expiry.is_some_and(|at| at < self.now), "{record:?} went too soon");
-                } else if let Some(expiry) = expiry {
-                    let latest = expiry.max(self.now) + Duration::from_secs(2);
-                    assert!(due.is_some_and(|due| due <= latest), "{record:?} will stay too long");
-                }
-            }
-            log.trim(mark);
+        if let Some(expiry) = self.reference.data.next_expiry() {
+            let latest = expiry.max(self.now) + Duration::from_secs(2);
+            assert!(due.is_some_and(|due| due <= latest), "what expires at {expiry:?} will stay");
         }
-    }
-}
-
-fn trim_mark(replica: &Replica<MemEngine>, partition: &Bytes, log: &Bytes) -> u64 {
-    let (partition, log) = (partition.clone(), log.clone());
-    match replica.read(Query::Read { partition, log, range: LogRange::From(0), limit: 1 }) {
-        Answer::Log(page) => page.trimmed_before.unwrap_or(0),
-        other => panic!("{other:?}"),
     }
 }

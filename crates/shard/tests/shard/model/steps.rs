@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Guard, LogRange, Mutation, Query};
-use proptest::collection::vec;
+use flotilla_types::{Condition, Guard, LogRange, MaxAgeRule, Mutation, Query};
+use proptest::collection::{btree_map, vec};
 use proptest::option;
 use proptest::prelude::*;
 use proptest::sample::{Index, select};
+
+/// The shard holds the tokens from that of `""` to that of `"a"`, and so every partition but this.
+pub const ELSEWHERE: &[u8] = b"away";
 
 #[derive(Clone, Debug)]
 pub enum Step {
@@ -29,7 +32,24 @@ pub enum Step {
     },
     Chores,
     Jump(u64),
+    /// The list's version is this far above the shard's.
+    SetMaxAges {
+        newer_by: u64,
+        rules: Vec<MaxAgeRule>,
+    },
     Read(Query),
+    /// From about the time of one of the log's records.
+    ReadSince {
+        partition: Bytes,
+        log: Bytes,
+        record: Index,
+        offset_ms: i64,
+        limit: u32,
+    },
+    ListPartitions {
+        after: Option<Bytes>,
+        limit: u32,
+    },
     Disturb(Disturbance),
     /// Between the next `Needs` and its supply.
     CheckpointDuringFetch,
@@ -39,7 +59,7 @@ pub enum Step {
 pub struct Batch {
     pub partition: Bytes,
     pub guards: Vec<Guard>,
-    /// Whether version guards are replaced by ones that hold.
+    /// Whether guards are replaced by ones that hold, and erasures aimed at records.
     pub informed: bool,
     pub mutations: Vec<Mutation>,
 }
@@ -74,6 +94,14 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
         3 => error_ms.prop_map(|error_ms| Step::SetClock { error_ms }),
         3 => Just(Step::Chores),
         1 => (0..20u64).prop_map(Step::Jump),
+        3 => (0..3u64, rules()).prop_map(|(newer_by, rules)| Step::SetMaxAges { newer_by, rules }),
+        6 => (partition(), log(), any::<Index>(), -1..2i64, limit()).prop_map(
+            |(partition, log, record, offset_ms, limit)| {
+                Step::ReadSince { partition, log, record, offset_ms, limit }
+            }
+        ),
+        3 => (option::of(partition()), limit())
+            .prop_map(|(after, limit)| Step::ListPartitions { after, limit }),
         30 => query().prop_map(Step::Read),
         25 => disturbance().prop_map(Step::Disturb),
         3 => Just(Step::CheckpointDuringFetch),
@@ -95,8 +123,13 @@ fn disturbance() -> impl Strategy<Value = Disturbance> {
 }
 
 fn batch() -> impl Strategy<Value = Batch> {
-    let condition = prop_oneof![Just(Condition::Absent), position().prop_map(Condition::Version)];
-    let guard = (name(), condition).prop_map(|(key, condition)| Guard { key, condition });
+    let of_a_key = prop_oneof![
+        Just(Condition::Absent),
+        Just(Condition::Exists),
+        position().prop_map(Condition::Version)
+    ];
+    let guard = prop_oneof![(name(), of_a_key), (log(), position().prop_map(Condition::LogEndsAt))];
+    let guard = guard.prop_map(|(key, condition)| Guard { key, condition });
     let guards = prop_oneof![3 => Just(Vec::new()), 1 => vec(guard, 1..3)];
     let mutations = prop_oneof![vec(mutation(), 1), vec(mutation(), 1..6)];
     (partition(), guards, any::<bool>(), mutations).prop_map(
@@ -106,19 +139,23 @@ fn batch() -> impl Strategy<Value = Batch> {
 
 fn mutation() -> impl Strategy<Value = Mutation> {
     let delta = select(&[1, -7, i64::MAX][..]);
-    let age = option::of((0..30_000u64).prop_map(Duration::from_millis));
     prop_oneof![
-        5 => (name(), value()).prop_map(|(key, value)| Mutation::Put { key, value }),
-        2 => name().prop_map(|key| Mutation::Delete { key }),
-        2 => (name(), delta).prop_map(|(key, delta)| Mutation::Increment { key, delta }),
-        12 => (log(), value()).prop_map(|(log, record)| Mutation::Append { log, record }),
-        1 => (log(), position()).prop_map(|(log, before)| Mutation::Trim { log, before }),
-        1 => (log(), age).prop_map(|(log, max_age)| Mutation::SetMaxAge { log, max_age }),
+        16 => (name(), value()).prop_map(|(key, value)| Mutation::Put { key, value }),
+        6 => (name(), value(), age())
+            .prop_map(|(key, value, ttl)| Mutation::PutWithTtl { key, value, ttl }),
+        8 => name().prop_map(|key| Mutation::Delete { key }),
+        8 => (name(), delta).prop_map(|(key, delta)| Mutation::Increment { key, delta }),
+        48 => (log(), value()).prop_map(|(log, record)| Mutation::Append { log, record }),
+        4 => (log(), position()).prop_map(|(log, before)| Mutation::Trim { log, before }),
+        4 => (log(), option::of(age())).prop_map(|(log, max_age)| Mutation::SetMaxAge { log, max_age }),
+        8 => (log(), position()).prop_map(|(log, position)| Mutation::Erase { log, position }),
+        1 => log().prop_map(|log| Mutation::DropLog { log }),
+        3 => name().prop_map(|prefix| Mutation::DropKeys { prefix }),
+        1 => Just(Mutation::DropPartition),
     ]
 }
 
 fn query() -> impl Strategy<Value = Query> {
-    let limit = || select(&[0, 1, 2, 10, 5000][..]);
     let range = prop_oneof![
         Just(LogRange::LATEST),
         position().prop_map(LogRange::From),
@@ -130,7 +167,25 @@ fn query() -> impl Strategy<Value = Query> {
             .prop_map(|(partition, start, end, limit)| Query::Scan { partition, start, end, limit }),
         3 => (partition(), log(), range, limit())
             .prop_map(|(partition, log, range, limit)| Query::Read { partition, log, range, limit }),
+        1 => (partition(), option::of(log()), limit())
+            .prop_map(|(partition, after, limit)| Query::ListLogs { partition, after, limit }),
     ]
+}
+
+fn rules() -> impl Strategy<Value = Vec<MaxAgeRule>> {
+    let scope = (one_of(&[b"", b"a", b"ab", b"\xff"]), option::of(log()));
+    btree_map(scope, age(), 0..4).prop_map(|rules| {
+        let rule = |((prefix, log), max_age)| MaxAgeRule { prefix, log, max_age };
+        rules.into_iter().map(rule).collect()
+    })
+}
+
+fn age() -> impl Strategy<Value = Duration> {
+    (0..30_000u64).prop_map(Duration::from_millis)
+}
+
+fn limit() -> impl Strategy<Value = u32> {
+    select(&[0, 1, 2, 10, 5000][..])
 }
 
 fn one_of(names: &'static [&'static [u8]]) -> impl Strategy<Value = Bytes> {
@@ -138,7 +193,7 @@ fn one_of(names: &'static [&'static [u8]]) -> impl Strategy<Value = Bytes> {
 }
 
 fn partition() -> impl Strategy<Value = Bytes> {
-    one_of(&[b"", b"a", b"a", b"a", &[0xff; 255]])
+    one_of(&[b"", b"a", b"a", b"a", b"a", b"a", b"a", b"ab", &[0xff; 255], ELSEWHERE])
 }
 
 fn name() -> impl Strategy<Value = Bytes> {
@@ -152,6 +207,7 @@ fn log() -> impl Strategy<Value = Bytes> {
 fn value() -> impl Strategy<Value = Bytes> {
     prop_oneof![
         60 => one_of(&[b"", b"5", b"-12", b"text", &[b'9'; 30]]),
+        8 => one_of(&[&[2; 900]]),
         1 => one_of(&[&[1; 30_000]]),
     ]
 }

@@ -1,16 +1,16 @@
 //! A replica to which anything may happen at any time, with the log that it recovers from.
 
+use std::fmt::Debug;
 use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_shard::*;
-use flotilla_types::{Answer, Query, ShardTime};
+use flotilla_types::{Answer, Error, Query, TokenRange};
 
 use super::steps::Disturbance;
+use crate::reference::Appends;
 use crate::replica::{Outcome, chunks, finish};
-
-pub type Appends = Vec<(Bytes, Bytes, u64, Bytes)>;
 
 pub struct Subject<'a> {
     engine: &'a dyn Engine,
@@ -20,7 +20,7 @@ pub struct Subject<'a> {
     stage: Stage,
     /// With the length of the log when it was taken.
     snapshot: Option<(SnapshotReader, usize)>,
-    lookups: Vec<(Read, Answer)>,
+    lookups: Vec<(Result<Read, Error>, Answer)>,
     pub checkpoint_during_fetch: bool,
 }
 
@@ -31,11 +31,11 @@ enum Stage {
 }
 
 impl<'a> Subject<'a> {
-    pub fn new(engine: &'a dyn Engine) -> Subject<'a> {
+    pub fn new(engine: &'a dyn Engine, tokens: TokenRange) -> Subject<'a> {
         Subject {
             engine,
             view: engine.view(),
-            shard: Shard::new(Slot(254)),
+            shard: Shard::new(SlotRange { slot: Slot(254), tokens }),
             log: Vec::new(),
             stage: Stage::Idle,
             snapshot: None,
@@ -51,17 +51,25 @@ impl<'a> Subject<'a> {
     }
 
     /// Checks the answer now, and again from a lookup that waits while the shard moves on.
-    pub fn expect(&mut self, query: &Query, answer: &Answer) {
-        assert_eq!(
-            &finish(self.shard.read(query.clone(), &self.view)).unwrap(),
-            answer,
-            "{query:?}"
-        );
-        self.lookups.push((self.shard.read(query.clone(), &self.view), answer.clone()));
+    pub fn expect(&mut self, query: &Query, answer: Result<Answer, Error>) {
+        match answer {
+            Ok(answer) => self.expect_of(query, answer, |it, view| it.read(query.clone(), view)),
+            Err(error) => assert_eq!(self.shard.read(query.clone(), &self.view).err(), Some(error)),
+        }
     }
 
-    pub fn chores(&mut self, now: ShardTime) -> Vec<Command> {
-        self.shard.chores(now, &self.view).run().unwrap()
+    pub fn expect_partitions(&mut self, after: Option<Bytes>, limit: u32, answer: Answer) {
+        self.expect_of(&after, answer, |it, view| it.list_partitions(after.clone(), limit, view));
+    }
+
+    fn expect_of(
+        &mut self,
+        asked: &dyn Debug,
+        answer: Answer,
+        read: impl Fn(&Shard, &Arc<dyn View>) -> Result<Read, Error>,
+    ) {
+        assert_eq!(finish(read(&self.shard, &self.view)).unwrap(), answer, "{asked:?}");
+        self.lookups.push((read(&self.shard, &self.view), answer));
     }
 
     pub fn digest(&mut self) -> u128 {
@@ -90,8 +98,8 @@ impl<'a> Subject<'a> {
         let mut appends = Appends::new();
         for _ in 0..2 {
             let copy = Bytes::copy_from_slice;
-            let mut note = |partition: &[u8], log: &[u8], position, record: &[u8]| {
-                appends.push((copy(partition), copy(log), position, copy(record)));
+            let mut note = |new: &Appended| {
+                appends.push((copy(new.partition), copy(new.log), new.record()));
             };
             let mut fetch = match self.shard.apply(command, &self.view, &mut note) {
                 Applied::Done(outcome) => return (outcome, appends),
@@ -137,7 +145,7 @@ impl<'a> Subject<'a> {
         self.view = self.engine.view();
         let Stored { mut records, mut shards } = load(&self.view).unwrap();
         assert!(records.len() <= 1 && shards.len() <= 1, "what was dropped has come back");
-        self.shard = shards.pop().unwrap_or(Shard::new(self.shard.slot()));
+        self.shard = shards.pop().unwrap_or(Shard::new(self.shard.slot_range()));
         self.stage = Stage::Idle;
         let applied =
             records.pop().map(|(_, text)| str::from_utf8(&text).unwrap().parse().unwrap());
@@ -163,7 +171,8 @@ impl<'a> Subject<'a> {
         if matches!(self.stage, Stage::Idle) {
             shards.extend(self.shard.freeze());
         }
-        self.view = self.engine.commit(Checkpoint { shards, records, dropped: vec![old] }).unwrap();
+        self.view =
+            self.engine.commit(Checkpoint { shards, records, dropped: vec![old.into()] }).unwrap();
         (self.shard, self.stage) = (shard, Stage::Committed);
         self.replay_from(applied);
     }

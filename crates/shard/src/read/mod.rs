@@ -1,0 +1,214 @@
+//! Answers queries from the buffers and remembered rows where they suffice, and otherwise prepares
+//! a lookup.
+
+mod list;
+mod records;
+pub(crate) mod tail;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_types::codec::Malformed;
+use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
+use flotilla_types::{Answer, Error, Item, Query, Record, ScanPage, ShardTime};
+
+use self::list::Lister;
+use self::records::LogRead;
+use crate::keys::{self, Key, Partition, Space};
+use crate::max_ages::Expiry;
+use crate::values::StoredItem;
+use crate::{EngineError, Shard, SlotRange, View, stored};
+
+const WELL_FORMED: &str = "buffered entries are well formed";
+
+#[derive(Debug)]
+pub enum Read {
+    Ready(Answer),
+    Deferred(Lookup),
+}
+
+/// The rest of a read. Whenever it runs, it answers as of the call to [`Shard::read`].
+#[derive(Debug)]
+pub struct Lookup {
+    view: Arc<dyn View>,
+    now: ShardTime,
+    last_drop: u64,
+    plan: Plan,
+}
+
+#[derive(Debug)]
+enum Plan {
+    Get { key: Key, name: Bytes },
+    Scan { range: Box<Range<Key>>, name_at: usize, room: Room },
+    Log(Box<LogRead>),
+    Latest { read: Box<LogRead>, capacity: u8 },
+    Logs { packs: Box<Range<Key>>, expiry: Expiry, room: Room },
+    Partitions { replica: SlotRange, after: Option<Bytes>, expiry: Expiry, room: Room },
+}
+
+impl Shard {
+    /// Never waits for the disk, and does a bounded amount of work however large the buffers are.
+    pub fn read(&self, query: Query, view: &Arc<dyn View>) -> Result<Read, Error> {
+        let partition = Partition::new(self.slot, query.partition());
+        self.check_serving()?;
+        self.check_owns(partition.token)?;
+        Ok(match &query {
+            Query::Get { key: name, .. } => self.get(partition.item(name), name.clone(), view),
+            Query::Scan { start, end, limit, .. } => {
+                let all = keys::starting_with(partition.item(&[]));
+                let end = end.as_ref().map_or(all.end, |end| partition.item(end));
+                let range = Box::new(partition.item(start)..end);
+                let view = self.overlay(&[stored::drop_marks(partition), (*range).clone()], view);
+                let (name_at, room) = (all.start.len(), Room::new(*limit));
+                self.defer(view, Plan::Scan { range, name_at, room })
+            }
+            Query::Read { log, range, limit, .. } => {
+                self.read_log(partition, partition.log(log), *range, *limit, view)
+            }
+            Query::ListLogs { after, limit, .. } => {
+                let mut packs = Box::new(partition.keys(Space::Records));
+                if let Some(after) = after {
+                    packs.start =
+                        keys::starting_with(Space::Records.twin(&partition.log(after))).end;
+                }
+                let view = self.overlay(&[partition.keys(Space::Marks), (*packs).clone()], view);
+                let (expiry, room) = (self.expiry(), Room::new(*limit));
+                self.defer(view, Plan::Logs { packs, expiry, room })
+            }
+        })
+    }
+
+    /// The names of the partitions that hold a key or a record, in the order of their tokens. `after`
+    /// is the last name of the page before, which may have come from another shard.
+    pub fn list_partitions(
+        &self,
+        after: Option<Bytes>,
+        limit: u32,
+        view: &Arc<dyn View>,
+    ) -> Result<Read, Error> {
+        self.check_serving()?;
+        let view = self.overlay(&[Space::Marks.range().start..Space::Records.range().end], view);
+        let (replica, expiry, room) = (self.slot_range(), self.expiry(), Room::new(limit));
+        Ok(self.defer(view, Plan::Partitions { replica, after, expiry, room }))
+    }
+
+    #[inline]
+    fn get(&self, key: Key, name: Bytes, view: &Arc<dyn View>) -> Read {
+        let is_newer_than_any_drop = |row: &Bytes| {
+            row.is_empty()
+                || StoredItem::decode(row).expect(WELL_FORMED).version >= self.header.last_drop
+        };
+        let stored = if let Some(stored) = self.buffered_item(&key) {
+            stored.map(Bytes::copy_from_slice)
+        } else if let Some(row) = view.recall(&key).filter(is_newer_than_any_drop) {
+            Some(row).filter(|row| !row.is_empty())
+        } else {
+            return self.defer(view.clone(), Plan::Get { key, name });
+        };
+        Read::Ready(Answer::Item(item(name, stored, self.header.time).expect(WELL_FORMED)))
+    }
+
+    fn defer(&self, view: Arc<dyn View>, plan: Plan) -> Read {
+        Read::Deferred(Lookup {
+            view,
+            now: self.header.time,
+            last_drop: self.header.last_drop,
+            plan,
+        })
+    }
+}
+
+impl Read {
+    /// The stored data that it has copied so far.
+    pub fn copied_bytes(&self) -> usize {
+        let of_records = |records: &[Record]| records.iter().map(|it| it.value.len()).sum();
+        match self {
+            Read::Ready(Answer::Item(item)) => item.as_ref().map_or(0, |item| item.value.len()),
+            Read::Ready(Answer::Scan(page)) => page.items.iter().map(|it| it.value.len()).sum(),
+            Read::Ready(Answer::Log(page)) => of_records(&page.records),
+            Read::Ready(Answer::Names(page)) => page.names.iter().map(Bytes::len).sum(),
+            Read::Deferred(Lookup { view, plan, .. }) => match plan {
+                Plan::Log(read) | Plan::Latest { read, .. } => {
+                    view.copied_bytes() + of_records(&read.records)
+                }
+                _ => view.copied_bytes(),
+            },
+        }
+    }
+}
+
+impl Lookup {
+    /// May wait for the disk.
+    pub fn run(self) -> Result<Answer, EngineError> {
+        let Lookup { view, now, last_drop, plan } = self;
+        match plan {
+            Plan::Get { key, name } => {
+                let stored = stored::item(&*view, &key, last_drop)?;
+                view.remember(&key, stored.as_deref().unwrap_or_default());
+                Ok(Answer::Item(item(name, stored, now)?))
+            }
+            Plan::Scan { range, name_at, mut room } => {
+                let mut page = ScanPage::default();
+                stored::items(&*view, &range, last_drop, |key, item| {
+                    item.expiry <= now || add_item(&mut page, &mut room, &key[name_at..], item)
+                })?;
+                Ok(Answer::Scan(page))
+            }
+            Plan::Log(read) => read.scan(&*view, last_drop),
+            Plan::Latest { read, capacity } => read.remember_tail(&*view, last_drop, capacity),
+            Plan::Logs { packs, expiry, room } => {
+                let lister = Lister { view: &view, expiry: &expiry, last_drop };
+                lister.logs(*packs, room).map(Answer::Names)
+            }
+            Plan::Partitions { replica, after, expiry, room } => {
+                let lister = Lister { view: &view, expiry: &expiry, last_drop };
+                lister.partitions(replica, after, room).map(Answer::Names)
+            }
+        }
+    }
+}
+
+#[inline]
+fn item(key: Bytes, stored: Option<Bytes>, now: ShardTime) -> Result<Option<Item>, Malformed> {
+    let Some(mut stored) = stored else { return Ok(None) };
+    let StoredItem { version, expiry, value } = StoredItem::decode(&stored)?;
+    let number_bytes = stored.len() - value.len();
+    bytes::Buf::advance(&mut stored, number_bytes);
+    Ok((expiry > now).then_some(Item { key, value: stored, version }))
+}
+
+/// Returns false if the page was full.
+fn add_item(page: &mut ScanPage, room: &mut Room, key: &[u8], item: StoredItem) -> bool {
+    let key = Bytes::copy_from_slice(key);
+    if room.is_spent() {
+        page.next = Some(key);
+        return false;
+    }
+    room.spend(key.len() + item.value.len());
+    page.items.push(Item { key, value: Bytes::copy_from_slice(item.value), version: item.version });
+    true
+}
+
+/// What a page may still take.
+#[derive(Debug)]
+struct Room {
+    items: usize,
+    bytes: usize,
+}
+
+impl Room {
+    fn new(limit: u32) -> Room {
+        let items = if limit == 0 { PAGE_ITEMS } else { limit.min(PAGE_ITEMS) };
+        Room { items: items as usize, bytes: 0 }
+    }
+
+    fn spend(&mut self, bytes: usize) {
+        self.items -= 1;
+        self.bytes += bytes;
+    }
+
+    fn is_spent(&self) -> bool {
+        self.items == 0 || self.bytes > PAGE_BYTES
+    }
+}

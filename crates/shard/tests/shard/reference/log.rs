@@ -1,0 +1,75 @@
+//! One log, whose records are really removed the moment that they expire or are trimmed.
+
+use std::time::Duration;
+
+use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
+use flotilla_types::*;
+
+#[derive(Clone, Default)]
+pub struct Log {
+    /// Where writes have trimmed it to.
+    pub mark: u64,
+    pub max_age: Option<Duration>,
+    pub records: Vec<(ShardTime, Record)>,
+    last_expired: Option<Record>,
+}
+
+impl Log {
+    pub fn trim(&mut self, before: u64) {
+        self.mark = self.mark.max(before);
+        self.records.retain(|(_, record)| record.position >= before);
+        self.last_expired.take_if(|record| record.position < before);
+    }
+
+    pub fn drop_at(&mut self, version: u64) {
+        self.trim(version);
+        self.max_age = None;
+    }
+
+    pub fn expire(&mut self, age: Duration, now: ShardTime) {
+        let count = self.records.partition_point(|(time, _)| *time + age < now);
+        self.records.drain(..count).for_each(|(_, record)| self.last_expired = Some(record));
+    }
+
+    pub fn read(&self, range: LogRange, limit: u32) -> LogPage {
+        let all = self.records.iter().map(|(_, record)| record.clone());
+        let mark = self.last_expired.as_ref().map_or(self.mark, |record| record.position + 1);
+        let size = |record: &Record| record.value.len();
+        let (records, more, reached_below) = match range {
+            LogRange::Since(time) => {
+                let earlier =
+                    self.last_expired.clone().into_iter().chain(all).rfind(|it| it.time < time);
+                return self.read(LogRange::From(earlier.map_or(0, |it| it.position + 1)), limit);
+            }
+            LogRange::From(from) => {
+                let (records, more) = page(&mut all.filter(|r| r.position >= from), limit, size);
+                (records, more, from < mark)
+            }
+            LogRange::Before(before) => {
+                let mut newest_first = all.rev().filter(|r| r.position < before);
+                let (mut records, more) = page(&mut newest_first, limit, size);
+                records.reverse();
+                (records, more, !more)
+            }
+        };
+        LogPage { records, trimmed_before: (reached_below && mark > 1).then_some(mark), more }
+    }
+}
+
+/// Also says whether a limit ended the page.
+pub fn page<T>(
+    from: &mut impl Iterator<Item = T>,
+    limit: u32,
+    size: impl Fn(&T) -> usize,
+) -> (Vec<T>, bool) {
+    let limit = if limit == 0 { PAGE_ITEMS } else { limit.min(PAGE_ITEMS) };
+    let (mut page, mut bytes) = (Vec::new(), 0);
+    for next in from {
+        bytes += size(&next);
+        page.push(next);
+        if page.len() == limit as usize || bytes > PAGE_BYTES {
+            return (page, true);
+        }
+    }
+    (page, false)
+}
