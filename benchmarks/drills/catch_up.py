@@ -1,12 +1,22 @@
 """Moving data to a node while the cluster is in use."""
 
+import shutil
 import statistics
 import time
 from pathlib import Path
 
-from harness import MB, Cluster, holding_rate, report, spread, wait_until
+import harness
+from harness import MB, Cluster, detail, holding_rate, report, spread, wait_until
 
 BIG_ROOM = '[rooms]\ncount = 1\n[[writes]]\nop = "append"\nsize = 10000\n'
+# Chat's records and cursors, a dozen to a write.
+FILL = f"""
+rooms = {{ count = 100_000, keys = 16 }}
+[[writes]]
+op = "batch"
+writes = [{'{ op = "append", size = 200 },' * 8} {'{ op = "overwrite", size = 32 },' * 4}]
+"""
+FILL_WRITES, FILL_RATE = 540_000, 12_000
 
 
 def worst_window(p99s):
@@ -95,6 +105,63 @@ def big_shard():
         )
 
 
+def fill(cluster):
+    """With about 1 GB, whatever the cluster refuses on the way."""
+    while (left := FILL_WRITES - cluster.total("writes")) > FILL_RATE:
+        cluster.load(FILL_RATE, int(left / FILL_RATE), workload=FILL, warmup=0).result()
+
+
+def refill_once(cluster, rate):
+    """Empties the last node. Returns the MB/s from its first byte of snapshots until it has installed
+    them all, and the CPU seconds for each GB meanwhile: of the senders, and of the receiver."""
+    *senders, receiver = cluster.nodes
+    receiver.kill()
+    shutil.rmtree(receiver.dir)
+    load = rate and cluster.load(rate, 25, warmup=3)
+    time.sleep(5 if rate else 0)
+    receiver.start()
+    wait_until(lambda: receiver.metric("catch_up_received_bytes") > 0, pause=0.02)
+    start, before = time.time(), [node.cpu_seconds() for node in cluster.nodes]
+    # The directory is one more.
+    took = wait_until(lambda: receiver.metric("snapshots_installed") > cluster.shards, 300, 0.1)
+    *sending, receiving = (node.cpu_seconds() - was for node, was in zip(cluster.nodes, before))
+    gb = receiver.metric("catch_up_received_bytes") / MB / 1000
+    wait_until(cluster.is_whole, pause=0.2)
+    detail(f"{gb:.2f} GB in {took:.1f} s, whole after {time.time() - start:.1f} s")
+    figures = {"MB/s": 1000 * gb / took}
+    if not load:
+        return figures | {"CPU s/GB to send": sum(sending) / gb, "to receive": receiving / gb}
+    load.show()
+    return figures | {
+        "ms p99 before": statistics.mean(load.p99s(0, start - 3)),
+        "during": statistics.mean(load.p99s(start, start + took)),
+        "errors": load.errors(),
+    }
+
+
+def report_refills(what, cluster, rate=0):
+    runs = [refill_once(cluster, rate) for _ in range(min(3, harness.options.runs))]
+    figures = ", ".join(f"{spread([run[name] for run in runs], 1)} {name}" for name in runs[0])
+    met = statistics.median(run["MB/s"] for run in runs) >= 300
+    report(what, figures, None if rate else "300 MB/s", met)
+
+
+def refill_small():
+    """An emptied node is refilled with 10,000 shards of 100 KB: idle, and then at half capacity."""
+    rate = holding_rate(3, 10_000) / 2
+    with Cluster(3, 10_000) as cluster:
+        fill(cluster)
+        report_refills("refill-small", cluster)
+        report_refills("refill-small, under load", cluster, rate)
+
+
+def refill_large():
+    """An emptied node is refilled with one shard of 1 GB."""
+    with Cluster(3, 1) as cluster:
+        fill(cluster)
+        report_refills("refill-large", cluster)
+
+
 def report_move(what, cluster, took, p99s, errors):
     nodes = [node for node in cluster.status()["nodes"] if node["up"]]
     replicas = [node["replicas"] for node in nodes]
@@ -140,5 +207,5 @@ def rebuild():
 
 DRILLS = [
     catch_up_log, catch_up_log_unlimited, catch_up_snapshots, catch_up_snapshots_unlimited,
-    big_shard, resize, rebuild,
+    big_shard, refill_small, refill_large, resize, rebuild,
 ]
