@@ -91,7 +91,7 @@ impl Default for Config {
             unsynced_bytes: 128 << 20,
             entry_cache_bytes: 32 << 20,
             shard_backlog_bytes: 2 << 20,
-            catch_up_bytes_per_s: Some(128 << 20),
+            catch_up_bytes_per_s: Some(512 << 20),
             disk_reserve_bytes: 1 << 30,
             scrub_interval: Some(Duration::from_secs(24 * 3600)),
         }

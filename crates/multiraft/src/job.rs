@@ -12,7 +12,7 @@ use crate::catch_up::{Errand, ErrandDone};
 use crate::numbers::LogIndex;
 use crate::replica::Digested;
 
-/// At most one checkpoint, one errand for each peer, and three jobs for each replica are out at once.
+/// At most one checkpoint, four errands for each peer, and three jobs for each replica are out at once.
 pub struct Job(Work);
 
 /// To hand back as [`Input::Done`](crate::Input::Done).
@@ -100,8 +100,8 @@ impl Job {
 
     /// About how much of a snapshot it reads, for the I/O scheduler.
     pub fn snapshot_bytes(&self) -> Option<usize> {
-        match self.0 {
-            Work::CatchUp { errand: Errand::Snapshots(_), chunk_bytes, .. } => Some(chunk_bytes),
+        match &self.0 {
+            Work::CatchUp { errand: Errand::Snapshots(reading), .. } => Some(reading.max_bytes),
             Work::Digest(..) => Some(Digested::STEP_BYTES),
             _ => None,
         }

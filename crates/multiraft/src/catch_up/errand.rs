@@ -1,17 +1,15 @@
-//! The disk reads behind catch-up, each yielding about one chunk.
+//! The disk reads behind catch-up.
 //!
 //! The shared log has no index of entries. A returning node lacks some of every group's, so one
 //! sequential scan that keeps what is wanted serves them all.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use flotilla_shard::{EngineError, SnapshotReader};
+use flotilla_shard::EngineError;
 use flotilla_types::{BatchNo, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
-use crate::format::frame::{SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader};
-use crate::format::put_section;
+use super::snapshots::{Reading, ReadingDone};
 use crate::format::record::{Record, for_each_record};
 use crate::format::run::Run;
 use crate::numbers::LogIndex;
@@ -21,12 +19,12 @@ use crate::{JobError, Map};
 const MAX_SCAN_BYTES: usize = 16 << 20;
 
 pub enum Errand {
-    /// Finds each wanted shard's entries, from the given index on.
+    /// Finds each wanted shard's entries, from the given index on. It yields about one chunk.
     Scan {
         from: BatchNo,
         wanted: Arc<Map<ShardId, LogIndex>>,
     },
-    Snapshots(VecDeque<Outgoing>),
+    Snapshots(Reading),
 }
 
 pub enum ErrandDone {
@@ -39,36 +37,20 @@ pub enum ErrandDone {
     LogGone {
         oldest: BatchNo,
     },
-    /// Sections for the bulk channel, which end the `finished` snapshots.
-    Snapshots {
-        sections: Vec<u8>,
-        finished: Vec<ShardId>,
-        rest: VecDeque<Outgoing>,
-        /// A snapshot that could not be read. The receiver drops what it has been sent of it.
-        failure: Option<(ShardId, EngineError)>,
-    },
+    Snapshots(ReadingDone),
 }
 
 impl ErrandDone {
     pub fn take_failure(&mut self) -> Option<(ShardId, EngineError)> {
-        if let ErrandDone::Snapshots { failure, .. } = self { failure.take() } else { None }
+        if let ErrandDone::Snapshots(done) = self { done.failure.take() } else { None }
     }
-}
-
-/// A snapshot on its way out.
-pub struct Outgoing {
-    pub header: SnapshotHeader,
-    pub reader: SnapshotReader,
-    pub begun: bool,
-    /// An estimate.
-    pub bytes_left: u64,
 }
 
 impl Errand {
     pub fn run(self, log: &Reader, chunk_bytes: usize) -> Result<ErrandDone, JobError> {
         match self {
             Errand::Scan { from, wanted } => scan(log, from, &wanted, chunk_bytes),
-            Errand::Snapshots(queue) => Ok(read_snapshots(queue, chunk_bytes)),
+            Errand::Snapshots(reading) => Ok(ErrandDone::Snapshots(reading.run(chunk_bytes))),
         }
     }
 }
@@ -103,32 +85,4 @@ fn scan(
         }
     }
     Ok(ErrandDone::Scanned { found, next, at_head })
-}
-
-fn read_snapshots(mut queue: VecDeque<Outgoing>, chunk_bytes: usize) -> ErrandDone {
-    let (mut sections, mut finished, mut failure) = (Vec::new(), Vec::new(), None);
-    while let Some(outgoing) = queue.front_mut().filter(|_| sections.len() < chunk_bytes) {
-        if !outgoing.begun {
-            outgoing.begun = true;
-            outgoing.bytes_left = outgoing.reader.estimated_bytes();
-            put_section(&mut sections, SNAPSHOT_BEGIN, &outgoing.header.encode());
-        }
-        match outgoing.reader.next_chunk(chunk_bytes) {
-            Ok(Some(chunk)) => {
-                outgoing.bytes_left = outgoing.bytes_left.saturating_sub(chunk.len() as u64);
-                put_section(&mut sections, SNAPSHOT_CHUNK, &chunk);
-            }
-            Ok(None) => {
-                put_section(&mut sections, SNAPSHOT_END, &[]);
-                finished.push(outgoing.header.shard);
-                queue.pop_front();
-            }
-            Err(error) => {
-                failure = Some((outgoing.header.shard, error));
-                queue.pop_front();
-                break;
-            }
-        }
-    }
-    ErrandDone::Snapshots { sections, finished, rest: queue, failure }
 }

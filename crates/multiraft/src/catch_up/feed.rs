@@ -1,20 +1,20 @@
 //! Everything that one peer lacks from the groups that we lead, and the order of sending it.
 //!
 //! Groups that can catch up from the shared log do so together, in *passes* from the earliest batch
-//! that any needs to the head. Snapshots go one after another. The shards most at risk go first.
+//! that any needs to the head. Others are sent [`Snapshots`]. The shards most at risk go first.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_shard::View;
+use flotilla_shard::{SnapshotReader, View};
 use flotilla_types::{BatchNo, Moment, ShardId};
 
-use super::errand::{Errand, ErrandDone, Outgoing};
+use super::errand::{Errand, ErrandDone};
+use super::snapshots::{Needs, Snapshots};
 use super::stream::Stream;
 use super::{Need, Scanned, Source};
 use crate::Map;
-use crate::format::frame::{Urgency, Want};
+use crate::format::frame::{SnapshotHeader, Urgency, Want};
 use crate::format::lane_of;
 use crate::lane::Lane;
 use crate::membership::ReplicaId;
@@ -25,18 +25,14 @@ use crate::replica::Event;
 const REST: Duration = Duration::from_millis(10);
 /// A snapshot sent in full is normally installed by the receiver's next checkpoint.
 const INSTALL_TIME: Duration = Duration::from_secs(10);
-/// Small snapshots share an errand, up to this many.
-const SNAPSHOTS_PER_ERRAND: usize = 256;
 
 #[derive(Default)]
 pub struct Feed {
     pub stream: Stream,
     tasks: Map<ShardId, Task>,
     pass: Option<Pass>,
-    snapshots: VecDeque<Outgoing>,
-    snapshots_urgency: Urgency,
-    on_errand: bool,
-    scanned_last: bool,
+    snapshots: Snapshots,
+    is_scanning: bool,
     rest_until: Moment,
     /// The peer has not been told of its most urgent need.
     has_news: bool,
@@ -52,11 +48,9 @@ struct Task {
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Queued,
-    /// In the current pass, or in `snapshots`.
-    Sending,
-    Installing {
-        since: Moment,
-    },
+    InPass,
+    InBatch(u64),
+    Installing { since: Moment },
 }
 
 struct Pass {
@@ -69,7 +63,11 @@ struct Pass {
 
 impl Task {
     fn is_from_log(&self) -> bool {
-        self.need.source != Source::Snapshot
+        matches!(self.need.source, Source::Log { .. })
+    }
+
+    fn awaits_snapshot(&self) -> bool {
+        self.stage == Stage::Queued && !self.is_from_log()
     }
 
     fn fail(&self, shard: ShardId, log_gone: bool, lanes: &mut [Lane]) {
@@ -83,7 +81,8 @@ impl Feed {
     }
 
     pub fn wake_at(&self) -> Moment {
-        let is_ready = !self.tasks.is_empty() && !self.on_errand && self.stream.has_credit();
+        let is_ready =
+            !self.tasks.is_empty() && !self.is_scanning && self.stream.credit_bytes() > 0;
         if is_ready { self.rest_until } else { Moment::NEVER }
     }
 
@@ -96,8 +95,14 @@ impl Feed {
             return;
         };
         self.has_news |= Some(need.urgency) > self.announced;
-        if let Some(pass) = &mut self.pass {
-            pass.preempted |= need.urgency > pass.urgency && need.source != Source::Snapshot;
+        match (need.source, &mut self.pass) {
+            (Source::Log { .. }, Some(pass)) => pass.preempted |= need.urgency > pass.urgency,
+            (Source::Snapshot(slot), _)
+                if known.as_ref().is_none_or(|it| it.stage == Stage::Queued) =>
+            {
+                self.snapshots.queue(shard, slot, need.urgency)
+            }
+            _ => {}
         }
         let Some(task) = known else {
             self.tasks.insert(shard, Task { to, need, stage: Stage::Queued });
@@ -142,6 +147,8 @@ impl Feed {
         })
     }
 
+    /// Call until it returns `None`. Equals share the credit, or the log that some need could expire
+    /// behind others' snapshots.
     pub fn next_errand(
         &mut self,
         now: Moment,
@@ -149,57 +156,38 @@ impl Feed {
         view: &Arc<dyn View>,
         chunk_bytes: usize,
     ) -> Option<Errand> {
-        if self.wake_at() > now {
+        if self.wake_at() <= now {
+            if self.pass.as_ref().is_some_and(|pass| pass.preempted) {
+                self.end_pass();
+            }
+            self.pass = self.pass.take().or_else(|| self.begin_pass());
+            match self.pass.as_ref().filter(|pass| Some(pass.urgency) >= self.snapshots.urgency()) {
+                Some(pass) => {
+                    self.is_scanning = true;
+                    return Some(Errand::Scan { from: pass.next, wanted: pass.wanted.clone() });
+                }
+                None => self.rest_until = now + REST,
+            }
+        }
+        if self.pass.as_ref().map(|pass| pass.urgency) > self.snapshots.urgency() {
             return None;
         }
-        if self.pass.as_ref().is_some_and(|pass| pass.preempted) {
-            self.end_pass();
-        }
-        self.pass = self.pass.take().or_else(|| self.begin_pass());
-        let tasks = &self.tasks;
-        self.snapshots.retain(|it| is_sending_snapshot(tasks.get(&it.header.shard)));
-        if self.snapshots.is_empty() {
-            self.take_snapshots(lanes, view, chunk_bytes);
-        }
-        // Equals take turns, or the log that some need could expire behind others' snapshots.
-        let snapshots =
-            (!self.snapshots.is_empty()).then_some((self.snapshots_urgency, self.scanned_last));
-        let errand = match &self.pass {
-            Some(pass) if Some((pass.urgency, !self.scanned_last)) > snapshots => {
-                Errand::Scan { from: pass.next, wanted: pass.wanted.clone() }
-            }
-            _ if snapshots.is_some() => Errand::Snapshots(std::mem::take(&mut self.snapshots)),
-            _ => {
-                self.rest_until = now + REST;
-                return None;
-            }
-        };
-        self.on_errand = true;
-        self.scanned_last = matches!(errand, Errand::Scan { .. });
-        Some(errand)
-    }
-
-    /// The most urgent of the queued tasks of one kind.
-    fn most_urgent(
-        &mut self,
-        from_log: bool,
-    ) -> Option<(Urgency, impl Iterator<Item = (&ShardId, &mut Task)>)> {
-        let is_eligible =
-            move |task: &Task| task.stage == Stage::Queued && task.is_from_log() == from_log;
-        let urgency =
-            self.tasks.values().filter(|it| is_eligible(it)).map(|it| it.need.urgency).max()?;
-        let tasks = self.tasks.iter_mut();
-        Some((urgency, tasks.filter(move |(_, it)| is_eligible(it) && it.need.urgency == urgency)))
+        let needs = &mut Tasks { tasks: &mut self.tasks, lanes, view, now };
+        self.snapshots.next_errand(&mut self.stream, chunk_bytes, needs).map(Errand::Snapshots)
     }
 
     fn begin_pass(&mut self) -> Option<Pass> {
-        let (urgency, tasks) = self.most_urgent(true)?;
+        let is_eligible = |task: &Task| task.stage == Stage::Queued && task.is_from_log();
+        let urgency =
+            self.tasks.values().filter(|it| is_eligible(it)).map(|it| it.need.urgency).max()?;
+        let tasks =
+            self.tasks.iter_mut().filter(|(_, it)| is_eligible(it) && it.need.urgency == urgency);
         let (mut wanted, mut next) = (Map::default(), BatchNo(u64::MAX));
         for (&shard, task) in tasks {
             if let Source::Log { index, batch } = task.need.source {
                 wanted.insert(shard, index);
                 next = next.min(batch);
-                task.stage = Stage::Sending;
+                task.stage = Stage::InPass;
             }
         }
         Some(Pass { wanted: Arc::new(wanted), next, urgency, preempted: false })
@@ -208,7 +196,7 @@ impl Feed {
     /// Its members have all their entries before `pass.next`, so the next pass resumes there.
     fn end_pass(&mut self) {
         let Some(pass) = self.pass.take() else { return };
-        for task in self.tasks.values_mut().filter(|task| task.stage == Stage::Sending) {
+        for task in self.tasks.values_mut().filter(|task| task.stage == Stage::InPass) {
             if let Source::Log { batch, .. } = &mut task.need.source {
                 *batch = pass.next.max(*batch);
                 task.stage = Stage::Queued;
@@ -216,44 +204,21 @@ impl Feed {
         }
     }
 
-    /// Only as many as will be sent straight away, since each pins the state that it captured.
-    fn take_snapshots(&mut self, lanes: &mut [Lane], view: &Arc<dyn View>, chunk_bytes: usize) {
-        let Some((urgency, tasks)) = self.most_urgent(false) else { return };
-        let (mut taken, mut bytes) = (VecDeque::new(), 0);
-        for (&shard, task) in tasks.take(SNAPSHOTS_PER_ERRAND) {
-            let replica = lanes[lane_of(shard)].replica_mut(shard);
-            if let Some((header, reader)) = replica.and_then(|it| it.take_snapshot(task.to, view)) {
-                task.stage = Stage::Sending;
-                bytes += task.need.bytes;
-                taken.push_back(Outgoing {
-                    header,
-                    reader,
-                    begun: false,
-                    bytes_left: task.need.bytes,
-                });
-            }
-            if bytes >= chunk_bytes as u64 {
-                break;
-            }
-        }
-        self.snapshots = taken;
-        self.snapshots_urgency = urgency;
-    }
-
-    /// Adds what is to be repacked to `scanned`. Returns how many snapshots this finished sending.
+    /// Adds what is to be repacked to `scanned`. Returns how many snapshots this finished reading.
     pub fn on_errand_done(
         &mut self,
         done: ErrandDone,
         now: Moment,
         lanes: &mut [Lane],
+        view: &Arc<dyn View>,
         scanned: &mut Vec<Scanned>,
     ) -> usize {
-        self.on_errand = false;
+        self.is_scanning &= matches!(done, ErrandDone::Snapshots(_));
         match done {
             ErrandDone::Scanned { found, next, at_head } => {
                 for (shard, first, entries) in found {
                     if let Some(task) =
-                        self.tasks.get(&shard).filter(|it| it.stage == Stage::Sending)
+                        self.tasks.get(&shard).filter(|it| it.stage == Stage::InPass)
                     {
                         scanned.push(Scanned { shard, to: task.to, first, entries });
                     }
@@ -279,28 +244,43 @@ impl Feed {
                 });
                 0
             }
-            ErrandDone::Snapshots { sections, finished, rest, .. } => {
-                self.stream.outgoing.extend_from_slice(&sections);
-                let unfinished =
-                    rest.front().map(|it| (it.header.shard, Stage::Sending, it.bytes_left));
-                let sent =
-                    finished.iter().map(|&shard| (shard, Stage::Installing { since: now }, 0));
-                for (shard, stage, bytes) in sent.chain(unfinished) {
-                    if let Some(task) =
-                        self.tasks.get_mut(&shard).filter(|it| is_sending_snapshot(Some(it)))
-                    {
-                        task.stage = stage;
-                        task.need.bytes = bytes;
-                    }
-                }
-                self.snapshots = rest;
-                finished.len()
+            ErrandDone::Snapshots(done) => {
+                let needs = &mut Tasks { tasks: &mut self.tasks, lanes, view, now };
+                self.snapshots.on_errand_done(done, &mut self.stream, needs)
             }
         }
     }
 }
 
-/// False once the replica has withdrawn the need, even if it has filed another since.
-fn is_sending_snapshot(task: Option<&Task>) -> bool {
-    task.is_some_and(|task| task.stage == Stage::Sending && !task.is_from_log())
+struct Tasks<'a> {
+    tasks: &'a mut Map<ShardId, Task>,
+    lanes: &'a mut [Lane],
+    view: &'a Arc<dyn View>,
+    now: Moment,
+}
+
+impl Needs for Tasks<'_> {
+    fn capture(
+        &mut self,
+        shard: ShardId,
+        urgency: Urgency,
+        batch: u64,
+    ) -> Option<(SnapshotHeader, SnapshotReader)> {
+        let is_due = |task: &&mut Task| task.awaits_snapshot() && task.need.urgency == urgency;
+        let task = self.tasks.get_mut(&shard).filter(is_due)?;
+        let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
+        replica.take_snapshot(task.to, self.view).inspect(|_| task.stage = Stage::InBatch(batch))
+    }
+
+    fn belongs_to(&self, shard: ShardId, batch: u64) -> bool {
+        self.tasks.get(&shard).is_some_and(|task| task.stage == Stage::InBatch(batch))
+    }
+
+    fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>) {
+        let task = self.tasks.get_mut(&shard).expect("it belongs to a batch");
+        task.need.bytes = bytes.unwrap_or(0);
+        if bytes.is_none() {
+            task.stage = Stage::Installing { since: self.now };
+        }
+    }
 }

@@ -20,8 +20,8 @@ use crate::report::CatchUpReport;
 use crate::{Config, Identity, Map};
 
 const GRANT_INTERVAL: Duration = Duration::from_millis(10);
-/// Granted to one peer and not yet received.
-const MAX_CREDIT_CHUNKS: u64 = 8;
+/// Granted to one peer and not yet received. It must fit in a link's queue.
+const MAX_CREDIT_BYTES: usize = 3 << 20;
 /// Senders repeat their want on every beat, so this much silence ends it.
 const WANT_LIFETIME: Duration = Duration::from_millis(600);
 const STAGING_LIFETIME: Duration = Duration::from_secs(5);
@@ -74,7 +74,7 @@ impl Intake {
             me,
             budget: Budget::new(config.catch_up_bytes_per_s),
             max_staged_bytes: config.checkpoint_bytes / 2,
-            max_credit_bytes: MAX_CREDIT_CHUNKS * config.chunk_bytes() as u64,
+            max_credit_bytes: MAX_CREDIT_BYTES.min(config.checkpoint_bytes) as u64,
             senders: Map::default(),
             finished: Vec::new(),
             saving: Vec::new(),
@@ -117,6 +117,8 @@ impl Intake {
             sender.sent_since_beat = true;
             sender.received_bytes += input.0.len() as u64;
             self.received.since_beat += input.0.len() as u64;
+            // Waiting for the timer would limit a sender to one credit in each interval.
+            self.next_grant_at = Moment(0);
         }
         Ok(is_next)
     }
@@ -184,6 +186,8 @@ impl Intake {
         } else if self.is_active() {
             let growth = self.wants().map(|want| want.growth_bytes_per_s).sum();
             self.budget.adjust(strained || self.wants().any(|want| want.strained), growth);
+        } else {
+            self.budget.restart();
         }
         let rate =
             std::mem::take(&mut self.received.since_beat) as f64 / beat_interval.as_secs_f64();
@@ -306,7 +310,7 @@ mod tests {
     #[test]
     fn a_shard_that_is_down_until_this_node_catches_up_gets_the_whole_budget() {
         assert!(granted_bytes(Urgency::AtRisk) < 16 << 20);
-        assert!(granted_bytes(Urgency::Stalled) > 250 << 20);
+        assert!(granted_bytes(Urgency::Stalled) > 500 << 20);
     }
 
     #[test]

@@ -13,8 +13,10 @@ mod budget;
 mod errand;
 mod feed;
 mod intake;
+mod snapshots;
 mod stream;
 
+use flotilla_shard::Slot;
 use flotilla_types::{BatchNo, ShardId};
 
 pub use self::errand::{Errand, ErrandDone};
@@ -37,11 +39,9 @@ pub struct Need {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     /// The entries from `index` on, which lie at or after `batch`.
-    Log {
-        index: LogIndex,
-        batch: BatchNo,
-    },
-    Snapshot,
+    Log { index: LogIndex, batch: BatchNo },
+    /// Of the state in this slot.
+    Snapshot(Slot),
 }
 
 /// Entries that a scan of the WAL has found for a follower that lags.

@@ -18,9 +18,10 @@ const RESEND_AFTER: Duration = Duration::from_millis(500);
 pub struct Stream {
     /// Sections for the next frame.
     pub outgoing: Vec<u8>,
+    unsent: Vec<Vec<u8>>,
     grant: Option<Grant>,
     sent_frames: u64,
-    sent_bytes: u64,
+    pushed_bytes: u64,
     /// Bounded by the grant.
     unacknowledged: VecDeque<Vec<Bytes>>,
     progress_at: Moment,
@@ -37,13 +38,21 @@ impl Stream {
     }
 
     /// Any credit buys a whole chunk. The overdraft is repaid from the next grant.
-    pub fn has_credit(&self) -> bool {
-        let owed = self.sent_bytes + self.outgoing.len() as u64;
-        self.grant.is_some_and(|grant| owed < grant.limit_bytes)
+    pub fn credit_bytes(&self) -> usize {
+        let owed = self.pushed_bytes + self.outgoing.len() as u64;
+        self.grant.map_or(0, |grant| grant.limit_bytes.saturating_sub(owed) as usize)
     }
 
     pub fn is_drained(&self) -> bool {
-        self.outgoing.is_empty() && self.unacknowledged.is_empty()
+        self.outgoing.is_empty() && self.unsent.is_empty() && self.unacknowledged.is_empty()
+    }
+
+    /// Gives `sections` a frame of their own.
+    pub fn push_frame(&mut self, sections: Vec<u8>) {
+        if !sections.is_empty() {
+            self.pushed_bytes += sections.len() as u64;
+            self.unsent.push(sections);
+        }
     }
 
     pub fn take_frames(&mut self, now: Moment, mut send: impl FnMut(Vec<Bytes>)) {
@@ -51,13 +60,15 @@ impl Stream {
             self.unacknowledged.iter().cloned().for_each(&mut send);
             self.progress_at = now;
         }
-        if let Some(grant) = self.grant.filter(|_| !self.outgoing.is_empty()) {
+        let Some(grant) = self.grant else { return };
+        let outgoing = std::mem::take(&mut self.outgoing);
+        self.push_frame(outgoing);
+        for sections in self.unsent.drain(..) {
             self.sent_frames += 1;
-            self.sent_bytes += self.outgoing.len() as u64;
             let mut header = Vec::new();
             header.fixed(grant.stream);
             header.varint(self.sent_frames);
-            let frame = vec![header.into(), std::mem::take(&mut self.outgoing).into()];
+            let frame = vec![header.into(), sections.into()];
             self.unacknowledged.push_back(frame.clone());
             send(frame);
         }

@@ -200,7 +200,13 @@ impl Host {
                 {
                     let (now, scanned) =
                         (self.vitals.now.moment, self.multi_appends.sender.scanned(peer));
-                    let sent = session.feed.on_errand_done(done, now, &mut self.lanes, scanned);
+                    let sent = session.feed.on_errand_done(
+                        done,
+                        now,
+                        &mut self.lanes,
+                        &self.view,
+                        scanned,
+                    );
                     self.counters.snapshots_sent += sent as u64;
                 }
             }

@@ -104,14 +104,14 @@ impl Host {
                 strained: traffic.strained,
                 ..want
             });
+            while let Some(errand) = feed.next_errand(now, &mut self.lanes, &self.view, chunk_bytes)
+            {
+                out.jobs.push(Job::catch_up(peer, session.number, errand, chunk_bytes));
+            }
             let send = |parts| {
                 out.frames.push(Frame { peer, channel: Channel::Bulk, parts, can_wait: false })
             };
             feed.stream.take_frames(now, send);
-            let errand = feed.next_errand(now, &mut self.lanes, &self.view, chunk_bytes);
-            out.jobs.extend(
-                errand.map(|errand| Job::catch_up(peer, session.number, errand, chunk_bytes)),
-            );
         }
         let is_keeping_up =
             (self.counters.unflushed_bytes as usize) < self.config.catch_up_yields_bytes();

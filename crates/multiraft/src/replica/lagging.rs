@@ -120,7 +120,9 @@ impl Replica {
                 let batch = entries.locate(sent.index.next()).unwrap_or_default();
                 (Source::Log { index: sent.index.next(), batch }, sent.index)
             }
-            Lag::AwaitsSnapshot | Lag::FromSnapshot(_) => (Source::Snapshot, LogIndex::ZERO),
+            Lag::AwaitsSnapshot | Lag::FromSnapshot(_) => {
+                (Source::Snapshot(self.state.slot()), LogIndex::ZERO)
+            }
         };
         let missing = entries.last().distance_from(first).unwrap_or(0);
         Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }

@@ -25,7 +25,7 @@ const READS: Settings = Settings { name: "read", max_threads: 8, niceness: 0 };
 const FETCHES: Settings = Settings { name: "fetch", max_threads: 4, niceness: 0 };
 const SCANS: Settings = Settings { name: "scan", max_threads: 2, niceness: 5 };
 const CHECKPOINTS: Settings = Settings { name: "checkpoint", max_threads: 1, niceness: 5 };
-const BACKGROUND: Settings = Settings { name: "background", max_threads: 2, niceness: 5 };
+const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, niceness: 5 };
 
 pub struct Workers {
     pub log: Log,
