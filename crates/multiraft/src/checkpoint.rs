@@ -10,6 +10,9 @@
 //! A saved replica includes its vote, membership and whole unapplied tail. So afterwards no group,
 //! however idle or stuck, needs anything older from the log.
 //!
+//! Snapshots that are arriving go in commits of their own, at any stage but Writing. Those save no
+//! replica and let go of no log, so a refill neither waits for live shards nor has them saved again.
+//!
 //! The log in turn relies on the engine, which alone holds what came by snapshot. So each names how
 //! far the other must reach, and a restart notices if either is missing or an old copy.
 
@@ -17,7 +20,7 @@ use std::time::Duration;
 
 use flotilla_shard::{Checkpoint, Frozen, Slot};
 use flotilla_types::codec::Encode;
-use flotilla_types::{BatchNo, Life, Moment, ShardId};
+use flotilla_types::{BatchNo, Moment, ShardId};
 use flotilla_witness::Testimony;
 
 use crate::catch_up::Intake;
@@ -28,7 +31,7 @@ use crate::lane::Lane;
 use crate::syncs::Syncs;
 use crate::{Config, Job, Output, Release};
 
-/// The least time between checkpoints that snapshots or a full disk ask for.
+/// The least time between commits that finished snapshots or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Saving and releasing each take as long as the log takes to grow by this share of a checkpoint.
@@ -86,8 +89,11 @@ impl LaneChanges {
 
 pub struct Checkpointer {
     stage: Stage,
-    life: Life,
-    /// The number of the last checkpoint written, and of the last that this boot has logged.
+    /// As the latest commit has it, which may still be under way.
+    node: SavedNode,
+    is_writing_snapshots: bool,
+    snapshots_written_at: Moment,
+    /// The number of the last commit written, and of the last that this boot has logged.
     written: u64,
     logged: u64,
     /// Where the checkpoint under way, or else the last one, began.
@@ -122,7 +128,9 @@ impl Checkpointer {
     pub fn new(saved: SavedNode, replayed_bytes: usize) -> Checkpointer {
         Checkpointer {
             stage: Stage::Idle,
-            life: saved.life,
+            node: saved,
+            is_writing_snapshots: false,
+            snapshots_written_at: Moment(0),
             written: saved.number,
             logged: 0,
             began: saved.replay_from,
@@ -190,15 +198,14 @@ impl Checkpointer {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
-        if self.new_log_bytes > 0 || intake.has_changes() || lanes.iter().any(has_changes) {
+        if self.new_log_bytes > 0 || intake.has_abandoned() || lanes.iter().any(has_changes) {
             self.changed_at.get_or_insert(now);
         }
         let Some(changed_at) = self.changed_at else { return };
-        let bytes = self.new_log_bytes.max(demand.buffered_bytes).max(4 * intake.staged_bytes());
-        let is_hurried = intake.has_finished_snapshots() || demand.disk_low;
+        let bytes = self.new_log_bytes.max(demand.buffered_bytes);
         let is_due = bytes >= config.checkpoint_bytes
             || changed_at + config.checkpoint_interval <= now
-            || (is_hurried && self.finished_at + HURRIED_INTERVAL <= now);
+            || (demand.disk_low && self.finished_at + HURRIED_INTERVAL <= now);
         if !is_due {
             return;
         }
@@ -225,38 +232,55 @@ impl Checkpointer {
     pub fn advance(
         &mut self,
         lanes: &mut [Lane],
-        intake: &mut Intake,
         syncs: &Syncs,
         testimony: &Testimony,
         out: &mut Output,
     ) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
-                let node = SavedNode {
-                    life: self.life,
-                    number: self.written + 1,
-                    replay_from: self.began,
-                    must_reach: syncs.issued,
-                    next_slot: self.next_slot,
-                };
-                let records = vec![
-                    (SavedNode::KEY, Some(node.encode())),
-                    (TESTIMONY_KEY, Some(testimony.encode())),
-                ];
+                let records = vec![(TESTIMONY_KEY, Some(testimony.encode()))];
                 let dropped = dropped.into_iter().map(Into::into).collect();
-                let mut parts = vec![Checkpoint { shards: intake.freeze(), records, dropped }];
+                let mut parts = vec![Checkpoint { shards: Vec::new(), records, dropped }];
                 parts.extend(lanes.iter_mut().map(|lane| std::mem::take(&mut lane.changes.saved)));
-                Stage::Syncing { through: node.must_reach, parts }
+                Stage::Syncing { through: syncs.issued, parts }
             }
             stage => stage,
         };
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
+            stage if self.is_writing_snapshots => stage,
             Stage::Syncing { through, parts } if through <= syncs.synced => {
-                out.jobs.push(Job::checkpoint(parts));
+                (self.node.replay_from, self.node.must_reach) = (self.began, through);
+                self.commit(parts, out);
                 Stage::Writing
             }
             stage => stage,
         };
+    }
+
+    /// Call after [`advance`](Self::advance), so that a refill cannot keep a checkpoint waiting.
+    pub fn write_snapshots_if_due(&mut self, now: Moment, intake: &mut Intake, out: &mut Output) {
+        let is_free = !self.is_writing_snapshots && !matches!(self.stage, Stage::Writing);
+        let is_hurried =
+            intake.has_finished_snapshots() && self.snapshots_written_at + HURRIED_INTERVAL <= now;
+        if is_free && (is_hurried || intake.is_half_full()) {
+            self.is_writing_snapshots = true;
+            self.commit(vec![Checkpoint { shards: intake.freeze(), ..Checkpoint::default() }], out);
+        }
+    }
+
+    fn commit(&mut self, mut parts: Vec<Checkpoint>, out: &mut Output) {
+        (self.node.number, self.node.next_slot) = (self.written + 1, self.next_slot);
+        parts[0].records.push((SavedNode::KEY, Some(self.node.encode())));
+        out.jobs.push(Job::checkpoint(parts));
+    }
+
+    /// Returns false, and does nothing, if the commit that has ended was a checkpoint's.
+    pub fn on_snapshots_written(&mut self, now: Moment) -> bool {
+        if self.is_writing_snapshots {
+            self.written += 1;
+            self.snapshots_written_at = now;
+        }
+        std::mem::take(&mut self.is_writing_snapshots)
     }
 
     /// `keep_for_followers` holds on to older log, for as long as its cap allows.

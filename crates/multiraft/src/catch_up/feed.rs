@@ -23,7 +23,7 @@ use crate::replica::Event;
 
 /// A pause after reaching the head of the log, for acknowledgements to arrive.
 const REST: Duration = Duration::from_millis(10);
-/// A snapshot sent in full is normally installed by the receiver's next checkpoint.
+/// A snapshot sent in full is normally installed by the receiver's next commit.
 const INSTALL_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

@@ -1,7 +1,7 @@
 //! The receiving end of catch-up: granting the budget, and staging snapshots.
 //!
-//! A snapshot is poured into a fresh shard in a fresh slot, and ordinary checkpoints write it out as
-//! it arrives. Only when all of it is durable does one record in the shared log switch the replica
+//! A snapshot is poured into a fresh shard in a fresh slot, and written to the engine as it
+//! arrives. Only when all of it is durable does one record in the shared log switch the replica
 //! over. A crash before that leaves a slot that nothing refers to, which recovery drops.
 
 use std::time::Duration;
@@ -33,9 +33,9 @@ pub struct Intake {
     max_staged_bytes: usize,
     max_credit_bytes: u64,
     senders: Map<NodeId, Sender>,
-    /// Received in full, and waiting for the next checkpoint.
+    /// Received in full, and waiting for the next commit.
     finished: Vec<Staged>,
-    /// Received in full, and durable when the checkpoint under way is.
+    /// Received in full, and durable when the commit under way is.
     saving: Vec<Staged>,
     staged_bytes: usize,
     saving_bytes: usize,
@@ -246,31 +246,32 @@ impl Intake {
         })
     }
 
-    pub fn staged_bytes(&self) -> usize {
-        self.staged_bytes
+    /// The other half is for what arrives while this is being written.
+    pub fn is_half_full(&self) -> bool {
+        2 * self.staged_bytes >= self.max_staged_bytes
     }
 
     pub fn has_finished_snapshots(&self) -> bool {
         !self.finished.is_empty()
     }
 
-    pub fn has_changes(&self) -> bool {
-        self.staged_bytes > 0 || !self.finished.is_empty() || !self.abandoned.is_empty()
+    pub fn has_abandoned(&self) -> bool {
+        !self.abandoned.is_empty()
     }
 
     pub fn take_abandoned(&mut self) -> Vec<Slot> {
         std::mem::take(&mut self.abandoned)
     }
 
-    /// Hands a checkpoint everything staged so far.
+    /// Hands a commit everything staged so far.
     pub fn freeze(&mut self) -> Vec<Frozen> {
         self.saving.append(&mut self.finished);
         self.saving_bytes = std::mem::take(&mut self.staged_bytes);
         self.shards().filter_map(Shard::freeze).collect()
     }
 
-    /// Returns the snapshots that the checkpoint has made wholly durable.
-    pub fn on_checkpoint(&mut self) -> Vec<Staged> {
+    /// Returns the snapshots that the commit has made wholly durable.
+    pub fn on_written(&mut self) -> Vec<Staged> {
         self.shards().for_each(Shard::checkpointed);
         self.saving_bytes = 0;
         std::mem::take(&mut self.saving)

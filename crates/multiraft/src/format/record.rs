@@ -74,7 +74,7 @@ pub struct Saved {
 pub struct SavedNode {
     /// The data directory that the engine belongs to.
     pub life: Life,
-    /// Checkpoints count from 1 in each life.
+    /// Commits to the engine count from 1 in each life.
     pub number: u64,
     pub replay_from: BatchNo,
     /// Synced before the checkpoint was published, so a log that ends sooner is damaged.

@@ -215,6 +215,13 @@ impl Host {
 
     fn on_checkpoint(&mut self, view: Arc<dyn View>) {
         self.view = view;
+        let now = self.vitals.now.moment;
+        if self.checkpointer.on_snapshots_written(now) {
+            for (header, state) in self.intake.on_written() {
+                self.lanes[lane_of(header.shard)].push_birth(Birth::Snapshot(header, state));
+            }
+            return;
+        }
         self.counters.checkpoints += 1;
         let is_behind = |&node: &NodeId| {
             let health = self.peers.up(node).map(|peer| peer.beat.health);
@@ -223,11 +230,7 @@ impl Host {
             })
         };
         let keep_log = self.is_feeding() || self.neighbours.iter().any(is_behind);
-        let now = self.vitals.now.moment;
         self.release = Some(self.checkpointer.on_written(now, &mut self.lanes, keep_log));
-        for (header, state) in self.intake.on_checkpoint() {
-            self.lanes[lane_of(header.shard)].push_birth(Birth::Snapshot(header, state));
-        }
     }
 
     fn on_map(&mut self, map: Arc<ClusterMap>) {

@@ -163,7 +163,8 @@ impl Host {
 
         self.collect(awake, out);
         let testimony = self.gate.check.testimony();
-        self.checkpointer.advance(&mut self.lanes, &mut self.intake, &self.syncs, testimony, out);
+        self.checkpointer.advance(&mut self.lanes, &self.syncs, testimony, out);
+        self.checkpointer.write_snapshots_if_due(now.moment, &mut self.intake, out);
         self.check_healing(out);
         out.refill_due = self.refill == Refill::Due;
         self.catch_up(is_beat, out);
