@@ -111,8 +111,10 @@ This is `make planted` on `26f36a6`. Seeds run from 0, and each number is the fi
 | `CheckAllowsNewerTerm`, `FastPathWithFourVoters`, `FastPathWhileJoint`, `AckIgnoresTerm`, `AckCommitsWhileJoint`, `InputOutlivesSession`, `CatchUpOutlivesSession`, `CommitIsAssumedWithoutMark`, `CatchUpSharesNumbers` | A unit test each |
 
 The simulator does not reliably show the nine that have a unit test. They need a coincidence of a few milliseconds, or another clause
-hides them. Four escaped all of 3,000 seeds: `CheckAllowsNewerTerm`, `AckIgnoresTerm`, `AckCommitsWhileJoint` and `CommitIsAssumedWithoutMark`.
-There was an argument for why each does little harm here, but this model has already proved one such argument wrong, so they got tests.
+hides them. On `910b0ab`, `CheckAllowsNewerTerm` and `AckIgnoresTerm` escape all of 3,000 seeds.
+
+A wrong guess: `CommitIsAssumedWithoutMark` had escaped too, and was argued to be harmless. Once the seeds were dealt anew, seed 2,870 left a
+replica behind because of it, and seed 2,037 caught `AckCommitsWhileJoint`. So no bug is excused as harmless: each has a test.
 
 | Ruled out | Why |
 |---|---|
