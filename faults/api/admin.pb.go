@@ -750,6 +750,280 @@ func (x *ChangeNodesReply) GetMapVersion() uint64 {
 	return 0
 }
 
+// Has records trimmed once they reach an age, in every log that it covers, now or later. A log's own
+// maximum age wins over any rule. Among rules the longest prefix wins, and then one that names the log.
+// A cluster has at most 64 rules, with 4 KiB of prefixes and names in all.
+type MaxAgeRule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of partitions. Empty for all of them.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// Unset for every log.
+	Log           []byte `protobuf:"bytes,2,opt,name=log,proto3,oneof" json:"log,omitempty"`
+	MaxAgeMs      uint64 `protobuf:"varint,3,opt,name=max_age_ms,json=maxAgeMs,proto3" json:"max_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaxAgeRule) Reset() {
+	*x = MaxAgeRule{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaxAgeRule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaxAgeRule) ProtoMessage() {}
+
+func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
+func (*MaxAgeRule) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *MaxAgeRule) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *MaxAgeRule) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *MaxAgeRule) GetMaxAgeMs() uint64 {
+	if x != nil {
+		return x.MaxAgeMs
+	}
+	return 0
+}
+
+type SetMaxAgesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each replaces any rule with the same prefix and log, or removes it if its age is 0. All take
+	// effect together.
+	Rules []*MaxAgeRule `protobuf:"bytes,1,rep,name=rules,proto3" json:"rules,omitempty"`
+	// Fail as ABORTED unless the rules are still at this version. It keeps a call that was delayed, and
+	// given up on, from undoing a later one.
+	IfVersion     *uint64 `protobuf:"varint,2,opt,name=if_version,json=ifVersion,proto3,oneof" json:"if_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxAgesRequest) Reset() {
+	*x = SetMaxAgesRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxAgesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxAgesRequest) ProtoMessage() {}
+
+func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
+func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *SetMaxAgesRequest) GetIfVersion() uint64 {
+	if x != nil && x.IfVersion != nil {
+		return *x.IfVersion
+	}
+	return 0
+}
+
+type SetMaxAgesReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A version of the map that has the change.
+	MapVersion    uint64 `protobuf:"varint,1,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SetMaxAgesReply) Reset() {
+	*x = SetMaxAgesReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetMaxAgesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetMaxAgesReply) ProtoMessage() {}
+
+func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
+func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SetMaxAgesReply) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+type MaxAgesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaxAgesRequest) Reset() {
+	*x = MaxAgesRequest{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaxAgesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaxAgesRequest) ProtoMessage() {}
+
+func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
+func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+}
+
+type MaxAgesReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Rises with every change.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// In order of prefix, and then of log.
+	Rules []*MaxAgeRule `protobuf:"bytes,2,rep,name=rules,proto3" json:"rules,omitempty"`
+	// Shards that have no leader, or may still go by an earlier version.
+	ShardsBehind uint32 `protobuf:"varint,3,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
+	// Of the map that the rules are from.
+	MapVersion    uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MaxAgesReply) Reset() {
+	*x = MaxAgesReply{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaxAgesReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaxAgesReply) ProtoMessage() {}
+
+func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
+func (*MaxAgesReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *MaxAgesReply) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *MaxAgesReply) GetRules() []*MaxAgeRule {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *MaxAgesReply) GetShardsBehind() uint32 {
+	if x != nil {
+		return x.ShardsBehind
+	}
+	return 0
+}
+
+func (x *MaxAgesReply) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
 var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 
 const file_flotilla_v1_admin_proto_rawDesc = "" +
@@ -830,11 +1104,36 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\fDECOMMISSION\x10\x03\"3\n" +
 	"\x10ChangeNodesReply\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
-	"mapVersion2\xd5\x01\n" +
+	"mapVersion\"a\n" +
+	"\n" +
+	"MaxAgeRule\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x15\n" +
+	"\x03log\x18\x02 \x01(\fH\x00R\x03log\x88\x01\x01\x12\x1c\n" +
+	"\n" +
+	"max_age_ms\x18\x03 \x01(\x04R\bmaxAgeMsB\x06\n" +
+	"\x04_log\"u\n" +
+	"\x11SetMaxAgesRequest\x12-\n" +
+	"\x05rules\x18\x01 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\x05rules\x12\"\n" +
+	"\n" +
+	"if_version\x18\x02 \x01(\x04H\x00R\tifVersion\x88\x01\x01B\r\n" +
+	"\v_if_version\"2\n" +
+	"\x0fSetMaxAgesReply\x12\x1f\n" +
+	"\vmap_version\x18\x01 \x01(\x04R\n" +
+	"mapVersion\"\x10\n" +
+	"\x0eMaxAgesRequest\"\x9d\x01\n" +
+	"\fMaxAgesReply\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
+	"\x05rules\x18\x02 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\x05rules\x12#\n" +
+	"\rshards_behind\x18\x03 \x01(\rR\fshardsBehind\x12\x1f\n" +
+	"\vmap_version\x18\x04 \x01(\x04R\n" +
+	"mapVersion2\xe4\x02\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
-	"\vChangeNodes\x12\x1f.flotilla.v1.ChangeNodesRequest\x1a\x1d.flotilla.v1.ChangeNodesReplyb\x06proto3"
+	"\vChangeNodes\x12\x1f.flotilla.v1.ChangeNodesRequest\x1a\x1d.flotilla.v1.ChangeNodesReply\x12J\n" +
+	"\n" +
+	"SetMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12A\n" +
+	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReplyb\x06proto3"
 
 var (
 	file_flotilla_v1_admin_proto_rawDescOnce sync.Once
@@ -849,7 +1148,7 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(ChangeNodesRequest_Action)(0), // 0: flotilla.v1.ChangeNodesRequest.Action
 	(*StatusRequest)(nil),          // 1: flotilla.v1.StatusRequest
@@ -860,22 +1159,33 @@ var file_flotilla_v1_admin_proto_goTypes = []any{
 	(*Location)(nil),               // 6: flotilla.v1.Location
 	(*ChangeNodesRequest)(nil),     // 7: flotilla.v1.ChangeNodesRequest
 	(*ChangeNodesReply)(nil),       // 8: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 9: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 10: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 11: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 12: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 13: flotilla.v1.MaxAgesReply
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
-	3, // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	4, // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	0, // 2: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	1, // 3: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	5, // 4: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	7, // 5: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	2, // 6: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	6, // 7: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	8, // 8: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	6, // [6:9] is the sub-list for method output_type
-	3, // [3:6] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
+	4,  // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	0,  // 2: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	9,  // 3: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	9,  // 4: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	1,  // 5: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	5,  // 6: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	7,  // 7: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	10, // 8: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	12, // 9: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	2,  // 10: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	6,  // 11: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	8,  // 12: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	11, // 13: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	13, // 14: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	10, // [10:15] is the sub-list for method output_type
+	5,  // [5:10] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -886,13 +1196,15 @@ func file_flotilla_v1_admin_proto_init() {
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,6 +27,8 @@ const (
 	Admin_Status_FullMethodName      = "/flotilla.v1.Admin/Status"
 	Admin_Locate_FullMethodName      = "/flotilla.v1.Admin/Locate"
 	Admin_ChangeNodes_FullMethodName = "/flotilla.v1.Admin/ChangeNodes"
+	Admin_SetMaxAges_FullMethodName  = "/flotilla.v1.Admin/SetMaxAges"
+	Admin_MaxAges_FullMethodName     = "/flotilla.v1.Admin/MaxAges"
 )
 
 // AdminClient is the client API for Admin service.
@@ -39,6 +41,11 @@ type AdminClient interface {
 	Locate(ctx context.Context, in *LocateRequest, opts ...grpc.CallOption) (*Location, error)
 	// Starts to drain, resume or decommission nodes. `Status` shows the progress. Safe to repeat.
 	ChangeNodes(ctx context.Context, in *ChangeNodesRequest, opts ...grpc.CallOption) (*ChangeNodesReply, error)
+	// Sets maximum ages for many logs at once. It needs the write role for every partition that they
+	// cover. Once it returns the change is durable, and `MaxAges` shows it reaching the shards.
+	SetMaxAges(ctx context.Context, in *SetMaxAgesRequest, opts ...grpc.CallOption) (*SetMaxAgesReply, error)
+	// Those that apply to any partition that the caller may read. Works while the directory is down.
+	MaxAges(ctx context.Context, in *MaxAgesRequest, opts ...grpc.CallOption) (*MaxAgesReply, error)
 }
 
 type adminClient struct {
@@ -79,6 +86,26 @@ func (c *adminClient) ChangeNodes(ctx context.Context, in *ChangeNodesRequest, o
 	return out, nil
 }
 
+func (c *adminClient) SetMaxAges(ctx context.Context, in *SetMaxAgesRequest, opts ...grpc.CallOption) (*SetMaxAgesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetMaxAgesReply)
+	err := c.cc.Invoke(ctx, Admin_SetMaxAges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) MaxAges(ctx context.Context, in *MaxAgesRequest, opts ...grpc.CallOption) (*MaxAgesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(MaxAgesReply)
+	err := c.cc.Invoke(ctx, Admin_MaxAges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -89,6 +116,11 @@ type AdminServer interface {
 	Locate(context.Context, *LocateRequest) (*Location, error)
 	// Starts to drain, resume or decommission nodes. `Status` shows the progress. Safe to repeat.
 	ChangeNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesReply, error)
+	// Sets maximum ages for many logs at once. It needs the write role for every partition that they
+	// cover. Once it returns the change is durable, and `MaxAges` shows it reaching the shards.
+	SetMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error)
+	// Those that apply to any partition that the caller may read. Works while the directory is down.
+	MaxAges(context.Context, *MaxAgesRequest) (*MaxAgesReply, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -107,6 +139,12 @@ func (UnimplementedAdminServer) Locate(context.Context, *LocateRequest) (*Locati
 }
 func (UnimplementedAdminServer) ChangeNodes(context.Context, *ChangeNodesRequest) (*ChangeNodesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeNodes not implemented")
+}
+func (UnimplementedAdminServer) SetMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetMaxAges not implemented")
+}
+func (UnimplementedAdminServer) MaxAges(context.Context, *MaxAgesRequest) (*MaxAgesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method MaxAges not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -183,6 +221,42 @@ func _Admin_ChangeNodes_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetMaxAges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetMaxAgesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetMaxAges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetMaxAges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetMaxAges(ctx, req.(*SetMaxAgesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_MaxAges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(MaxAgesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).MaxAges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_MaxAges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).MaxAges(ctx, req.(*MaxAgesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -201,6 +275,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ChangeNodes",
 			Handler:    _Admin_ChangeNodes_Handler,
+		},
+		{
+			MethodName: "SetMaxAges",
+			Handler:    _Admin_SetMaxAges_Handler,
+		},
+		{
+			MethodName: "MaxAges",
+			Handler:    _Admin_MaxAges_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! shard-N    (length: u32, little-endian │ a snapshot's chunk)*
-//! manifest   format u8 │ id u64 │ cluster u64 │ began │ epoch │ count │ shards
+//! manifest   format u8 │ id u64 │ cluster u64 │ began │ epoch │ maximum ages │ count │ shards
 //! shard      token range │ bytes │ chunks │ XXH3-64 u64
 //! ```
 //!
@@ -18,7 +18,7 @@ use bytes::Bytes;
 use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
 use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, Epoch, ShardId, Token, TokenRange, WallTime};
+use flotilla_types::{ClusterId, Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
 use tokio::fs::File;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use xxhash_rust::xxh3::Xxh3;
@@ -38,6 +38,8 @@ pub struct Manifest {
     pub began: WallTime,
     /// The cluster's, when the backup was taken.
     pub epoch: Epoch,
+    /// The rules for many logs at once. A log's own setting is with its records.
+    pub(crate) max_ages: MaxAgeRules,
     pub(crate) shards: Vec<(TokenRange, Summary)>,
 }
 
@@ -87,6 +89,7 @@ impl Manifest {
         out.fixed(self.cluster.0);
         out.varint(self.began.0);
         out.varint(self.epoch.0.into());
+        self.max_ages.encode(&mut out);
         out.varint(self.shards.len() as u64);
         for (range, shard) in &self.shards {
             range.encode(&mut out);
@@ -114,13 +117,21 @@ impl Manifest {
     fn decode(input: &mut Decoder) -> Result<Manifest, Malformed> {
         let (id, cluster, began) = (input.fixed()?, input.fixed()?, input.varint()?);
         let epoch = input.varint32()?.try_into()?;
+        let max_ages = MaxAgeRules::decode(input)?;
         let shards = (0..input.varint32()?).map(|_| {
             let range = TokenRange::decode(input)?;
             let (bytes, chunks, hash) = (input.varint()?, input.varint32()?, input.fixed()?);
             Ok((range, Summary { bytes, chunks, hash }))
         });
         let shards = shards.collect::<Result<_, _>>()?;
-        Ok(Manifest { id, cluster: ClusterId(cluster), began: WallTime(began), epoch, shards })
+        Ok(Manifest {
+            id,
+            cluster: ClusterId(cluster),
+            began: WallTime(began),
+            epoch,
+            max_ages,
+            shards,
+        })
     }
 }
 
@@ -255,8 +266,8 @@ mod tests {
         let fault = |ranges: &[(u32, u32)]| {
             let range = |&(first, last)| TokenRange { first: Token(first), last: Token(last) };
             let shards = ranges.iter().map(|ends| (range(ends), Summary::default())).collect();
-            let (cluster, began, epoch) = Default::default();
-            match (Manifest { id: 1, cluster, began, epoch, shards }).check_tiling() {
+            let (cluster, began, epoch, max_ages) = Default::default();
+            match (Manifest { id: 1, cluster, began, epoch, max_ages, shards }).check_tiling() {
                 Err(Error::Untiled(token)) => Some(token.0),
                 _ => None,
             }

@@ -4,8 +4,8 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 
 use flotilla_disk::{Disk, RealDisk};
-use flotilla_proto::v1::ExportRequest;
-use flotilla_types::{Epoch, ShardId, Token, TokenRange, WallTime};
+use flotilla_proto::v1::{ExportRequest, MaxAgesReply};
+use flotilla_types::{Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
 use tonic::Status;
 
 use crate::archive::{Manifest, ShardWriter, Summary};
@@ -36,8 +36,10 @@ pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manife
     let copies = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
     let epoch = copies.iter().map(|copy| copy.epoch).max().unwrap_or_default();
     let shards = copies.into_iter().map(|copy| (copy.tokens, copy.summary)).collect();
+    let MaxAgesReply { version, rules, .. } = settings.admin().max_ages().await?;
+    let max_ages = MaxAgeRules { version, rules: rules.into_iter().map(Into::into).collect() };
     let id = rand::random_range(1..=u64::MAX);
-    let manifest = Manifest { id, cluster: leaders.cluster(), began, epoch, shards };
+    let manifest = Manifest { id, cluster: leaders.cluster(), began, epoch, max_ages, shards };
     let manifest = Archive::verify_against(manifest, directory, settings.progress).await?.manifest;
     manifest.write(&disk)?;
     Ok(manifest)

@@ -4,7 +4,7 @@
 
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ImportReply, ImportRequest};
-use flotilla_types::{Epoch, ShardId};
+use flotilla_types::{Epoch, MaxAgeRule, ShardId};
 
 use crate::leaders::{Leaders, promptly};
 use crate::pace::Meter;
@@ -43,6 +43,7 @@ pub async fn restore(
     if restore.pass("checking", |_| None).await?.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
     }
+    restore.add_max_ages().await?;
     let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
@@ -53,6 +54,19 @@ pub async fn restore(
 }
 
 impl Restore<'_> {
+    /// Before any record comes, since a longer age may be what spares it from a shorter one. A rule
+    /// that the new cluster has for the very same logs stands.
+    async fn add_max_ages(&self) -> Result<(), Error> {
+        let admin = self.settings.admin();
+        let own: Vec<_> = admin.max_ages().await?.rules.into_iter().map(MaxAgeRule::from).collect();
+        let mut rules = self.archive.manifest.max_ages.rules.clone();
+        rules.retain(|rule| !own.iter().any(|own| own.has_scope_of(rule)));
+        if !rules.is_empty() {
+            admin.set_max_ages(&rules).await?;
+        }
+        Ok(())
+    }
+
     async fn pass(
         &self,
         stage: &'static str,

@@ -16,6 +16,7 @@ use std::path::PathBuf;
 pub use archive::{Archive, Manifest};
 pub use export::back_up;
 use flotilla_client::ConnectError;
+use flotilla_control::{Admin, AdminError};
 use flotilla_types::{ShardId, Token};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
@@ -32,6 +33,12 @@ pub struct Settings<'a> {
     pub progress: &'a dyn Fn(Progress),
 }
 
+impl Settings<'_> {
+    fn admin(&self) -> Admin {
+        Admin::new(self.addrs.into(), self.client.timeout).with_dialer(self.client.dialer.clone())
+    }
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct Progress {
     pub stage: &'static str,
@@ -45,6 +52,8 @@ pub struct Progress {
 pub enum Error {
     #[error(transparent)]
     Connect(#[from] ConnectError),
+    #[error("cannot copy the maximum ages")]
+    MaxAges(#[from] AdminError),
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
     #[error("{} is not empty. Give each backup a new directory", .0.display())]

@@ -14,7 +14,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50"]),
     ("follow", &["lobby messages --latest 10", "lobby messages --from 120 --json"]),
     ("trim", &["lobby messages --before 120"]),
-    ("max-age", &["lobby messages 7days"]),
+    ("max-age", &["lobby messages 7days", "--prefix room/ messages 30days", "--prefix room/"]),
     ("local", &["--dir /tmp/three", "--dir /tmp/nine --nodes 9 --racks 3 --shards 390"]),
     ("init", &["--shards 64", "--shards 4000 --nodes 30 --addr 10.0.0.1:7400 --timeout 2m"]),
     ("status", &["--addr 10.0.0.1:7400", "--json"]),

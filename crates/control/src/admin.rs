@@ -7,7 +7,7 @@ use flotilla_proto::v1;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_security::{Channel, Dialer};
-use flotilla_types::NodeId;
+use flotilla_types::{MaxAgeRule, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
@@ -28,6 +28,8 @@ pub enum AdminError {
     Refused(String),
     #[error("timed out: {0}")]
     TimedOut(String),
+    #[error("the setting is saved, and each shard will take it once it has a leader")]
+    Spreading(#[source] Box<AdminError>),
 }
 
 /// Each call is retried across the addresses until the timeout.
@@ -63,6 +65,37 @@ impl Admin {
         let request = &v1::ChangeNodesRequest { action: action.into(), nodes };
         let reply = self.ask(|mut node| async move { node.change_nodes(request.clone()).await });
         Ok(reply.await?.map_version)
+    }
+
+    pub async fn max_ages(&self) -> Result<v1::MaxAgesReply, AdminError> {
+        self.ask(|mut node| async move { node.max_ages(v1::MaxAgesRequest {}).await }).await
+    }
+
+    /// Sets all of `rules` together, and waits until every shard goes by them. An age of zero removes
+    /// a rule. After a timeout they may still be set.
+    pub async fn set_max_ages(&self, rules: &[MaxAgeRule]) -> Result<(), AdminError> {
+        let rules: &Vec<v1::MaxAgeRule> = &rules.iter().cloned().map(Into::into).collect();
+        let deadline = Instant::now() + self.timeout;
+        let set = |mut node: AdminClient<Channel>| async move {
+            let if_version = Some(node.max_ages(v1::MaxAgesRequest {}).await?.get_ref().version);
+            node.set_max_ages(v1::SetMaxAgesRequest { rules: rules.clone(), if_version }).await
+        };
+        let version = self.ask(set).await?.map_version;
+        let has_spread = |mut node: AdminClient<Channel>| async move {
+            let reply = node.max_ages(v1::MaxAgesRequest {}).await?;
+            match reply.get_ref() {
+                it if it.map_version < version => {
+                    Err(Status::unavailable("nodes have yet to learn of it"))
+                }
+                it if it.shards_behind > 0 => Err(Status::unavailable(format!(
+                    "{} shards have yet to take it",
+                    it.shards_behind
+                ))),
+                _ => Ok(reply),
+            }
+        };
+        let rest = Admin { timeout: deadline - Instant::now(), ..self.clone() };
+        rest.ask(has_spread).await.map(drop).map_err(|error| AdminError::Spreading(error.into()))
     }
 
     /// Waits until the node at `addr` says that every one of its shards can do without it.

@@ -16,6 +16,7 @@ mod directory;
 mod init;
 mod join;
 mod local;
+mod max_ages;
 mod new_rack;
 mod overview;
 mod policy;

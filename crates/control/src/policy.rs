@@ -5,10 +5,11 @@ use std::collections::BTreeSet;
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState, Planner, have_room};
 use flotilla_proto::v1::ChangeNodesRequest;
 use flotilla_proto::v1::change_nodes_request::Action;
-use flotilla_types::{Epoch, NodeId, ShardId};
+use flotilla_types::{Epoch, MaxAgeRules, NodeId, ShardId};
 use tonic::Status;
 
 use crate::capacity::ReplicaSize;
+use crate::max_ages;
 use crate::new_rack::{Arrivals, seat_for};
 use crate::survey::Survey;
 use crate::wire::{self, change::Kind};
@@ -41,7 +42,7 @@ pub(crate) fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
         },
         Kind::Silent(id) | Kind::Undialable(id) => holds(id),
         Kind::Join(_) | Kind::Returned(_) | Kind::Lost(_) | Kind::Replan(_) => true,
-        Kind::Settled(_) | Kind::Epoch(_) => false,
+        Kind::Settled(_) | Kind::Epoch(_) | Kind::MaxAges(_) => false,
     }
 }
 
@@ -70,6 +71,7 @@ pub(crate) fn decide(
         settled: BTreeSet::new(),
         replan: false,
         epoch: map.epoch(),
+        max_ages: map.max_ages().clone(),
     };
     let verdicts = changes.iter().map(|change| draft.consider(change.clone())).collect();
     Decision { verdicts, outcome: draft.finish() }
@@ -85,6 +87,8 @@ struct Draft<'a> {
     settled: BTreeSet<ShardId>,
     replan: bool,
     epoch: Epoch,
+    /// Still at the map's version, so that changes which come together do not refuse each other.
+    max_ages: MaxAgeRules,
 }
 
 impl Draft<'_> {
@@ -109,6 +113,7 @@ impl Draft<'_> {
                 let epoch = Epoch::try_from(epoch).map_err(|error| refusal(error.to_string()))?;
                 self.epoch = self.epoch.max(epoch);
             }
+            Kind::MaxAges(request) => self.max_ages = max_ages::amend(&self.max_ages, request)?,
             Kind::Returned(id) => {
                 let node = self.node(NodeId(id))?;
                 if node.state == NodeState::Dead {
@@ -269,6 +274,7 @@ impl Draft<'_> {
         if self.epoch > map.epoch() {
             delta.epoch = self.epoch;
         }
+        delta.max_ages = Some(self.max_ages.rules).filter(|rules| *rules != map.max_ages().rules);
         delta.settled = self.settled.into_iter().collect();
         if delta == map.next_delta() {
             return None;

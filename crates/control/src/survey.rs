@@ -195,6 +195,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         epoch: report.epoch.0.into(),
         in_older_epoch: report.in_older_epoch.iter().map(|shard| shard.0).collect(),
         under_replicated: report.under_replicated.iter().map(|shard| shard.0).collect(),
+        stale_max_ages: report.stale_max_ages.iter().map(|shard| shard.0).collect(),
         neighbours_up: peers.iter().filter(|peer| peer.up).map(|peer| peer.node.0).collect(),
         quarantined_replicas: counters.quarantined as u32,
         hottest: overview::hottest(&report.loads),

@@ -100,6 +100,8 @@ pub struct Report {
     pub moving: Vec<ShardId>,
     /// Of those, the ones that have yet to begin `epoch`.
     pub in_older_epoch: Vec<ShardId>,
+    /// Of those, the ones that have yet to apply the map's maximum ages.
+    pub stale_max_ages: Vec<ShardId>,
     /// Of those, the ones that are in use, with their requests a second.
     pub loads: Vec<(ShardId, u64)>,
     pub condition: Condition,

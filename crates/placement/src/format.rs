@@ -4,16 +4,17 @@
 //! map    = format:u8(2) cluster:u64 version moves_version epoch max_neighbours
 //!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
 //!          list(token)                              splits: the first tokens of the last shards
+//!          rules                                    maximum ages: `types/src/max_age.rs`
 //! delta  = format:u8(2) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
-//!          list(token)                              splits
+//!          list(token) list(rules)                  splits, maximum ages if they change
 //! node   = id addr:blob rack:blob life:u64 state:u8
 //! ids    = list(node id)
 //! list(x) = count x...
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId, Token, TokenMap};
+use flotilla_types::{ClusterId, Epoch, Life, MaxAgeRules, NodeId, ShardId, Token, TokenMap};
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
 
@@ -40,6 +41,7 @@ impl ClusterMap {
             put_ids(out, nodes);
         });
         put_tokens(&mut out, self.tokens.splits());
+        self.max_ages.encode(&mut out);
         out
     }
 
@@ -63,6 +65,7 @@ impl ClusterMap {
             tokens: TokenMap::new(equal_shards, splits)?,
             targets,
             previous,
+            max_ages: MaxAgeRules::decode(input)?,
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
@@ -84,6 +87,9 @@ impl Delta {
         });
         put_list(&mut out, &self.settled, |out, shard| out.varint(shard.0.into()));
         put_tokens(&mut out, &self.splits);
+        put_list(&mut out, &self.max_ages, |out, rules| {
+            MaxAgeRules { version: self.version, rules: rules.clone() }.encode(out)
+        });
         out
     }
 
@@ -96,6 +102,7 @@ impl Delta {
             targets: list(input, |input| Ok((shard(input)?, replicas(input)?)))?,
             settled: list(input, shard)?,
             splits: list(input, token)?,
+            max_ages: list::<_, Vec<_>>(input, MaxAgeRules::decode)?.pop().map(|it| it.rules),
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }

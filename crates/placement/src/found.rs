@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_types::{ClusterId, Epoch, NodeId, TokenMap};
+use flotilla_types::{ClusterId, Epoch, MaxAgeRules, NodeId, TokenMap};
 
 use crate::balance::Balancer;
 use crate::budget::Budget;
@@ -63,6 +63,7 @@ pub fn found(
         tokens: TokenMap::equal(shards),
         targets,
         previous,
+        max_ages: MaxAgeRules::default(),
     })
 }
 

@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::Deref;
 
-use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId, Token, TokenMap, TokenRange};
+use flotilla_types::{
+    ClusterId, Epoch, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange,
+};
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
@@ -103,6 +105,7 @@ pub struct ClusterMap {
     /// Indexed by shard, with the directory last.
     pub(crate) targets: Vec<Replicas>,
     pub(crate) previous: BTreeMap<ShardId, Vec<NodeId>>,
+    pub(crate) max_ages: MaxAgeRules,
 }
 
 /// What changes between one version of the map and the next.
@@ -119,6 +122,8 @@ pub struct Delta {
     pub targets: Vec<(ShardId, Replicas)>,
     /// Shards that are confirmed to have reached the target they had before this delta.
     pub settled: Vec<ShardId>,
+    /// The whole list, if it changes.
+    pub max_ages: Option<Vec<MaxAgeRule>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -150,6 +155,11 @@ impl ClusterMap {
     /// The latest that any shard has been told to begin.
     pub fn epoch(&self) -> Epoch {
         self.epoch
+    }
+
+    /// Their version is that of the map that last changed them. Leaders pass them on to their shards.
+    pub fn max_ages(&self) -> &MaxAgeRules {
+        &self.max_ages
     }
 
     /// Not counting the directory.
@@ -231,6 +241,8 @@ impl ClusterMap {
     pub fn leap(&mut self) {
         self.version += 1_000_000;
         self.moves_version = self.version;
+        // Some shards may have a list from the versions that were lost.
+        self.max_ages.version = self.version;
     }
 
     /// Advances to the next version. After an error nothing has changed.
@@ -239,6 +251,9 @@ impl ClusterMap {
         self.split(&delta.splits)?;
         self.version = delta.version;
         self.epoch = self.epoch.max(delta.epoch);
+        if let Some(rules) = &delta.max_ages {
+            self.max_ages = MaxAgeRules { version: delta.version, rules: rules.clone() };
+        }
         for node in &delta.nodes {
             match self.nodes.get_mut(node.id.0 as usize - 1) {
                 Some(seat) => *seat = node.clone(),

@@ -1,7 +1,9 @@
 //! Maps and deltas keep their bytes. See `docs/formats.md` before changing a fixture.
 
+use std::time::Duration;
+
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
-use flotilla_types::{ClusterId, Epoch, Life, NodeId, ShardId, Token};
+use flotilla_types::{ClusterId, Epoch, Life, MaxAgeRule, NodeId, ShardId, Token};
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
 const MAP: &[u8] = b"\x02\x07\0\0\0\0\0\0\0\x02\x02\x05\x10\x03\
@@ -10,13 +12,15 @@ const MAP: &[u8] = b"\x02\x07\0\0\0\0\0\0\0\x02\x02\x05\x10\x03\
     \x03\x03c:1\x00\x0d\0\0\0\0\0\0\0\x02\
     \x02\x02\x02\x01\x03\x01\x02\x03\
     \x01\x00\x01\x03\
-    \x00";
+    \x00\x00\x00";
 
 /// Node 4 joins, the shard has settled, and it is given a new target. A second begins at token 100.
+/// The logs `l` under the prefix `p` get a maximum age.
 const DELTA: &[u8] = b"\x02\x03\x06\x01\x04\x03d:1\x01s\x0e\0\0\0\0\0\0\0\x00\
     \x01\x00\x03\x04\x01\x02\
     \x01\x00\
-    \x01\x64";
+    \x01\x64\
+    \x01\x03\x01\x01p\x01\x01l\x09";
 
 #[test]
 fn a_map_of_format_2_is_read_and_written() {
@@ -46,6 +50,11 @@ fn a_delta_of_format_2_is_read_and_written() {
         targets: vec![(ShardId(0), [4, 1, 2].map(NodeId).into_iter().collect())],
         settled: vec![ShardId(0)],
         splits: vec![Token(100)],
+        max_ages: Some(vec![MaxAgeRule {
+            prefix: "p".into(),
+            log: Some("l".into()),
+            max_age: Duration::from_millis(9),
+        }]),
     };
     assert_eq!(delta.encode(), DELTA);
     assert_eq!(Delta::decode(DELTA), Ok(delta));

@@ -6,6 +6,7 @@
 mod codec;
 mod error;
 pub mod latency;
+mod max_age;
 pub mod metadata;
 mod plain;
 mod reply;

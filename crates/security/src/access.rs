@@ -126,6 +126,12 @@ impl Pass {
         if covered && self.role >= role { Ok(()) } else { Err(Error::Denied) }
     }
 
+    /// Whether any partition that begins with `prefix` is one of its own.
+    pub fn overlaps(&self, prefix: &[u8]) -> bool {
+        let mut own = self.prefixes.iter().map(String::as_bytes);
+        own.any(|own| own.starts_with(prefix) || prefix.starts_with(own))
+    }
+
     /// Whether it has `role` for at least one partition.
     pub fn covers_data(&self, role: Role) -> bool {
         self.role >= role && !self.prefixes.is_empty()

@@ -20,11 +20,12 @@ impl Need {
             ("grpc.reflection.v1.ServerReflection", _)
             | ("grpc.reflection.v1alpha.ServerReflection", _)
             | ("flotilla.v1.Store", "Get" | "Scan" | "Read" | "Follow" | "Stream" | "Routes")
-            | ("flotilla.v1.Admin", "Status" | "Locate") => Role::Read,
+            | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges") => Role::Read,
             (
                 "flotilla.v1.Store",
                 "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch",
-            ) => Role::Write,
+            )
+            | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
             ("flotilla.v1.Admin", "ChangeNodes") | ("flotilla.v1.Backup", "Export" | "Import") => {
                 Role::Admin
             }

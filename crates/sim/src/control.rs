@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Input;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found, plan};
-use flotilla_types::{ClusterId, Epoch, NodeId};
+use flotilla_types::{ClusterId, Epoch, MaxAgeRule, NodeId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, us};
@@ -64,6 +64,11 @@ impl Sim {
             self.set_state(node, state);
         }
         enough_hold && one_leads
+    }
+
+    /// The final check does not know of these, and would take what they expire for lost.
+    pub fn set_max_ages(&mut self, rules: Vec<MaxAgeRule>) {
+        self.publish(Delta { max_ages: Some(rules), ..self.map.next_delta() });
     }
 
     pub(crate) fn revive_dead_nodes(&mut self) {

@@ -20,6 +20,8 @@ pub const PAGE_ITEMS: u32 = 1000;
 pub const PAGE_BYTES: usize = 1 << 20;
 /// Maximum ages that are set by a prefix or a name, in one cluster.
 pub const MAX_AGE_RULES: usize = 64;
+/// Of all their prefixes and names. Every shard keeps a copy.
+pub const MAX_AGE_RULE_BYTES: usize = 4 << 10;
 /// How far ahead of the servers' clocks a request id may be.
 pub const REQUEST_ID_LEAD: Duration = Duration::from_secs(60);
 

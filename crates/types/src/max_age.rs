@@ -31,18 +31,27 @@ pub struct MaxAgeRules {
     pub rules: Vec<MaxAgeRule>,
 }
 
+impl MaxAgeRule {
+    /// Whether both are for the very same logs.
+    pub fn has_scope_of(&self, other: &MaxAgeRule) -> bool {
+        (&self.prefix, &self.log) == (&other.prefix, &other.log)
+    }
+}
+
 impl MaxAgeRules {
     /// Checks the published limits.
     pub fn validate(&self) -> Result<(), Error> {
         check("the number of maximum ages", self.rules.len(), limits::MAX_AGE_RULES)?;
-        for (index, MaxAgeRule { prefix, log, .. }) in self.rules.iter().enumerate() {
+        let mut bytes = 0;
+        for (index, rule @ MaxAgeRule { prefix, log, .. }) in self.rules.iter().enumerate() {
+            bytes += prefix.len() + log.as_ref().map_or(0, Bytes::len);
             check_name("prefix", prefix)?;
             check_name("log name", log.as_deref().unwrap_or_default())?;
-            if self.rules[..index].iter().any(|it| it.prefix == prefix && it.log == *log) {
+            if self.rules[..index].iter().any(|it| it.has_scope_of(rule)) {
                 return Err(Error::Invalid("the same logs are given two maximum ages".into()));
             }
         }
-        Ok(())
+        check("the length of all prefixes and log names", bytes, limits::MAX_AGE_RULE_BYTES)
     }
 
     /// Ages are rounded up to whole milliseconds.

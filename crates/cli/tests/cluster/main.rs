@@ -20,6 +20,7 @@ mod harness;
 mod joining;
 mod last_copy;
 mod local;
+mod max_ages;
 mod membership;
 mod monitoring;
 mod recover;

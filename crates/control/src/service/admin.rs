@@ -1,16 +1,22 @@
 //! The public administration service.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_proto::v1;
-use tonic::{Request, Response};
+use flotilla_proto::{status_from_error, v1};
+use flotilla_security::{Pass, Role};
+use flotilla_types::limits;
+use prost::Message;
+use tonic::{Request, Response, Status};
 
 use super::Reply;
 use crate::wire::change::Kind;
-use crate::{Control, LocalNode, controller, survey};
+use crate::{Control, LocalNode, controller, max_ages, survey};
 
 /// Each call dials a shard's nodes, so a node answers at most 100 a second.
 const LOCATE_COST: Duration = Duration::from_millis(10);
+/// Enough to remove every rule, and set as many others.
+const MAX_AGES_REQUEST_BYTES: usize = 4 * limits::MAX_AGE_RULE_BYTES;
 
 #[tonic::async_trait]
 impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
@@ -33,5 +39,31 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         self.admit(&request)?;
         let map_version = controller::submit(&self.0, Kind::Operator(request.into_inner())).await?;
         Ok(Response::new(v1::ChangeNodesReply { map_version }))
+    }
+
+    async fn set_max_ages(
+        &self,
+        request: Request<v1::SetMaxAgesRequest>,
+    ) -> Reply<v1::SetMaxAgesReply> {
+        self.admit(&request)?;
+        if let Some(pass) = request.extensions().get::<Arc<Pass>>() {
+            let mut prefixes = request.get_ref().rules.iter().map(|rule| &rule.prefix);
+            prefixes.try_for_each(|it| pass.check(Role::Write, it)).map_err(status_from_error)?;
+        }
+        // So that a request which could never be granted takes no room in the controller's queue.
+        if request.get_ref().encoded_len() > MAX_AGES_REQUEST_BYTES {
+            return Err(Status::invalid_argument("there are too many rules, or they are too long"));
+        }
+        let map_version = controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?;
+        Ok(Response::new(v1::SetMaxAgesReply { map_version }))
+    }
+
+    async fn max_ages(&self, request: Request<v1::MaxAgesRequest>) -> Reply<v1::MaxAgesReply> {
+        self.admit(&request)?;
+        let mut reply = max_ages::report(&self.0).await?;
+        if let Some(pass) = request.extensions().get::<Arc<Pass>>() {
+            reply.rules.retain(|rule| pass.overlaps(&rule.prefix));
+        }
+        Ok(Response::new(reply))
     }
 }

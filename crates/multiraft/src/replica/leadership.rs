@@ -44,6 +44,8 @@ pub struct Leadership {
     pub misplaced: bool,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
+    /// Where it last proposed maximum ages.
+    pub max_ages_index: LogIndex,
     /// Since the last tick.
     pub requests: u64,
     pub proposed: bool,
@@ -69,6 +71,7 @@ impl Leadership {
             next_handover_at: now,
             misplaced: true,
             epoch: Epoch(0),
+            max_ages_index: LogIndex::ZERO,
             requests: 0,
             proposed: false,
             load: 0,
@@ -150,6 +153,7 @@ impl Replica {
         self.hand_over(lead, env, out);
         if lead.handover.is_none() && self.stopped.is_none() {
             self.follow_epoch(lead, env);
+            self.follow_max_ages(lead, env);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
         }
@@ -173,6 +177,7 @@ impl Replica {
             self.balance(lead, load, env),
             lead.misplaced,
             self.stopped.is_some(),
+            self.newer_max_ages(env).is_some(),
         ];
         if unfinished.contains(&true) {
             lead.tick_by(env.now + TICK);

@@ -20,6 +20,7 @@ mod followers;
 mod handover;
 mod lagging;
 mod leadership;
+mod max_ages;
 mod quarantine;
 mod read_index;
 mod reads;

@@ -66,6 +66,9 @@ impl Replica {
         if !self.is_placed(env) {
             report.moving.push(self.shard);
         }
+        if self.newer_max_ages(env).is_some() {
+            report.stale_max_ages.push(self.shard);
+        }
         if self.state.epoch() < env.epoch() {
             report.in_older_epoch.push(self.shard);
         }

@@ -10,6 +10,7 @@ mod disks;
 mod failover;
 mod fast_path;
 mod known_stalls;
+mod max_ages;
 mod membership;
 mod recover;
 mod regressions;

@@ -1,6 +1,7 @@
 //! The commands that read and write data.
 
 mod batch;
+mod max_age;
 mod reads;
 mod writes;
 
@@ -30,8 +31,8 @@ pub enum Command {
     Follow(reads::Follow),
     /// Drop a log's records before a position
     Trim(writes::Trim),
-    /// Have a log's records trimmed once they reach an age
-    MaxAge(writes::MaxAge),
+    /// Have records trimmed once they reach an age, in one log or in many
+    MaxAge(max_age::MaxAge),
     /// Apply guards and writes in one partition, all or nothing
     Batch(batch::Batch),
 }

@@ -15,10 +15,10 @@ use crate::ClientOptions;
 #[derive(clap::Args)]
 pub struct Target {
     #[arg(value_parser = raw())]
-    partition: Bytes,
+    pub partition: Bytes,
     /// A UUIDv7. Writes to one partition with the same id take effect at most once
     #[arg(long, value_name = "UUID")]
-    request_id: Option<RequestId>,
+    pub request_id: Option<RequestId>,
 }
 
 #[derive(clap::Args)]
@@ -96,19 +96,6 @@ pub struct Trim {
     /// The same, as an option
     #[arg(long, value_name = "P", group = "mark")]
     before: Option<u64>,
-    #[command(flatten)]
-    options: ClientOptions,
-}
-
-#[derive(clap::Args)]
-pub struct MaxAge {
-    #[command(flatten)]
-    target: Target,
-    #[arg(value_parser = raw())]
-    log: Bytes,
-    /// Such as `90s` or `7days`. `0s` keeps records for ever
-    #[arg(value_parser = humantime::parse_duration)]
-    age: Duration,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -202,14 +189,6 @@ impl Trim {
         let mark = written.effects[0].version;
         let fields = json!({ "trimmed_before": mark });
         print(&self.options, &written, fields, format!("trimmed before {mark}"))
-    }
-}
-
-impl MaxAge {
-    pub async fn run(self) -> anyhow::Result<()> {
-        let set = set_max_age(self.log, self.age);
-        let written = self.target.write(&self.options, Vec::new(), [set]).await?;
-        print(&self.options, &written, json!({}), "set".into())
     }
 }
 

@@ -1,9 +1,10 @@
 //! Every way in, tried by callers who should not get through, beside one who should.
 
 use flotilla_client::{Client, Options};
+use flotilla_control::AdminError;
 use flotilla_proto::DESCRIPTOR_SET;
 use flotilla_security::NODE_NAME;
-use flotilla_types::Error;
+use flotilla_types::{Error, MaxAgeRule};
 use prost::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -67,11 +68,11 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
         names.sort_unstable();
         names
     };
-    let mut allowed = vec!["Admin/Locate", "Admin/Status", "Store/Follow", "Store/Get"];
-    allowed.extend(["Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
+    let mut allowed = vec!["Admin/Locate", "Admin/MaxAges", "Admin/Status", "Store/Follow"];
+    allowed.extend(["Store/Get", "Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
     assert_eq!(admitted(secured.token(&secured.reader)).await, allowed);
     allowed.extend(["Store/Append", "Store/Batch", "Store/Delete", "Store/Increment"]);
-    allowed.extend(["Store/Put", "Store/SetMaxAge", "Store/Trim"]);
+    allowed.extend(["Store/Put", "Store/SetMaxAge", "Store/Trim", "Admin/SetMaxAges"]);
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.writer)).await, allowed);
 
@@ -80,6 +81,29 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
     assert!(
         ["Control/Join", "Control/Invite", "Future/Method"].iter().all(|m| !for_admin.contains(m))
     );
+}
+
+#[tokio::test]
+async fn maximum_ages_are_set_and_seen_only_within_a_users_prefixes() {
+    let secured = Secured::start().await;
+    for prefix in ["bank/", "c"] {
+        secured.cluster.run(&format!("max-age --prefix {prefix} 1day")).await.text();
+    }
+    let admin = |token| secured.cluster.admin().with_dialer(secured.token(token));
+    let (reader, writer) = (admin(&secured.reader), admin(&secured.writer));
+    let rule =
+        |prefix: &'static str| MaxAgeRule { prefix: prefix.into(), log: None, max_age: PATIENCE };
+
+    writer.set_max_ages(&[rule("chat/a")]).await.unwrap();
+    for (user, rules) in [
+        (&writer, vec![rule("chat/b"), rule("bank/")]),
+        (&writer, vec![rule("chat")]),
+        (&reader, vec![rule("chat/b")]),
+    ] {
+        assert!(matches!(user.set_max_ages(&rules).await, Err(AdminError::Refused(_))));
+    }
+    let seen = reader.max_ages().await.unwrap().rules;
+    assert_eq!(seen.iter().map(|rule| &rule.prefix).collect::<Vec<_>>(), ["c", "chat/a"]);
 }
 
 #[tokio::test]

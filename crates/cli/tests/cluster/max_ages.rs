@@ -1,0 +1,97 @@
+//! Maximum ages that are set by a prefix or a name.
+
+use flotilla_client::Client;
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::harness::{Cluster, eventually, read_all};
+
+/// Enough to have some in every shard.
+fn rooms(prefix: &str) -> impl Iterator<Item = String> {
+    (0..50).map(move |number| format!("{prefix}{number}"))
+}
+
+async fn fill(client: &Client, prefix: &str) {
+    for appended in join_all(rooms(prefix).map(|room| client.append(room, "messages", "hi"))).await
+    {
+        appended.unwrap();
+    }
+}
+
+async fn count(client: &Client, prefix: &str) -> usize {
+    let counts = rooms(prefix).map(async |room| read_all(client, &room).await.len());
+    join_all(counts).await.into_iter().sum()
+}
+
+#[tokio::test]
+async fn the_most_specific_setting_decides_and_is_read_back() {
+    let cluster = Cluster::start().await;
+    let client = cluster.client().await;
+    assert_eq!(cluster.run("max-age --prefix room/").await.text(), "none\n");
+    cluster.run("max-age room/0 messages 1day").await.text();
+    cluster.run("max-age --prefix room/legal/ 10years").await.text();
+    for prefix in ["room/legal/", "other/", "room/"] {
+        fill(&client, prefix).await;
+    }
+    client.append("room/1", "audit", "kept").await.unwrap();
+
+    cluster.run("max-age --prefix room/ messages 1s").await.text();
+    eventually("the records expire", async || count(&client, "room/").await == 1).await;
+    assert_eq!(count(&client, "room/legal/").await + count(&client, "other/").await, 100);
+    assert!(cluster.run("read room/1 audit").await.text().contains("kept"));
+
+    let shown = cluster.run("max-age --prefix room/7 messages").await.text();
+    assert_eq!(shown, "1s\n  prefix \"room/\", log \"messages\": 1s\n");
+    let shown = cluster.run("max-age --prefix room/ --json").await.json();
+    assert_eq!((&shown["max_age_ms"], &shown["shards_behind"]), (&json!(null), &json!(0)));
+    assert_eq!(
+        shown["rules"][0],
+        json!({"prefix": "room/", "log": "messages", "max_age_ms": 1000})
+    );
+    cluster.run("max-age --prefix room/ 30").await.fails(2, "is not an age");
+
+    // What has expired stays so, and nothing else does.
+    cluster.run("max-age --prefix room/ messages 0s").await.text();
+    fill(&client, "room/").await;
+    cluster.run("max-age --prefix other/ 1s").await.text();
+    eventually("later records expire", async || count(&client, "other/").await == 0).await;
+    assert_eq!(count(&client, "room/").await, 51);
+}
+
+#[tokio::test]
+async fn settings_that_are_made_at_once_all_outlive_the_loss_of_every_node() {
+    let mut cluster = Cluster::start().await;
+    fill(&cluster.client().await, "7/").await;
+    cluster.kill([0]);
+    let set = async |number| cluster.run(&format!("max-age --prefix {number}/ 2s")).await.text();
+    join_all((0..8).map(set)).await;
+
+    cluster.kill([1, 2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    let client = cluster.client().await;
+    fill(&client, "3/").await;
+    assert_eq!(cluster.admin().max_ages().await.unwrap().rules.len(), 8);
+    let left = async || count(&client, "7/").await + count(&client, "3/").await;
+    eventually("the records expire", async || left().await == 0).await;
+}
+
+#[tokio::test]
+async fn a_backup_keeps_the_settings_but_those_of_the_new_cluster_stand() {
+    let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let directory = parent.path().join("backup");
+    let [mut old, mut new] = [1, 1].map(|nodes| Cluster::stopped(nodes, ""));
+    tokio::join!(old.found(1, 4), new.found(1, 4));
+    for setting in ["a/ 1s", "b/ 1s", "b/legal/ 1day"] {
+        old.run(&format!("max-age --prefix {setting}")).await.text();
+    }
+    fill(&old.client().await, "b/legal/").await;
+    old.run(&format!("backup {}", directory.display())).await.text();
+
+    new.run("max-age --prefix a/ 1day").await.text();
+    new.run(&format!("restore {}", directory.display())).await.text();
+    let client = new.client().await;
+    fill(&client, "a/").await;
+    fill(&client, "b/").await;
+    eventually("the records expire", async || count(&client, "b/").await == 0).await;
+    assert_eq!(count(&client, "a/").await + count(&client, "b/legal/").await, 100);
+}

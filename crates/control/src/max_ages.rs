@@ -1,0 +1,100 @@
+//! Maximum ages for many logs at once.
+//!
+//! The whole list is part of the map, so the directory puts all changes in one order, and the map
+//! takes them to every node. A leader whose shard has an older list proposes the map's. A shard takes
+//! only a newer list than it has, so no failure and no late message can take it back.
+
+use std::collections::BTreeSet;
+
+use flotilla_placement::ClusterMap;
+use flotilla_proto::v1;
+use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardId};
+use tonic::Status;
+
+use crate::control::Shared;
+use crate::spread;
+use crate::survey::{self, Survey};
+
+/// `list` with the changes that `request` asks for.
+pub(crate) fn amend(
+    list: &MaxAgeRules,
+    request: v1::SetMaxAgesRequest,
+) -> Result<MaxAgeRules, Status> {
+    if request.if_version.is_some_and(|version| version != list.version) {
+        return Err(Status::aborted("the maximum ages have been changed meanwhile"));
+    }
+    let mut list = list.clone();
+    for rule in request.rules.into_iter().map(MaxAgeRule::from) {
+        list.rules.retain(|old| !old.has_scope_of(&rule));
+        list.rules.extend(Some(rule).filter(|rule| !rule.max_age.is_zero()));
+        list.validate().map_err(|error| Status::failed_precondition(error.to_string()))?;
+    }
+    list.rules.sort_by(|one, other| (&one.prefix, &one.log).cmp(&(&other.prefix, &other.log)));
+    Ok(list)
+}
+
+/// The newest list that any node in reach has, and how far it has got.
+pub(crate) async fn report<L>(node: &Shared<L>) -> Result<v1::MaxAgesReply, Status> {
+    let snapshot = survey::shared(node).await;
+    let newest = snapshot.survey.reports.iter().max_by_key(|(_, report)| report.map_version);
+    if let Some((&id, report)) = newest
+        && report.map_version > node.member().map.version()
+        && let Some(seat) = snapshot.map.node(id)
+    {
+        spread::fetch(node, &seat.addr).await?;
+    }
+    let map = node.member().map;
+    let MaxAgeRules { version, rules } = map.max_ages().clone();
+    let rules = rules.into_iter().map(Into::into).collect();
+    let shards_behind = shards_behind(&map, &snapshot.survey);
+    Ok(v1::MaxAgesReply { version, rules, shards_behind, map_version: map.version() })
+}
+
+fn shards_behind(map: &ClusterMap, survey: &Survey) -> u32 {
+    let mut behind: BTreeSet<_> = (0..map.shard_count()).map(ShardId).collect();
+    for report in survey.reports.values().filter(|it| it.map_version >= map.max_ages().version) {
+        let stale: BTreeSet<_> = report.stale_max_ages.iter().collect();
+        for &shard in report.led.iter().filter(|shard| !stale.contains(shard)) {
+            behind.remove(&ShardId(shard));
+        }
+    }
+    behind.len() as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::limits::MAX_AGE_RULES;
+    use tonic::Code;
+
+    use super::*;
+
+    fn request(if_version: Option<u64>, rules: &[(&str, u64)]) -> v1::SetMaxAgesRequest {
+        let rule = |&(prefix, max_age_ms): &(&str, u64)| v1::MaxAgeRule {
+            prefix: prefix.to_string().into(),
+            log: None,
+            max_age_ms,
+        };
+        v1::SetMaxAgesRequest { rules: rules.iter().map(rule).collect(), if_version }
+    }
+
+    #[test]
+    fn a_change_replaces_or_removes_only_its_own_rules_and_a_late_one_nothing() {
+        let list = MaxAgeRules { version: 7, rules: Vec::new() };
+        let list = amend(&list, request(None, &[("b", 1), ("ab", 2), ("a", 3)])).unwrap();
+        let list = amend(&list, request(Some(7), &[("a", 0), ("b", 4)])).unwrap();
+        let rules: Vec<v1::MaxAgeRule> = list.rules.iter().cloned().map(Into::into).collect();
+        assert_eq!(rules, request(None, &[("ab", 2), ("b", 4)]).rules);
+        assert_eq!(amend(&list, request(Some(6), &[("b", 1)])).unwrap_err().code(), Code::Aborted);
+    }
+
+    #[test]
+    fn the_list_is_bounded() {
+        let names: Vec<_> = (0..=MAX_AGE_RULES).map(|number| number.to_string()).collect();
+        let long: Vec<_> = names[..5].iter().map(|name| name.repeat(1000)).collect();
+        for names in [names, long] {
+            let rules: Vec<_> = names.iter().map(|name| (name.as_str(), 1)).collect();
+            assert!(amend(&MaxAgeRules::default(), request(None, &rules[1..])).is_ok());
+            assert!(amend(&MaxAgeRules::default(), request(None, &rules)).is_err());
+        }
+    }
+}
