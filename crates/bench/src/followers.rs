@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::time::Duration;
 
 use flotilla_client::{Client, Followed, Follower};
 use flotilla_types::{Error, LogRange};
@@ -61,12 +62,17 @@ impl Followers {
         number: usize,
         followed: Followed,
         judge: &Judge,
+        now: Duration,
     ) -> Result<(), Wrong> {
         let audit = &mut self.audits[number];
         match followed {
             Followed::Trimmed { before } => {
+                let mut skipped = audit.awaited.range(..before);
+                let verdict = skipped.try_for_each(|(&version, &stamp)| {
+                    judge.expiry.check_gone(audit.room, Ack { version, stamp }, now)
+                });
                 audit.on_trimmed(before);
-                Ok(())
+                verdict
             }
             Followed::Record(record) => {
                 let stamp = judge

@@ -5,12 +5,15 @@
 //! is kept in a table where a newcomer evicts whatever shares its cell: forgetting a place weakens
 //! the check on it, but never makes a right answer look wrong.
 
+use std::time::Duration;
+
 use flotilla_types::{Answer, Item, LogPage};
 use foldhash::HashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::counters::Counters;
 use crate::deletes::Deletes;
+use crate::expiry::Expiry;
 use crate::value::{Place, Slot, Stamp};
 
 /// Two million places, in 48 MiB, for each thread.
@@ -64,6 +67,7 @@ pub struct Judge {
     guarded: Vec<(u64, u64, u64)>,
     deletes: Deletes,
     pub counters: Counters,
+    pub expiry: Expiry,
 }
 
 impl Judge {
@@ -79,12 +83,18 @@ impl Judge {
             guarded: Vec::new(),
             deletes: Deletes::default(),
             counters: Counters::default(),
+            expiry: Expiry::default(),
         }
     }
 
     pub fn next_stamp(&mut self) -> Stamp {
         self.next_stamp.0 += 1;
         Stamp(self.next_stamp.0 - 1)
+    }
+
+    /// Dates the stamps that follow.
+    pub fn note_time(&mut self, now: Duration) {
+        self.expiry.mark(now, self.next_stamp);
     }
 
     pub fn is_ours(&self, stamp: Stamp) -> bool {
@@ -172,6 +182,22 @@ impl Judge {
             Answer::Item(item) => self.check_item(place, floor, item.as_ref()),
             Answer::Log(page) => self.check_latest(place, floor.newest, page),
             Answer::Scan(_) | Answer::Names(_) => Err(WRONG_KIND),
+        }
+    }
+
+    /// For an answer that had come by `now`.
+    pub fn check_expiry(
+        &self,
+        place: Place,
+        floor: Floor,
+        answer: &Answer,
+        now: Duration,
+    ) -> Result<(), Wrong> {
+        match (answer, floor.newest) {
+            (Answer::Log(page), Some(newest)) if page.trimmed_before > Some(newest.version) => {
+                self.expiry.check_gone(place.room, newest, now)
+            }
+            _ => Ok(()),
         }
     }
 

@@ -10,6 +10,7 @@
 
 mod counters;
 mod deletes;
+mod expiry;
 mod followers;
 mod html;
 mod judge;

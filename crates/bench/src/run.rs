@@ -6,10 +6,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use bytes::Bytes;
 use flotilla_client::{Client, Options, Routes};
-use flotilla_types::{NodeId, ShardId, WallTime};
+use flotilla_control::Admin;
+use flotilla_types::{MaxAgeRule, NodeId, ShardId, WallTime};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, watch};
@@ -22,6 +23,7 @@ use crate::sample::Sample;
 use crate::scans::KeyOrder;
 use crate::servers::{Scrape, Servers};
 use crate::stats::Stats;
+use crate::value::{LOG, ROOM_PREFIX};
 use crate::worker::{Outcome, Progress, Worker};
 use crate::workload::WriteOp;
 use crate::{Workload, preload, probes};
@@ -29,6 +31,8 @@ use crate::{Workload, preload, probes};
 /// By default, probes are spaced so as to add no more than this many writes a second.
 const PROBES_PER_S: f64 = 2000.0;
 const MIN_PROBE_INTERVAL: Duration = Duration::from_millis(250);
+/// A maximum age is a write to every shard.
+const MAX_AGE_PATIENCE: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug)]
 pub struct Settings {
@@ -91,7 +95,7 @@ fn deletes(workload: &Workload) -> bool {
 pub struct Bench(Arc<Plan>);
 
 impl Bench {
-    /// Also preloads.
+    /// Also sets the maximum age, and preloads.
     pub async fn connect(workload: Workload, mut settings: Settings) -> anyhow::Result<Bench> {
         settings.threads = settings.threads.min(settings.connections.unwrap_or(usize::MAX));
         ensure!(settings.threads > 0 && !settings.duration.is_zero(), "there is nothing to run");
@@ -108,6 +112,12 @@ impl Bench {
         rooms.retain(|rooms| !rooms.shards.is_empty());
         ensure!(rooms.iter().any(|rooms| rooms.weight > 0.0), "this slice has no rooms");
 
+        if let Some(max_age) = workload.max_age {
+            let rule = MaxAgeRule { prefix: ROOM_PREFIX.into(), log: Some(LOG), max_age };
+            let admin = Admin::new(settings.addrs.clone(), MAX_AGE_PATIENCE);
+            let admin = admin.with_dialer(settings.client.dialer.clone());
+            admin.set_max_ages(&[rule]).await.context("cannot set the maximum age")?;
+        }
         if let Some(spec) = workload.preload.filter(|_| !settings.skip_preload) {
             let client = Client::new(routes.clone(), settings.client.clone());
             preload::run(&client, spec, &workload.rooms, &rooms).await?;
@@ -147,11 +157,12 @@ impl Bench {
         };
 
         let mut stats = Stats::new(settings.warmup, settings.duration, settings.client.timeout);
-        let mut sample = Sample { cluster: routes.cluster(), writes: Vec::new() };
+        let mut sample = Sample { cluster: routes.cluster(), ..Sample::default() };
         while let Some(outcome) = threads.join_next().await {
             let outcome = outcome??;
             stats.add(outcome.stats);
             sample.writes.extend(outcome.sample);
+            sample.kept_until.extend(outcome.kept_until);
         }
         if let Some(path) = &settings.save_sample {
             sample.save(path)?;

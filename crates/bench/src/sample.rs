@@ -1,12 +1,12 @@
 //! A sample of acknowledged writes, to read back at the end of a run or after a power loss.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::fmt;
 use std::path::Path;
 
 use anyhow::Context;
 use flotilla_client::{Client, Options};
-use flotilla_types::{ClusterId, Error, LogRange};
+use flotilla_types::{ClusterId, Error, LogRange, WallTime};
 use futures::future::join_all;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -52,17 +52,20 @@ impl Sampler {
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize)]
 pub struct Sample {
     pub(crate) cluster: ClusterId,
     pub(crate) writes: Vec<(Place, Ack)>,
+    /// For the records that have a maximum age: they are lost if they go before this Unix time, in ms.
+    #[serde(default)]
+    pub(crate) kept_until: HashMap<Stamp, u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct ReadBack {
     pub sampled: u64,
     pub intact: u64,
-    /// Overwritten by a later version, or trimmed.
+    /// Overwritten by a later version, trimmed or expired.
     pub superseded: u64,
     pub lost: u64,
     pub unreadable: u64,
@@ -95,7 +98,8 @@ impl Sample {
     pub(crate) async fn read_back(&self, client: &Client) -> ReadBack {
         let mut counts = ReadBack { sampled: self.writes.len() as u64, ..ReadBack::default() };
         for chunk in self.writes.chunks(READS_AT_ONCE) {
-            let fates = join_all(chunk.iter().map(|&(place, ack)| fate(client, place, ack))).await;
+            let fates =
+                join_all(chunk.iter().map(|&(place, ack)| self.fate(client, place, ack))).await;
             for fate in fates.iter().flatten() {
                 match fate {
                     Fate::Intact => counts.intact += 1,
@@ -111,35 +115,37 @@ impl Sample {
         counts.unreadable = counts.sampled - counts.intact - counts.superseded - counts.lost;
         counts
     }
-}
 
-async fn fate(client: &Client, place: Place, ack: Ack) -> Result<Fate, Error> {
-    let (partition, name) = (room_name(place.room), place.name(ack.stamp));
-    let found = if place.slot == Slot::Log {
-        let page = client.read(partition, name, LogRange::From(ack.version), 1).await?;
-        if page.trimmed_before > Some(ack.version) {
-            return Ok(Fate::Superseded);
-        }
-        page.records.into_iter().next().map(|record| (record.position, record.value))
-    } else {
-        client.get(partition, name).await?.map(|item| (item.version, item.value))
-    };
-    // A counter's count stands in for a stamp.
-    let stamp_of = |value: &[u8]| match place.slot {
-        Slot::Counter(_) => counters::parse(value).map(|count| Stamp(count as u64)),
-        _ => place.stamp_of(value),
-    };
-    let found = found.and_then(|(version, value)| Some(Ack { version, stamp: stamp_of(&value)? }));
-    let supersedes = |later: Ack| match place.slot {
-        Slot::Key(_) => later.stamp != ack.stamp,
-        Slot::Counter(_) => later.stamp.0 > ack.stamp.0,
-        _ => false,
-    };
-    Ok(match found {
-        Some(found) if found == ack => Fate::Intact,
-        Some(found) if found.version > ack.version && supersedes(found) => Fate::Superseded,
-        _ => Fate::Lost,
-    })
+    async fn fate(&self, client: &Client, place: Place, ack: Ack) -> Result<Fate, Error> {
+        let (partition, name) = (room_name(place.room), place.name(ack.stamp));
+        let found = if place.slot == Slot::Log {
+            let page = client.read(partition, name, LogRange::From(ack.version), 1).await?;
+            if page.trimmed_before > Some(ack.version) {
+                let is_early = self.kept_until.get(&ack.stamp) > Some(&WallTime::now().0);
+                return Ok(if is_early { Fate::Lost } else { Fate::Superseded });
+            }
+            page.records.into_iter().next().map(|record| (record.position, record.value))
+        } else {
+            client.get(partition, name).await?.map(|item| (item.version, item.value))
+        };
+        // A counter's count stands in for a stamp.
+        let stamp_of = |value: &[u8]| match place.slot {
+            Slot::Counter(_) => counters::parse(value).map(|count| Stamp(count as u64)),
+            _ => place.stamp_of(value),
+        };
+        let found =
+            found.and_then(|(version, value)| Some(Ack { version, stamp: stamp_of(&value)? }));
+        let supersedes = |later: Ack| match place.slot {
+            Slot::Key(_) => later.stamp != ack.stamp,
+            Slot::Counter(_) => later.stamp.0 > ack.stamp.0,
+            _ => false,
+        };
+        Ok(match found {
+            Some(found) if found == ack => Fate::Intact,
+            Some(found) if found.version > ack.version && supersedes(found) => Fate::Superseded,
+            _ => Fate::Lost,
+        })
+    }
 }
 
 impl fmt::Display for ReadBack {

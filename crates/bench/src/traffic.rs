@@ -205,6 +205,7 @@ impl<'a> Traffic<'a> {
             WriteOp::Trim { older_than } => {
                 let before =
                     self.positions.next_as_of(&room_name(room), now.checked_sub(older_than));
+                judge.expiry.on_trim_sent(room, before);
                 (Mutation::Trim { log: LOG, before }, Change::Trim)
             }
             WriteOp::Guarded { .. } | WriteOp::Batch { .. } => {

@@ -16,6 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 pub const MIN_VALUE_BYTES: usize = 24;
 const PROOF_BYTES: usize = 16;
+pub const ROOM_PREFIX: &str = "bench-";
 pub const LOG: Bytes = Bytes::from_static(b"messages");
 /// Sorts just after every `Key` and `NewKeyAfter`.
 pub const END_OF_KEYS: Bytes = Bytes::from_static(b"cursor.");
@@ -57,7 +58,7 @@ impl Stamp {
 }
 
 pub fn write_room_name(room: u32, name: &mut Vec<u8>) {
-    write!(name, "bench-{room}").expect("a Vec takes any write");
+    write!(name, "{ROOM_PREFIX}{room}").expect("a Vec takes any write");
 }
 
 pub fn room_name(room: u32) -> Bytes {

@@ -10,6 +10,7 @@ use flotilla_types::{Answer, Effect, Error, NodeId, Query, ShardId, WallTime, Wr
 use foldhash::HashMap;
 
 use crate::counters;
+use crate::expiry::Expiry;
 use crate::followers::{Delivery, Followers};
 use crate::judge::{Ack, Judge, WRONG_KIND, Wrong};
 use crate::pacer::Pacer;
@@ -21,7 +22,7 @@ use crate::schedule::Schedule;
 use crate::stats::{Kind, Stats};
 use crate::traffic::{Change, Purpose, Traffic};
 use crate::transport::Transport;
-use crate::value::{Place, Stamp};
+use crate::value::{Place, Slot, Stamp};
 
 /// The least time between two rounds of sending, so that a high rate is not one wake-up a request.
 const ROUND_PAUSE: Duration = Duration::from_micros(250);
@@ -42,6 +43,7 @@ pub struct Progress {
 pub struct Outcome {
     pub stats: Stats,
     pub sample: Vec<(Place, Ack)>,
+    pub kept_until: Vec<(Stamp, u64)>,
 }
 
 struct Ticket {
@@ -77,6 +79,8 @@ impl<'a> Worker<'a> {
         let followers = Followers::start(&client, followed, spec.followers_per_room).await;
         let rate = writes_per_s * workload.arrivals_per_write();
         let schedule = Schedule::new(workload.arrivals, rate, &workload.phases, warmup, duration);
+        let mut judge = Judge::new(preloaded);
+        judge.expiry = Expiry::new(workload.max_age);
         let mut worker = Worker {
             plan,
             schedule: schedule.peekable(),
@@ -94,7 +98,7 @@ impl<'a> Worker<'a> {
             ),
             transport: Transport::new(routes, &settings.client, settings.unary, clients)?,
             followers: followers.context("cannot start the followers")?,
-            judge: Judge::new(preloaded),
+            judge,
             sampler: Sampler::new(),
             stats: Stats::new(warmup, duration, settings.client.timeout),
         };
@@ -153,13 +157,20 @@ impl<'a> Worker<'a> {
             .on_wrong("a follower got a record that no acknowledgement explains", unexplained);
         let mut sample = self.sampler.into_writes();
         sample.retain(|&(place, ack)| !self.judge.may_be_deleted(place, ack));
-        Ok(Outcome { stats: self.stats, sample })
+        let (now, wall) = (start.elapsed(), WallTime::now());
+        let records = sample.iter().filter(|(place, _)| place.slot == Slot::Log);
+        let kept_until = records.filter_map(|&(place, ack)| {
+            let left = self.judge.expiry.kept_until(place.room, ack)?.checked_sub(now)?;
+            Some((ack.stamp, (wall + left).0))
+        });
+        Ok(Outcome { stats: self.stats, kept_until: kept_until.collect(), sample })
     }
 
     /// Sends what is due. Returns the time of the next round, unless the run is over.
     fn round(&mut self, now: Duration) -> Option<Duration> {
         let wall = WallTime::now();
         let timeout = self.plan.settings.client.timeout;
+        self.judge.note_time(now);
         for _ in 0..ROUND_REQUESTS {
             let Some(planned) = self.schedule.next_if(|&planned| planned <= now) else { break };
             self.stats.lag = self.stats.lag.max(now - planned);
@@ -228,7 +239,10 @@ impl<'a> Worker<'a> {
         now: Duration,
     ) -> Result<(), Wrong> {
         let found = match (purpose, answer) {
-            (&Purpose::Read(place, floor), _) => self.judge.check(place, floor, answer),
+            (&Purpose::Read(place, floor), _) => {
+                let timely = self.judge.check_expiry(place, floor, answer, now);
+                timely.and(self.judge.check(place, floor, answer))
+            }
             (&Purpose::ReadForUpdate(place, floor, bytes), Answer::Item(item)) => {
                 let version = item.as_ref().map(|item| item.version);
                 let (request, purpose) =
@@ -336,7 +350,7 @@ impl<'a> Worker<'a> {
             Ok(followed) => {
                 let counts = matches!(followed, Followed::Record(_)) && self.stats.is_measured(now);
                 self.stats.records_followed += u64::from(counts);
-                let verdict = self.followers.on_delivered(follower, followed, &self.judge);
+                let verdict = self.followers.on_delivered(follower, followed, &self.judge, now);
                 verdict.unwrap_or_else(|wrong| self.stats.on_wrong(wrong, 1));
             }
             Err(error) => self.stats.on_failure(Kind::Follow, &error, now, now),
@@ -364,7 +378,6 @@ fn check_batch(changes: &[Change], effects: &[Effect]) -> Result<(), Wrong> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::value::Slot;
 
     #[test]
     fn a_batch_has_an_effect_for_each_write_in_order() {

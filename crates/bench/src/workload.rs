@@ -10,8 +10,9 @@ use serde::Deserialize;
 
 use crate::value::MIN_VALUE_BYTES;
 
-const BUILT_IN: [(&str, &str); 6] = [
+const BUILT_IN: [(&str, &str); 7] = [
     ("chat", include_str!("../../../workloads/chat.toml")),
+    ("chat-steady", include_str!("../../../workloads/chat-steady.toml")),
     ("puts", include_str!("../../../workloads/puts.toml")),
     ("ycsb-a", include_str!("../../../workloads/ycsb-a.toml")),
     ("ycsb-b", include_str!("../../../workloads/ycsb-b.toml")),
@@ -28,6 +29,9 @@ pub struct Workload {
     pub(crate) arrivals: Arrivals,
     #[serde(default)]
     pub(crate) reads_per_write: f64,
+    /// Of the records in every room.
+    #[serde(default, with = "humantime_serde")]
+    pub(crate) max_age: Option<Duration>,
     pub(crate) rooms: RoomSpec,
     pub(crate) preload: Option<Preload>,
     pub(crate) writes: Vec<Weighted<WriteOp>>,
@@ -224,6 +228,7 @@ impl Workload {
         let followers = u64::from(followed) * u64::from(followers_per_room);
         ensure!(followers <= 100_000, "there can be at most 100,000 followers");
 
+        ensure!(self.max_age != Some(Duration::ZERO), "max_age must be above 0");
         ensure!(!self.writes.is_empty(), "there must be at least one [[writes]]");
         ensure!((0.0..1e6).contains(&self.reads_per_write), "reads_per_write must be 0 or more");
         ensure!(
@@ -384,6 +389,14 @@ mod tests {
         ] {
             assert!(Workload::parse(&chat.replace(good, bad)).is_err(), "{bad}");
         }
+    }
+
+    #[test]
+    fn chat_steady_is_chat_with_a_maximum_age() {
+        let [chat, steady] = ["chat", "chat-steady"].map(|name| Workload::load(name).unwrap());
+        let expected =
+            Workload { name: steady.name.clone(), max_age: Some(Duration::from_secs(120)), ..chat };
+        assert_eq!(format!("{steady:?}"), format!("{expected:?}"));
     }
 
     #[test]

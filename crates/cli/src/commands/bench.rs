@@ -24,7 +24,7 @@ const MOST_DEFAULT_THREADS: usize = 8;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// `chat`, `puts`, `ycsb-a`, `ycsb-b`, `ycsb-e`, `ycsb-f`, or a TOML file
+    /// `chat`, `chat-steady`, `puts`, `ycsb-a`, `ycsb-b`, `ycsb-e`, `ycsb-f`, or a TOML file
     #[arg(long, value_name = "NAME|FILE", required_unless_present = "verify")]
     workload: Option<String>,
     /// Writes/s from this load generator. With --find-rate, where to start

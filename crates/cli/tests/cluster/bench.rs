@@ -1,6 +1,6 @@
 //! The load generator, against real nodes. Nothing here depends on how fast they are.
 
-use crate::harness::Cluster;
+use crate::harness::{Cluster, eventually, read_all};
 
 /// Few rooms and eager trims, so that a short run has every kind of answer to check.
 const WORKLOAD: &str = r#"
@@ -40,6 +40,29 @@ async fn bench_passes_right_answers_and_notices_a_write_that_is_gone() {
     cluster.run("delete bench-0 cursor-0").await.text();
     let outcome = cluster.run(&verify).await;
     assert!(outcome.status == Some(1) && outcome.stderr.contains("are lost"), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn bench_accepts_records_that_expire_on_time_and_notices_those_that_go_early() {
+    let cluster = Cluster::start().await;
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("workload.toml");
+    // Most rooms go for longer than the age without an append.
+    let workload = WORKLOAD.replace("count = 50,", "count = 5000,");
+    let bench = async |max_age: &str| {
+        std::fs::write(&path, format!("max_age = '{max_age}'\n{workload}")).unwrap();
+        let flags = "--rate 1000 --duration 4s --json";
+        cluster.run(&format!("bench --workload {} {flags}", path.display())).await
+    };
+    let report = bench("200ms").await.json();
+    assert_eq!((&report["errors"], &report["wrong_answers"]), (&0.into(), &0.into()));
+    let client = cluster.client().await;
+    eventually("the records expire", async || read_all(&client, "bench-1").await.is_empty()).await;
+
+    // A longer prefix wins over the generator's own.
+    cluster.run("max-age --prefix bench-1 1ms").await.text();
+    let outcome = bench("1h").await;
+    assert!(outcome.status == Some(1) && outcome.stdout.contains("expired before"), "{outcome:?}");
 }
 
 /// So few keys that writes to one of them often overlap.
