@@ -24,6 +24,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
 | [The scope of a request id](request-id-scope.md) | An id is remembered with its partition's token and a second hash | The token alone, the whole hash or the name: on paper |
+| [Tokens](tokens.md) | A shard owns a range of tokens, and routes name only where later shards begin | A remainder of the hash `d949b89`; a first token for every shard: on paper |
+| [Maximum ages](max-ages.md) | The rules are in the map, and each leader proposes them to its shard | Writing to every shard, or reading the map at apply: on paper |
 | [Wrong clocks](clocks.md) | Data ages by monotonic time alone, and a step of the wall clock is believed only after an hour | A majority's wall time `d949b89`; a floor of limited speed, or an operator's reset: on paper |
 | [The work of one command](bounded-fetches.md) | A batch may find 16 MiB, and reads it in short fetches | Fewer guards, or versions stored apart: on paper |
 | [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |

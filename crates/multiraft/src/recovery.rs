@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_shard::{EngineError, Shard, Slot, View};
+use flotilla_shard::{EngineError, Shard, Slot, SlotRange, View};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
@@ -169,8 +169,8 @@ impl Recovery {
                     continue;
                 };
                 // The engine knows nothing of a shard that has never been written to.
-                let state =
-                    self.states.remove(&image.slot).unwrap_or_else(|| Shard::new(image.slot));
+                let blank = || Shard::new(SlotRange { slot: image.slot, tokens: image.tokens });
+                let state = self.states.remove(&image.slot).unwrap_or_else(blank);
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
                 replica.check_life(self.me.life);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_shard::Slot;
-use flotilla_types::{Epoch, Life, NodeId, ShardId};
+use flotilla_types::{Epoch, Life, NodeId, ShardId, TokenRange};
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
@@ -149,6 +149,7 @@ pub struct ShardReport {
     pub beyond_log: Vec<NodeId>,
     /// Where its state lies in the engine.
     pub slot: Slot,
+    pub tokens: TokenRange,
     /// An earlier life of its node left it. It never votes, and only a rescue can use its data.
     pub quarantined: bool,
     /// Its group has gone on without it, and it is kept as if it were quarantined.

@@ -63,6 +63,12 @@ impl TokenRange {
         (first <= last).then_some(TokenRange { first, last })
     }
 
+    /// A partition whose token is in here. It takes about as many hashes as there are such ranges.
+    pub fn any_partition(self) -> [u8; 8] {
+        let mut names = (0..=u64::MAX).map(u64::to_le_bytes);
+        names.find(|name| self.contains(Token::of(name))).expect("every token has many")
+    }
+
     /// Two varints: the first token, and how many follow it.
     pub fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.first.0.into());

@@ -8,7 +8,7 @@
 //!   3 removed
 //!
 //! saved    serial, as_of, then nothing for a removed replica, or
-//!          slot, term, vote, commit, applied (term, index), membership, unapplied entries
+//!          slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
 //! ```
@@ -19,7 +19,7 @@
 use bytes::Bytes;
 use flotilla_shard::Slot;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{BatchNo, Life, NodeId, ShardId};
+use flotilla_types::{BatchNo, Life, NodeId, ShardId, TokenRange};
 
 use super::run::Run;
 use super::{LANES, counter, sections};
@@ -42,6 +42,8 @@ pub struct Vote {
 #[derive(Debug)]
 pub struct Image {
     pub slot: Slot,
+    /// For a replica that no checkpoint has saved yet. Otherwise the state in `slot` says.
+    pub tokens: TokenRange,
     pub vote: Vote,
     pub commit: LogIndex,
     /// As of the applied entry, like the state in `slot`.
@@ -52,6 +54,7 @@ pub struct Image {
 /// An [`Image`] that borrows from a running replica.
 pub struct ImageRef<'a> {
     pub slot: Slot,
+    pub tokens: TokenRange,
     pub vote: Vote,
     pub commit: LogIndex,
     pub membership: &'a Membership,
@@ -164,6 +167,7 @@ impl Vote {
 impl ImageRef<'_> {
     fn encode(&self, out: &mut Vec<u8>) {
         out.varint(self.slot.0.into());
+        self.tokens.encode(out);
         self.vote.encode(out);
         self.commit.encode(out);
         self.entries.applied_id().encode(out);
@@ -174,20 +178,20 @@ impl ImageRef<'_> {
 
 impl Image {
     pub fn as_ref(&self) -> ImageRef<'_> {
-        let Image { slot, vote, commit, ref membership, ref entries } = *self;
-        ImageRef { slot, vote, commit, membership, entries }
+        let Image { slot, tokens, vote, commit, ref membership, ref entries } = *self;
+        ImageRef { slot, tokens, vote, commit, membership, entries }
     }
 
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
-        let (slot, vote, commit) =
-            (Slot(input.varint32()?), Vote::decode(input)?, LogIndex::decode(input)?);
+        let (slot, tokens) = (Slot(input.varint32()?), TokenRange::decode(input)?);
+        let (vote, commit) = (Vote::decode(input)?, LogIndex::decode(input)?);
         let mut entries = Entries::new(EntryId::decode(input)?);
         let membership = Membership::decode(input)?;
         Run::decode(input)?.iter().for_each(|entry| entries.push(entry));
         if !(entries.applied()..=entries.last()).contains(&commit) {
             return Err(Malformed("a replica's commit index lies outside its log"));
         }
-        Ok(Image { slot, vote, commit, membership, entries })
+        Ok(Image { slot, tokens, vote, commit, membership, entries })
     }
 }
 
@@ -292,7 +296,8 @@ mod tests {
         for commit in [4, 5, 6].map(LogIndex) {
             let (slot, vote, mut out) =
                 (Slot(0), Vote { term: Term(1), candidate: None }, Vec::new());
-            let image = ImageRef { slot, vote, commit, membership, entries };
+            let image =
+                ImageRef { slot, tokens: TokenRange::ALL, vote, commit, membership, entries };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
         }

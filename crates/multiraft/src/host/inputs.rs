@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_placement::ClusterMap;
-use flotilla_shard::{Shard, View};
+use flotilla_shard::{Shard, SlotRange, View};
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{Error, Life, NodeId, Now, ShardId};
+use flotilla_types::{Epoch, Error, Life, NodeId, Now, ShardId};
 
 use super::{Host, Session};
 use crate::format::frame::LiveHeader;
@@ -52,10 +52,7 @@ impl Host {
             Input::Rescue(shard, high_water, epoch) => {
                 self.push(shard, Event::Rescue(high_water, epoch))
             }
-            Input::StartAfresh(shard, epoch) => {
-                let state = Shard::new(self.checkpointer.new_slot());
-                self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, epoch, state));
-            }
+            Input::StartAfresh(shard, epoch) => self.start_afresh(shard, epoch),
             Input::CpuUsed { share } => self.batching.on_cpu_used(share),
             Input::Storage(storage) => self.vitals.storage = storage,
             Input::Retire => self.vitals.told_to_retire = true,
@@ -233,6 +230,14 @@ impl Host {
         self.release = Some(self.checkpointer.on_written(now, &mut self.lanes, keep_log));
     }
 
+    /// Does nothing for a shard that the map lacks.
+    fn start_afresh(&mut self, shard: ShardId, epoch: Epoch) {
+        if let Some(map) = self.map.as_ref().filter(|map| !map.replicas(shard).is_empty()) {
+            let place = SlotRange { slot: self.checkpointer.new_slot(), tokens: map.range(shard) };
+            self.lanes[lane_of(shard)].push_birth(Birth::Afresh(shard, epoch, Shard::new(place)));
+        }
+    }
+
     fn on_map(&mut self, map: Arc<ClusterMap>) {
         if self.map.as_ref().is_some_and(|known| known.version() >= map.version()) {
             return;
@@ -246,7 +251,8 @@ impl Host {
                 if !lane.has_ever_held(shard) {
                     let nodes = map.replicas(shard).iter().filter_map(|&node| map.node(node));
                     let membership = Membership::founding(nodes.map(|node| (node.id, node.life)));
-                    let state = Shard::new(self.checkpointer.new_slot());
+                    let slot = self.checkpointer.new_slot();
+                    let state = Shard::new(SlotRange { slot, tokens: map.range(shard) });
                     lane.push_birth(Birth::Founding(shard, membership, state));
                 }
             }

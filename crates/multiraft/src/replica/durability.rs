@@ -81,8 +81,14 @@ impl Replica {
         let id = me.expect("a node founds only its own replicas").id;
         let entries = Entries::new(EntryId { term: Term::FIRST, index: LogIndex::FIRST });
         let vote = Vote { term: Term::FIRST, candidate: None };
-        let image =
-            Image { slot: state.slot(), vote, commit: LogIndex::FIRST, membership, entries };
+        let image = Image {
+            slot: state.slot(),
+            tokens: state.tokens(),
+            vote,
+            commit: LogIndex::FIRST,
+            membership,
+            entries,
+        };
         Replica::start(shard, id, image, state, env, out)
     }
 
@@ -99,6 +105,7 @@ impl Replica {
         let vote = earlier.map(Consensus::vote).filter(|vote| vote.term >= header.term);
         let mut image = Image {
             slot: state.slot(),
+            tokens: state.tokens(),
             vote: vote.unwrap_or(Vote { term: header.term, candidate: None }),
             commit: header.applied.index,
             membership: header.membership.clone(),
@@ -182,6 +189,7 @@ impl Replica {
     fn image(&self) -> ImageRef<'_> {
         ImageRef {
             slot: self.state.slot(),
+            tokens: self.state.tokens(),
             vote: self.disk.vote,
             commit: self.consensus.commit(),
             membership: self.stopped.as_ref().map_or(&self.membership, |it| &it.applied_membership),

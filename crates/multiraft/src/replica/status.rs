@@ -142,6 +142,7 @@ impl Replica {
             stopped: self.stop_reason(),
             beyond_log: self.beyond_log(),
             slot: self.state.slot(),
+            tokens: self.state.tokens(),
             quarantined: self.quarantined,
             fenced: self.fenced,
             last_term: self.consensus.last().term.0,

@@ -91,13 +91,19 @@ impl Cluster {
     pub fn put(&mut self, node: u32, shard: u32, value: &'static str) {
         let id = RequestId::from_parts(self.now.wall, &[self.requests as u8; 10]);
         let mutations = [Mutation::Put { key: "key".into(), value: value.into() }].into();
-        let write = Write { id, partition: "room".into(), guards: Vec::new(), mutations };
+        let write =
+            Write { id, partition: self.partition_in(shard), guards: Vec::new(), mutations };
         self.request(node, shard, Operation::Write(Command::write(&write)), "put");
     }
 
     pub fn get(&mut self, node: u32, shard: u32) {
-        let query = Query::Get { partition: "room".into(), key: "key".into() };
+        let query = Query::Get { partition: self.partition_in(shard), key: "key".into() };
         self.request(node, shard, Operation::Read(query), "get");
+    }
+
+    fn partition_in(&self, shard: u32) -> Bytes {
+        let mut rooms = (0..).map(|number| Bytes::from(format!("{number:04}")));
+        rooms.find(|room| self.map.tokens().shard_of(room) == ShardId(shard)).unwrap()
     }
 
     fn request(&mut self, node: u32, shard: u32, operation: Operation, name: &str) {

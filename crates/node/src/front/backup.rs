@@ -51,8 +51,9 @@ impl BackupService {
     /// was acknowledged before it. That stays true even if it no longer leads.
     async fn snapshot(&self, request: &Request<ExportRequest>) -> Result<SnapshotReader, Error> {
         let shard = ShardId(request.get_ref().shard);
-        let operation = Operation::Read(Query::Get { partition: Bytes::new(), key: Bytes::new() });
         let context = self.context(request, shard)?;
+        let partition = self.front.membership()?.map.range(shard).any_partition().to_vec().into();
+        let operation = Operation::Read(Query::Get { partition, key: Bytes::new() });
         self.front.call_host(&context, Call { tag: 0, shard, operation }).await?;
         let snapshot = self.front.host.visit(move |host| host.snapshot(shard)).await;
         snapshot.flatten().ok_or(Error::NotLeader { leader: None })
@@ -96,7 +97,7 @@ impl Backup for BackupService {
         let map = self.front.membership().map_err(status_from_error)?.map;
         let (sender, mut replies) = mpsc::channel(1);
         let (host, shard) = (self.front.host.clone(), ShardId(request.get_ref().shard));
-        let TokenRange { first, last } = map.range(shard);
+        let TokenRange { first, last } = reader.tokens();
         let done = ExportReply {
             chunk: Bytes::new(),
             done: true,

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_types::TokenRange;
 use flotilla_types::codec::Encode;
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -97,6 +98,10 @@ impl SnapshotReader {
         self.chunks_read += 1;
         chunk.extend(crc32fast::hash(&chunk).to_le_bytes());
         Ok(Some(chunk.into()))
+    }
+
+    pub fn tokens(&self) -> TokenRange {
+        self.replica.tokens
     }
 
     /// Roughly the size of all the chunks. It may have to read the engine's index from the disk.

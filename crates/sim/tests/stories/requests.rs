@@ -22,6 +22,18 @@ fn retry_after_power_loss_takes_effect_once() {
 }
 
 #[test]
+fn a_replica_keeps_its_tokens_across_a_crash_before_its_first_checkpoint() {
+    tell(Shape::plain(3, 2), |sim| {
+        sim.cut_power_everywhere();
+        sim.heal_all();
+        sim.wait_until_settled();
+        for shard in sim.map().shards() {
+            assert!(sim.replicas(shard).all(|(_, report)| report.tokens == sim.map().range(shard)));
+        }
+    });
+}
+
+#[test]
 fn a_replica_built_from_a_snapshot_remembers_request_ids() {
     tell(Shape::plain(3, 2), |sim| {
         let [preferred, ..] = cast(sim, ROOM);
