@@ -1,5 +1,6 @@
 //! What goes into an engine, as one sorted run of changes, and what comes back out at a restart.
 
+use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -99,12 +100,12 @@ impl Checkpoint {
         let (mut marks, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut entries = Vec::new();
         for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
-            entries.extend(frozen.buffer.entries());
-            // Newest first, which the stable sort preserves and `dedup` keeps.
-            entries.reverse();
-            entries.sort_by_key(|entry| entry.key);
-            entries.dedup_by_key(|entry| entry.key);
-            for entry in entries.drain(..) {
+            let numbered = frozen.buffer.entries().enumerate();
+            entries.extend(numbered.map(|(age, it)| (keys::rank(it.key), it, Reverse(age))));
+            // A key's last change comes first, and `dedup` keeps it.
+            entries.sort_unstable_by_key(|&(rank, entry, age)| (rank, entry.key, age));
+            entries.dedup_by_key(|&mut (rank, entry, _)| (rank, entry.key));
+            for (_, entry, _) in entries.drain(..) {
                 match Space::of(entry.key) {
                     Some(Space::Marks) => marks.push(entry),
                     Some(Space::Items) => items.push(entry),
@@ -126,8 +127,10 @@ fn is_dropped(replica: SlotRange, dropped: &[SlotRange]) -> bool {
 /// Packs each log's records together.
 fn write_records(records: &[Entry], store: &mut Store) -> Result<(), EngineError> {
     let (mut joiner, mut ahead) = (Joiner::default(), prefetched(records, Entry::prefetch));
-    let log = |entry: &Entry<'_>| keys::without_position(entry.key).len();
-    let of_one_log = |a: &Entry, b: &Entry| a.key[..log(a)] == b.key[..log(b)];
+    let of_one_log = |a: &Entry, b: &Entry| {
+        keys::rank(a.key) == keys::rank(b.key)
+            && keys::without_position(a.key) == keys::without_position(b.key)
+    };
     for records in records.chunk_by(of_one_log) {
         for &Entry { key, value } in ahead.by_ref().take(records.len()) {
             match value {

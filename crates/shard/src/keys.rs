@@ -232,6 +232,15 @@ impl<'a> Partition<'a> {
         key
     }
 
+    /// The same as [`record`] of its [`log`](Self::log), with less copying.
+    #[inline]
+    pub fn record(self, log: &[u8], position: u64) -> Key {
+        let mut key = self.log(log);
+        key[0] = Space::Records as u8;
+        key.extend_from_slice(&(!position).to_be_bytes());
+        key
+    }
+
     pub fn logs_dropped(self) -> Key {
         self.of_kind(Kind::LogsDropped)
     }
@@ -388,6 +397,13 @@ pub(crate) fn slot_of(key: &[u8]) -> Result<Slot, Malformed> {
 pub(crate) fn token_of(key: &[u8]) -> Result<Token, Malformed> {
     let [.., a, b, c, d] = Decoder(key).array::<NAME_AT>()?;
     Ok(Token(u32::from_be_bytes([a, b, c, d])))
+}
+
+/// Orders the keys of one slot as far as their tokens, without comparing bytes.
+#[inline]
+pub(crate) fn rank(key: &[u8]) -> u64 {
+    let &[space, .., a, b, c, d] = key.first_chunk::<NAME_AT>().expect("it is a partition's key");
+    u64::from(space) << 32 | u64::from(u32::from_be_bytes([a, b, c, d]))
 }
 
 #[inline]

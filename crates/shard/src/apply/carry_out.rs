@@ -85,7 +85,7 @@ impl Shard {
     ) {
         let (position, times) = (self.header.counter, self.header.note_append());
         let record = Packed { position, times, kind, value };
-        let key = keys::record(&partition.log(log), position);
+        let key = partition.record(log, position);
         let write = |out: &mut Vec<u8>| record.encode_alone(Origin::Appended, out);
         self.change().active.put_sized(&key, value.len(), write);
         tell(&Appended { partition: partition.name, log, record });

@@ -1,6 +1,7 @@
 //! The shard's promises, tested through its public interface.
 
 mod clocks;
+mod dates;
 mod fetches;
 mod formats;
 mod hostile;
@@ -8,6 +9,7 @@ mod max_age;
 mod model;
 mod reads;
 mod reference;
+mod removal;
 mod replica;
 mod request_ids;
 mod restore;
@@ -15,3 +17,4 @@ mod restore;
 mod rocks_damage;
 #[cfg(feature = "rocks")]
 mod rocks_space;
+mod tokens;
