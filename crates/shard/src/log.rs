@@ -84,7 +84,7 @@ impl Log<'_> {
     }
 
     /// The newest record at `positions`.
-    pub fn last(self, positions: Range<u64>) -> Result<Option<Found>, EngineError> {
+    fn last(self, positions: Range<u64>) -> Result<Option<Found>, EngineError> {
         let mut found = None;
         self.newest_first(positions, |record| {
             found = Some(record.into());
@@ -117,21 +117,40 @@ impl Log<'_> {
         Ok(newest.map_or(start, |record| record.position + 1))
     }
 
-    /// The newest record from `start` on that is dated before `time`. Dates rise only within an era,
-    /// so each era is searched in turn, from the last.
-    pub fn last_dated_before(
+    /// The record, from `start` on, that comes just before the first one dated `time` or later.
+    ///
+    /// Dates rise only within an era, so each era is searched in turn. A clock that has since been set
+    /// back may have been ahead. So a record of an earlier era does not count if the newest record's
+    /// date, less the shard's time between them, shows that it really came before `time`.
+    pub fn last_before_date(
         self,
         start: u64,
         time: WallTime,
     ) -> Result<Option<Found>, EngineError> {
-        let mut newest = self.last(start..u64::MAX)?;
-        while let Some(Found { times: Times { wall, era, .. }, .. }) = newest
-            && wall >= time
+        let Some(Found { times: newest, .. }) = self.last(start..u64::MAX)? else {
+            return Ok(None);
+        };
+        let is_misdated = |Packed { times, .. }: &Packed| {
+            times.era < newest.era && newest.wall - (newest.shard - times.shard) < time
+        };
+        let mut passed =
+            if newest.era == 0 { None } else { self.search(start..u64::MAX, is_misdated)? };
+        while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))?
+            && next.times.wall < time
         {
-            let is_earlier = |it: &Packed| (it.times.era, it.times.wall) < (era, time);
-            newest = self.search(start..u64::MAX, is_earlier)?;
+            let is_earlier = |it: &Packed| (it.times.era, it.times.wall) < (next.times.era, time);
+            passed = self.search(next.position..u64::MAX, is_earlier)?.or(Some(next));
         }
-        Ok(newest)
+        Ok(passed)
+    }
+
+    fn first(self, start: u64) -> Result<Option<Found>, EngineError> {
+        let mut found = None;
+        self.oldest_first(start, |record| {
+            found = Some(record.into());
+            false
+        })?;
+        Ok(found)
     }
 
     /// The newest record at `positions` that `is_old`, as all before it must be. It bisects the

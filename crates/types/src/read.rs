@@ -40,7 +40,8 @@ pub enum LogRange {
     From(u64),
     /// The newest records before this position.
     Before(u64),
-    /// The oldest records after the last one that is dated before this time.
+    /// The oldest records from the first one that is dated this time or later, unless its clock has
+    /// since proved to have been ahead.
     Since(WallTime),
 }
 

@@ -185,7 +185,7 @@ impl LogRead {
                 self.skip_expired(log)?;
                 // The newest expired record keeps its date, which may show that none was missed.
                 let has_stub = self.state.is_some_and(|state| state.mark < self.mark);
-                let before = log.last_dated_before(self.mark - u64::from(has_stub), time)?;
+                let before = log.last_before_date(self.mark - u64::from(has_stub), time)?;
                 self.range = LogRange::From(before.map_or(0, |record| record.position + 1));
                 self.scan_on(log)?;
             }

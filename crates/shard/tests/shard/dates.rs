@@ -20,18 +20,16 @@ fn first_since(replica: &Replica<MemEngine>, time: WallTime) -> Record {
 }
 
 #[test]
-fn a_wrong_clock_leaves_no_mark_on_later_records_or_on_reading_by_their_times() {
+fn a_wrong_clock_leaves_no_mark_on_other_records_or_on_reading_by_their_times() {
     for error_ms in [YEAR_MS, -YEAR_MS] {
         let mut replica = Replica::in_memory();
-        for clock_error_ms in [0, error_ms] {
+        let mut write_with = |clock_error_ms| {
             replica.clock_error_ms = clock_error_ms;
-            (0..100).for_each(|_| _ = replica.write(append(500)));
-        }
-        replica.clock_error_ms = 0;
-        let later = Vec::from_iter((0..50).map(|_| (replica.write(append(500)), replica.now)));
+            Vec::from_iter((0..100).map(|_| (replica.write(append(500)), replica.now)))
+        };
+        let [earlier, _, later] = [0, error_ms, 0].map(&mut write_with);
         replica.checkpoint();
-        // Nothing says whether the wrongly dated records came before the first's time.
-        for &(position, time) in &later[1..] {
+        for (position, time) in earlier.into_iter().chain(later) {
             let found = first_since(&replica, time);
             assert_eq!((found.position, found.time), (position, time));
         }

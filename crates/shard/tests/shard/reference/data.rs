@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_types::*;
 
 use super::Appends;
-use super::log::{Log, page};
+use super::log::{Log, Stamped, page};
 use crate::replica::Outcome;
 
 /// Records' times stand still through a step back of up to this.
@@ -20,6 +20,7 @@ pub struct Data {
     pub appended: Appends,
     wall: WallTime,
     last_record_time: WallTime,
+    steps_back: u32,
     /// Each with the last time at which it exists.
     items: BTreeMap<(Bytes, Bytes), (Item, ShardTime)>,
     logs: BTreeMap<(Bytes, Bytes), Log>,
@@ -42,7 +43,7 @@ impl Data {
     /// The last time at which everything still exists.
     pub fn next_expiry(&self) -> Option<ShardTime> {
         let records = self.logs.iter().filter_map(|(name, log)| {
-            Some(log.records.first()?.0 + max_age(&self.rules, name, log)?)
+            Some(log.records.first()?.0.time + max_age(&self.rules, name, log)?)
         });
         let items = self.items.values().map(|(_, last)| *last);
         records.chain(items).min().filter(|&time| time != ShardTime::NEVER)
@@ -158,12 +159,13 @@ impl Data {
 
     fn append(&mut self, room: &Bytes, log: Bytes, kind: RecordKind, value: Bytes) {
         if !(self.wall..=self.wall + JITTER).contains(&self.last_record_time) {
+            self.steps_back += u32::from(self.wall < self.last_record_time);
             self.last_record_time = self.wall;
         }
         let record = Record { position: self.counter, time: self.last_record_time, kind, value };
         self.appended.push((room.clone(), log.clone(), record.clone()));
-        let time = self.time;
-        self.log_mut(room, log).records.push((time, record));
+        let stamped = Stamped { time: self.time, steps_back: self.steps_back };
+        self.log_mut(room, log).records.push((stamped, record));
     }
 
     fn expire(&mut self) {
