@@ -51,6 +51,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Clones](clones.md) | A node asks its other neighbours about each peer that it meets | Asking only the peer `d949b89`; stamps of others in every frame, or leases: on paper |
 | [Damage](damage.md) | Damage stops one replica, and its node is refilled only once it is stoppable | Giving up the node at once `d949b89`; dropping the entries that it cannot apply: on paper |
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
+| [The layout](layout.md) | Keys by token, marks stored twice, packed records, and ages that need no sweep | Sweeps `d949b89`; a floor position for each rule: on paper |
 | [Epochs](epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
 | [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
 | [The front end](front-end.md) | The host parses plain messages in place, and front threads work in rounds | Waking for each message, and prost on the front end: `fabd81e` |

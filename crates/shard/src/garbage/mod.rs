@@ -6,6 +6,8 @@
 
 mod lookahead;
 mod sieve;
+#[cfg(test)]
+mod tests;
 
 use std::sync::Arc;
 
