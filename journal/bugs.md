@@ -118,4 +118,5 @@
 | After many crashes with no batch between them, the WAL stayed over its cap until it next changed segments, though a checkpoint had released it | A story, once the batching timer had changed its timing | `regressions::a_node_that_crashes_before_every_checkpoint_keeps_its_log_under_the_cap` |
 | `recover` ended the strict rejoin of a replica that it could not rescue, because that one's removal was committed but not yet applied. A restored replica could then vote. No run showed a loss | By reading | `recover::a_rescue_that_does_nothing_does_not_end_a_strict_rejoin` |
 | After every node was restored from a copy, `recover` left the shards that kept a majority in the old epoch, so they handed out positions and versions twice | An independent check, with real processes | `epochs::after_every_node_is_restored_recover_moves_every_shard_past_what_it_handed_out` |
+| A restore that mixed chunks of two snapshots took its header from the last, which could disown the drops and ages in the first | The `snapshot` fuzzer | `restore::a_chunk_from_another_snapshot_cannot_undo_a_drop` |
 | Answers to plain calls and follows were not counted until the front end collected them. When its thread was starved, 2,000 followers of one large record took up to 756 MiB of a node that was given 512 | `greedy::answers_that_a_client_leaves_unread_do_not_pile_up`, in 3 of 48 runs on contested cores | `mailbox::tests::answers_to_plain_calls_count_while_the_front_end_has_yet_to_collect_them` |

@@ -149,7 +149,9 @@ impl Shard {
         origin.progress.chunks = chunk.number.saturating_add(1);
         // The shard's time goes on from the backup's, and ids may have been forgotten since.
         let Header { time, ids, .. } = if chunk.number == 0 { theirs } else { ours };
-        if theirs.time > *time {
+        // These bound the entries, and those of earlier chunks have been taken already.
+        let bounds = |it: &Header| (it.last_drop, it.era, it.own_ages());
+        if theirs.time > *time || (chunk.number > 0 && bounds(theirs) != bounds(ours)) {
             return Err(Malformed("a chunk is from another snapshot"));
         }
         let header = Header {

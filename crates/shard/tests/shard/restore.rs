@@ -134,3 +134,14 @@ fn a_new_epoch_makes_a_shard_neither_blank_nor_used() {
     });
     assert_eq!(takes_a_backup, [true, false]);
 }
+
+/// Its header would say that nothing was ever dropped, and readers would pass over the marks.
+#[test]
+fn a_chunk_from_another_snapshot_cannot_undo_a_drop() {
+    let ((mut later, _, earlier), mut copy) = (original(), Replica::in_memory());
+    later.write(Mutation::DropPartition);
+    let later = chunks(later.shard.snapshot(&later.view), 100);
+    step(&mut copy, RestoreStep::Claim(Epoch(1))).unwrap();
+    step(&mut copy, RestoreStep::Chunk(&later[0])).unwrap();
+    assert!(step(&mut copy, RestoreStep::Chunk(&earlier[1])).is_err());
+}
