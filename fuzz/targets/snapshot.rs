@@ -61,6 +61,10 @@ libfuzzer_sys::fuzz_target!(init: sow("snapshot", seeds()), |input: &[u8]| {
         {
             *sum = crc32fast::hash(content).to_le_bytes();
         }
+        if is_restore {
+            // Even a refused step delivers its stamp, which may differ from the last chunk's clock.
+            replica.apply(Command::tick(), START).unwrap();
+        }
         let (chunk, before) = (Bytes::from(chunk), replica.digest());
         let is_taken = match is_restore {
             true => restore(&mut replica, RestoreStep::Chunk(&chunk)),
