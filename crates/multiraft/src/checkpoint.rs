@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use flotilla_shard::{Checkpoint, Frozen, Slot};
+use flotilla_shard::{Checkpoint, Frozen, RowCache, Slot};
 use flotilla_types::codec::Encode;
 use flotilla_types::{BatchNo, Moment, ShardId};
 use flotilla_witness::Testimony;
@@ -89,6 +89,8 @@ impl LaneChanges {
 
 pub struct Checkpointer {
     stage: Stage,
+    /// Every commit goes through it.
+    pub rows: RowCache,
     /// As the latest commit has it, which may still be under way.
     node: SavedNode,
     is_writing_snapshots: bool,
@@ -125,9 +127,10 @@ pub struct Demand {
 }
 
 impl Checkpointer {
-    pub fn new(saved: SavedNode, replayed_bytes: usize) -> Checkpointer {
+    pub fn new(saved: SavedNode, replayed_bytes: usize, rows: RowCache) -> Checkpointer {
         Checkpointer {
             stage: Stage::Idle,
+            rows,
             node: saved,
             is_writing_snapshots: false,
             snapshots_written_at: Moment(0),
@@ -271,7 +274,7 @@ impl Checkpointer {
     fn commit(&mut self, mut parts: Vec<Checkpoint>, out: &mut Output) {
         (self.node.number, self.node.next_slot) = (self.written + 1, self.next_slot);
         parts[0].records.push((SavedNode::KEY, Some(self.node.encode())));
-        out.jobs.push(Job::checkpoint(parts));
+        out.jobs.push(Job::checkpoint(parts, self.rows.clone()));
     }
 
     /// Returns false, and does nothing, if the commit that has ended was a checkpoint's.

@@ -30,6 +30,8 @@ pub struct Config {
     pub unsynced_bytes: usize,
     /// Applied entries kept in memory for followers that trail, over all groups.
     pub entry_cache_bytes: usize,
+    /// The most that the rows of what has been read may take.
+    pub row_cache_bytes: usize,
     /// Entries that one shard may have proposed and not yet applied.
     pub shard_backlog_bytes: usize,
     /// The most catch-up traffic that this node asks for. `None` turns the budget off.
@@ -90,6 +92,7 @@ impl Default for Config {
             checkpoint_interval: Duration::from_secs(30),
             unsynced_bytes: 128 << 20,
             entry_cache_bytes: 32 << 20,
+            row_cache_bytes: 256 << 20,
             shard_backlog_bytes: 2 << 20,
             catch_up_bytes_per_s: Some(512 << 20),
             disk_reserve_bytes: 1 << 30,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use flotilla_shard::{Checkpoint, Engine, EngineError, Fetch, Fetched, Slot, SnapshotReader, View};
+use flotilla_shard::{
+    Checkpoint, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SnapshotReader, View,
+};
 use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
@@ -20,6 +22,9 @@ pub struct Done {
     pub(crate) finished: Finished,
     pub failure: Option<ReadFailure>,
 }
+
+/// The replica that waits for a fetch.
+pub struct FetchFor(ShardId, Slot);
 
 /// Stored state that could not be read. The node carries on.
 #[derive(Debug)]
@@ -50,11 +55,11 @@ pub enum JobError {
 }
 
 enum Work {
-    Fetch(ShardId, Slot, Fetch),
+    Fetch(FetchFor, Fetch),
     /// For the scrub at the given index.
     Digest(ShardId, LogIndex, Box<SnapshotReader>),
     /// In parts, since joining them would take the host's thread milliseconds.
-    Checkpoint(Vec<Checkpoint>),
+    Checkpoint(Vec<Checkpoint>, RowCache),
     CatchUp {
         peer: NodeId,
         session: u64,
@@ -75,15 +80,15 @@ pub(crate) enum Finished {
 
 impl Job {
     pub(crate) fn fetch(shard: ShardId, slot: Slot, fetch: Fetch) -> Job {
-        Job(Work::Fetch(shard, slot, fetch))
+        Job(Work::Fetch(FetchFor(shard, slot), fetch))
     }
 
     pub(crate) fn digest(shard: ShardId, index: LogIndex, reader: Box<SnapshotReader>) -> Job {
         Job(Work::Digest(shard, index, reader))
     }
 
-    pub(crate) fn checkpoint(parts: Vec<Checkpoint>) -> Job {
-        Job(Work::Checkpoint(parts))
+    pub(crate) fn checkpoint(parts: Vec<Checkpoint>, rows: RowCache) -> Job {
+        Job(Work::Checkpoint(parts, rows))
     }
 
     pub(crate) fn catch_up(peer: NodeId, session: u64, errand: Errand, chunk_bytes: usize) -> Job {
@@ -93,7 +98,7 @@ impl Job {
     pub fn kind(&self) -> JobKind {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
-            Work::Checkpoint(_) => JobKind::Checkpoint,
+            Work::Checkpoint(..) => JobKind::Checkpoint,
             Work::Digest(..) | Work::CatchUp { .. } => JobKind::Background,
         }
     }
@@ -107,19 +112,22 @@ impl Job {
         }
     }
 
+    /// For a caller that runs many fetches together.
+    pub fn into_fetch(self) -> Option<(FetchFor, Fetch)> {
+        let Work::Fetch(replica, fetch) = self.0 else { return None };
+        Some((replica, fetch))
+    }
+
     /// A shard's state that cannot be read is no error: that fails only its replica.
     pub fn run(self, engine: &dyn Engine, log: &Reader) -> Result<Done, JobError> {
         let (finished, failure) = match self.0 {
-            Work::Fetch(shard, slot, fetch) => match fetch.run() {
-                Ok(fetched) => (Finished::Fetch(shard, slot, fetched), None),
-                Err(error) => (Finished::FailedFetch, Some((Some(shard), error))),
-            },
+            Work::Fetch(replica, fetch) => return replica.done(fetch.run()),
             Work::Digest(shard, index, reader) => match Digested::read(reader) {
                 Ok(step) => (Finished::Digest(shard, index, step), None),
                 Err(error) => (Finished::Failed, Some((Some(shard), error))),
             },
-            Work::Checkpoint(parts) => {
-                let view = engine.commit(Checkpoint::join(parts))?;
+            Work::Checkpoint(parts, rows) => {
+                let view = rows.commit(engine, Checkpoint::join(parts))?;
                 (Finished::Checkpoint(view), engine.damage().first().map(|it| (None, it.error())))
             }
             Work::CatchUp { peer, session, errand, chunk_bytes } => {
@@ -133,13 +141,27 @@ impl Job {
     }
 }
 
+impl FetchFor {
+    /// What [`Job::run`] would have made of the fetch's outcome.
+    pub fn done(self, outcome: Result<Fetched, EngineError>) -> Result<Done, JobError> {
+        let FetchFor(shard, slot) = self;
+        Ok(match outcome {
+            Ok(fetched) => Done { finished: Finished::Fetch(shard, slot, fetched), failure: None },
+            Err(error) => {
+                let failure = Some(ReadFailure::new(Some(shard), error)?);
+                Done { finished: Finished::FailedFetch, failure }
+            }
+        })
+    }
+}
+
 impl ReadFailure {
     /// Gives `error` back if it says nothing about the data, and so must stop the node instead.
     pub fn new(shard: Option<ShardId>, error: EngineError) -> Result<ReadFailure, EngineError> {
         let reason = match error {
             EngineError::Damaged(_) => StopReason::Damaged,
             EngineError::Malformed(_) => StopReason::Malformed,
-            EngineError::Io(_) => return Err(error),
+            EngineError::Io(_) | EngineError::WouldBlock => return Err(error),
         };
         Ok(ReadFailure { shard, reason, error })
     }

@@ -61,7 +61,7 @@ pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;
-pub use job::{Done, Job, JobError, JobKind, ReadFailure};
+pub use job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
 pub use membership::Membership;
 pub use pressure::{Pressure, Storage};
 pub use recovery::{Recovery, RecoveryError};

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_shard::{EngineError, Shard, Slot, SlotRange, View};
+use flotilla_shard::{EngineError, RowCache, Shard, Slot, SlotRange, View};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
@@ -183,14 +183,16 @@ impl Recovery {
         }
         // What is left belonged to replicas since removed or replaced, or to unfinished snapshots.
         self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
-        let checkpointer = Checkpointer::new(self.node, self.replayed_bytes);
+        let rows = RowCache::new(self.config.row_cache_bytes, self.seed, self.view);
+        let view = rows.view();
+        let checkpointer = Checkpointer::new(self.node, self.replayed_bytes, rows);
         let (boot, suspect_after) = (BootId(self.seed), self.config.suspect_after);
         let gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);
         let recovered = Recovered {
             lanes,
             checkpointer,
             syncs: Syncs::new(last),
-            view: self.view,
+            view,
             gate,
             suspicion: self.suspicion,
         };

@@ -7,11 +7,16 @@
 //!
 //! Left to itself, the allocator returns those that it has kept on whichever thread next calls it.
 //! That is often the host's, for 30 ms. So a thread of ours returns them first.
+//!
+//! That thread also sizes the row cache. The other shares of `memory` are limits that are seldom
+//! reached together, so the rows borrow what they leave, and give it back when they want it.
 
 use std::ffi::c_long;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
+use flotilla_shard::RowCache;
 use libmimalloc_sys::{
     mi_arenas_purge, mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_set,
 };
@@ -27,6 +32,8 @@ const CAUTION: Duration = Duration::from_secs(1);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
 /// So long that a sweep always comes first.
 const USUAL_DELAY_MS: c_long = 60_000;
+/// How long the rows would take to borrow all of `memory` back. Longer than any pause between peaks.
+const BORROWING_TIME: Duration = Duration::from_secs(256);
 /// With this many, a turn misses the TLB so often that huge pages are worth their price.
 const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
 const HUGE_PAGE_KIB: c_long = 2048;
@@ -64,11 +71,13 @@ fn allow_huge_pages(_: bool) -> bool {
     false
 }
 
-pub fn keep_within(memory_bytes: u64) {
+pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
     failure::spawn("allocator", move || {
-        let mut next_sweep = Instant::now();
+        let (mut next_sweep, mut pause) = (Instant::now(), Duration::ZERO);
+        let mut budget = Budget { memory_bytes, others_peak_bytes: 0 };
         while let Some(resident_bytes) = process::resident_bytes() {
-            let headroom = (memory_bytes / 4 * 3).saturating_sub(resident_bytes);
+            let row_bytes = rows.get().map_or(0, |rows| rows.stats().bytes);
+            let headroom = budget.headroom(resident_bytes, row_bytes);
             if headroom == 0 {
                 return_free_pages(0, SMALL_RANGE_KIB);
                 next_sweep = Instant::now() + CAUTION;
@@ -79,10 +88,36 @@ pub fn keep_within(memory_bytes: u64) {
                 return_free_pages(USUAL_DELAY_MS, least_kib);
                 next_sweep = Instant::now() + SWEEP_INTERVAL;
             }
+            let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
+            rows.get().inspect(|rows| rows.set_capacity(room as usize));
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
-            std::thread::sleep(SHORTEST_PAUSE + lasts.min(SWEEP_INTERVAL));
+            pause = SHORTEST_PAUSE + lasts.min(SWEEP_INTERVAL);
+            std::thread::sleep(pause);
         }
     });
+}
+
+/// The process aims to stay within three quarters of `memory`. Rows count for only three quarters
+/// of their size, since they never surge and can be let go of at once.
+struct Budget {
+    memory_bytes: u64,
+    /// The most that everything but the rows has taken lately.
+    others_peak_bytes: u64,
+}
+
+impl Budget {
+    fn headroom(&self, resident_bytes: u64, row_bytes: u64) -> u64 {
+        (self.memory_bytes / 4 * 3 + row_bytes / 4).saturating_sub(resident_bytes)
+    }
+
+    /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
+    fn room_for_rows(&mut self, others_bytes: u64, elapsed: Duration) -> u64 {
+        let forgotten = self.memory_bytes as f64 * elapsed.div_duration_f64(BORROWING_TIME);
+        self.others_peak_bytes =
+            others_bytes.max(self.others_peak_bytes.saturating_sub(forgotten as u64));
+        let sixteenth = self.memory_bytes / 16;
+        ((11 * sixteenth).saturating_sub(self.others_peak_bytes) / 3 * 4).max(sixteenth)
+    }
 }
 
 /// Those that are free now go at once, and later ones after `delay_ms`.
@@ -93,5 +128,19 @@ fn return_free_pages(delay_ms: c_long, least_kib: c_long) {
         mi_option_set(mi_option_purge_delay, delay_ms);
         mi_option_set(mi_option_arena_purge_min_size, least_kib);
         mi_arenas_purge();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rows_give_memory_back_at_once_and_borrow_it_again_slowly() {
+        let mut budget = Budget { memory_bytes: 1600, others_peak_bytes: 0 };
+        let mut room = |others, seconds| budget.room_for_rows(others, Duration::from_secs(seconds));
+        let rooms = [room(500, 0), room(1400, 0), room(500, 16), room(500, 80), room(500, 100)];
+        assert_eq!(rooms, [800, 100, 100, 400, 800]);
+        assert_eq!(budget.headroom(500 + 800, 800), 100);
     }
 }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use flotilla_disk::ReadMethod;
 use flotilla_disk::RealDisk;
 use flotilla_witness::{Place, Safeguards};
 use serde::Deserialize;
@@ -40,6 +41,7 @@ pub struct Config {
     disk_reserve: Option<ByteSize>,
     strict_rejoin: bool,
     stamp_dir: Option<PathBuf>,
+    io_uring: bool,
     yield_when_slow: bool,
     catch_up_budget: bool,
     catch_up_rate: Option<ByteSize>,
@@ -70,6 +72,7 @@ impl Default for Config {
             disk_reserve: None,
             strict_rejoin: false,
             stamp_dir: None,
+            io_uring: true,
             yield_when_slow: host.yield_when_slow,
             catch_up_budget: true,
             catch_up_rate: None,
@@ -84,9 +87,9 @@ impl Default for Config {
     }
 }
 
-/// What is left over goes to the page cache, and to whatever else the machine runs.
+/// What is left over goes to the kernel, and to whatever else the machine runs.
 fn usual_memory(machine_bytes: Option<u64>, cgroup_bytes: Option<u64>) -> ByteSize {
-    let limits = [machine_bytes.map(|bytes| bytes / 2), cgroup_bytes.map(|bytes| bytes / 4 * 3)];
+    let limits = [machine_bytes.map(|bytes| bytes / 2), cgroup_bytes.map(|bytes| bytes / 8 * 7)];
     limits
         .into_iter()
         .flatten()
@@ -172,6 +175,7 @@ impl Config {
             cores: crate::process::cores(),
             unsynced_bytes: self.memory_share(16).max(16 << 20),
             entry_cache_bytes: self.memory_share(64),
+            row_cache_bytes: self.memory_share(2),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),
             disk_reserve_bytes: self.disk_reserve.map_or(usual_reserve, |r| r.as_u64()),
             ..default
@@ -200,8 +204,14 @@ impl Config {
         link::Limits { queue_bytes: self.memory_share(256).max(4 << 20), silence }
     }
 
+    /// Of the engine's indexes, filters and blocks.
     pub(crate) fn engine_cache_bytes(&self) -> usize {
-        self.memory_share(4)
+        3 * self.memory_share(16)
+    }
+
+    /// For an engine that can read in batches.
+    pub(crate) fn read_method(&self) -> ReadMethod {
+        if self.io_uring { ReadMethod::best() } else { ReadMethod::Plain }
     }
 
     /// Of messages on their way from or to clients. The largest always fits.
@@ -242,7 +252,7 @@ mod tests {
     fn sizes_follow_from_memory_and_the_log_cap() {
         let config = Config::parse("memory = '1 GiB'").unwrap();
         assert_eq!(config.host().checkpoint_bytes, 64 << 20);
-        assert_eq!(config.engine_cache_bytes(), 256 << 20);
+        assert_eq!(config.engine_cache_bytes(), 192 << 20);
 
         let config = Config::parse("log_cap = '8 MiB'\ncatch_up_budget = false").unwrap();
         assert_eq!(config.host().checkpoint_bytes, 1 << 20);
@@ -256,7 +266,7 @@ mod tests {
             |machine: u64, cgroup: u64| usual_memory(Some(machine << 30), Some(cgroup << 30));
         assert_eq!(
             [usual(64, 99), usual(4, 99), usual(64, 2)],
-            [4096, 2048, 1536].map(ByteSize::mib)
+            [4096, 2048, 1792].map(ByteSize::mib)
         );
     }
 
@@ -266,6 +276,7 @@ mod tests {
         let host = config.host();
         let shares = [
             config.engine_cache_bytes(),
+            host.row_cache_bytes / 8,
             3 * host.checkpoint_bytes,
             config.occupancy_bytes(),
             config.transit_bytes(),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Condition, Counters, Host};
-use flotilla_shard::RocksEngine;
+use flotilla_shard::{RocksEngine, RowCache};
 use flotilla_types::WallTime;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -32,9 +32,19 @@ pub struct Metrics {
     pub overloaded: Counter,
     pub follows_refused: Counter,
     pub forwarded: Counter,
+    pub lookups: PoolMetrics,
+    pub fetches: PoolMetrics,
     pub log_bytes: Gauge,
     pub disk_free_bytes: Gauge,
     pub background_budget: Gauge,
+}
+
+/// Of a pool that reads from the engine. Clones share the counts.
+#[derive(Clone, Default)]
+pub struct PoolMetrics {
+    pub tasks: Counter,
+    pub disk_reads: Counter,
+    pub submissions: Counter,
 }
 
 impl Default for Metrics {
@@ -49,6 +59,8 @@ impl Default for Metrics {
             overloaded: Counter::default(),
             follows_refused: Counter::default(),
             forwarded: Counter::default(),
+            lookups: PoolMetrics::default(),
+            fetches: PoolMetrics::default(),
             log_bytes: Gauge::default(),
             disk_free_bytes: Gauge::default(),
             background_budget: Gauge::default(),
@@ -60,6 +72,7 @@ impl Default for Metrics {
 pub struct Exporter {
     pub metrics: Arc<Metrics>,
     pub host: Arc<HostHandle>,
+    pub rows: Arc<OnceLock<RowCache>>,
     pub admission: Arc<Admission>,
     pub occupancy: Arc<Occupancy>,
     pub engine: Arc<OnceLock<Arc<RocksEngine>>>,
@@ -103,7 +116,16 @@ impl Exporter {
         out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;
         out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look", engine.sorted_runs)?;
         out.gauge("flotilla_engine_merging_bytes", "What the merges under way are rewriting", engine.compaction_debt_bytes)?;
-        out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's rows and blocks", engine.cache_bytes)?;
+        out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's filters, indexes and blocks", engine.cache_bytes)?;
+        let rows = self.rows.get().map(RowCache::stats).unwrap_or_default();
+        out.gauge("flotilla_row_cache_bytes", "Memory that holds rows", rows.bytes)?;
+        out.gauge("flotilla_row_cache_rows", "Partitions, items and logs that have a row", rows.rows)?;
+        out.counter("flotilla_row_cache_evictions", "Rows evicted for want of memory", rows.evictions)?;
+        out.add("flotilla_lookups", "Short reads that memory could not answer", &own.lookups.tasks)?;
+        out.add("flotilla_lookup_disk_reads", "Reads of the disk that they made in batches", &own.lookups.disk_reads)?;
+        out.add("flotilla_lookup_batches", "Times that they waited for the disk together", &own.lookups.submissions)?;
+        out.add("flotilla_fetches", "Times that a write waited for what memory did not know", &own.fetches.tasks)?;
+        out.add("flotilla_fetch_disk_reads", "Reads of the disk that they made in batches", &own.fetches.disk_reads)?;
         out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
         out.gauge("flotilla_request_bytes_in_flight", "Bytes charged for those requests", load.bytes as u64)?;
         out.gauge("flotilla_connection_bytes", "Bytes charged for open connections, calls and followers", self.occupancy.bytes() as u64)?;

@@ -1,6 +1,5 @@
 //! What goes into an engine, as one sorted run of changes, and what comes back out at a restart.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -100,12 +99,7 @@ impl Checkpoint {
         let (mut marks, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
         let mut entries = Vec::new();
         for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
-            let numbered = frozen.buffer.entries().enumerate();
-            entries.extend(numbered.map(|(age, it)| (keys::rank(it.key), it, Reverse(age))));
-            // A key's last change comes first, and `dedup` keeps it.
-            entries.sort_unstable_by_key(|&(rank, entry, age)| (rank, entry.key, age));
-            entries.dedup_by_key(|&mut (rank, entry, _)| (rank, entry.key));
-            for (_, entry, _) in entries.drain(..) {
+            for entry in frozen.buffer.sorted(&mut entries) {
                 match Space::of(entry.key) {
                     Some(Space::Marks) => marks.push(entry),
                     Some(Space::Items) => items.push(entry),

@@ -6,12 +6,16 @@
 //! disk is seen to make progress.
 
 use std::collections::HashMap;
+use std::mem;
 use std::sync::Arc;
 use std::task::Poll;
 
 use bytes::Bytes;
+use flotilla_disk::ReadBatch;
 use foldhash::fast::FixedState;
 
+use crate::batch::{Task, through};
+use crate::cache::items;
 use crate::facts::{Facts, Need};
 use crate::keys::{self, Key, Parts, Space};
 use crate::log::{Found, Log};
@@ -44,6 +48,7 @@ pub(crate) struct Missing {
     view: Arc<dyn View>,
     slot: Slot,
     last_drop: u64,
+    bytes_left: usize,
     pub later_ids: Vec<ScopedId>,
     pub later_needs: Vec<Need>,
     /// It travels along, since a checkpoint may empty the buffers meanwhile.
@@ -51,7 +56,7 @@ pub(crate) struct Missing {
 }
 
 /// What is known so far of all that one command depends on.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub struct Fetched {
     pub(crate) command: Bytes,
     pub(crate) facts: Box<Facts>,
@@ -80,35 +85,62 @@ impl Shard {
         let view = ranges.map_or_else(|| view.clone(), |ranges| self.overlay(&ranges, view));
         let (later_ids, later_needs) = Default::default();
         let (slot, last_drop) = (self.slot, self.header.last_drop);
-        Fetch(Box::new(Missing { view, slot, last_drop, later_ids, later_needs, known }))
+        let bytes_left = FETCH_BYTES;
+        Fetch(Box::new(Missing {
+            view,
+            slot,
+            last_drop,
+            bytes_left,
+            later_ids,
+            later_needs,
+            known,
+        }))
     }
 }
 
 impl Fetch {
     /// May wait for the disk. The command may need another fetch afterwards.
-    pub fn run(self) -> Result<Fetched, EngineError> {
-        let Missing { view, slot, last_drop, later_ids, later_needs, mut known } = *self.0;
-        let mut reader = Reader { view: &*view, last_drop, bytes_left: FETCH_BYTES };
-        if let Some(search) = &mut known.id
-            && let Poll::Ready(outcome) = reader.search(search)?
-        {
-            (known.id, known.facts.first_outcome) = (None, outcome);
-        }
-        while reader.has_budget() && !known.is_complete() {
-            let need = known.needs.pop().expect("an unfinished search leaves no budget");
-            reader.learn(need, &mut known.facts)?;
-        }
-        for id in later_ids {
-            if let Poll::Ready(outcome) = reader.search(&mut Search::new(slot, id))? {
-                known.foreseen.get_or_insert_default().ids.insert(id, outcome);
+    pub fn run(mut self) -> Result<Fetched, EngineError> {
+        self.attempt(None)
+    }
+}
+
+impl Task for Fetch {
+    type Output = Fetched;
+
+    /// It keeps what it has learned, and asks at once for the blocks of all that it has not.
+    fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<Fetched, EngineError> {
+        let Missing { view, slot, last_drop, bytes_left, later_ids, later_needs, known } =
+            &mut *self.0;
+        through(&**view, batch, |view| {
+            let mut reader = Reader { view, last_drop: *last_drop, bytes_left, blocked: 0 };
+            if let Some(search) = &mut known.id
+                && let Poll::Ready(outcome) = reader.search(search)?
+            {
+                (known.id, known.facts.first_outcome) = (None, outcome);
             }
-        }
-        for need in later_needs {
-            if reader.has_budget() {
-                reader.learn(need, &mut known.foreseen.get_or_insert_default().facts)?;
-            }
-        }
-        Ok(known)
+            let facts = &mut known.facts;
+            reader.settle(&mut known.needs, |reader, need| {
+                let is_needed = facts.first_outcome.is_none() && !facts.is_over_limit();
+                Ok(is_needed && reader.read(|reader| reader.learn(need, facts))?)
+            })?;
+            reader.settle(later_ids, |reader, &id| {
+                let found = reader.search(&mut Search::new(*slot, id))?;
+                let learn =
+                    |outcome| known.foreseen.get_or_insert_default().ids.insert(id, outcome);
+                Ok(found.map(learn).is_ready())
+            })?;
+            reader.settle(later_needs, |reader, need| {
+                let facts = &mut known.foreseen.get_or_insert_default().facts;
+                reader.read(|reader| reader.learn(need, facts))
+            })?;
+            if reader.blocked > 0 { Err(EngineError::WouldBlock) } else { Ok(mem::take(known)) }
+        })
+    }
+
+    /// It keeps no values.
+    fn bytes_of(_: &Fetched) -> usize {
+        0
     }
 }
 
@@ -116,33 +148,66 @@ impl Fetch {
 struct Reader<'a> {
     view: &'a dyn View,
     last_drop: u64,
-    bytes_left: usize,
+    bytes_left: &'a mut usize,
+    /// How many reads of this attempt await their blocks. They count against the budget meanwhile.
+    blocked: usize,
 }
 
 impl Reader<'_> {
     fn has_budget(&self) -> bool {
-        self.bytes_left > 0
+        *self.bytes_left > self.blocked * READ_BYTES
     }
 
-    fn learn(&mut self, need: Need, facts: &mut Facts) -> Result<(), EngineError> {
+    /// Goes through `wanted` from its end while the budget lasts, and removes each that `is_settled`.
+    fn settle<T>(
+        &mut self,
+        wanted: &mut Vec<T>,
+        mut is_settled: impl FnMut(&mut Self, &T) -> Result<bool, EngineError>,
+    ) -> Result<(), EngineError> {
+        for at in (0..wanted.len()).rev() {
+            if !self.has_budget() {
+                break;
+            } else if is_settled(self, &wanted[at])? {
+                wanted.swap_remove(at);
+            }
+        }
+        Ok(())
+    }
+
+    /// Charges for the bytes that `read` returns. Returns false if it awaits a block.
+    fn read(
+        &mut self,
+        read: impl FnOnce(&Self) -> Result<usize, EngineError>,
+    ) -> Result<bool, EngineError> {
+        match read(self) {
+            Ok(bytes) => *self.bytes_left = self.bytes_left.saturating_sub(bytes.max(READ_BYTES)),
+            Err(EngineError::WouldBlock) => {
+                self.blocked += 1;
+                return Ok(false);
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(true)
+    }
+
+    fn learn(&self, need: &Need, facts: &mut Facts) -> Result<usize, EngineError> {
         let mut bytes = 0;
         match need {
             Need::Item(key) => {
-                let stored = stored::item(self.view, &key, self.last_drop)?;
+                let stored = items::read(self.view, key, self.last_drop)?;
                 bytes = stored.as_ref().map_or(0, Bytes::len);
-                facts.learn_item(key, stored.as_deref())?;
+                facts.learn_item(key.clone(), stored.as_deref())?;
             }
             Need::Log(key) => {
-                let state = stored::log_state(self.view, &key, self.last_drop)?;
-                facts.logs.insert(key, state);
+                let state = stored::log_state(self.view, key, self.last_drop)?;
+                facts.logs.insert(key.clone(), state);
             }
             Need::Record { log, at_most } => {
-                let record = self.record(&log, at_most, &mut bytes)?;
-                facts.records.insert((log, at_most), record);
+                let record = self.record(log, *at_most, &mut bytes)?;
+                facts.records.insert((log.clone(), *at_most), record);
             }
         }
-        self.charge(bytes);
-        Ok(())
+        Ok(bytes)
     }
 
     fn record(
@@ -161,17 +226,16 @@ impl Reader<'_> {
         Ok(Some(record.erased_if(erasure.is_some())))
     }
 
-    /// Pending only if the budget has run out.
+    /// Pending if it awaits a block, or the budget has run out.
     fn search(&mut self, search: &mut Search) -> Result<Poll<Option<Outcome>>, EngineError> {
-        if !self.has_budget() {
-            return Ok(Poll::Pending);
+        let mut found = Poll::Pending;
+        if self.has_budget() {
+            self.read(|reader| {
+                let bytes;
+                (found, bytes) = search.advance(reader.view, *reader.bytes_left)?;
+                Ok(bytes)
+            })?;
         }
-        let (found, bytes) = search.advance(self.view, self.bytes_left)?;
-        self.charge(bytes);
         Ok(found)
-    }
-
-    fn charge(&mut self, bytes: usize) {
-        self.bytes_left = self.bytes_left.saturating_sub(bytes.max(READ_BYTES));
     }
 }

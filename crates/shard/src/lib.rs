@@ -13,7 +13,9 @@
 //! checkpointed, compacted, restarted or took a snapshot.
 
 mod apply;
+mod batch;
 mod buffer;
+mod cache;
 mod checkpoint;
 mod chores;
 mod command;
@@ -38,6 +40,8 @@ mod stored;
 mod values;
 
 pub use apply::{Appended, Applied};
+pub use batch::{Batcher, DiskReads, Finished, Task};
+pub use cache::{CacheStats, RowCache, Rows};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;

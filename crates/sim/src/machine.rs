@@ -276,6 +276,9 @@ impl Sim {
         let Machine { id, data, .. } = &self.machines[node];
         let (config, identity) =
             (self.shape.config.clone(), Identity { node: *id, life: data.life });
+        if self.shape.filters {
+            data.engine.use_filters();
+        }
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), data.engine.view())?;
         if let Some(suspicion) = custody.suspicion() {
             recovery.rejoin_strictly(suspicion);

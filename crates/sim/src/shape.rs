@@ -23,6 +23,8 @@ pub struct Shape {
     pub log: flotilla_wal::Options,
     pub strict_rejoin: bool,
     pub stamp_file: bool,
+    /// Whether engines can tell, without a read, that a key is absent.
+    pub filters: bool,
     /// The least limit on the requests in flight at a node, and the limit on their bytes.
     pub admission_limits: Load,
 
@@ -68,6 +70,7 @@ impl Shape {
             log,
             strict_rejoin: false,
             stamp_file: false,
+            filters: false,
             admission_limits: AMPLE_ROOM,
             network: Quality { live_delay: ms(1), bulk_delay: ms(5), loss: 0.0 },
             pipe_frames: 64,
@@ -132,6 +135,7 @@ impl Shape {
         let (mut config, log) = settings(dice.pick(&[32, 32, 64, 64, 128, 512]) * KIB);
         config.request_id_window = dice.pick(&[secs(4), secs(12), secs(600), secs(600)]);
         config.entry_cache_bytes = dice.pick(&[0, KIB, 16 * KIB, 1024 * KIB]);
+        config.row_cache_bytes = dice.pick(&[0, 3 * KIB, 16 * KIB, 1024 * KIB]);
         config.checkpoint_interval = dice.pick(&[secs(1), secs(5), secs(30)]);
         config.review_stride = dice.pick(&[1, 32]);
         // Splits even the smallest turns into parts, in half the runs.
@@ -148,6 +152,7 @@ impl Shape {
             shards,
             strict_rejoin: dice.chance(0.1),
             stamp_file: dice.chance(0.3),
+            filters: dice.chance(0.5),
             admission_limits: AMPLE_ROOM,
             network: Quality {
                 live_delay: dice.span(us(100), ms(20)),
@@ -184,6 +189,8 @@ fn settings(checkpoint_bytes: usize) -> (Config, flotilla_wal::Options) {
     let config = Config {
         checkpoint_bytes,
         entry_cache_bytes: 4 * KIB,
+        // So that a story knows which reads reach the engine.
+        row_cache_bytes: 0,
         disk_reserve_bytes: 1 << 20,
         ..Config::default()
     };

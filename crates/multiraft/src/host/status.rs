@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use flotilla_placement::NodeState;
-use flotilla_shard::{Read, SnapshotReader};
+use flotilla_shard::{Read, RowCache, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
 use super::Host;
@@ -23,6 +23,11 @@ impl Host {
         let mut counters = self.counters;
         self.lanes.iter().for_each(|lane| counters += &lane.out.counters);
         counters
+    }
+
+    /// For whoever measures it, or shares out memory.
+    pub fn row_cache(&self) -> &RowCache {
+        &self.checkpointer.rows
     }
 
     pub fn peers(&self) -> Vec<PeerReport> {

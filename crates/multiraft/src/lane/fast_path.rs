@@ -2,6 +2,7 @@
 
 use flotilla_types::ShardId;
 
+use super::prefetch::for_each_prefetched_with;
 use super::{Lane, NO_EVENT, for_each_prefetched};
 use crate::Request;
 use crate::env::Env;
@@ -68,7 +69,10 @@ impl Ready {
             lane.fast(shard, env, |replica, out| replica.step(step, env, out));
         });
         let need = |(_, request): &(Term, Request)| (request.shard, Need::Read);
-        for_each_prefetched(lanes, &mut self.reads, need, |lane, (term, request)| {
+        let row = |replica: &Replica, (_, request): &(Term, Request), reach| {
+            replica.prefetch_row(&request.operation, env, reach);
+        };
+        for_each_prefetched_with(lanes, &mut self.reads, need, row, |lane, (term, request)| {
             let shard = request.shard;
             if !lane.holds(shard) {
                 return lane.push(shard, Event::Request(request));

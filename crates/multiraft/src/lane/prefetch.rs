@@ -9,7 +9,7 @@ use flotilla_types::prefetch::{Reach, prefetch};
 
 use super::Lane;
 use crate::format::lane_of;
-use crate::replica::Need;
+use crate::replica::{Need, Replica};
 
 /// Items between one stage and the next.
 const DISTANCE: usize = 3;
@@ -26,6 +26,18 @@ pub fn for_each_prefetched<T>(
     lanes: &mut [Lane],
     items: &mut Vec<T>,
     need: impl Fn(&T) -> (ShardId, Need),
+    act: impl FnMut(&mut Lane, T),
+) {
+    for_each_prefetched_with(lanes, items, need, |_, _, _| {}, act);
+}
+
+/// The same, and lets `also` fetch what an item needs besides its replica.
+#[inline]
+pub fn for_each_prefetched_with<T>(
+    lanes: &mut [Lane],
+    items: &mut Vec<T>,
+    need: impl Fn(&T) -> (ShardId, Need),
+    also: impl Fn(&Replica, &T, Reach),
     mut act: impl FnMut(&mut Lane, T),
 ) {
     let (count, mut done) = (items.len(), 0);
@@ -34,8 +46,9 @@ pub fn for_each_prefetched<T>(
     for newest in 0..last {
         for stage in 0..4 {
             let place = newest.wrapping_sub(done + stage * DISTANCE);
-            if let Some((shard, need)) = rest.as_slice().get(place).map(&need) {
-                lane(lanes, shard).prefetch(shard, need, stage);
+            if let Some(item) = rest.as_slice().get(place) {
+                let (shard, need) = need(item);
+                lane(lanes, shard).prefetch(shard, need, stage, |it, reach| also(it, item, reach));
             }
         }
         if newest >= 4 * DISTANCE {
@@ -48,7 +61,7 @@ pub fn for_each_prefetched<T>(
 
 impl Lane {
     #[inline(always)]
-    fn prefetch(&self, shard: ShardId, need: Need, stage: usize) {
+    fn prefetch(&self, shard: ShardId, need: Need, stage: usize, also: impl Fn(&Replica, Reach)) {
         if stage == 0 {
             return self.seats.prefetch(shard);
         }
@@ -60,8 +73,11 @@ impl Lane {
                 }
                 seat.replica.prefetch_fields(need);
             }
-            2 => seat.replica.prefetch(need, Reach::Near),
-            _ => seat.replica.prefetch(need, Reach::Far),
+            _ => {
+                let reach = if stage == 2 { Reach::Near } else { Reach::Far };
+                seat.replica.prefetch(need, reach);
+                also(&seat.replica, reach);
+            }
         }
     }
 }

@@ -66,7 +66,7 @@ use crate::format::record::Image;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::numbers::LogIndex;
 use crate::outbox::{Outbox, Route};
-use crate::{Channel, HighWater, Request, StopReason, Ticket};
+use crate::{Channel, HighWater, Operation, Request, StopReason, Ticket};
 
 /// In the order of [`Need`], so that each use of a replica fetches only its first few cache lines.
 #[repr(C)]
@@ -188,6 +188,13 @@ impl Replica {
             }
             (Reach::Far, Some(lead)) => lead.proposals.front().into_iter().for_each(prefetch),
             (Reach::Far, None) => {}
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, operation: &Operation, env: &Env, reach: Reach) {
+        if let Operation::Read(query) = operation {
+            self.state.prefetch_row(query, &**env.view, reach);
         }
     }
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use flotilla_multiraft::{Condition, Counters, Host, Input, Operation, PeerReport, Reply, Ticket};
 use flotilla_types::{Error, Moment, NodeId};
 use mio::{Registry, Token, Waker};
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 
 use super::mailbox::Mailbox;
@@ -24,6 +24,7 @@ use crate::runtime::Pause;
 /// No socket has this token, since node ids start at 1.
 pub(super) const WAKE: Token = Token(0);
 
+const ANSWER_BYTES: usize = 4 << 20;
 const VERDICT_POLL: Duration = Duration::from_millis(50);
 /// The longest wait for a verdict, which may queue behind another and then takes seconds itself.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
@@ -32,7 +33,7 @@ const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
 pub enum Message {
     Input(Input),
     Connected(Established),
-    LookedUp(Ticket, Reply),
+    LookedUp(Vec<(Ticket, Reply)>),
     Inspect(Box<dyn FnOnce(&mut Host) + Send>),
 }
 
@@ -64,6 +65,7 @@ impl Status {
 
 pub struct HostHandle {
     inbox: Mutex<Inbox>,
+    taken: Condvar,
     waker: Waker,
     status: Mutex<Option<Status>>,
     pub latencies: Latencies,
@@ -73,6 +75,7 @@ pub struct HostHandle {
 #[derive(Default)]
 struct Inbox {
     messages: Vec<Message>,
+    answer_bytes: usize,
     submissions: VecDeque<(Submission, Instant)>,
     /// Only for this is it worth a system call to wake the host thread.
     host_awaits: Awaited,
@@ -90,6 +93,7 @@ impl HostHandle {
     pub fn new(registry: &Registry, front_pause: Arc<Pause>) -> io::Result<HostHandle> {
         Ok(HostHandle {
             inbox: Mutex::default(),
+            taken: Condvar::new(),
             waker: Waker::new(registry, WAKE)?,
             status: Mutex::default(),
             latencies: Latencies::default(),
@@ -99,6 +103,20 @@ impl HostHandle {
 
     pub fn send(&self, message: Message) {
         self.post(Awaited::Messages, |inbox| inbox.messages.push(message));
+    }
+
+    /// First waits while the answers that the host has not yet taken hold too many `bytes`. Nothing
+    /// else counts them until then, and many threads can read faster than one host delivers.
+    pub fn send_answers(&self, replies: Vec<(Ticket, Reply)>, bytes: usize) {
+        self.taken.wait_while(&mut self.inbox.lock(), |inbox| inbox.answer_bytes > ANSWER_BYTES);
+        self.post(Awaited::Messages, |inbox| {
+            inbox.answer_bytes += bytes;
+            inbox.messages.push(Message::LookedUp(replies));
+        });
+    }
+
+    pub fn send_all(&self, mut messages: Vec<Message>) {
+        self.post(Awaited::Messages, |inbox| inbox.messages.append(&mut messages));
     }
 
     pub fn input(&self, input: Input) {
@@ -214,6 +232,8 @@ impl HostHandle {
         let mut inbox = self.inbox.lock();
         inbox.host_awaits = Awaited::Nothing;
         std::mem::swap(&mut inbox.messages, empty);
+        inbox.answer_bytes = 0;
+        self.taken.notify_all();
     }
 
     /// With the time at which it was submitted.

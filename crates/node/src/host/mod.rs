@@ -121,7 +121,9 @@ impl HostThread {
             match message {
                 Message::Input(input) => self.host.handle(now, input),
                 Message::Connected(connection) => self.links.adopt(connection, began),
-                Message::LookedUp(ticket, reply) => callers.reply(ticket, reply),
+                Message::LookedUp(replies) => {
+                    replies.into_iter().for_each(|(ticket, reply)| callers.reply(ticket, reply));
+                }
                 Message::Inspect(question) => question(&mut self.host),
             }
         }

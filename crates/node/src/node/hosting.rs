@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use flotilla_control::Membership;
+use flotilla_disk::ReadMethod;
 use flotilla_multiraft::{Host, Identity, Input, Recovery};
 use flotilla_shard::{Engine, RocksEngine, RocksOptions};
 use flotilla_wal::Wal;
@@ -17,7 +18,7 @@ use crate::config::Config;
 use crate::failure::{self, Failure};
 use crate::host::{Alarm, HostThread, Message};
 use crate::link::{Connector, Links, Member};
-use crate::workers::{Crew, Log, LogThread, Workers};
+use crate::workers::{Crew, Log, LogThread, Readers, Workers};
 use crate::{allocator, clock, process};
 
 impl Node {
@@ -56,6 +57,7 @@ impl Node {
         let config = self.config.beside(replicas);
         let engine = self.open_engine(&config)?;
         let (mut host, wal) = self.recover(&config, Identity { node, life }, &*engine, &crew)?;
+        self.rows.get_or_init(|| host.row_cache().clone());
         stamps.record(wal.last()).map_err(Failure::Stamp)?;
         let refilled = map.node(node).is_some_and(|seat| seat.life != life);
 
@@ -97,7 +99,14 @@ impl Node {
             metrics: self.metrics.clone(),
         });
         let log = self.log.get_or_init(|| log).clone();
-        Workers::new(log, reader, engine, self.scheduler.clone(), self.host.clone())
+        let method = if engine.view().batches_reads() {
+            self.config.read_method()
+        } else {
+            ReadMethod::Plain
+        };
+        tracing::info!(?method, "cold reads");
+        let readers = Readers::new(method, &self.host, &self.metrics);
+        Workers::new(log, readers, reader, engine, self.scheduler.clone(), self.host.clone())
     }
 
     fn on_healed(self: Arc<Self>, refilled: bool, runtime: Handle) -> Box<dyn Fn()> {

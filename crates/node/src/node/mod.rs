@@ -15,7 +15,7 @@ use flotilla_disk::IoScheduler;
 use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Host, Input};
 use flotilla_security::{Dialer, Security};
-use flotilla_shard::RocksEngine;
+use flotilla_shard::{RocksEngine, RowCache};
 use mio::Poll;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -74,6 +74,7 @@ struct Node {
     connector: Arc<OnceLock<Arc<Connector>>>,
     engine: Arc<OnceLock<Arc<RocksEngine>>>,
     scheduler: Arc<IoScheduler>,
+    rows: Arc<OnceLock<RowCache>>,
     log: OnceLock<Log>,
 }
 
@@ -83,7 +84,6 @@ pub fn run(options: Options) -> ! {
     process::raise_file_limit();
     allocator::postpone_huge_pages();
     let logging = process::log_to_stderr();
-    allocator::keep_within(options.config.memory.as_u64());
     let pause = Arc::new(Pause::default());
     let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
     let threads = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();
@@ -133,6 +133,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         connector: Arc::default(),
         engine,
         scheduler: Arc::default(),
+        rows: Arc::default(),
         log: OnceLock::new(),
         config,
         data_dir,
@@ -140,6 +141,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         host,
     });
 
+    allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
     let (front, clients) = node.open(doors, threads, &control, security);
     control.confirm_seat().await?;
     tokio::spawn(async move { failure::stop(control.run().await) });
@@ -205,6 +207,7 @@ impl Node {
             admission: self.admission.clone(),
             occupancy: self.occupancy.clone(),
             engine: self.engine.clone(),
+            rows: self.rows.clone(),
         }
     }
 

@@ -6,58 +6,46 @@
 mod crew;
 mod log;
 mod pool;
+mod readers;
 
 use std::sync::Arc;
 
 use flotilla_disk::{IoClass, IoScheduler};
-use flotilla_multiraft::{Input, Job, JobKind, Reply, Ticket};
+use flotilla_multiraft::{Input, Job, JobKind, Ticket};
 use flotilla_shard::{Engine, Lookup};
-use flotilla_types::{Error, ShardId};
+use flotilla_types::ShardId;
 
 pub use self::crew::Crew;
 pub use self::log::{Log, LogThread};
 use self::pool::{Pool, Settings};
+pub use self::readers::Readers;
 use crate::failure;
-use crate::host::{HostHandle, Message};
+use crate::host::HostHandle;
 
-/// More threads than most nodes have cores, since cold reads leave them waiting.
-const READS: Settings = Settings { name: "read", max_threads: 8, niceness: 0 };
-const FETCHES: Settings = Settings { name: "fetch", max_threads: 4, niceness: 0 };
-const SCANS: Settings = Settings { name: "scan", max_threads: 2, niceness: 5 };
-const CHECKPOINTS: Settings = Settings { name: "checkpoint", max_threads: 1, niceness: 5 };
-const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, niceness: 5 };
+const CHECKPOINTS: Settings =
+    Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 5 };
+const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, batch: 1, niceness: 5 };
 
 pub struct Workers {
     pub log: Log,
     pub scheduler: Arc<IoScheduler>,
-    reads: Pool<(Ticket, ShardId, Lookup)>,
-    scans: Pool<(Ticket, ShardId, Lookup)>,
-    jobs: [(JobKind, Pool<Job>); 3],
+    readers: Readers,
+    jobs: [(JobKind, Pool<Job>); 2],
 }
 
 impl Workers {
     pub fn new(
         log: Log,
+        readers: Readers,
         reader: flotilla_wal::Reader,
         engine: Arc<dyn Engine>,
         scheduler: Arc<IoScheduler>,
         host: Arc<HostHandle>,
     ) -> Workers {
-        let lookups = |settings| {
-            let host = host.clone();
-            Pool::new(settings, move |(ticket, shard, lookup): (Ticket, ShardId, Lookup)| {
-                let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
-                    host.input(failure::survive_read(shard, error));
-                    Reply::Failed(Error::NotLeader { leader: None })
-                });
-                // Going by way of the host lets the answer share a message with the turn's others.
-                host.send(Message::LookedUp(ticket, reply));
-            })
-        };
         let jobs = |settings| {
             let (host, engine, reader) = (host.clone(), engine.clone(), reader.clone());
             let scheduler = scheduler.clone();
-            Pool::new(settings, move |job: Job| {
+            let run = move |job: Job| {
                 job.snapshot_bytes().inspect(|&bytes| scheduler.admit(IoClass::Snapshot, bytes));
                 match job.run(&*engine, &reader) {
                     Ok(done) => {
@@ -66,14 +54,16 @@ impl Workers {
                     }
                     Err(error) => failure::stop(error),
                 }
+            };
+            Pool::new(settings, move || {
+                let run = run.clone();
+                Box::new(move |jobs| jobs.into_iter().for_each(&run))
             })
         };
         Workers {
             log,
-            reads: lookups(READS),
-            scans: lookups(SCANS),
+            readers,
             jobs: [
-                (JobKind::Fetch, jobs(FETCHES)),
                 (JobKind::Checkpoint, jobs(CHECKPOINTS)),
                 (JobKind::Background, jobs(BACKGROUND)),
             ],
@@ -82,11 +72,11 @@ impl Workers {
     }
 
     pub fn look_up(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
-        self.reads.submit(lookups);
+        self.readers.lookups.submit(lookups.map(|(ticket, shard, it)| ((ticket, shard), it)));
     }
 
     pub fn scan(&self, lookups: impl Iterator<Item = (Ticket, ShardId, Lookup)>) {
-        self.scans.submit(lookups);
+        self.readers.scans.submit(lookups.map(|(ticket, shard, it)| ((ticket, shard), it)));
     }
 
     /// Takes all of `jobs`.
@@ -94,5 +84,7 @@ impl Workers {
         for (kind, pool) in &self.jobs {
             pool.submit(jobs.extract_if(.., |job| job.kind() == *kind));
         }
+        let fetches = jobs.drain(..).map(|job| job.into_fetch().expect("only fetches are left"));
+        self.readers.fetches.submit(fetches);
     }
 }

@@ -11,23 +11,25 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use crate::{failure, process};
 
 const IDLE_LIFETIME: Duration = Duration::from_secs(5);
-/// Waking a thread costs about as much as a few cached reads, so each is woken for many.
-const TASKS_PER_WAKE: usize = 128;
-const FEW_TASKS: usize = 8;
 
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub name: &'static str,
     pub max_threads: usize,
+    /// How many tasks a thread takes at once, and so how many it is woken for.
+    pub batch: usize,
     /// How far the threads stand back from the rest of the node, as for `nice`.
     pub niceness: i32,
 }
+
+/// What one thread does with each batch of tasks.
+pub type Worker<T> = Box<dyn FnMut(Vec<T>)>;
 
 pub struct Pool<T>(Arc<Shared<T>>);
 
 struct Shared<T> {
     settings: Settings,
-    work: Box<dyn Fn(T) + Send + Sync>,
+    new_worker: Box<dyn Fn() -> Worker<T> + Send + Sync>,
     state: Mutex<State<T>>,
     arrived: Condvar,
 }
@@ -38,23 +40,29 @@ struct State<T> {
 }
 
 impl<T: Send + 'static> Pool<T> {
-    pub fn new(settings: Settings, work: impl Fn(T) + Send + Sync + 'static) -> Pool<T> {
+    /// Each thread calls `new_worker` once.
+    pub fn new(
+        settings: Settings,
+        new_worker: impl Fn() -> Worker<T> + Send + Sync + 'static,
+    ) -> Pool<T> {
         let state = Mutex::new(State { queue: VecDeque::new(), threads: 0 });
-        Pool(Arc::new(Shared { settings, work: Box::new(work), state, arrived: Condvar::new() }))
+        Pool(Arc::new(Shared {
+            settings,
+            new_worker: Box::new(new_worker),
+            state,
+            arrived: Condvar::new(),
+        }))
     }
 
     /// Never waits for a task. Each call sets more threads going if tasks are left over, so one
-    /// slow task holds up no other.
+    /// slow task holds up only those of its own batch.
     pub fn submit(&self, tasks: impl IntoIterator<Item = T>) {
         let waiting = {
             let mut state = self.0.state.lock();
             state.queue.extend(tasks);
             state.queue.len()
         };
-        // Many tasks mean a busy host, which will soon call again and find what is left.
-        let threads =
-            if waiting < FEW_TASKS { waiting.min(2) } else { 1 + waiting / TASKS_PER_WAKE };
-        for _ in 0..threads {
+        for _ in 0..waiting.div_ceil(self.0.settings.batch) {
             if !self.0.arrived.notify_one() && !self.add_thread() {
                 break;
             }
@@ -77,10 +85,13 @@ impl<T: Send + 'static> Pool<T> {
 impl<T> Shared<T> {
     fn serve(&self) {
         process::be_nice(self.settings.niceness);
+        let mut work = (self.new_worker)();
         let mut state = self.state.lock();
         loop {
-            if let Some(task) = state.queue.pop_front() {
-                MutexGuard::unlocked(&mut state, || (self.work)(task));
+            let count = state.queue.len().min(self.settings.batch);
+            if count > 0 {
+                let tasks = state.queue.drain(..count).collect();
+                MutexGuard::unlocked(&mut state, || work(tasks));
             } else if self.arrived.wait_for(&mut state, IDLE_LIFETIME).timed_out()
                 && state.queue.is_empty()
             {
@@ -100,8 +111,10 @@ mod tests {
     #[test]
     fn a_stuck_task_holds_up_no_other() {
         type Task = Box<dyn FnOnce() + Send>;
-        let settings = Settings { name: "test", max_threads: 2, niceness: 0 };
-        let pool = Pool::new(settings, |task: Task| task());
+        let settings = Settings { name: "test", max_threads: 2, batch: 1, niceness: 0 };
+        let pool = Pool::new(settings, || {
+            Box::new(|tasks: Vec<Task>| tasks.into_iter().for_each(|task| task()))
+        });
         let (release, stuck) = mpsc::channel::<()>();
         let (done, finished) = mpsc::channel();
 

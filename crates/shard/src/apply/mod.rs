@@ -10,6 +10,8 @@ use bytes::Bytes;
 use flotilla_types::codec::Malformed;
 use flotilla_types::{Effects, Error, MaxAgeRules, Record};
 
+use crate::cache::has_no_marks;
+use crate::cache::items::{self, Asker};
 use crate::command::{self, Batch, Body, Stamp};
 use crate::facts::{Facts, Need, for_each_need};
 use crate::fetch::Missing;
@@ -20,6 +22,7 @@ use crate::request_ids::packs::Search;
 use crate::request_ids::{Outcome, Remembered};
 use crate::scoped_id::ScopedId;
 use crate::shard::LONGEST_WALK;
+use crate::values::LogState;
 use crate::{Fetch, Fetched, Shard, View};
 
 /// The commands, and the keys, that one fetch reads ahead for.
@@ -119,6 +122,9 @@ impl Shard {
                 }
             });
         }
+        // A fetch begins at the end.
+        later_ids.reverse();
+        later_needs.reverse();
     }
 
     pub fn supply(&mut self, mut fetched: Fetched) {
@@ -202,7 +208,8 @@ impl Shard {
         let (partition, mut needs) = (self.partition_of(batch), Vec::new());
         for_each_need(partition, batch, |need| {
             let is_known = self.learn_from_buffers(partition, &need, facts).is_some()
-                || foreseen().is_some_and(|it| facts.learn_from(&it.facts, &need));
+                || foreseen().is_some_and(|it| facts.learn_from(&it.facts, &need))
+                || learn_from_cache(&**view, &need, facts).is_some();
             if !is_known {
                 needs.push(need);
             }
@@ -260,4 +267,19 @@ impl Shard {
         }
         outcome
     }
+}
+
+/// For a need that the buffers do not know. Gives `None` if the rows and filters do not either.
+fn learn_from_cache(view: &dyn View, need: &Need, facts: &mut Facts) -> Option<()> {
+    match need {
+        Need::Item(key) => {
+            let learn = |stored: Option<&[u8]>| facts.learn_item(key.clone(), stored);
+            items::recall(view, key, Asker::Write, learn)?.expect("cached values are well formed");
+        }
+        Need::Log(key) if has_no_marks(view, key) => {
+            facts.logs.insert(key.clone(), LogState::default());
+        }
+        Need::Log(_) | Need::Record { .. } => return None,
+    }
+    Some(())
 }

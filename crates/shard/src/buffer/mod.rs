@@ -8,6 +8,7 @@
 mod overlay;
 mod page;
 
+use std::cmp::Reverse;
 use std::hash::BuildHasher;
 use std::mem;
 use std::ops::Range;
@@ -42,6 +43,9 @@ pub(crate) struct Buffer {
     /// Records came from a snapshot, newest first, so their links run the wrong way.
     pub installed: bool,
 }
+
+/// The memory in which entries are sorted.
+pub(crate) type Sorting<'a> = Vec<(u64, Entry<'a>, Reverse<usize>)>;
 
 /// The last entry whose [group](group_of) has this hash. Groups that collide share a chain, and
 /// readers tell them apart, so a write never has to look at an older entry.
@@ -125,6 +129,17 @@ impl Buffer {
     pub fn entries(&self) -> impl Iterator<Item = Entry<'_>> {
         let pages = self.full.iter().map(|page| &**page).chain([&self.open]);
         pages.flat_map(Page::entries).map(|(_, entry)| entry)
+    }
+
+    /// Each key's last entry, in order.
+    #[inline]
+    pub fn sorted<'a>(&'a self, entries: &mut Sorting<'a>) -> impl Iterator<Item = Entry<'a>> {
+        let numbered = self.entries().enumerate();
+        entries.extend(numbered.map(|(age, it)| (keys::rank(it.key), it, Reverse(age))));
+        // A key's last change comes first, and `dedup` keeps it.
+        entries.sort_unstable_by_key(|&(rank, entry, age)| (rank, entry.key, age));
+        entries.dedup_by_key(|&mut (rank, entry, _)| (rank, entry.key));
+        entries.drain(..).map(|(_, entry, _)| entry)
     }
 
     /// Lays at least the entries within `ranges` over what `overlay` already has.

@@ -6,8 +6,10 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use flotilla_disk::ReadBatch;
 
 use super::page::{Entry, Page};
+use crate::batch::through;
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::{Direction, EngineError, View, Visitor};
@@ -43,7 +45,7 @@ impl Overlay {
 
     /// An item may be laid over itself. A record may not, since the base has packed it with others
     /// under another key.
-    fn pages_for(&self, range: &Range<Key>) -> Result<&[Arc<Page>], EngineError> {
+    fn pages_for(&self, range: &Range<Key>, base: &dyn View) -> Result<&[Arc<Page>], EngineError> {
         let Some(frozen) = &self.frozen else { return Ok(&self.pages) };
         let (old, new) = self.pages.split_at(frozen.count);
         let is_of_records = Space::of(&range.start) == Some(Space::Records);
@@ -51,7 +53,7 @@ impl Overlay {
             return Ok(&self.pages);
         }
         if frozen.are_in_base.get().is_none() {
-            let stored = self.base.get(&frozen.header)?;
+            let stored = base.get(&frozen.header)?;
             let saved = stored.map(|stored| Header::decode_stored(&stored)).transpose()?;
             _ = frozen.are_in_base.set(saved.is_some_and(|(_, freeze)| freeze == frozen.freeze));
         }
@@ -61,27 +63,26 @@ impl Overlay {
     pub fn into_view(self) -> Arc<dyn View> {
         if self.pages.is_empty() { self.base } else { Arc::new(self) }
     }
-}
 
-impl View for Overlay {
-    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+    fn get_over(&self, base: &dyn View, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
         let end = keys::successor(key);
         let find = |page: &'_ Arc<Page>| {
             let &offset = page.sorted(key, &end).first()?;
             Some(page.entry(offset).value.map(Bytes::copy_from_slice))
         };
-        self.pages.iter().rev().find_map(find).map_or_else(|| self.base.get(key), Ok)
+        self.pages.iter().rev().find_map(find).map_or_else(|| base.get(key), Ok)
     }
 
-    fn scan(
+    fn scan_over(
         &self,
+        base: &dyn View,
         range: &Range<Key>,
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        let mut changes = Merge::new(self.pages_for(range)?, range, direction);
+        let mut changes = Merge::new(self.pages_for(range, base)?, range, direction);
         let mut going = true;
-        self.base.scan(range, direction, &mut |key, value| {
+        base.scan(range, direction, &mut |key, value| {
             let mut replaced = false;
             while going && let Some(change) = changes.next_through(Some(key)) {
                 replaced = change.key == key;
@@ -94,6 +95,35 @@ impl View for Overlay {
             going = change.value.map_or(Ok(true), |value| visit(change.key, value))?;
         }
         Ok(())
+    }
+}
+
+impl View for Overlay {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        self.get_over(&*self.base, key)
+    }
+
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.scan_over(&*self.base, range, direction, visit)
+    }
+
+    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
+        through(&*self.base, Some(batch), |base| self.get_over(base, key))
+    }
+
+    fn scan_batched(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        batch: &mut ReadBatch,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        through(&*self.base, Some(batch), |base| self.scan_over(base, range, direction, visit))
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {

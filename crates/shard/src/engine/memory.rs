@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::ops::{Bound, Range};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -17,14 +19,21 @@ use crate::{Checkpoint, Direction, Engine, EngineError, Slot, View, Visitor};
 pub struct MemEngine(Mutex<Arc<Image>>);
 
 #[derive(Default)]
-struct Image(BTreeMap<Bytes, Bytes>, Arc<Faults>);
+struct Image(BTreeMap<Bytes, Bytes>, Arc<Faults>, Arc<HasFilters>);
 
 /// The slots whose marks, items and records cannot be read, in any of an engine's views.
 type Faults = Mutex<BTreeMap<Slot, EngineError>>;
 
+type HasFilters = AtomicBool;
+
 impl MemEngine {
     pub fn new() -> MemEngine {
         MemEngine::default()
+    }
+
+    /// From now on its views can tell that most absent keys are absent.
+    pub fn use_filters(&self) {
+        self.0.lock().2.store(true, Relaxed);
     }
 
     /// From now on, reading a mark, item or record that is stored in `slot` fails with `error`.
@@ -49,9 +58,9 @@ impl MemEngine {
 /// Like copying a disk: later commits to one do not show in the other.
 impl Clone for MemEngine {
     fn clone(&self) -> MemEngine {
-        let Image(keys, faults) = &**self.0.lock();
+        let Image(keys, faults, _) = &**self.0.lock();
         let faults = Arc::new(Mutex::new(faults.lock().clone()));
-        MemEngine(Mutex::new(Arc::new(Image(keys.clone(), faults))))
+        MemEngine(Mutex::new(Arc::new(Image(keys.clone(), faults, Arc::default()))))
     }
 }
 
@@ -62,7 +71,7 @@ impl Engine for MemEngine {
 
     fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         let mut current = self.0.lock();
-        let mut image = Image(current.0.clone(), Arc::default());
+        let mut image = Image(current.0.clone(), Arc::default(), Arc::default());
         let mut previous = Bytes::new();
         checkpoint.write(&mut |key, value| {
             assert!(previous < key, "a checkpoint names the key {key:?} twice");
@@ -77,7 +86,7 @@ impl Engine for MemEngine {
             let doomed: Vec<_> = image.within(&range).map(|(key, _)| key.clone()).collect();
             doomed.iter().for_each(|key| _ = image.0.remove(key));
         }
-        *current = Arc::new(Image(compact(Arc::new(image))?, current.1.clone()));
+        *current = Arc::new(Image(compact(Arc::new(image))?, current.1.clone(), current.2.clone()));
         Ok(current.clone())
     }
 }
@@ -137,6 +146,13 @@ impl View for Image {
                 return Ok(());
             }
         }
+    }
+
+    /// Wrong now and then, as a filter is.
+    fn may_contain(&self, key: &[u8]) -> bool {
+        let group = keys::group(key);
+        let is_false_positive = !self.2.load(Relaxed) || crc32fast::hash(group).is_multiple_of(4);
+        is_false_positive || self.within(&keys::starting_with(group.into())).next().is_some()
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {

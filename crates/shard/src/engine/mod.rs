@@ -12,11 +12,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_disk::ReadBatch;
 use flotilla_types::codec::Malformed;
 
 pub use self::damage::Damage;
-use crate::Checkpoint;
 use crate::keys::Key;
+use crate::{Checkpoint, Rows};
 
 pub trait Engine: Send + Sync {
     /// The last checkpoint.
@@ -71,6 +72,33 @@ pub trait View: Send + Sync + Debug {
         visit: &mut Visitor,
     ) -> Result<(), EngineError>;
 
+    /// Whether the next two use their batch, and so never wait for the disk.
+    fn batches_reads(&self) -> bool {
+        false
+    }
+
+    /// Notes in `batch` the blocks that it lacks, and then fails with [`EngineError::WouldBlock`].
+    fn get_batched(&self, key: &[u8], _: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
+        self.get(key)
+    }
+
+    /// Likewise. It may have visited some keys by then, and will visit them again at the next try.
+    fn scan_batched(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        _: &mut ReadBatch,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.scan(range, direction, visit)
+    }
+
+    /// False only if it has no key in `key`'s [group](crate::keys::group). It asks only the filters
+    /// that are in memory, and never waits.
+    fn may_contain(&self, _key: &[u8]) -> bool {
+        true
+    }
+
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
 
     /// The memory that it shares with no other view.
@@ -78,12 +106,8 @@ pub trait View: Send + Sync + Debug {
         0
     }
 
-    /// Offers what a read found to the engine's cache, if it has one. The `row` of an item is what
-    /// is stored, or empty if nothing is. That of a log is its tail.
-    fn remember(&self, _key: &[u8], _row: &[u8]) {}
-
-    /// A row that was remembered, as it would be in this view. Never waits.
-    fn recall(&self, _key: &[u8]) -> Option<Bytes> {
+    /// The row cache, if that stands in front of it. No engine need know of it.
+    fn rows(&self) -> Option<Rows<'_>> {
         None
     }
 }
@@ -116,4 +140,7 @@ pub enum EngineError {
     Malformed(#[from] Malformed),
     #[error("the stored state could not be read or written; check the disk: {0}")]
     Io(String),
+    /// Only from a batched call.
+    #[error("a block must be read first")]
+    WouldBlock,
 }

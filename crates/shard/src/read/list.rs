@@ -2,7 +2,6 @@
 //! catalogue: it seeks from each name to the next, and passes over those with only garbage.
 
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::NamePage;
@@ -16,7 +15,7 @@ use crate::{Direction, EngineError, SlotRange, View, pack, stored};
 /// A shard as it was at one moment.
 #[derive(Debug)]
 pub(super) struct Lister<'a> {
-    pub view: &'a Arc<dyn View>,
+    pub view: &'a dyn View,
     pub expiry: &'a Expiry,
     pub last_drop: u64,
 }
@@ -67,7 +66,7 @@ impl Lister<'_> {
             })?;
             let Some((log, position, time)) = first else { return Ok(None) };
             packs.start = keys::starting_with(Space::Records.twin(&log)).end;
-            let state = stored::log_state(&**self.view, &log, self.last_drop)?;
+            let state = stored::log_state(self.view, &log, self.last_drop)?;
             if position >= state.mark && time >= self.expiry.expired_before(&log, &state) {
                 return Ok(Some(log));
             }
@@ -97,7 +96,7 @@ impl Lister<'_> {
 
     fn has_an_item(&self, partition: Partition) -> Result<bool, EngineError> {
         let (items, mut found) = (keys::starting_with(partition.item(&[])), false);
-        stored::items(&**self.view, &items, self.last_drop, |_, item| {
+        stored::items(self.view, &items, self.last_drop, |_, item| {
             found = item.expiry > self.expiry.now;
             !found
         })?;

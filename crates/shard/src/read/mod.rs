@@ -1,20 +1,23 @@
-//! Answers queries from the buffers and remembered rows where they suffice, and otherwise prepares
+//! Answers queries from the buffers and cached rows where they suffice, and otherwise prepares
 //! a lookup.
 
 mod list;
 mod records;
-pub(crate) mod tail;
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use flotilla_disk::ReadBatch;
 use flotilla_types::codec::Malformed;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
-use flotilla_types::{Answer, Error, Item, Query, Record, ScanPage, ShardTime};
+use flotilla_types::prefetch::Reach;
+use flotilla_types::{Answer, Error, Item, LogRange, Query, Record, ScanPage, ShardTime};
 
 use self::list::Lister;
 use self::records::LogRead;
+use crate::batch::{Task, through};
+use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
@@ -37,7 +40,7 @@ pub struct Lookup {
     plan: Plan,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 enum Plan {
     Get { key: Key, name: Bytes },
     Scan { range: Box<Range<Key>>, name_at: usize, room: Room },
@@ -79,6 +82,18 @@ impl Shard {
         })
     }
 
+    /// Gets ready the cached row that `query` is about to look for.
+    #[inline]
+    pub fn prefetch_row(&self, query: &Query, view: &dyn View, reach: Reach) {
+        let partition = Partition::new(self.slot, query.partition());
+        let row_key = match query {
+            Query::Get { .. } => partition.prefix(Space::Items),
+            Query::Read { log, range: LogRange::LATEST, .. } => partition.log(log),
+            _ => return,
+        };
+        view.rows().inspect(|rows| rows.prefetch(&row_key, reach));
+    }
+
     /// The names of the partitions that hold a key or a record, in the order of their tokens. `after`
     /// is the last name of the page before, which may have come from another shard.
     pub fn list_partitions(
@@ -95,14 +110,11 @@ impl Shard {
 
     #[inline]
     fn get(&self, key: Key, name: Bytes, view: &Arc<dyn View>) -> Read {
-        let is_newer_than_any_drop = |row: &Bytes| {
-            row.is_empty()
-                || StoredItem::decode(row).expect(WELL_FORMED).version >= self.header.last_drop
-        };
+        let copy = |stored: Option<&[u8]>| stored.map(Bytes::copy_from_slice);
         let stored = if let Some(stored) = self.buffered_item(&key) {
-            stored.map(Bytes::copy_from_slice)
-        } else if let Some(row) = view.recall(&key).filter(is_newer_than_any_drop) {
-            Some(row).filter(|row| !row.is_empty())
+            copy(stored)
+        } else if let Some(stored) = items::recall(&**view, &key, Asker::Read, copy) {
+            stored
         } else {
             return self.defer(view.clone(), Plan::Get { key, name });
         };
@@ -122,15 +134,11 @@ impl Shard {
 impl Read {
     /// The stored data that it has copied so far.
     pub fn copied_bytes(&self) -> usize {
-        let of_records = |records: &[Record]| records.iter().map(|it| it.value.len()).sum();
         match self {
-            Read::Ready(Answer::Item(item)) => item.as_ref().map_or(0, |item| item.value.len()),
-            Read::Ready(Answer::Scan(page)) => page.items.iter().map(|it| it.value.len()).sum(),
-            Read::Ready(Answer::Log(page)) => of_records(&page.records),
-            Read::Ready(Answer::Names(page)) => page.names.iter().map(Bytes::len).sum(),
+            Read::Ready(answer) => Lookup::bytes_of(answer),
             Read::Deferred(Lookup { view, plan, .. }) => match plan {
                 Plan::Log(read) | Plan::Latest { read, .. } => {
-                    view.copied_bytes() + of_records(&read.records)
+                    view.copied_bytes() + bytes_of_records(&read.records)
                 }
                 _ => view.copied_bytes(),
             },
@@ -141,28 +149,53 @@ impl Read {
 impl Lookup {
     /// May wait for the disk.
     pub fn run(self) -> Result<Answer, EngineError> {
-        let Lookup { view, now, last_drop, plan } = self;
-        match plan {
+        self.plan.run(&*self.view, self.now, self.last_drop)
+    }
+}
+
+impl Task for Lookup {
+    type Output = Answer;
+
+    fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<Answer, EngineError> {
+        through(&*self.view, batch, |view| self.plan.clone().run(view, self.now, self.last_drop))
+    }
+
+    fn bytes_of(answer: &Answer) -> usize {
+        match answer {
+            Answer::Item(item) => item.as_ref().map_or(0, |item| item.value.len()),
+            Answer::Scan(page) => page.items.iter().map(|it| it.value.len()).sum(),
+            Answer::Log(page) => bytes_of_records(&page.records),
+            Answer::Names(page) => page.names.iter().map(Bytes::len).sum(),
+        }
+    }
+}
+
+fn bytes_of_records(records: &[Record]) -> usize {
+    records.iter().map(|record| record.value.len()).sum()
+}
+
+impl Plan {
+    fn run(self, view: &dyn View, now: ShardTime, last_drop: u64) -> Result<Answer, EngineError> {
+        match self {
             Plan::Get { key, name } => {
-                let stored = stored::item(&*view, &key, last_drop)?;
-                view.remember(&key, stored.as_deref().unwrap_or_default());
+                let stored = items::read(view, &key, last_drop)?;
                 Ok(Answer::Item(item(name, stored, now)?))
             }
             Plan::Scan { range, name_at, mut room } => {
                 let mut page = ScanPage::default();
-                stored::items(&*view, &range, last_drop, |key, item| {
+                stored::items(view, &range, last_drop, |key, item| {
                     item.expiry <= now || add_item(&mut page, &mut room, &key[name_at..], item)
                 })?;
                 Ok(Answer::Scan(page))
             }
-            Plan::Log(read) => read.scan(&*view, last_drop),
-            Plan::Latest { read, capacity } => read.remember_tail(&*view, last_drop, capacity),
+            Plan::Log(read) => read.scan(view, last_drop),
+            Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
             Plan::Logs { packs, expiry, room } => {
-                let lister = Lister { view: &view, expiry: &expiry, last_drop };
+                let lister = Lister { view, expiry: &expiry, last_drop };
                 lister.logs(*packs, room).map(Answer::Names)
             }
             Plan::Partitions { replica, after, expiry, room } => {
-                let lister = Lister { view: &view, expiry: &expiry, last_drop };
+                let lister = Lister { view, expiry: &expiry, last_drop };
                 lister.partitions(replica, after, room).map(Answer::Names)
             }
         }
@@ -191,7 +224,7 @@ fn add_item(page: &mut ScanPage, room: &mut Room, key: &[u8], item: StoredItem) 
 }
 
 /// What a page may still take.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Room {
     items: usize,
     bytes: usize,

@@ -1,4 +1,4 @@
-//! Reads a page of a log: from the buffers, then from a remembered tail, then from the engine.
+//! Reads a page of a log: from the buffers, then from a cached tail, then from the engine.
 //!
 //! A log begins at its trim mark, or just after its newest expired record if that is later. Only the
 //! first is stored, so the second is found while reading.
@@ -9,8 +9,8 @@ use std::sync::Arc;
 use flotilla_types::{Answer, LogPage, LogRange, Record, ShardTime};
 use smallvec::SmallVec;
 
-use super::tail::Tail;
 use super::{Plan, Read, Room};
+use crate::cache::tail::{self, Tail};
 use crate::keys::{self, Key, Partition};
 use crate::log::Log;
 use crate::max_ages::Expiry;
@@ -19,11 +19,11 @@ use crate::shard::LONGEST_WALK;
 use crate::values::LogState;
 use crate::{Direction, EngineError, Shard, View, stored};
 
-/// A read of up to this many of a log's latest records leaves them remembered.
+/// A read of up to this many of a log's latest records leaves them cached.
 const LONGEST_TAIL: u32 = 100;
 
 /// A page of a log in the making.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(super) struct LogRead {
     log: Key,
     range: LogRange,
@@ -64,17 +64,13 @@ impl Shard {
         if is_full || matches!(range, LogRange::From(_)) || read.mark > self.stored_counter {
             return Read::Ready(read.finish());
         }
-        // A tail knows nothing of the drops since it was read.
-        let last_drop = self.header.last_drop;
-        let wants_tail = range == LogRange::LATEST
-            && (1..=LONGEST_TAIL).contains(&limit)
-            && last_drop <= self.stored_counter;
-        let row = wants_tail.then(|| view.recall(&read.log)).flatten();
-        let tail = row.as_deref().map(Tail::decode).filter(|tail| tail.last_drop == last_drop);
+        let wants_tail = range == LogRange::LATEST && (1..=LONGEST_TAIL).contains(&limit);
+        let capacity = limit as u8;
+        let row = wants_tail.then(|| tail::recall(&**view, &read.log, capacity)).flatten();
+        let tail = row.as_deref().map(Tail::decode);
         if tail.is_some_and(|tail| read.take_tail(tail, is_erased)) {
             return Read::Ready(read.finish());
         }
-        let capacity = limit as u8;
         if has_erasures {
             let view = self.overlay(&[keys::erasures(&read.log, 1..u64::MAX)], view);
             self.defer(view, Plan::Log(read.into()))
@@ -160,14 +156,13 @@ impl LogRead {
         !wants_more || tail.whole
     }
 
-    pub fn remember_tail(
+    pub fn read_tail(
         mut self,
         view: &dyn View,
         last_drop: u64,
         capacity: u8,
     ) -> Result<Answer, EngineError> {
-        let row = Tail::read(view, &self.log, last_drop, capacity)?;
-        view.remember(&self.log, &row);
+        let row = tail::read(view, &self.log, last_drop, capacity)?;
         let is_done = self.take_tail(Tail::decode(&row), |_, _| false);
         if is_done { Ok(self.finish()) } else { self.scan(view, last_drop) }
     }

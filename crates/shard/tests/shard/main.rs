@@ -1,5 +1,7 @@
 //! The shard's promises, tested through its public interface.
 
+mod batches;
+mod cache;
 mod clocks;
 mod dates;
 mod fetches;

@@ -50,35 +50,3 @@ fn digests_differ_when_one_byte_of_state_does() {
     assert_eq!(digest(1), digest(1));
     assert_ne!(digest(1), digest(2));
 }
-
-#[cfg(feature = "rocks")]
-#[test]
-fn what_was_read_once_needs_no_lookup_and_keeps_up_with_every_change() {
-    use flotilla_types::Mutation;
-
-    let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
-    let mut twin = Replica::in_memory();
-    let queries =
-        [Query::Get { partition: ROOM, key: "key".into() }, read_log(LogRange::LATEST, 3)];
-    queries.iter().for_each(|query| _ = replica.read(query.clone()));
-
-    let (delete, trim) =
-        (Mutation::Delete { key: "key".into() }, |before| Mutation::Trim { log: LOG, before });
-    let appends = [0, 1, 2, 3, 4].map(append);
-    let rest = [put("key", 0), put("key", 9), delete, trim(2), trim(4), append(5), trim(99)];
-    for change in appends.into_iter().chain(rest) {
-        twin.write(change.clone());
-        replica.write(change);
-        for _ in ["buffered", "stored"] {
-            for query in &queries {
-                let Ok(Read::Ready(answer)) = replica.shard.read(query.clone(), &replica.view)
-                else {
-                    panic!("{query:?} needs a lookup")
-                };
-                assert_eq!(answer, twin.read(query.clone()));
-            }
-            replica.checkpoint();
-        }
-    }
-}

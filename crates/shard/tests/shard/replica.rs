@@ -32,6 +32,12 @@ impl Replica<MemEngine> {
     }
 }
 
+pub fn with_filters() -> MemEngine {
+    let engine = MemEngine::new();
+    engine.use_filters();
+    engine
+}
+
 #[cfg(feature = "rocks")]
 pub fn open_rocks(path: &std::path::Path) -> Result<RocksEngine, EngineError> {
     RocksEngine::open(path, RocksOptions { cache_bytes: 1 << 20, ..Default::default() })

@@ -13,7 +13,6 @@ mod janitor;
 mod manifest;
 mod options;
 mod pieces;
-mod rows;
 mod sample;
 mod seal;
 mod shredder;
@@ -33,7 +32,6 @@ use self::compactor::Compactor;
 use self::damage::Damage;
 use self::janitor::{Footprint, Janitor};
 pub use self::options::RocksOptions;
-use self::rows::Rows;
 use self::sample::Sample;
 use self::seal::Seal;
 use self::view::{GarbageFilters, LiveViews, RocksView};
@@ -47,7 +45,6 @@ const INCOMING: &str = "incoming";
 pub struct RocksEngine {
     db: Arc<DB>,
     views: Arc<LiveViews>,
-    rows: Arc<Rows>,
     current: Mutex<Arc<RocksView>>,
     compactor: Arc<Compactor>,
     janitor: Janitor,
@@ -82,7 +79,7 @@ impl RocksEngine {
         let views = Arc::new(LiveViews::default());
         let scheduler = settings.scheduler.clone();
         let filters = GarbageFilters { views: views.clone(), scheduler: scheduler.clone() };
-        let mut options = options::database(settings.block_cache_bytes(), filters)?;
+        let mut options = options::database(settings.cache_bytes, filters)?;
         options.create_if_missing(seal.checkpoint == 0);
         let damage = Damage::default();
         options.add_event_listener(damage.clone());
@@ -96,8 +93,7 @@ impl RocksEngine {
                 seal.checkpoint
             )));
         }
-        let rows = Arc::new(Rows::new(settings.row_cache_bytes(), number));
-        let current = Mutex::new(views.create(db.clone(), rows.clone(), number));
+        let current = Mutex::new(views.create(db.clone(), number));
         let compactor = Compactor::new(db.clone(), scheduler.clone(), damage.clone());
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal);
         let incoming = Mutex::new(incoming);
@@ -105,7 +101,6 @@ impl RocksEngine {
         let engine = RocksEngine {
             db,
             views,
-            rows,
             current,
             compactor,
             janitor,
@@ -128,7 +123,7 @@ impl RocksEngine {
             files: shelves.iter().map(|shelf| shelf.files.len() as u64).sum(),
             sorted_runs: tiers::runs(&shelves) as u64,
             compaction_debt_bytes: self.compactor.merging_bytes(),
-            cache_bytes: property(properties::BLOCK_CACHE_USAGE) + self.rows.bytes() as u64,
+            cache_bytes: property(properties::BLOCK_CACHE_USAGE),
         }
     }
 }
@@ -160,8 +155,7 @@ impl Engine for RocksEngine {
             .footprint(&*before, checkpoint.dropped_ranges())
             .or_else(|error| self.damage.absorb(error).map(|()| Footprint::default()))?;
         self.janitor.record(number, footprint)?;
-        self.rows.update(number, &checkpoint.shards);
-        let view = self.views.create(self.db.clone(), self.rows.clone(), number);
+        let view = self.views.create(self.db.clone(), number);
         *self.current.lock() = view.clone();
         self.compactor.on_checkpoint(bytes, is_read)?;
         Ok(view)

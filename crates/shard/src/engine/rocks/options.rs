@@ -24,7 +24,7 @@ const COLD_READ_BYTES: u64 = 32 << 10;
 
 #[derive(Clone, Debug)]
 pub struct RocksOptions {
-    /// Bounds the memory for rows and blocks together. It fills only as they are read.
+    /// Bounds the memory for filters, indexes and blocks. It fills only as they are read.
     pub cache_bytes: usize,
     pub scheduler: Arc<IoScheduler>,
 }
@@ -32,17 +32,6 @@ pub struct RocksOptions {
 impl Default for RocksOptions {
     fn default() -> RocksOptions {
         RocksOptions { cache_bytes: 256 << 20, scheduler: Arc::default() }
-    }
-}
-
-impl RocksOptions {
-    /// Mostly for filters and indexes. The page cache holds data blocks nearly as well.
-    pub(super) fn block_cache_bytes(&self) -> usize {
-        self.cache_bytes - self.row_cache_bytes()
-    }
-
-    pub(super) fn row_cache_bytes(&self) -> usize {
-        self.cache_bytes / 3 * 2
     }
 }
 

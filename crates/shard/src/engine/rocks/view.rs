@@ -18,7 +18,6 @@ use rocksdb::compaction_filter::CompactionFilter;
 use rocksdb::compaction_filter_factory::{CompactionFilterContext, CompactionFilterFactory};
 use rocksdb::{CompactionDecision, DB, ReadOptions, Snapshot};
 
-use super::rows::Rows;
 use crate::garbage::{Sieve, Verdict};
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
@@ -37,7 +36,6 @@ pub(super) struct RocksView {
     /// Shared by all gets. Dropped before the snapshot that they name.
     get_options: ReadOptions,
     pinned: Pinned,
-    rows: Arc<Rows>,
     reads: AtomicU64,
 }
 
@@ -92,14 +90,6 @@ impl View for RocksView {
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         approximate_bytes(self.pinned.borrow_owner(), range)
     }
-
-    fn remember(&self, key: &[u8], row: &[u8]) {
-        self.rows.offer(key, row, self.number);
-    }
-
-    fn recall(&self, key: &[u8]) -> Option<Bytes> {
-        self.rows.get(key, self.number)
-    }
 }
 
 fn approximate_bytes(db: &DB, range: &Range<Key>) -> u64 {
@@ -130,13 +120,12 @@ impl fmt::Debug for RocksView {
 pub(super) struct LiveViews(Mutex<VecDeque<Weak<RocksView>>>);
 
 impl LiveViews {
-    pub fn create(&self, db: Arc<DB>, rows: Arc<Rows>, number: u64) -> Arc<RocksView> {
+    pub fn create(&self, db: Arc<DB>, number: u64) -> Arc<RocksView> {
         let pinned = Pinned::new(db, |db| db.snapshot());
         let view = Arc::new(RocksView {
             number,
             get_options: pinned.read_options(),
             pinned,
-            rows,
             reads: 0.into(),
         });
         let mut views = self.0.lock();

@@ -11,8 +11,10 @@ use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot, SlotRange, Stamp};
 use flotilla_types::*;
 use proptest::prelude::*;
 
-use self::steps::{Batch, Disturbance, ELSEWHERE, Step, history};
+use self::steps::{Batch, Disturbance, ELSEWHERE, Step, cached_history, history};
 use self::subject::Subject;
+use crate::batches::Cold;
+use crate::cache::Cached;
 use crate::reference::{Appends, Reference};
 use crate::replica::{Outcome, Replica, START, request_id};
 
@@ -23,6 +25,14 @@ proptest! {
     #[test]
     fn a_shard_in_memory_behaves_like_the_reference(steps in history()) {
         World::new(&MemEngine::new()).run(steps);
+    }
+
+    #[test]
+    fn a_shard_behind_the_row_cache_behaves_like_the_reference(
+        steps in cached_history(),
+        cache_bytes in prop::sample::select(&[0, 2 << 10, 64 << 10, 4 << 20, 4 << 20][..]),
+    ) {
+        World::new(&Cached::new(Cold::new(), cache_bytes)).run(steps);
     }
 }
 
@@ -91,6 +101,10 @@ impl<'a> World<'a> {
                     }
                 }
                 Step::Read(query) => self.read(query),
+                Step::ReadLater(query) if *query.partition() == ELSEWHERE => {}
+                Step::ReadLater(query) => {
+                    self.subject.expect_later(query.clone(), self.reference.data.read(&query));
+                }
                 Step::ReadSince { partition, log, record, offset_ms, limit } => {
                     let records = self.reference.data.records(&partition, &log);
                     let time =

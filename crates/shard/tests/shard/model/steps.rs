@@ -38,6 +38,8 @@ pub enum Step {
         rules: Vec<MaxAgeRule>,
     },
     Read(Query),
+    /// Its lookup, if it needs one, runs only with the next `RunLookups`.
+    ReadLater(Query),
     /// From about the time of one of the log's records.
     ReadSince {
         partition: Bytes,
@@ -69,6 +71,8 @@ pub struct Batch {
 pub enum Disturbance {
     /// The next of freezing, committing and saying so.
     AdvanceCheckpoint,
+    /// Commits what is frozen, while the shard goes on with the view before.
+    CommitUnheard,
     Restart,
     TakeSnapshot,
     InstallSnapshot {
@@ -107,6 +111,30 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
         3 => Just(Step::CheckpointDuringFetch),
     ];
     vec(step, 0..250)
+}
+
+/// With many more checkpoints, and reads of what the row cache holds.
+pub fn cached_history() -> impl Strategy<Value = Vec<Step>> {
+    let range = LogRange::LATEST;
+    let cached = || {
+        prop_oneof![
+            (partition(), name()).prop_map(|(partition, key)| Query::Get { partition, key }),
+            (partition(), log(), select(&[2, 10][..])).prop_map(move |(partition, log, limit)| {
+                Query::Read { partition, log, range, limit }
+            }),
+        ]
+    };
+    let extra = prop_oneof![
+        6 => cached().prop_map(Step::Read),
+        3 => cached().prop_map(Step::ReadLater),
+        4 => Just(Step::Disturb(Disturbance::AdvanceCheckpoint)),
+        1 => Just(Step::Disturb(Disturbance::CommitUnheard)),
+        1 => Just(Step::Disturb(Disturbance::RunLookups)),
+    ];
+    (history(), vec(extra, 500)).prop_map(|(steps, extra)| {
+        let mixed = steps.into_iter().zip(extra.chunks(2));
+        mixed.flat_map(|(step, extra)| [step].into_iter().chain(extra.to_vec())).collect()
+    })
 }
 
 fn disturbance() -> impl Strategy<Value = Disturbance> {

@@ -9,6 +9,7 @@ use flotilla_shard::*;
 use flotilla_types::{Answer, Error, Query, TokenRange};
 
 use super::steps::Disturbance;
+use crate::batches::run_together;
 use crate::reference::Appends;
 use crate::replica::{Outcome, chunks, finish};
 
@@ -27,6 +28,7 @@ pub struct Subject<'a> {
 enum Stage {
     Idle,
     Frozen(Checkpoint),
+    Unheard(Arc<dyn View>),
     Committed,
 }
 
@@ -58,6 +60,10 @@ impl<'a> Subject<'a> {
         }
     }
 
+    pub fn expect_later(&mut self, query: Query, answer: Answer) {
+        self.lookups.push((self.shard.read(query, &self.view), answer));
+    }
+
     pub fn expect_partitions(&mut self, after: Option<Bytes>, limit: u32, answer: Answer) {
         self.expect_of(&after, answer, |it, view| it.list_partitions(after.clone(), limit, view));
     }
@@ -79,6 +85,12 @@ impl<'a> Subject<'a> {
     pub fn disturb(&mut self, disturbance: Disturbance) {
         match disturbance {
             Disturbance::AdvanceCheckpoint => self.advance_checkpoint(),
+            Disturbance::CommitUnheard => {
+                self.stage = match mem::replace(&mut self.stage, Stage::Idle) {
+                    Stage::Frozen(it) => Stage::Unheard(self.engine.commit(it).unwrap()),
+                    stage => stage,
+                };
+            }
             Disturbance::Restart => self.restart(),
             Disturbance::TakeSnapshot => {
                 self.snapshot = Some((self.shard.snapshot(&self.view), self.log.len()));
@@ -86,12 +98,20 @@ impl<'a> Subject<'a> {
             Disturbance::InstallSnapshot { chunk_bytes, checkpoint_every } => {
                 self.install_snapshot(chunk_bytes, checkpoint_every);
             }
-            Disturbance::RunLookups => {
-                self.lookups
-                    .drain(..)
-                    .for_each(|(read, answer)| assert_eq!(finish(read), Ok(answer)));
+            Disturbance::RunLookups => self.run_lookups(),
+        }
+    }
+
+    fn run_lookups(&mut self) {
+        let mut deferred = Vec::new();
+        for (read, answer) in self.lookups.drain(..) {
+            match read.unwrap() {
+                Read::Ready(found) => assert_eq!(found, answer),
+                Read::Deferred(lookup) => deferred.push((answer, lookup)),
             }
         }
+        let (finished, _) = run_together(deferred);
+        finished.into_iter().for_each(|(answer, found)| assert_eq!(found, Ok(answer)));
     }
 
     fn run(&mut self, command: &Bytes) -> (Outcome, Appends) {
@@ -111,7 +131,7 @@ impl<'a> Subject<'a> {
             if mem::take(&mut self.checkpoint_during_fetch) {
                 (0..5).for_each(|_| self.advance_checkpoint());
             }
-            self.shard.supply(fetch.run().unwrap());
+            self.shard.supply(run_together(vec![((), fetch)]).0.remove(0).1.unwrap());
         }
         panic!("a command needed a second fetch");
     }
@@ -127,6 +147,10 @@ impl<'a> Subject<'a> {
             }
             Stage::Frozen(checkpoint) => {
                 self.view = self.engine.commit(checkpoint).unwrap();
+                Stage::Committed
+            }
+            Stage::Unheard(view) => {
+                self.view = view;
                 Stage::Committed
             }
             Stage::Committed => {

@@ -1,0 +1,218 @@
+//! The row cache: what reads have found, kept up to date by each checkpoint. It stands in front of
+//! any engine, and holds a row for each partition's [items] and for each log's [tail].
+//!
+//! Invariant: a valid row is as of the last checkpoint that has updated the rows, or of the one
+//! that is updating them. So a row is admitted only from the newest view, and not once the next
+//! update has begun, which might miss it.
+//!
+//! A row may therefore be one checkpoint *newer* than the view that asks. That is harmless to a
+//! shard, which looks in its buffers first and keeps what a checkpoint wrote there until it has that
+//! checkpoint's view. A lookup on another thread has no buffers, and trusts rows only while its view
+//! is the newest.
+
+pub(crate) mod items;
+mod slots;
+mod table;
+pub(crate) mod tail;
+mod update;
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use flotilla_disk::ReadBatch;
+use flotilla_types::prefetch::Reach;
+use parking_lot::Mutex;
+
+use self::slots::Slots;
+pub use self::table::CacheStats;
+use self::table::{Entry, Table};
+use crate::keys::{self, Key, Space};
+use crate::{Checkpoint, Direction, Engine, EngineError, View, Visitor};
+
+/// Counts the checkpoints since the cache was made. Each row begins with the one as of which it was
+/// first known.
+type Number = u32;
+
+/// Serves one engine, all of whose commits must go through it. Clones share the rows.
+#[derive(Clone, Debug)]
+pub struct RowCache(Arc<Inner>);
+
+#[derive(Debug)]
+struct Inner {
+    shared: Arc<Shared>,
+    /// The engine's own view of the last checkpoint.
+    last: Mutex<(Number, Arc<dyn View>)>,
+}
+
+#[derive(Debug)]
+struct Shared {
+    table: Table,
+    slots: Slots,
+    /// The last checkpoint that has begun to update the rows.
+    updating: AtomicU32,
+}
+
+/// The cache, as one view sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Rows<'a> {
+    cache: &'a Shared,
+    number: Number,
+}
+
+impl RowCache {
+    /// `view` is the engine's last. Clients that knew `seed` could choose keys that collide.
+    pub fn new(most_bytes: usize, seed: u64, view: Arc<dyn View>) -> RowCache {
+        let (table, slots) = (Table::new(most_bytes, seed), Slots::new(most_bytes));
+        let shared = Arc::new(Shared { table, slots, updating: AtomicU32::new(0) });
+        RowCache(Arc::new(Inner { shared, last: Mutex::new((0, view)) }))
+    }
+
+    /// The last checkpoint, with the rows in front of it.
+    pub fn view(&self) -> Arc<dyn View> {
+        let (number, view) = self.0.last.lock().clone();
+        Arc::new(CachedView { cache: self.0.shared.clone(), number, view })
+    }
+
+    /// As [`Engine::commit`].
+    pub fn commit(
+        &self,
+        engine: &dyn Engine,
+        checkpoint: Checkpoint,
+    ) -> Result<Arc<dyn View>, EngineError> {
+        let (cache, (last, before)) = (&*self.0.shared, self.0.last.lock().clone());
+        let changes = update::Changes::of(&checkpoint);
+        // The commit comes first, since it takes long and rows can be admitted meanwhile.
+        let view = engine.commit(checkpoint)?;
+        let number = last.checked_add(1).expect("one a second lasts a century");
+        cache.updating.store(number, SeqCst);
+        changes.apply(Rows { cache, number }, &*before);
+        *self.0.last.lock() = (number, view);
+        Ok(self.view())
+    }
+
+    /// Evicts at once whatever no longer fits, and gives its memory back to the kernel. The capacity
+    /// never exceeds what the cache was made with.
+    pub fn set_capacity(&self, bytes: usize) {
+        self.0.shared.table.set_capacity(bytes);
+    }
+
+    pub fn stats(&self) -> CacheStats {
+        self.0.shared.table.stats()
+    }
+}
+
+impl Rows<'_> {
+    /// Gets ready for the row of a partition or a log.
+    #[inline]
+    pub(crate) fn prefetch(self, row_key: &[u8], reach: Reach) {
+        if reach == Reach::Near {
+            self.cache.slots.prefetch(row_key);
+        }
+        self.cache.table.prefetch(self.cache.table.hash(row_key), reach);
+    }
+
+    fn is_newest(self) -> bool {
+        self.cache.updating.load(SeqCst) == self.number
+    }
+
+    /// Gives `read` the row of `key` and its number, unless that is below `valid_from`. If `read`
+    /// makes use of it, the row earns credit. Never waits.
+    #[inline]
+    fn probe<T>(
+        self,
+        key: &[u8],
+        valid_from: Number,
+        read: impl FnOnce(Number, &[u8]) -> Option<T>,
+    ) -> Option<T> {
+        let mut entry = self.cache.table.try_entry(key, self.cache.table.hash(key))?;
+        let (since, row) = valid(&entry, valid_from)?;
+        let found = read(since, row)?;
+        entry.earn_credit();
+        Some(found)
+    }
+
+    /// Admits a row that was read from this view, if that is still the newest. It leaves in place any
+    /// row whose number is at least `keep_from`.
+    fn offer(self, key: &[u8], keep_from: Number, row: &[&[u8]]) {
+        let entry = self.cache.table.try_entry(key, self.cache.table.hash(key));
+        // Checked under the lock, which an update takes after it has said that it has begun.
+        if let Some(entry) = entry.filter(|it| self.is_newest() && valid(it, keep_from).is_none()) {
+            store(entry, self.number, row);
+        }
+    }
+}
+
+#[inline]
+fn valid<'a>(entry: &'a Entry, valid_from: Number) -> Option<(Number, &'a [u8])> {
+    let (since, row) = entry.value()?.split_first_chunk()?;
+    Some((Number::from_ne_bytes(*since), row)).filter(|&(since, _)| since >= valid_from)
+}
+
+fn store(entry: Entry, since: Number, row: &[&[u8]]) {
+    entry.set(&since.to_ne_bytes(), row);
+}
+
+/// Whether the filters show that the partition of `key` has no marks, and so its logs no states.
+pub(crate) fn has_no_marks(view: &dyn View, key: &[u8]) -> bool {
+    !view.may_contain(keys::group(&Space::Marks.twin(key)))
+}
+
+#[derive(Debug)]
+struct CachedView {
+    cache: Arc<Shared>,
+    number: Number,
+    view: Arc<dyn View>,
+}
+
+#[deny(clippy::missing_trait_methods)]
+impl View for CachedView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        self.view.get(key)
+    }
+
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.view.scan(range, direction, visit)
+    }
+
+    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
+        self.view.get_batched(key, batch)
+    }
+
+    fn scan_batched(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        batch: &mut ReadBatch,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.view.scan_batched(range, direction, batch, visit)
+    }
+
+    fn batches_reads(&self) -> bool {
+        self.view.batches_reads()
+    }
+
+    fn may_contain(&self, key: &[u8]) -> bool {
+        self.view.may_contain(key)
+    }
+
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
+        self.view.approximate_bytes(range)
+    }
+
+    fn copied_bytes(&self) -> usize {
+        self.view.copied_bytes()
+    }
+
+    fn rows(&self) -> Option<Rows<'_>> {
+        Some(Rows { cache: &self.cache, number: self.number })
+    }
+}

@@ -1,0 +1,183 @@
+//! What the row cache answers without a lookup, and that it is never stale.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use flotilla_shard::*;
+use flotilla_types::*;
+use parking_lot::Mutex;
+
+use crate::replica::*;
+
+/// An engine as a host uses it.
+pub struct Cached<E> {
+    engine: E,
+    rows: RowCache,
+}
+
+impl<E: Engine> Cached<E> {
+    pub fn new(engine: E, bytes: usize) -> Cached<E> {
+        Cached { rows: RowCache::new(bytes, 1, engine.view()), engine }
+    }
+}
+
+impl<E: Engine> Engine for Cached<E> {
+    fn view(&self) -> Arc<dyn View> {
+        self.rows.view()
+    }
+
+    fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+        self.rows.commit(&self.engine, checkpoint)
+    }
+}
+
+type CachedReplica = Replica<Cached<MemEngine>>;
+
+fn replica_after(changes: impl IntoIterator<Item = Mutation>) -> CachedReplica {
+    let mut replica = Replica::new(Cached::new(with_filters(), 8 << 20));
+    changes.into_iter().for_each(|change| _ = replica.write(change));
+    replica.checkpoint();
+    replica
+}
+
+fn get(key: impl ToString) -> Query {
+    Query::Get { partition: ROOM, key: key.to_string().into() }
+}
+
+fn from_memory(replica: &CachedReplica, query: &Query) -> Option<Answer> {
+    match replica.shard.read(query.clone(), &replica.view).unwrap() {
+        Read::Ready(answer) => Some(answer),
+        Read::Deferred(_) => None,
+    }
+}
+
+#[test]
+fn what_was_read_once_needs_no_lookup_and_keeps_up_with_every_change() {
+    for others_bytes in [1, 10_000] {
+        let first = [put("other", others_bytes), append(1)];
+        let (mut replica, mut twin) = (replica_after(first.clone()), Replica::in_memory());
+        first.into_iter().for_each(|change| _ = twin.write(change));
+        let queries = [get("key"), read_log(LogRange::LATEST, 3)];
+        queries.iter().for_each(|query| _ = replica.read(query.clone()));
+
+        let (delete, trim) =
+            (Mutation::Delete { key: "key".into() }, |before| Mutation::Trim { log: LOG, before });
+        let appends = [0, 1, 2, 3, 4].map(append);
+        let rest = [put("key", 0), put("key", 9), delete, trim(2), trim(6), append(5), trim(99)];
+        for change in appends.into_iter().chain(rest) {
+            twin.write(change.clone());
+            replica.write(change);
+            for _ in ["buffered", "stored"] {
+                for query in &queries {
+                    assert_eq!(from_memory(&replica, query), Some(twin.read(query.clone())));
+                }
+                replica.checkpoint();
+            }
+        }
+    }
+}
+
+#[test]
+fn one_lookup_answers_for_all_of_a_small_room_but_for_one_key_of_a_large_one() {
+    for (keys, is_small) in [(16, true), (10_000, false)] {
+        let replica = replica_after((0..keys).map(|key| put(key, 32)));
+        assert_eq!(from_memory(&replica, &get(3)), None);
+        let answer = replica.read(get(3));
+        assert_eq!(from_memory(&replica, &get(3)), Some(answer));
+        for other in [get(4), get("absent")] {
+            assert_eq!(from_memory(&replica, &other).is_some(), is_small);
+        }
+    }
+}
+
+#[test]
+fn a_drop_in_a_large_room_forgets_the_rows_of_its_items() {
+    let mut replica = replica_after([put("large", 10_000), put("key", 1)]);
+    replica.read(get("key"));
+    replica.write(Mutation::DropKeys { prefix: "k".into() });
+    replica.checkpoint();
+    replica.read(get("large"));
+    assert_eq!(replica.read(get("key")), Answer::Item(None));
+}
+
+#[test]
+fn new_rooms_of_a_shard_that_is_being_read_need_no_lookup() {
+    let mut replica = replica_after([]);
+    let queries = |room: u32| {
+        let partition = bytes::Bytes::from(room.to_string());
+        let (range, key) = (LogRange::LATEST, "key".into());
+        [
+            Query::Read { partition: partition.clone(), log: LOG, range, limit: 10 },
+            Query::Get { partition, key },
+        ]
+    };
+    queries(0).into_iter().for_each(|query| _ = replica.read(query));
+    for room in 1..=100 {
+        for change in [put("key", 1), append(1)] {
+            let write = replica.new_write(START, change);
+            replica.send(&Write { partition: room.to_string().into(), ..write }).unwrap();
+        }
+    }
+    replica.checkpoint();
+    // This engine's filters are often wrong.
+    let ready = (1..=100).flat_map(queries).filter_map(|query| from_memory(&replica, &query));
+    assert!(ready.count() > 100);
+}
+
+#[test]
+fn increments_and_guards_wait_only_for_the_first_fetch_of_a_room() {
+    let mut replica = replica_after([put("other", 1)]);
+    for key in (0..30).map(|round| (round % 3).to_string()) {
+        replica.write(Mutation::Increment { key: key.into(), delta: 1 });
+        replica.checkpoint();
+    }
+    assert_eq!(replica.fetches, 1);
+    let Answer::Item(Some(item)) = replica.read(get(0)) else { panic!() };
+    assert_eq!(item.value, "10");
+}
+
+#[test]
+fn a_shard_that_is_no_longer_read_forgets_its_rows_rather_than_let_them_go_stale() {
+    let mut replica = replica_after([put("key", 0)]);
+    replica.read(get("key"));
+    for bytes in 1..=100 {
+        replica.write(put("key", bytes));
+        replica.checkpoint();
+    }
+    assert_eq!(from_memory(&replica, &get("key")), None);
+    let Answer::Item(Some(item)) = replica.read(get("key")) else { panic!() };
+    assert_eq!(item.value.len(), 100);
+}
+
+#[test]
+fn lookups_that_race_with_commits_and_evictions_leave_no_stale_row() {
+    let engine = Cached::new(MemEngine::new(), 1 << 20);
+    let (rows, done) = (engine.rows.clone(), AtomicBool::new(false));
+    let queries = [get("key"), read_log(LogRange::LATEST, 1)];
+    let (mut replica, waiting) = (Replica::new(engine), Mutex::new(Vec::new()));
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            while !done.load(Ordering::Relaxed) {
+                let lookup = waiting.lock().pop();
+                lookup.map_or_else(std::thread::yield_now, |read| drop(finish(read)));
+            }
+        });
+        let versions = (0..3000).map(|_| {
+            rows.set_capacity(0);
+            rows.set_capacity(1 << 20);
+            let read = |query: &Query| replica.shard.read(query.clone(), &replica.view);
+            *waiting.lock() = queries.iter().cycle().take(20).map(read).collect();
+            let written = [put("key", 0), append(0)].map(|change| replica.write(change));
+            replica.checkpoint();
+            let found = queries.clone().map(|query| match replica.read(query) {
+                Answer::Item(item) => item.map(|item| item.version),
+                Answer::Log(page) => page.records.last().map(|record| record.position),
+                _ => None,
+            });
+            (written.map(Some), found)
+        });
+        let stale = { versions }.find(|(written, found)| written != found);
+        done.store(true, Ordering::Relaxed);
+        assert_eq!(stale, None);
+    });
+}
