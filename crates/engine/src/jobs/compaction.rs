@@ -1,0 +1,131 @@
+//! Merges some adjacent runs of one partition into one.
+//!
+//! A bad block does not stop it. The block's keys are recorded as lost, in the same step that
+//! replaces the runs, so that older entries under them are never taken for the newest.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use rangemap::RangeSet;
+
+use super::STEP_BYTES;
+use crate::blob::Reader;
+use crate::heap::Purpose;
+use crate::key::{borrowed, intersection, owned};
+use crate::merge::Merge;
+use crate::partition::Partition;
+use crate::run::{ReadAhead, Run, RunWriter};
+use crate::store::Shared;
+use crate::{Direction, Error, Key, Result, Rewriter, Rule};
+
+pub(super) struct Compaction {
+    /// Of the partition.
+    keys: Range<Key>,
+    inputs: Range<usize>,
+    input_bytes: u64,
+    prepends: bool,
+    /// The last checkpoint when it began, and that of its output.
+    began_at: u64,
+    output_checkpoint: u64,
+    merge: Merge,
+    rule: Option<Rule>,
+    rewriter: Option<Box<dyn Rewriter>>,
+    /// The checkpoint that the rewriter judges by.
+    judged_by: u64,
+    writer: RunWriter,
+    lost: RangeSet<Key>,
+}
+
+impl Compaction {
+    /// Nothing else may compact, split or join the partition that begins at `start` until this ends.
+    pub fn new(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
+        let family = *shared.context.family_of(start).expect("a partition has a family");
+        // First, so that it dates its output no later than what it knows of garbage.
+        let writer = shared.context.run_writer(family, Purpose::Replacement);
+        let version = shared.version();
+        let partition = &version.partitions[version.position(start)];
+        let keys = borrowed(&partition.keys);
+        let cursor = |run| partition.cursor(run, keys.clone(), Direction::Forward, ReadAhead::Full);
+        Compaction {
+            keys: partition.keys.clone(),
+            input_bytes: partition.runs[inputs.clone()].iter().map(|run| run.bytes).sum(),
+            prepends: partition.runs[inputs.clone()].iter().all(|run| run.prepends),
+            began_at: version.checkpoint,
+            // It applies every tombstone so far, so its output can be dated as late as order allows.
+            output_checkpoint: partition
+                .runs
+                .get(inputs.end)
+                .map_or(version.checkpoint, |it| it.checkpoint),
+            merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
+            rule: family.rule,
+            rewriter: None,
+            judged_by: 0,
+            inputs,
+            writer,
+            lost: RangeSet::new(),
+        }
+    }
+
+    pub fn written_bytes(&self) -> u64 {
+        self.writer.written_bytes()
+    }
+
+    /// Returns how many bytes it has freed, once it has ended.
+    pub fn step(&mut self, shared: &Shared, reader: &mut Reader) -> Result<Option<u64>> {
+        let is_bottom = self.inputs.start == 0;
+        let writer = &mut self.writer;
+        let mut output = |key: &[u8], value: Option<&[u8]>| match value {
+            None if is_bottom => Ok(()),
+            _ => writer.push(key, value),
+        };
+        // A rewriter's snapshot would keep every run of its time from being freed, so none is kept long.
+        let snapshot = shared.snapshot();
+        if std::mem::replace(&mut self.judged_by, snapshot.checkpoint()) != self.judged_by {
+            self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
+            self.rewriter = self.rule.map(|rule| rule(snapshot));
+        }
+        while reader.read_bytes < STEP_BYTES {
+            match self.merge.advance(reader) {
+                Ok(true) => match &mut self.rewriter {
+                    Some(rewriter) => {
+                        rewriter.push(self.merge.key(), self.merge.value(), &mut output)?
+                    }
+                    None => output(self.merge.key(), self.merge.value())?,
+                },
+                Ok(false) => {
+                    self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
+                    return self.install(shared).map(Some);
+                }
+                Err(Error::Damaged(damage)) => {
+                    // Keys that were dropped from that run are no loss.
+                    let span = self.merge.failed().span();
+                    let keys = damage.keys.as_ref().unwrap_or(span);
+                    self.lost.extend(intersection(borrowed(keys), borrowed(span)).map(owned));
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(None)
+    }
+
+    fn install(&mut self, shared: &Shared) -> Result<u64> {
+        let output = self.writer.finish(self.output_checkpoint)?;
+        let output = output.map(|run| Arc::new(Run { prepends: self.prepends, ..run }));
+        if let Some(run) = &output {
+            assert!(self.keys.start <= run.keys.start && run.keys.end <= self.keys.end);
+        }
+        let freed = self.input_bytes.saturating_sub(output.as_ref().map_or(0, |run| run.bytes));
+        shared.rearrange(|version, partitions| {
+            let at = version.position(&self.keys.start);
+            let mut partition = Partition::clone(&partitions[at]);
+            assert_eq!(
+                partition.keys, self.keys,
+                "a partition was reshaped while it was compacted"
+            );
+            let lost = std::mem::take(&mut self.lost);
+            partition.replace(self.inputs.clone(), output, lost, self.began_at);
+            partitions[at] = partition.seal();
+        });
+        Ok(freed)
+    }
+}

@@ -1,0 +1,335 @@
+//! Decides what background work comes next. Nothing that it knows needs to outlast a restart.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use super::compaction::Compaction;
+use super::survey::Survey;
+use super::{Job, Task, filters, policy};
+use crate::Key;
+use crate::partition::Partition;
+use crate::store::Shared;
+use crate::version::Version;
+
+/// Garbage is collected while it is more than this share of the whole store.
+pub(super) const GARBAGE_SHARE: f64 = 0.2;
+/// Below that, runs are compacted for their garbage only if it is nearly all that they hold.
+pub(super) const NEARLY_ALL: f64 = 0.8;
+/// Tiers that are this far overdue come before garbage and purges.
+const OVERDUE: f64 = 1.5;
+
+#[derive(Debug, Default)]
+pub(crate) struct Planner {
+    now: Duration,
+    /// By the partition's first key.
+    statuses: BTreeMap<Key, Status>,
+    is_upkeep_running: bool,
+    /// The last that it has seen.
+    checkpoint: u64,
+    unsaved_since: Option<Duration>,
+    shrunk_at: Duration,
+    /// Surveys are spread evenly over time, and so then are the compactions that they call for.
+    next_survey_at: Duration,
+    /// The last version whose filters all were where they should be.
+    fitted: Weak<Version>,
+    /// When a job last found the disk full.
+    full_at: Option<Duration>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Status {
+    is_busy: bool,
+    /// No job starts before this.
+    resume_at: Duration,
+    garbage_bytes: u64,
+    /// The time and the checkpoint of the last survey.
+    surveyed: Option<(Duration, u64)>,
+    /// The last survey led to nothing, so another would be no use until the next is due anyway.
+    is_barren: bool,
+    /// How often in a row its garbage could not be collected for want of room.
+    setbacks: u32,
+}
+
+/// What a job has to itself.
+#[derive(Clone, Debug)]
+pub(super) enum Claim {
+    Partition(Key),
+    /// The work that concerns the whole store.
+    Upkeep,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Outcome {
+    /// If a survey ended.
+    pub garbage_bytes: Option<u64>,
+    /// Whether that survey was meant to lead to a compaction.
+    pub was_collecting: bool,
+    /// If a compaction ended.
+    pub freed_bytes: Option<u64>,
+    pub met_full_disk: bool,
+}
+
+impl Planner {
+    pub fn next_job(&mut self, shared: &Arc<Shared>, now: Duration) -> Option<Job> {
+        self.now = self.now.max(now);
+        while self.reshape(shared) {}
+        let version = shared.version();
+        self.sum_garbage(shared, &version);
+        let (claim, task) = match self.upkeep(shared, &version) {
+            Some(task) => (Claim::Upkeep, task),
+            None => self.partition_task(shared, &version)?,
+        };
+        match &claim {
+            Claim::Partition(start) => self.status(start).is_busy = true,
+            Claim::Upkeep => self.is_upkeep_running = true,
+        }
+        Some(Job { shared: shared.clone(), claim, task: Some(task), outcome: Outcome::default() })
+    }
+
+    pub(super) fn on_job_ended(&mut self, shared: &Shared, claim: &Claim, outcome: &Outcome) {
+        let (now, interval) = (self.now, shared.context.options.survey_interval);
+        if outcome.met_full_disk {
+            self.full_at = Some(now);
+        }
+        let Claim::Partition(start) = claim else {
+            self.is_upkeep_running = false;
+            return;
+        };
+        let status = self.status(start);
+        status.is_busy = false;
+        if let Some(bytes) = outcome.garbage_bytes {
+            status.garbage_bytes = bytes;
+            let is_fruitless =
+                outcome.freed_bytes.unwrap_or(0) <= bytes / 8 && !outcome.met_full_disk;
+            status.is_barren = is_fruitless && outcome.was_collecting;
+            status.setbacks = if outcome.met_full_disk { status.setbacks + 1 } else { 0 };
+        }
+        status.garbage_bytes =
+            status.garbage_bytes.saturating_sub(outcome.freed_bytes.unwrap_or(0));
+        if outcome.met_full_disk {
+            status.resume_at = now + interval / 4;
+        }
+    }
+
+    fn sum_garbage(&mut self, shared: &Shared, version: &Version) {
+        let mut total = 0;
+        for partition in &version.partitions {
+            // It may have shrunk since it was surveyed, perhaps too far to be surveyed again.
+            let bytes = Some(partition.bytes()).filter(|&bytes| bytes >= least_surveyed(shared));
+            let status = self.status(&partition.keys.start);
+            status.garbage_bytes = status.garbage_bytes.min(bytes.unwrap_or(0));
+            total += status.garbage_bytes;
+        }
+        shared.signals.garbage_bytes.store(total, Relaxed);
+    }
+
+    fn status(&mut self, start: &Key) -> &mut Status {
+        self.statuses.entry(start.clone()).or_default()
+    }
+
+    fn has_met_full_disk(&self, within: Duration) -> bool {
+        self.full_at.is_some_and(|at| self.now < at + within)
+    }
+
+    /// Splits one partition or joins two, if any should be, and returns whether it did.
+    fn reshape(&mut self, shared: &Shared) -> bool {
+        let (version, options) = (shared.version(), &shared.context.options);
+        let sizes: Vec<u64> = version.partitions.iter().map(|it| it.bytes()).collect();
+        let target = policy::partition_bytes(sizes.iter().sum(), options);
+        let may_join = !self.has_met_full_disk(4 * options.survey_interval);
+        for (at, partition) in version.partitions.iter().enumerate() {
+            let status = self.status(&partition.keys.start);
+            if status.is_busy {
+                continue;
+            }
+            // Half of it would need half as much room.
+            let is_large = status.setbacks > 1 || sizes[at] > target / 2 * 3;
+            if is_large && policy::split(partition).is_some() && self.split(shared, at) {
+                return true;
+            }
+            if let Some(next) = version.partitions.get(at + 1)
+                && next.keys.start[0] == partition.keys.start[0]
+                && may_join
+                && sizes[at] + sizes[at + 1] < target / 2
+                && !self.status(&next.keys.start).is_busy
+            {
+                self.join(shared, at);
+                return true;
+            }
+        }
+        false
+    }
+
+    fn split(&mut self, shared: &Shared, at: usize) -> bool {
+        let mut has_split = false;
+        shared.rearrange(|_, partitions| {
+            let Some(halves) = policy::split(&partitions[at]) else { return };
+            let status = self.status(&halves[0].keys.start);
+            (status.garbage_bytes, status.setbacks) = (status.garbage_bytes / 2, 0);
+            let status = status.clone();
+            self.statuses.insert(halves[1].keys.start.clone(), status);
+            partitions.splice(at..=at, halves.map(Partition::seal));
+            has_split = true;
+        });
+        has_split
+    }
+
+    fn join(&mut self, shared: &Shared, at: usize) {
+        shared.rearrange(|_, partitions| {
+            let next = partitions.remove(at + 1);
+            let garbage_bytes =
+                self.statuses.remove(&next.keys.start).map_or(0, |it| it.garbage_bytes);
+            let status = self.status(&partitions[at].keys.start);
+            (status.garbage_bytes, status.surveyed) = (status.garbage_bytes + garbage_bytes, None);
+            partitions[at] = partitions[at].join(&next).seal();
+        });
+    }
+
+    fn upkeep(&mut self, shared: &Shared, version: &Arc<Version>) -> Option<Task> {
+        let (heap, interval) =
+            (&shared.context.storage.heap, shared.context.options.survey_interval);
+        if self.is_upkeep_running {
+            return None;
+        }
+        if self.is_save_due(shared, version) {
+            return Some(Task::Save);
+        }
+        if !self.fitted.ptr_eq(&Arc::downgrade(version)) {
+            let (resident_bytes, wanted) = filters::fit(shared, version);
+            shared.signals.filter_bytes.store(resident_bytes, Relaxed);
+            if !wanted.is_empty() {
+                return Some(Task::LoadFilters(wanted));
+            }
+            self.fitted = Arc::downgrade(version);
+        }
+        let epochs: Vec<u32> = shared.signals.purges.lock().iter().map(|it| it.epoch).collect();
+        if let Some(&epoch) = epochs.iter().rfind(|epoch| !heap.has_extents_before(**epoch))
+            && !self.has_met_full_disk(interval / 16)
+        {
+            return Some(Task::Wipe(epoch));
+        }
+        if self.now < self.shrunk_at + interval {
+            return None;
+        }
+        self.shrunk_at = self.now;
+        Some(heap.take_surplus()).filter(|&bytes| bytes > 0).map(Task::Shrink)
+    }
+
+    /// Commits save the manifest, so this is seldom so while they keep coming.
+    fn is_save_due(&mut self, shared: &Shared, version: &Arc<Version>) -> bool {
+        let interval = shared.context.options.survey_interval;
+        let newest_purge = shared.signals.purges.lock().last().map_or(0, |purge| purge.epoch);
+        // If it is locked, it is being saved.
+        let is_unsaved = shared.manifest.try_lock().is_some_and(|manifest| {
+            let is_new = !Arc::ptr_eq(manifest.version(), version) && version.checkpoint > 0;
+            is_new || manifest.epoch() < newest_purge
+        });
+        if !is_unsaved
+            || version.checkpoint != std::mem::replace(&mut self.checkpoint, version.checkpoint)
+        {
+            self.unsaved_since = None;
+        }
+        if !is_unsaved || self.now < *self.unsaved_since.get_or_insert(self.now) + interval / 8 {
+            return false;
+        }
+        self.unsaved_since = None;
+        true
+    }
+
+    fn partition_task(&mut self, shared: &Shared, version: &Version) -> Option<(Claim, Task)> {
+        let context = &shared.context;
+        let is_free = |it: &&Arc<Partition>| {
+            self.statuses
+                .get(&it.keys.start)
+                .is_none_or(|it| !it.is_busy && it.resume_at <= self.now)
+        };
+        let free: Vec<&Arc<Partition>> = version.partitions.iter().filter(is_free).collect();
+        let due = free
+            .iter()
+            .filter_map(|&it| Some((it, policy::due(it, context.family(it), &context.options)?)));
+        let due = due.max_by(|a, b| a.1.urgency.total_cmp(&b.1.urgency));
+        let compact = |partition: &Partition, runs| {
+            let compaction = Compaction::new(shared, &partition.keys.start, runs);
+            (Claim::Partition(partition.keys.start.clone()), Task::Compact(Box::new(compaction)))
+        };
+        if due.as_ref().is_none_or(|(_, due)| due.urgency < OVERDUE) {
+            if let Some(partition) = self.next_to_purge(shared, version, &free) {
+                return Some(compact(partition, 0..partition.runs.len()));
+            }
+            if let Some(survey) = self.next_survey(shared, version, &free) {
+                return Some(survey);
+            }
+        }
+        due.map(|(partition, due)| compact(partition, due.runs))
+    }
+
+    /// A purge is spread over half of its time. Compactions that were due anyway do some of it.
+    fn next_to_purge<'a>(
+        &self,
+        shared: &Shared,
+        version: &Version,
+        free: &[&'a Arc<Partition>],
+    ) -> Option<&'a Arc<Partition>> {
+        shared.signals.purges.lock().iter_mut().find_map(|purge| {
+            let elapsed = self.now - *purge.began.get_or_insert(self.now);
+            let is_old =
+                |partition: &Partition| partition.runs.iter().any(|run| run.epoch() < purge.epoch);
+            let old = version.partitions.iter().filter(|it| is_old(it)).count();
+            let allowed =
+                (purge.within / 2).mul_f64(1.0 - old as f64 / version.partitions.len() as f64);
+            free.iter().copied().find(|it| elapsed >= allowed && is_old(it))
+        })
+    }
+
+    fn next_survey(
+        &mut self,
+        shared: &Shared,
+        version: &Version,
+        free: &[&Arc<Partition>],
+    ) -> Option<(Claim, Task)> {
+        let (options, now) = (&shared.context.options, self.now);
+        let bytes: u64 = version.partitions.iter().map(|partition| partition.bytes()).sum();
+        let is_littered =
+            shared.signals.garbage_bytes.load(Relaxed) as f64 > GARBAGE_SHARE * bytes as f64;
+        let candidates =
+            free.iter().filter(|partition| partition.bytes() >= least_surveyed(shared));
+        let candidates =
+            candidates.filter_map(|&it| Some((it, self.statuses.get(&it.keys.start)?)));
+        let share = |(it, status): &(&Arc<Partition>, &Status)| {
+            status.garbage_bytes as f64 / it.bytes() as f64
+        };
+        // Without a commit nothing can have become garbage.
+        let is_stale = |status: &Status| {
+            self.next_survey_at <= now
+                && status.surveyed.is_none_or(|(at, of)| {
+                    of < version.checkpoint && at + options.survey_interval <= now
+                })
+        };
+        let stalest = candidates.clone().filter(|it| is_stale(it.1)).min_by_key(|it| it.1.surveyed);
+        let richest =
+            candidates.filter(|it| is_littered && !it.1.is_barren && share(it) > GARBAGE_SHARE);
+        let richest = richest.max_by(|a, b| share(a).total_cmp(&share(b)));
+        let (partition, is_collecting) = match (stalest, richest) {
+            (Some((partition, _)), _) => (partition, false),
+            (None, richest) => (richest?.0, true),
+        };
+        if !is_collecting {
+            let gap = options.survey_interval / version.partitions.len() as u32;
+            let earliest = now.saturating_sub(options.survey_interval / 8);
+            self.next_survey_at = self.next_survey_at.max(earliest) + gap;
+        }
+        self.status(&partition.keys.start).surveyed = Some((now, version.checkpoint));
+        let survey = Survey::new(partition.clone(), version.checkpoint, is_collecting);
+        Some((
+            Claim::Partition(partition.keys.start.clone()),
+            Task::Survey { survey, is_collecting },
+        ))
+    }
+}
+
+/// A smaller partition is mostly padding.
+fn least_surveyed(shared: &Shared) -> u64 {
+    shared.context.options.segment_bytes as u64 / 16
+}

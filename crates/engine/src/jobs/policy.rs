@@ -1,0 +1,112 @@
+//! Which runs to compact, and where partitions should end. These are pure functions of sizes.
+
+use std::ops::Range;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::partition::Partition;
+use crate::{Family, Key, Options};
+
+/// A partition is meant to hold this fraction of the store.
+const PARTITIONS: u64 = 32;
+/// More range tombstones than this are cleared by compacting the whole partition.
+const MOST_TOMBSTONES: usize = 256;
+/// In fan-ins. Beyond this many runs, sizes so uneven that no tier forms are compacted anyway.
+const MOST_RUNS: usize = 4;
+
+/// Adjacent runs that should be compacted.
+#[derive(Clone, Debug, PartialEq)]
+pub(super) struct Due {
+    pub runs: Range<usize>,
+    /// 1 when they have just come due.
+    pub urgency: f64,
+}
+
+/// Runs are due when together they are `fan_in` times the largest of them. So a byte is rewritten
+/// only to enter a run that much larger, whatever the sizes of checkpoints.
+pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> Option<Due> {
+    let all = 0..partition.runs.len();
+    let is_empty = |run: usize| partition.runs[run].segments.is_empty();
+    if let Some(run) = all.clone().find(|&run| is_empty(run)) {
+        return Some(Due { runs: run..run + 1, urgency: 1.0 });
+    }
+    if partition.dropped.len() > MOST_TOMBSTONES {
+        return Some(Due { runs: all, urgency: 1.0 });
+    }
+    // Below some size, rewriting a run costs next to nothing, so all such runs count as equal.
+    let least = options.segment_bytes as u64 / 32;
+    let sizes: Vec<u64> = partition.runs.iter().map(|run| run.bytes.max(least)).collect();
+    // Every partition gains a run at each checkpoint. Without jitter all would come due together.
+    let jitter = |run: usize| {
+        let random = xxh3_64_with_seed(&partition.keys.start, partition.runs[run].checkpoint);
+        0.75 + 0.5 * (random as f64 / u64::MAX as f64)
+    };
+    let most_runs = MOST_RUNS * family.fan_in as usize;
+    let is_crowded = sizes.len() > most_runs;
+    let tiers = tiers(&sizes).filter(|(runs, _)| runs.len() > 1).map(|(runs, growth)| {
+        let urgency = growth / (f64::from(family.fan_in) * jitter(runs.start));
+        Due { runs, urgency }
+    });
+    let best = tiers.max_by(|a, b| a.urgency.total_cmp(&b.urgency))?;
+    match is_crowded {
+        true => {
+            Some(Due { urgency: best.urgency.max(sizes.len() as f64 / most_runs as f64), ..best })
+        }
+        false => Some(best).filter(|best| best.urgency >= 1.0),
+    }
+}
+
+/// For each run: the adjacent runs among which it is the largest, and their size as a multiple of its.
+fn tiers(sizes: &[u64]) -> impl Iterator<Item = (Range<usize>, f64)> {
+    sizes.iter().enumerate().map(|(at, &largest)| {
+        let is_larger = |size: &u64| *size > largest;
+        let start = sizes[..at].iter().rposition(is_larger).map_or(0, |larger| larger + 1);
+        let end = sizes[at..].iter().position(is_larger).map_or(sizes.len(), |larger| at + larger);
+        (start..end, sizes[start..end].iter().sum::<u64>() as f64 / largest.max(1) as f64)
+    })
+}
+
+/// From 0 to 1: how far compaction has fallen behind in a partition where `due` is waiting.
+pub(super) fn debt(due: &Due) -> f32 {
+    const USUAL_RUNS: f32 = 40.0;
+    const TOO_MANY_RUNS: f32 = 120.0;
+    ((due.runs.len() as f32 - USUAL_RUNS) / (TOO_MANY_RUNS - USUAL_RUNS)).clamp(0.0, 1.0)
+}
+
+/// A partition is split at one and a half times this, and two are joined if they hold half of it.
+pub(super) fn partition_bytes(store_bytes: u64, options: &Options) -> u64 {
+    let limits = &options.partition_bytes;
+    (store_bytes / PARTITIONS).clamp(*limits.start(), *limits.end())
+}
+
+/// Halves that share little, if it can be cut into such between two segments.
+pub(super) fn split(partition: &Partition) -> Option<[Partition; 2]> {
+    let segments = partition.runs.iter().flat_map(|run| &run.segments);
+    let mut ends: Vec<(&Key, u64)> =
+        segments.map(|it| (&it.keys.end, it.blob.disk_bytes())).collect();
+    ends.sort_unstable();
+    let (bytes, mut before) = (partition.bytes(), 0);
+    let (middle, _) = ends.into_iter().find(|(_, segment_bytes)| {
+        before += segment_bytes;
+        before >= bytes * 9 / 20
+    })?;
+    let Range { start, end } = partition.keys.clone();
+    if *middle <= start || *middle >= end {
+        return None;
+    }
+    let halves = [start..middle.clone(), middle.clone()..end].map(|keys| partition.clip(keys));
+    halves.iter().all(|half| half.bytes() <= bytes * 3 / 4).then_some(halves)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tier_takes_in_smaller_runs_on_both_sides_and_stops_at_larger_ones() {
+        let tiers: Vec<_> = tiers(&[100, 5, 10, 10, 5, 40]).collect();
+        assert_eq!(tiers[0], (0..6, 1.7));
+        assert_eq!(tiers[1], (1..2, 1.0));
+        assert_eq!(tiers[2], (1..5, 3.0));
+    }
+}

@@ -1,0 +1,164 @@
+//! Reads of one checkpoint.
+
+use std::fmt;
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::ReadBatch;
+use parking_lot::RwLock;
+
+use crate::blob::Reader;
+use crate::key::successor;
+use crate::merge::Merge;
+use crate::partition::Partition;
+use crate::run::{GroupHash, ReadAhead};
+use crate::store::Context;
+use crate::version::Version;
+use crate::{Direction, Error, Result};
+
+/// A batched scan opens this many runs at a time, where it need not open all. Fewer would save
+/// reads, and take more trips to the disk.
+const BATCHED_STAGE_RUNS: usize = 4;
+
+/// What it shows never changes, except that whatever a family's rule calls garbage may vanish.
+/// Once there is a later checkpoint, holding it keeps space from being reused.
+///
+/// Given a [`ReadBatch`], a read never waits for the disk, and may fail with [`Error::WouldBlock`].
+pub struct Snapshot {
+    context: Arc<Context>,
+    /// While this is the newest checkpoint, compactions put their results here.
+    version: RwLock<Arc<Version>>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scan<'a> {
+    pub keys: Range<&'a [u8]>,
+    pub direction: Direction,
+    /// If all those keys are in one group, naming it lets filters rule runs out.
+    pub group: Option<&'a [u8]>,
+}
+
+impl Snapshot {
+    pub(crate) fn new(context: Arc<Context>, version: Arc<Version>) -> Arc<Snapshot> {
+        Arc::new(Snapshot { context, version: RwLock::new(version) })
+    }
+
+    pub(crate) fn version(&self) -> Arc<Version> {
+        self.version.read().clone()
+    }
+
+    pub(crate) fn set_version(&self, version: Arc<Version>) {
+        let old = std::mem::replace(&mut *self.version.write(), version);
+        // Freeing its runs may take a while, so the lock has been let go first.
+        drop(old);
+    }
+
+    /// How many commits it holds.
+    pub fn checkpoint(&self) -> u64 {
+        self.version.read().checkpoint
+    }
+
+    /// `false` if it surely holds no key of `key`'s group. Never reads the disk.
+    pub fn may_contain(&self, key: &[u8]) -> bool {
+        let Some(group) = self.context.group_of(key) else { return true };
+        let (version, hash) = (self.version.read(), GroupHash::of(group));
+        // A large group may lie in several partitions.
+        let later = version.partitions[version.position(group)..].iter();
+        let is_in_reach =
+            |it: &&Arc<Partition>| it.keys.start.starts_with(group) || &it.keys.start[..] < group;
+        later.take_while(is_in_reach).any(|partition| partition.may_hold(hash))
+    }
+
+    pub fn get(&self, key: &[u8], batch: Option<&mut ReadBatch>) -> Result<Option<Bytes>> {
+        let version = self.version();
+        let Some(partition) = version.partition_of(key) else { return Ok(None) };
+        let reader = &mut Reader::new(&self.context.storage, batch);
+        let (end, group) = (successor(key), self.context.group_of(key).map(GroupHash::of));
+        partition.check_not_lost(key..&end)?;
+        let mut find = || {
+            for run in partition.candidates(key..&end, group, reader)?.into_iter().rev() {
+                let mut cursor =
+                    partition.cursor(run, key..&end, Direction::Forward, ReadAhead::Growing);
+                if cursor.advance(reader)? {
+                    return Ok(cursor.value().map(Bytes::copy_from_slice));
+                }
+            }
+            Ok(None)
+        };
+        find().inspect_err(|error| self.context.note(error, version.checkpoint))
+    }
+
+    /// Visits keys in order until `visit` returns `false`. Its errors end the scan too.
+    pub fn scan<E: From<Error>>(
+        &self,
+        Scan { keys, direction, group }: Scan,
+        batch: Option<&mut ReadBatch>,
+        mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, E>,
+    ) -> Result<(), E> {
+        let version = self.version();
+        let is_wide = group.is_none() && batch.is_none();
+        let stage_len = if batch.is_some() { BATCHED_STAGE_RUNS } else { 1 };
+        let read_ahead = if is_wide { ReadAhead::Shared } else { ReadAhead::Growing };
+        let reader = &mut Reader::new(&self.context.storage, batch);
+        let note = |error: &Error| self.context.note(error, version.checkpoint);
+        let partitions = &version.partitions[version.overlapping(keys.clone())];
+        for partition in in_order(partitions.iter(), direction) {
+            partition.check_not_lost(keys.clone())?;
+            let runs = partition.candidates(keys.clone(), group.map(GroupHash::of), reader)?;
+            let is_in_turn = |run: &&usize| group.is_some() && partition.runs[**run].prepends;
+            let in_turn = runs.iter().rev().take_while(is_in_turn).count();
+            for stage in in_order(stages(&runs, in_turn, stage_len), direction) {
+                let cursor =
+                    |run: &usize| partition.cursor(*run, keys.clone(), direction, read_ahead);
+                let mut merge = Merge::new(stage.iter().map(cursor).collect(), direction);
+                while merge.advance(reader).inspect_err(note)? {
+                    if let Some(value) = merge.value()
+                        && !visit(merge.key(), value)?
+                    {
+                        return Ok(());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The size on disk of the keys in `range`, garbage included, to the nearest block of each run.
+    /// It may read indexes, and counts nothing for those that it cannot.
+    pub fn approximate_bytes(&self, range: Range<&[u8]>) -> u64 {
+        let (version, reader) = (self.version(), &mut Reader::new(&self.context.storage, None));
+        let mut bytes = 0;
+        for partition in &version.partitions[version.overlapping(range.clone())] {
+            for run in &partition.runs {
+                for span in partition.visible(run, range.clone()) {
+                    bytes += run.bytes_within(&span.start..&span.end, reader).unwrap_or(0);
+                }
+            }
+        }
+        bytes
+    }
+}
+
+/// Divides `runs`, which are oldest first, so that each stage's keys come before the next one's.
+/// Each of the last `in_turn` has its keys before those of all the runs before it.
+fn stages(runs: &[usize], in_turn: usize, len: usize) -> impl DoubleEndedIterator<Item = &[usize]> {
+    let (mixed, in_turn) = runs.split_at(runs.len() - in_turn);
+    in_turn.rchunks(len).chain([mixed])
+}
+
+fn in_order<I: DoubleEndedIterator>(
+    mut items: I,
+    direction: Direction,
+) -> impl Iterator<Item = I::Item> {
+    std::iter::from_fn(move || match direction {
+        Direction::Forward => items.next(),
+        Direction::Backward => items.next_back(),
+    })
+}
+
+impl fmt::Debug for Snapshot {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "Snapshot({})", self.checkpoint())
+    }
+}

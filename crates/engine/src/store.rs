@@ -1,0 +1,232 @@
+//! Opens a store, and holds what its commits, reads and jobs share.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_disk::Disk;
+use parking_lot::Mutex;
+
+use crate::blob::Storage;
+use crate::heap::{Heap, Purpose};
+use crate::jobs::{Planner, Signals};
+use crate::manifest::Manifest;
+use crate::partition::{Partition, lost_with_a_block};
+use crate::run::{Run, RunWriter};
+use crate::version::Version;
+use crate::{Batch, Damage, Error, Family, Job, Key, Options, Result, Snapshot};
+
+/// Reads remember this many damaged ranges. Compactions put all that they find in the manifest.
+const MOST_NOTED: usize = 1024;
+
+#[derive(Clone, Debug)]
+pub struct Store(Arc<Shared>);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stats {
+    /// In extents that a snapshot, a job or the manifest needs.
+    pub used_bytes: u64,
+    /// In the files, and free for reuse.
+    pub spare_bytes: u64,
+    /// An estimate of how much compacting everything would free.
+    pub garbage_bytes: u64,
+    /// What the compactions that are due have to read.
+    pub due_bytes: u64,
+    /// From 0, while compaction keeps up, to 1, where no more should be written. Garbage alone
+    /// takes it no higher than a half.
+    pub debt: f32,
+    pub partitions: usize,
+    pub runs: usize,
+    /// In any one partition.
+    pub most_runs: usize,
+    pub filter_bytes: u64,
+    pub cache_bytes: u64,
+}
+
+impl Store {
+    /// Opens the store in the directory `dir`, or creates one if nothing was ever committed there.
+    /// It reads only the manifest.
+    pub fn open(disk: Arc<dyn Disk>, dir: &str, options: Options) -> Result<Store> {
+        disk.create_dir(dir)?;
+        let heap = Heap::open(disk.clone(), dir, &options)?;
+        let storage = Arc::new(Storage::new(heap, options.cache_bytes, disk.salt()));
+        let manifest = Manifest::open(&*disk, dir, storage.clone())?;
+        let version = manifest.version().with_families(&options.families);
+        let context = Arc::new(Context { options, storage, noted: Mutex::default() });
+        if let Some(it) =
+            version.partitions.iter().find(|it| context.family_of(&it.keys.start).is_none())
+        {
+            return Err(Error::Io(format!("{dir} holds the unknown family {}", it.keys.start[0])));
+        }
+        Ok(Store(Arc::new(Shared {
+            committing: Mutex::default(),
+            planner: Mutex::default(),
+            manifest: Mutex::new(manifest),
+            current: Mutex::new(Snapshot::new(context.clone(), version)),
+            signals: Signals::default(),
+            context,
+        })))
+    }
+
+    /// Of the last checkpoint.
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        self.0.snapshot()
+    }
+
+    /// Begins the next checkpoint. Waits for any other batch, and never for compaction.
+    pub fn batch(&self) -> Batch<'_> {
+        Batch::new(&self.0)
+    }
+
+    /// The most pressing background work that nobody is doing. Ask after each commit and each job,
+    /// and about once a second. `now` is the time since any fixed moment.
+    pub fn next_job(&self, now: Duration) -> Option<Job> {
+        self.0.planner.lock().next_job(&self.0, now)
+    }
+
+    /// Has jobs rewrite all that is stored, and wipe the space that it leaves, so that whatever is
+    /// now garbage leaves the files within this time. An old snapshot delays that. A restart forgets it.
+    pub fn purge(&self, within: Duration) {
+        self.0.signals.request_purge(self.0.context.storage.heap.advance_epoch(), within);
+    }
+
+    pub fn is_purging(&self) -> bool {
+        self.0.signals.is_purging()
+    }
+
+    /// What has been found so far, except in ranges that have been dropped since.
+    pub fn damage(&self) -> Vec<Damage> {
+        let version = self.0.version();
+        let lost = version.partitions.iter().flat_map(|partition| partition.lost.iter());
+        let mut damage: Vec<_> = self.0.context.noted.lock().found.clone();
+        for keys in lost {
+            if let Error::Damaged(lost) = lost_with_a_block(keys) {
+                damage.push(*lost);
+            }
+        }
+        damage
+    }
+
+    /// Never waits for the disk.
+    pub fn stats(&self) -> Stats {
+        let (version, storage) = (self.0.version(), &self.0.context.storage);
+        let (used_bytes, spare_bytes) = storage.heap.bytes();
+        let runs = || version.partitions.iter().map(|partition| partition.runs.len());
+        Stats {
+            used_bytes,
+            spare_bytes,
+            partitions: version.partitions.len(),
+            runs: runs().sum(),
+            most_runs: runs().max().unwrap_or(0),
+            cache_bytes: storage.cache.weight(),
+            ..self.0.signals.stats(&self.0.context, &version)
+        }
+    }
+}
+
+/// What a snapshot needs, and may keep after its store has gone.
+#[derive(Debug)]
+pub(crate) struct Context {
+    pub options: Options,
+    pub storage: Arc<Storage>,
+    noted: Mutex<Noted>,
+}
+
+/// The damage that reads have met.
+#[derive(Debug, Default)]
+struct Noted {
+    found: Vec<Damage>,
+    /// The last checkpoint to drop a range. What earlier snapshots meet may no longer matter.
+    since: u64,
+}
+
+impl Context {
+    #[inline]
+    pub fn family_of(&self, key: &[u8]) -> Option<&Family> {
+        self.options.families.iter().find(|family| Some(&family.prefix) == key.first())
+    }
+
+    pub fn family(&self, partition: &Partition) -> &Family {
+        self.family_of(&partition.keys.start).expect("checked when the store was opened")
+    }
+
+    #[inline]
+    pub fn group_of<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
+        self.family_of(key)?.group.map(|group| group(key))
+    }
+
+    pub fn run_writer(&self, family: Family, purpose: Purpose) -> RunWriter {
+        RunWriter::new(self.storage.clone(), family, self.options.segment_bytes, purpose)
+    }
+
+    /// Remembers `error`, which a read of `checkpoint` met, if it is damage.
+    pub fn note(&self, error: &Error, checkpoint: u64) {
+        if let Error::Damaged(damage) = error {
+            let Noted { found, since } = &mut *self.noted.lock();
+            if checkpoint >= *since && found.len() < MOST_NOTED && !found.contains(damage) {
+                found.push((**damage).clone());
+            }
+        }
+    }
+
+    fn forget_damage(&self, dropped: &[Range<Key>], checkpoint: u64) {
+        let Noted { found, since } = &mut *self.noted.lock();
+        for range in dropped {
+            *since = checkpoint;
+            let rest = |damage: Damage| {
+                let Range { start, end } = damage.keys.clone().unwrap_or_default();
+                let before = start.clone()..end.clone().min(range.start.clone());
+                let parts = [before, start.max(range.end.clone())..end].into_iter();
+                let parts = parts.filter(|part| !part.is_empty());
+                parts.map(move |part| Damage { keys: Some(part), ..damage.clone() })
+            };
+            *found = found.drain(..).flat_map(rest).collect();
+        }
+    }
+}
+
+/// Locks are taken in the order of the fields.
+#[derive(Debug)]
+pub(crate) struct Shared {
+    pub context: Arc<Context>,
+    /// Held for the life of a batch.
+    pub committing: Mutex<()>,
+    pub planner: Mutex<Planner>,
+    /// Held by whoever makes the next version.
+    pub manifest: Mutex<Manifest>,
+    /// Of the last checkpoint.
+    current: Mutex<Arc<Snapshot>>,
+    pub signals: Signals,
+}
+
+impl Shared {
+    pub fn version(&self) -> Arc<Version> {
+        self.snapshot().version()
+    }
+
+    pub fn snapshot(&self) -> Arc<Snapshot> {
+        self.current.lock().clone()
+    }
+
+    /// The commit point. Nobody sees a checkpoint before it is durable, so no compaction acts on one
+    /// that a crash could take back.
+    pub fn commit(&self, dropped: &[Range<Key>], runs: &[Arc<Run>]) -> Result<Arc<Snapshot>> {
+        let mut manifest = self.manifest.lock();
+        let version = self.version().after(dropped, runs);
+        manifest.save(&version)?;
+        self.context.forget_damage(dropped, version.checkpoint);
+        let snapshot = Snapshot::new(self.context.clone(), version);
+        let _previous = std::mem::replace(&mut *self.current.lock(), snapshot.clone());
+        Ok(snapshot)
+    }
+
+    /// Changes how the last checkpoint is stored, and not what it holds. That becomes durable with
+    /// the next manifest. Until then the last manifest's version keeps the old runs from being freed.
+    pub fn rearrange(&self, change: impl FnOnce(&Version, &mut Vec<Arc<Partition>>)) {
+        let _manifest = self.manifest.lock();
+        let old = self.version();
+        let mut partitions = old.partitions.clone();
+        change(&old, &mut partitions);
+        self.snapshot().set_version(Version::new(old.checkpoint, partitions));
+    }
+}

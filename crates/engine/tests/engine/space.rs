@@ -1,0 +1,93 @@
+use std::time::Duration;
+
+use flotilla_engine::Error;
+
+use crate::rig::*;
+
+const VALUE_BYTES: usize = 2000;
+const PER_COMMIT: u32 = 500;
+const COMMIT_BYTES: u64 = (VALUE_BYTES as u64 + 8) * PER_COMMIT as u64;
+
+impl Rig {
+    /// One commit a second, of new keys that expire at `expiry(round)`.
+    fn fill(&mut self, rounds: std::ops::Range<u32>, expiry: impl Fn(u32) -> u8) {
+        for round in rounds {
+            let numbers = round * PER_COMMIT..(round + 1) * PER_COMMIT;
+            let entry = |number| (key(EXPIRING, number), Some(vec![expiry(number); VALUE_BYTES]));
+            self.commit(&[], &numbers.map(entry).collect()).unwrap();
+            self.idle(1);
+        }
+    }
+
+    fn raise_floor(&self, floor: u8) {
+        self.commit(&[], &[(FLOOR.to_vec(), Some(vec![floor]))].into()).unwrap();
+    }
+}
+
+#[test]
+fn overwrites_reuse_space_and_give_little_back() {
+    let mut rig = Rig::roomy();
+    for round in 0..400 {
+        let first = round % 40 * PER_COMMIT;
+        rig.commit(&[], &puts(PLAIN, first..first + PER_COMMIT, &[1; VALUE_BYTES])).unwrap();
+        rig.idle(1);
+    }
+    assert!(rig.disk.used_bytes() < 2 * 40 * COMMIT_BYTES, "{:?}", rig.store.stats());
+    assert!(rig.released_bytes < rig.written_bytes / 20, "{}", rig.released_bytes);
+}
+
+#[test]
+fn space_comes_back_when_most_data_expires_while_writes_go_on() {
+    let mut rig = Rig::roomy();
+    rig.fill(0..100, |number| if number % 10 == 0 { 9 } else { 0 });
+    rig.raise_floor(1);
+    for round in 0..60 {
+        rig.commit(&[], &puts(PLAIN, round..round + 10, b"more")).unwrap();
+        rig.idle(1);
+    }
+    assert!(rig.disk.used_bytes() < 15 * COMMIT_BYTES, "{:?}", rig.store.stats());
+}
+
+#[test]
+fn a_dropped_range_is_freed_without_being_rewritten() {
+    let mut rig = Rig::roomy();
+    rig.fill(0..64, |_| 0);
+    let all = [EXPIRING].as_slice()..[EXPIRING + 1].as_slice();
+    let half = rig.store.snapshot().approximate_bytes(&[EXPIRING]..&[EXPIRING, 128]);
+    assert!((30 * COMMIT_BYTES..34 * COMMIT_BYTES).contains(&half));
+    let written_bytes = rig.written_bytes;
+    rig.commit(&[all.start.to_vec()..all.end.to_vec()], &Changes::new()).unwrap();
+    assert_eq!(rig.store.snapshot().approximate_bytes(all), 0);
+    rig.idle(45);
+    assert_eq!((rig.written_bytes, rig.store.stats().partitions), (written_bytes, 4));
+    assert!(rig.disk.used_bytes() < COMMIT_BYTES, "{:?}", rig.store.stats());
+}
+
+#[test]
+fn a_purge_takes_condemned_bytes_out_of_the_files_once_no_snapshot_needs_them() {
+    let mut rig = Rig::roomy();
+    let old = rig.commit(&[], &puts(PLAIN, 0..1, b"a secret")).unwrap();
+    rig.fill(0..20, |_| 0);
+    rig.commit(&[], &[(key(PLAIN, 0), None)].into()).unwrap();
+    rig.store.purge(Duration::from_secs(60));
+    rig.idle(45);
+    assert!(rig.store.is_purging());
+    assert_eq!(old.get(&key(PLAIN, 0), None).unwrap().unwrap(), &b"a secret"[..]);
+    drop(old);
+    rig.idle(1);
+    assert!(!rig.store.is_purging());
+    rig.disk.power_loss();
+    assert_eq!(rig.find(b"a secret"), []);
+}
+
+#[test]
+fn a_full_disk_refuses_commits_and_still_lets_garbage_be_collected() {
+    let mut rig = Rig::roomy();
+    rig.fill(0..100, |number| (number % 2) as u8);
+    rig.raise_floor(1);
+    rig.disk.set_capacity(rig.disk.used_bytes());
+    let large = puts(PLAIN, 0..30 * PER_COMMIT, &[1; VALUE_BYTES]);
+    assert_eq!(rig.commit(&[], &large).unwrap_err(), Error::Full);
+    rig.idle(120);
+    rig.commit(&[], &large).unwrap();
+}
