@@ -11,6 +11,7 @@ use flotilla_disk::RealDisk;
 use flotilla_witness::{Place, Safeguards};
 use serde::Deserialize;
 
+use crate::engine::EngineKind;
 use crate::{link, machine};
 
 const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
@@ -35,6 +36,7 @@ pub enum ConfigError {
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     pub(crate) memory: ByteSize,
+    pub(crate) engine: EngineKind,
     log_cap: ByteSize,
     log_segment: Option<ByteSize>,
     checkpoint_bytes: Option<ByteSize>,
@@ -66,6 +68,7 @@ impl Default for Config {
         let host = flotilla_multiraft::Config::default();
         Config {
             memory: usual_memory(machine::memory_bytes(), machine::cgroup_memory_bytes()),
+            engine: EngineKind::default(),
             log_cap: ByteSize::gib(2),
             log_segment: None,
             checkpoint_bytes: None,

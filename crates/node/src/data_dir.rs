@@ -11,19 +11,21 @@
 
 use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use flotilla_control::{ControlError, FOUNDING_FILE, MEMBERSHIP_FILE, stored_map};
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_multiraft::SalvageError;
-use flotilla_shard::{EngineError, RocksEngine, RocksOptions};
+use flotilla_shard::EngineError;
 use flotilla_types::{BatchNo, Life, ShardId};
 use flotilla_witness::set_aside::{self, Cleared};
 use flotilla_witness::{Custody, CustodyError, Safeguards, StampFiles, Suspicion};
 use parking_lot::Mutex;
 
-const ENGINE: &str = "state";
+use crate::{Config, engine};
+
+pub const ENGINE: &str = "state";
 /// Marks an engine that the next life must not take over.
 const ENGINE_CONDEMNED: &str = "state/CONDEMNED";
 const DATA: [&str; 2] = [flotilla_wal::DIRECTORY, ENGINE];
@@ -71,6 +73,7 @@ impl DataDir {
     pub fn open(
         path: &Path,
         safeguards: &Safeguards,
+        config: &Config,
     ) -> Result<(DataDir, StampFiles), DataDirError> {
         let disk = Arc::new(RealDisk::new(path)?);
         let lock = File::options().create(true).append(true).open(path.join("lock"))?;
@@ -82,7 +85,7 @@ impl DataDir {
             condemn(&disk, Doubt::Engine)?;
         }
         let (custody, stamps) = match Custody::open(disk.clone(), &DATA, safeguards) {
-            Err(CustodyError::Nameless) => reincarnate(&disk, safeguards)?,
+            Err(CustodyError::Nameless) => reincarnate(&disk, safeguards, config)?,
             opened => opened?,
         };
         let life = custody.life();
@@ -90,10 +93,6 @@ impl DataDir {
         let must_reach = custody.must_reach();
         let custody = Mutex::new(custody);
         Ok((DataDir { disk, life, suspicion, must_reach, custody, _lock: lock }, stamps))
-    }
-
-    pub fn engine_path(&self) -> PathBuf {
-        self.disk.root().join(ENGINE)
     }
 
     /// The node is a full member of all its groups. `refilled` says that this life took over a
@@ -137,6 +136,7 @@ pub fn condemn(disk: &RealDisk, doubt: Doubt) -> Result<(), DataDirError> {
 fn reincarnate(
     disk: &Arc<RealDisk>,
     safeguards: &Safeguards,
+    config: &Config,
 ) -> Result<(Custody, StampFiles), DataDirError> {
     condemn(disk, Doubt::Log)?;
     let map = stored_map(&**disk);
@@ -152,11 +152,11 @@ fn reincarnate(
         removed => removed?,
     }
     let opened =
-        Custody::reincarnate(disk.clone(), safeguards, |life| match salvage(disk, life) {
+        Custody::reincarnate(disk.clone(), safeguards, |life| match salvage(disk, config, life) {
             Err(SalvageError::Engine(damage @ EngineError::Damaged(_))) => {
                 tracing::warn!("{damage}");
                 set_aside::put(&**disk, ENGINE)?;
-                Ok(salvage(disk, life)?)
+                Ok(salvage(disk, config, life)?)
             }
             salvaged => salvaged.map_err(DataDirError::from),
         })?;
@@ -170,9 +170,9 @@ fn reincarnate(
     Ok(opened)
 }
 
-fn salvage(disk: &RealDisk, life: Life) -> Result<(), SalvageError> {
-    let engine = RocksEngine::open(disk.root().join(ENGINE), RocksOptions::default())?;
-    flotilla_multiraft::salvage(disk, &engine, life)
+fn salvage(disk: &Arc<RealDisk>, config: &Config, life: Life) -> Result<(), SalvageError> {
+    let engine = engine::open(disk, config, Arc::default())?;
+    flotilla_multiraft::salvage(&**disk, &*engine, life)
 }
 
 #[cfg(test)]
@@ -180,7 +180,8 @@ mod tests {
     use super::*;
 
     fn open(path: &Path) -> Result<DataDir, DataDirError> {
-        DataDir::open(path, &Safeguards::default()).map(|(data_dir, _)| data_dir)
+        DataDir::open(path, &Safeguards::default(), &Config::default())
+            .map(|(data_dir, _)| data_dir)
     }
 
     #[test]

@@ -18,6 +18,7 @@ mod config;
 mod connection;
 mod data_dir;
 mod encoded_replies;
+mod engine;
 mod failure;
 mod front;
 mod guests;

@@ -9,7 +9,7 @@ use flotilla_multiraft::{
     HighWater, Host, Input, Operation, PeerReport, Reply, Report, ShardReport,
 };
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
-use flotilla_shard::{Command, RocksEngine};
+use flotilla_shard::{Command, Engine};
 use flotilla_types::{Answer, Epoch, Error, Query, ShardId, Write, Written};
 
 use crate::host::{Call, HostHandle, Mailbox};
@@ -20,7 +20,7 @@ pub struct Local(pub Arc<HostHandle>, pub Storage);
 pub struct Storage {
     pub disk: Arc<dyn Disk>,
     /// Empty until the node is a member.
-    pub engine: Arc<OnceLock<Arc<RocksEngine>>>,
+    pub engine: Arc<OnceLock<Arc<dyn Engine>>>,
     pub reserve_bytes: u64,
 }
 

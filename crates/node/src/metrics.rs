@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Condition, Counters, Host};
-use flotilla_shard::{RocksEngine, RowCache};
+use flotilla_shard::{Engine, RowCache};
 use flotilla_types::WallTime;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
@@ -75,7 +75,7 @@ pub struct Exporter {
     pub rows: Arc<OnceLock<RowCache>>,
     pub admission: Arc<Admission>,
     pub occupancy: Arc<Occupancy>,
-    pub engine: Arc<OnceLock<Arc<RocksEngine>>>,
+    pub engine: Arc<OnceLock<Arc<dyn Engine>>>,
 }
 
 impl Exporter {

@@ -378,7 +378,6 @@ pub(crate) fn group(key: &[u8]) -> &[u8] {
 }
 
 /// The group of every key in `range`, if they all have the same.
-#[cfg(feature = "rocks")]
 pub(crate) fn group_of_range(range: &Range<Key>) -> Option<&[u8]> {
     let group = group(&range.start);
     let is_whole = self::group(&successor(group)) == group;

@@ -46,8 +46,9 @@ pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
 #[cfg(feature = "rocks")]
-pub use engine::rocks::{RocksEngine, RocksOptions, RocksStats};
-pub use engine::{Damage, Debt, Direction, Engine, EngineError, View, Visitor};
+pub use engine::rocks::{RocksEngine, RocksOptions};
+pub use engine::runs::{RunsEngine, RunsOptions};
+pub use engine::{Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor};
 pub use fetch::{Fetch, Fetched};
 pub use garbage::ids_kept_from;
 pub use keys::{Class, Slot, SlotRange};

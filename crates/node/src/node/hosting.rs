@@ -6,7 +6,7 @@ use std::time::Instant;
 use flotilla_control::Membership;
 use flotilla_disk::ReadMethod;
 use flotilla_multiraft::{Host, Identity, Input, Recovery};
-use flotilla_shard::{Engine, RocksEngine, RocksOptions};
+use flotilla_shard::Engine;
 use flotilla_wal::Wal;
 use flotilla_witness::StampFiles;
 use mio::Poll;
@@ -19,7 +19,7 @@ use crate::failure::{self, Failure};
 use crate::host::{Alarm, HostThread, Message};
 use crate::link::{Connector, Links, Member};
 use crate::workers::{Crew, Log, LogThread, Readers, Workers};
-use crate::{allocator, clock, process};
+use crate::{allocator, clock, engine, process};
 
 impl Node {
     /// Starts the host thread with the first map, and passes each later one on to it.
@@ -121,12 +121,8 @@ impl Node {
     }
 
     fn open_engine(&self, config: &Config) -> Result<Arc<dyn Engine>, Failure> {
-        let options = RocksOptions {
-            cache_bytes: config.engine_cache_bytes(),
-            scheduler: self.scheduler.clone(),
-        };
-        let engine = RocksEngine::open(self.data_dir.engine_path(), options);
-        let engine = Arc::new(engine.map_err(Failure::OpenEngine)?);
+        let engine = engine::open(&self.data_dir.disk, config, self.scheduler.clone());
+        let engine = engine.map_err(Failure::OpenEngine)?;
         Ok(self.engine.get_or_init(|| engine).clone())
     }
 

@@ -15,7 +15,7 @@ use flotilla_disk::IoScheduler;
 use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Host, Input};
 use flotilla_security::{Dialer, Security};
-use flotilla_shard::{RocksEngine, RowCache};
+use flotilla_shard::{Engine, RowCache};
 use mio::Poll;
 use tokio::runtime::Handle;
 use tokio::signal::unix::{SignalKind, signal};
@@ -72,7 +72,7 @@ struct Node {
     occupancy: Arc<Occupancy>,
     metrics: Arc<Metrics>,
     connector: Arc<OnceLock<Arc<Connector>>>,
-    engine: Arc<OnceLock<Arc<RocksEngine>>>,
+    engine: Arc<OnceLock<Arc<dyn Engine>>>,
     scheduler: Arc<IoScheduler>,
     rows: Arc<OnceLock<RowCache>>,
     log: OnceLock<Log>,
@@ -105,8 +105,8 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let dialer = dialer.bound_to(addresses.source());
     let Options { data_dir: path, join, rack, new_rack, config, .. } = options;
     let safeguards = config.safeguards(&addresses.advertise).map_err(Failure::Stamp)?;
-    let (data_dir, stamps) =
-        DataDir::open(&path, &safeguards).map_err(|error| Failure::DataDir(path, error))?;
+    let (data_dir, stamps) = DataDir::open(&path, &safeguards, &config)
+        .map_err(|error| Failure::DataDir(path, error))?;
     rebirth::prepare(data_dir.disk.clone());
     let doors = addresses.bind()?;
 

@@ -17,6 +17,10 @@ impl Damage {
         Damage { keys: Key::from_slice(first)..keys::successor(last), why }
     }
 
+    pub(crate) fn within(keys: Range<&[u8]>, why: String) -> Damage {
+        Damage { keys: Key::from_slice(keys.start)..Key::from_slice(keys.end), why }
+    }
+
     pub fn everywhere(why: String) -> Damage {
         Damage::between(&[], &Space::Records.range().end, why)
     }

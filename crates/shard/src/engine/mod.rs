@@ -4,6 +4,7 @@ mod damage;
 pub(crate) mod memory;
 #[cfg(feature = "rocks")]
 pub(crate) mod rocks;
+pub(crate) mod runs;
 
 use std::cmp::Ordering;
 use std::fmt::Debug;
@@ -32,6 +33,11 @@ pub trait Engine: Send + Sync {
         Debt::default()
     }
 
+    /// Never waits.
+    fn stats(&self) -> EngineStats {
+        EngineStats::default()
+    }
+
     /// The damage that it has come across so far. A read that needs those keys fails. Other reads,
     /// and commits, still succeed.
     fn damage(&self) -> Vec<Damage> {
@@ -47,6 +53,16 @@ pub trait Engine: Send + Sync {
     fn is_purging(&self) -> bool {
         false
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EngineStats {
+    pub disk_bytes: u64,
+    /// The places that a read may have to look. Writers are slowed when they are too many.
+    pub sorted_runs: u64,
+    /// What the compactions that are due or under way have to rewrite.
+    pub compaction_debt_bytes: u64,
+    pub cache_bytes: u64,
 }
 
 /// The engine's part in storage pressure.

@@ -19,4 +19,5 @@ mod restore;
 mod rocks_damage;
 #[cfg(feature = "rocks")]
 mod rocks_space;
+mod runs;
 mod tokens;

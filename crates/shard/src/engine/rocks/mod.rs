@@ -35,7 +35,7 @@ pub use self::options::RocksOptions;
 use self::sample::Sample;
 use self::seal::Seal;
 use self::view::{GarbageFilters, LiveViews, RocksView};
-use crate::{Checkpoint, Debt, Engine, EngineError, View};
+use crate::{Checkpoint, Debt, Engine, EngineError, EngineStats, View};
 
 /// Holds the format and the number of the last checkpoint, as two varints.
 const ENGINE_KEY: &[u8] = &[0];
@@ -53,17 +53,6 @@ pub struct RocksEngine {
     incoming: Mutex<PathBuf>,
     direct_io: bool,
     scheduler: Arc<IoScheduler>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct RocksStats {
-    pub disk_bytes: u64,
-    pub files: u64,
-    /// The places that a read may have to look. Writers are slowed when they are too many.
-    pub sorted_runs: u64,
-    /// What the merges under way are rewriting.
-    pub compaction_debt_bytes: u64,
-    pub cache_bytes: u64,
 }
 
 impl RocksEngine {
@@ -113,19 +102,6 @@ impl RocksEngine {
         engine.compactor.start_merges()?;
         Ok(engine)
     }
-
-    /// Does not wait for the disk or for a commit.
-    pub fn stats(&self) -> RocksStats {
-        let property = |name| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
-        let shelves = self.compactor.shelves().unwrap_or_default();
-        RocksStats {
-            disk_bytes: property(properties::TOTAL_SST_FILES_SIZE),
-            files: shelves.iter().map(|shelf| shelf.files.len() as u64).sum(),
-            sorted_runs: tiers::runs(&shelves) as u64,
-            compaction_debt_bytes: self.compactor.merging_bytes(),
-            cache_bytes: property(properties::BLOCK_CACHE_USAGE),
-        }
-    }
 }
 
 impl Engine for RocksEngine {
@@ -163,6 +139,17 @@ impl Engine for RocksEngine {
 
     fn debt(&self) -> Debt {
         self.compactor.debt()
+    }
+
+    fn stats(&self) -> EngineStats {
+        let property = |name| self.db.property_int_value(name).ok().flatten().unwrap_or(0);
+        let shelves = self.compactor.shelves().unwrap_or_default();
+        EngineStats {
+            disk_bytes: property(properties::TOTAL_SST_FILES_SIZE),
+            sorted_runs: tiers::runs(&shelves) as u64,
+            compaction_debt_bytes: self.compactor.merging_bytes(),
+            cache_bytes: property(properties::BLOCK_CACHE_USAGE),
+        }
     }
 
     fn damage(&self) -> Vec<crate::Damage> {

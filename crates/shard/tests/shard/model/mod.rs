@@ -36,6 +36,15 @@ proptest! {
     }
 }
 
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 4))]
+
+    #[test]
+    fn a_shard_on_runs_behaves_like_the_reference(steps in history(), fan_in in 2..5u32) {
+        World::new(&crate::runs::Compacting::new(fan_in)).run(steps);
+    }
+}
+
 #[cfg(feature = "rocks")]
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 8))]

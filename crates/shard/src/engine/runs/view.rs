@@ -1,0 +1,61 @@
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use flotilla_disk::ReadBatch;
+use flotilla_engine::{Scan, Snapshot};
+
+use crate::keys::{self, Key};
+use crate::{Direction, EngineError, View, Visitor};
+
+#[derive(Debug)]
+pub(super) struct RunsView(pub Arc<Snapshot>);
+
+fn scan_of(range: &Range<Key>, direction: Direction) -> Scan<'_> {
+    let direction = match direction {
+        Direction::Forward => flotilla_engine::Direction::Forward,
+        Direction::Backward => flotilla_engine::Direction::Backward,
+    };
+    Scan { keys: &range.start..&range.end, direction, group: keys::group_of_range(range) }
+}
+
+impl View for RunsView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        Ok(self.0.get(key, None)?)
+    }
+
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.0.scan(scan_of(range, direction), None, visit)
+    }
+
+    fn batches_reads(&self) -> bool {
+        true
+    }
+
+    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
+        Ok(self.0.get(key, Some(batch))?)
+    }
+
+    fn scan_batched(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        batch: &mut ReadBatch,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.0.scan(scan_of(range, direction), Some(batch), visit)
+    }
+
+    fn may_contain(&self, key: &[u8]) -> bool {
+        self.0.may_contain(key)
+    }
+
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
+        self.0.approximate_bytes(&range.start..&range.end)
+    }
+}

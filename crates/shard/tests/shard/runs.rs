@@ -1,0 +1,39 @@
+//! The engine of runs on a simulated disk, with parts so small that a few writes exercise it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use flotilla_disk::SimDisk;
+use flotilla_shard::{Checkpoint, Engine, EngineError, RunsEngine, RunsOptions, View};
+
+/// Runs every job that is due, after each commit.
+pub struct Compacting(RunsEngine);
+
+impl Compacting {
+    pub fn new(fan_in: u32) -> Compacting {
+        let mut options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+        (options.store.segment_bytes, options.store.partition_bytes) = (512, 16 << 10..=1 << 20);
+        for family in &mut options.store.families {
+            (family.fan_in, family.block_bytes) = (fan_in, 128);
+        }
+        Compacting(RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap())
+    }
+
+    fn run_jobs(&self) {
+        let store = self.0.store();
+        let now = Duration::from_secs(5 * store.snapshot().checkpoint());
+        while let Some(mut job) = store.next_job(now) {
+            while !job.step().unwrap().is_last {}
+        }
+    }
+}
+
+impl Engine for Compacting {
+    fn view(&self) -> Arc<dyn View> {
+        self.0.view()
+    }
+
+    fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
+        self.0.commit(checkpoint).inspect(|_| self.run_jobs())
+    }
+}
