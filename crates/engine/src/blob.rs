@@ -11,18 +11,15 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use flotilla_disk::{AlignedBuf, PAGE_BYTES, ReadBatch};
+use flotilla_disk::{AlignedBuf, PAGE_BYTES};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use foldhash::fast::FixedState;
-use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::heap::{Extent, Heap, Purpose};
+use crate::storage::{Reader, Storage};
 use crate::{Error, Result};
 
 pub(crate) const CHECKSUM_BYTES: usize = 4;
@@ -126,43 +123,6 @@ impl Handle {
     }
 }
 
-/// What writing and reading blobs takes.
-#[derive(Debug)]
-pub(crate) struct Storage {
-    pub heap: Arc<Heap>,
-    pub cache: Cache,
-    /// Starts anywhere, so that ids differ from those of earlier starts and of other stores.
-    next_id: AtomicU64,
-}
-
-impl Storage {
-    pub fn new(heap: Arc<Heap>, cache_bytes: usize, salt: u64) -> Storage {
-        let mut options = OptionsBuilder::new();
-        options.weight_capacity(cache_bytes as u64).estimated_items_capacity(cache_bytes >> 12);
-        let options = options.shards(8).build().expect("both capacities are set");
-        let (hasher, lifecycle) = (FixedState::default(), DefaultLifecycle::default());
-        let cache = Cache::with_options(options, ByLength, hasher, lifecycle);
-        Storage { heap, cache, next_id: salt.into() }
-    }
-
-    fn new_id(&self) -> u64 {
-        self.next_id.fetch_add(1, Ordering::Relaxed)
-    }
-}
-
-/// Keyed by a blob's id and an offset in it.
-type Cache = quick_cache::sync::Cache<(u64, usize), Bytes, ByLength, FixedState>;
-
-#[derive(Clone, Debug)]
-pub(crate) struct ByLength;
-
-impl Weighter<(u64, usize), Bytes> for ByLength {
-    fn weight(&self, _: &(u64, usize), bytes: &Bytes) -> u64 {
-        const OVERHEAD_BYTES: u64 = 128;
-        bytes.len() as u64 + OVERHEAD_BYTES
-    }
-}
-
 /// Writes one blob after another.
 #[derive(Debug)]
 pub(crate) struct BlobWriter {
@@ -200,51 +160,5 @@ impl BlobWriter {
         let blob = Blob { id, len, copies: copies? };
         self.written_bytes += blob.disk_bytes();
         Ok(blob)
-    }
-}
-
-/// How one operation reaches the disk.
-pub(crate) struct Reader<'a> {
-    storage: &'a Storage,
-    /// Without one, reads wait for the disk.
-    batch: Option<&'a mut ReadBatch>,
-    pub read_bytes: u64,
-}
-
-impl<'a> Reader<'a> {
-    pub fn new(storage: &'a Storage, batch: Option<&'a mut ReadBatch>) -> Reader<'a> {
-        Reader { storage, batch, read_bytes: 0 }
-    }
-
-    /// What the cache holds for this place in `blob`, or else what `load` returns.
-    pub fn cached(
-        &mut self,
-        blob: &Blob,
-        offset: usize,
-        load: impl FnOnce(&mut Self) -> Result<Bytes>,
-    ) -> Result<Bytes> {
-        if let Some(bytes) = self.storage.cache.get(&(blob.id, offset)) {
-            return Ok(bytes);
-        }
-        // Copied, since it lies in a larger buffer.
-        let bytes = Bytes::copy_from_slice(&load(self)?);
-        self.storage.cache.insert((blob.id, offset), bytes.clone());
-        Ok(bytes)
-    }
-
-    fn read(&mut self, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
-        self.read_bytes += range.len() as u64;
-        if let Some(batch) = &mut self.batch {
-            return Ok(batch.read(
-                &extent.file,
-                extent.offset() + range.start as u64,
-                range.len(),
-            )?);
-        }
-        let sector = extent.file.sector_bytes();
-        let start = range.start / sector * sector;
-        let mut buffer = AlignedBuf::zeroed(range.end.next_multiple_of(sector) - start);
-        extent.file.read_at(extent.offset() + start as u64, &mut buffer)?;
-        Ok(Bytes::from_owner(buffer).slice(range.start - start..range.end - start))
     }
 }

@@ -27,6 +27,7 @@ mod options;
 mod partition;
 mod run;
 mod snapshot;
+mod storage;
 mod store;
 mod version;
 

@@ -2,9 +2,9 @@
 
 use std::cmp::Ordering;
 
-use crate::blob::Reader;
 use crate::key::abbreviate;
 use crate::run::Cursor;
+use crate::storage::Reader;
 use crate::{Direction, Error, Result};
 
 /// Starts before the first entry.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 use rangemap::{RangeMap, RangeSet};
 use smallvec::{SmallVec, smallvec};
 
-use crate::blob::Reader;
 use crate::key::{borrowed, intersection, overlap, owned};
 use crate::run::{Cursor, GroupHash, ReadAhead, Resident, Run, Spans};
+use crate::storage::Reader;
 use crate::{Direction, Error, Key, Result};
 
 #[derive(Clone, Debug, Default)]

@@ -8,11 +8,11 @@ use bytes::Bytes;
 use flotilla_disk::ReadBatch;
 use parking_lot::RwLock;
 
-use crate::blob::Reader;
 use crate::key::successor;
 use crate::merge::Merge;
 use crate::partition::Partition;
 use crate::run::{GroupHash, ReadAhead};
+use crate::storage::Reader;
 use crate::store::Context;
 use crate::version::Version;
 use crate::{Direction, Error, Result};

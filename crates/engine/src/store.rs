@@ -7,12 +7,12 @@ use std::time::Duration;
 use flotilla_disk::Disk;
 use parking_lot::Mutex;
 
-use crate::blob::Storage;
 use crate::heap::{Heap, Purpose};
 use crate::jobs::{Planner, Signals};
 use crate::manifest::Manifest;
 use crate::partition::{Partition, lost_with_a_block};
 use crate::run::{Run, RunWriter};
+use crate::storage::Storage;
 use crate::version::Version;
 use crate::{Batch, Damage, Error, Family, Job, Key, Options, Result, Snapshot};
 
@@ -118,7 +118,7 @@ impl Store {
             partitions: version.partitions.len(),
             runs: runs().sum(),
             most_runs: runs().max().unwrap_or(0),
-            cache_bytes: storage.cache.weight(),
+            cache_bytes: storage.cached_bytes(),
             ..self.0.signals.stats(&self.0.context, &version)
         }
     }

@@ -9,12 +9,12 @@ use std::sync::Arc;
 use rangemap::RangeSet;
 
 use super::STEP_BYTES;
-use crate::blob::Reader;
 use crate::heap::Purpose;
 use crate::key::{borrowed, intersection, owned};
 use crate::merge::Merge;
 use crate::partition::Partition;
 use crate::run::{ReadAhead, Run, RunWriter};
+use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Key, Result, Rewriter, Rule};
 

@@ -15,8 +15,8 @@ pub(crate) use self::planner::Planner;
 use self::planner::{Claim, GARBAGE_SHARE, NEARLY_ALL, Outcome};
 pub(crate) use self::signals::Signals;
 use self::survey::Survey;
-use crate::blob::Reader;
 use crate::run::Filter;
+use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Error, Result};
 

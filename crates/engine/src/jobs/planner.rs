@@ -5,6 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use foldhash::HashSet;
+
 use super::compaction::Compaction;
 use super::survey::Survey;
 use super::{Job, Task, filters, policy};
@@ -214,6 +216,9 @@ impl Planner {
             return None;
         }
         self.shrunk_at = self.now;
+        let blobs: HashSet<u64> =
+            version.runs().flat_map(|run| run.blobs()).map(|it| it.id).collect();
+        shared.context.storage.cache_only(|blob| blobs.contains(&blob));
         Some(heap.take_surplus()).filter(|&bytes| bytes > 0).map(Task::Shrink)
     }
 

@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::blob::Reader;
 use crate::key::successor;
 use crate::partition::Partition;
 use crate::run::{BlockCursor, GroupHash, ReadAhead, Segment};
+use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Result};
 

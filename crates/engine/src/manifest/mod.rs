@@ -17,8 +17,9 @@ use flotilla_disk::Disk;
 use self::record::Definitions;
 use self::root::Roots;
 use crate::Result;
-use crate::blob::{Blob, BlobWriter, Reader, Storage};
+use crate::blob::{Blob, BlobWriter};
 use crate::heap::Purpose;
+use crate::storage::{Reader, Storage};
 use crate::version::Version;
 
 /// A root has room for well over this many handles.

@@ -8,12 +8,10 @@ use smallvec::SmallVec;
 
 use super::segment::Index;
 use super::{BlockCursor, Run};
-use crate::blob::Reader;
 use crate::key::{borrowed, intersection, owned};
+use crate::storage::{Cached, Reader, WINDOW_BYTES};
 use crate::{Direction, Error, Key, Result};
 
-/// The most that is read at once, unless a block is larger.
-const WINDOW_BYTES: usize = 256 << 10;
 /// How many blocks are cached together by [`ReadAhead::Shared`].
 const CHUNK_BLOCKS: usize = 16;
 
@@ -182,7 +180,12 @@ impl Cursor {
         let place = self.index.place_of(chunk.clone());
         let is_shared = self.read_ahead == ReadAhead::Shared && place.len() <= WINDOW_BYTES;
         (self.window, self.window_blocks) = if is_shared && self.reads < 2 {
-            (reader.cached(blob, place.start, |reader| blob.read_unchecked(place, reader))?, chunk)
+            (
+                reader.cached(Cached::ReadAhead, blob, place.start, |reader| {
+                    blob.read_unchecked(place, reader)
+                })?,
+                chunk,
+            )
         } else {
             let blocks = self.blocks_ahead(block);
             (blob.read_unchecked(self.index.place_of(blocks.clone()), reader)?, blocks)

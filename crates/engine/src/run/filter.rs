@@ -16,7 +16,8 @@ use flotilla_types::prefetch::prefetch;
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::blob::{Blob, BlobWriter, CHECKSUM_BYTES, Reader};
+use crate::blob::{Blob, BlobWriter, CHECKSUM_BYTES};
+use crate::storage::{Cached, Reader};
 use crate::{Error, Result};
 
 /// About one false positive in 400.
@@ -143,7 +144,9 @@ impl Filter {
     pub fn may_hold(&self, hash: GroupHash, reader: &mut Reader) -> Result<bool> {
         let line = hash.line(self.lines);
         let place = self.place_of(line / PAGE_LINES);
-        match reader.cached(&self.blob, place.start, |reader| self.blob.read(place, reader)) {
+        match reader.cached(Cached::Metadata, &self.blob, place.start, |reader| {
+            self.blob.read(place, reader)
+        }) {
             Ok(page) => Ok(Line::decode(&page.as_chunks().0[line % PAGE_LINES]).may_hold(hash)),
             Err(Error::Damaged(_)) => Ok(true),
             Err(error) => Err(error),

@@ -17,8 +17,9 @@ pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
 pub(crate) use self::filter::{Filter, GroupHash, Resident};
 pub(crate) use self::segment::Segment;
 pub(crate) use self::writer::RunWriter;
-use crate::blob::Reader;
+use crate::blob::Blob;
 use crate::key::{borrowed, intersection, owned};
+use crate::storage::Reader;
 use crate::{Key, Result};
 
 #[derive(Debug)]
@@ -80,11 +81,14 @@ impl Run {
         first..first + later.take_while(|segment| &segment.keys.start[..] < range.end).count()
     }
 
+    pub fn blobs(&self) -> impl Iterator<Item = &Blob> {
+        let filter = self.filter.iter().map(|filter| &filter.blob);
+        filter.chain(self.segments.iter().map(|segment| &segment.blob))
+    }
+
     /// In which it was written.
     pub fn epoch(&self) -> u32 {
-        let filter = self.filter.iter().map(|filter| &filter.blob);
-        let first = self.segments.first().map(|segment| &segment.blob);
-        filter.chain(first).map(|blob| blob.epoch()).min().unwrap_or(u32::MAX)
+        self.blobs().next().map_or(u32::MAX, Blob::epoch)
     }
 
     /// Counts the blocks that end within `range`, so the sizes of adjacent ranges add up.

@@ -13,8 +13,9 @@ use std::ops::Range;
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
 
-use crate::blob::{Blob, Reader};
+use crate::blob::Blob;
 use crate::key::common_prefix_len;
+use crate::storage::{Cached, Reader};
 use crate::{Key, Result};
 
 #[derive(Debug)]
@@ -27,7 +28,7 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn index(&self, reader: &mut Reader) -> Result<Index> {
-        let bytes = reader.cached(&self.blob, self.index_offset, |reader| {
+        let bytes = reader.cached(Cached::Metadata, &self.blob, self.index_offset, |reader| {
             let bytes = self.blob.read(self.index_offset..self.blob.len, reader)?;
             Index::validate(&bytes, self.index_offset)?;
             Ok(bytes)

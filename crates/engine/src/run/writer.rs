@@ -5,9 +5,10 @@ use std::sync::Arc;
 use super::block::encode_entry;
 use super::segment::IndexBuilder;
 use super::{Filter, GroupHash, Run, Segment};
-use crate::blob::{BlobWriter, Storage};
+use crate::blob::BlobWriter;
 use crate::heap::Purpose;
 use crate::key::{common_prefix_len, successor};
+use crate::storage::Storage;
 use crate::{Family, Key, Result};
 
 #[derive(Debug)]

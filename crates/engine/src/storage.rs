@@ -1,0 +1,162 @@
+//! What lies between blobs and the disk: the heap, the caches, and buffers to read into.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use flotilla_disk::{AlignedBuf, PAGE_BYTES, ReadBatch};
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::sync::DefaultLifecycle;
+use quick_cache::{OptionsBuilder, Weighter};
+
+use crate::Result;
+use crate::blob::Blob;
+use crate::heap::{Extent, Heap};
+
+/// The most that is read at once, unless a block is larger.
+pub(crate) const WINDOW_BYTES: usize = 256 << 10;
+const BUFFER_BYTES: usize = WINDOW_BYTES + 2 * PAGE_BYTES;
+const SPARE_BUFFERS: usize = 32;
+const MOST_READ_AHEAD_BYTES: usize = 32 << 20;
+
+#[derive(Debug)]
+pub(crate) struct Storage {
+    pub heap: Arc<Heap>,
+    /// For each [`Cached`].
+    caches: [Cache; 2],
+    /// Zeroing a new buffer costs more than reading into it.
+    buffers: Arc<Mutex<Vec<AlignedBuf>>>,
+    /// Starts anywhere, so that ids differ from those of earlier starts and of other stores.
+    next_id: AtomicU64,
+}
+
+/// Each has a cache to itself, so that scans do not push indexes out.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Cached {
+    /// Indexes, and pages of filters.
+    Metadata,
+    ReadAhead,
+}
+
+/// Keyed by a blob's id and an offset in it.
+type Cache = quick_cache::sync::Cache<(u64, usize), Bytes, ByLength, FixedState>;
+
+#[derive(Clone, Debug)]
+struct ByLength;
+
+impl Weighter<(u64, usize), Bytes> for ByLength {
+    fn weight(&self, _: &(u64, usize), bytes: &Bytes) -> u64 {
+        const OVERHEAD_BYTES: u64 = 128;
+        bytes.len() as u64 + OVERHEAD_BYTES
+    }
+}
+
+fn new_cache(bytes: usize, shards: usize) -> Cache {
+    let mut options = OptionsBuilder::new();
+    options.weight_capacity(bytes as u64).estimated_items_capacity(bytes / PAGE_BYTES);
+    let options = options.shards(shards).build().expect("both capacities are set");
+    Cache::with_options(options, ByLength, FixedState::default(), DefaultLifecycle::default())
+}
+
+impl Storage {
+    pub fn new(heap: Arc<Heap>, cache_bytes: usize, salt: u64) -> Storage {
+        let read_ahead = MOST_READ_AHEAD_BYTES.min(cache_bytes / 4);
+        let caches = [new_cache(cache_bytes - read_ahead, 8), new_cache(read_ahead, 1)];
+        Storage { heap, caches, buffers: Arc::default(), next_id: salt.into() }
+    }
+
+    pub fn new_id(&self) -> u64 {
+        self.next_id.fetch_add(1, Ordering::Relaxed)
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.caches.iter().map(Cache::weight).sum()
+    }
+
+    /// Frees the memory of other blobs.
+    pub fn cache_only(&self, is_live: impl Fn(u64) -> bool) {
+        self.caches.iter().for_each(|cache| cache.retain(|(id, _), _| is_live(*id)));
+    }
+
+    /// At least `len` bytes, of no particular value.
+    fn buffer(&self, len: usize) -> Buffer {
+        if !(BUFFER_BYTES / 8..=BUFFER_BYTES).contains(&len) {
+            return Buffer { bytes: AlignedBuf::zeroed(len), home: None };
+        }
+        let spare = self.buffers.lock().pop();
+        let bytes = spare.unwrap_or_else(|| AlignedBuf::zeroed(BUFFER_BYTES));
+        Buffer { bytes, home: Some(self.buffers.clone()) }
+    }
+}
+
+struct Buffer {
+    bytes: AlignedBuf,
+    home: Option<Arc<Mutex<Vec<AlignedBuf>>>>,
+}
+
+impl AsRef<[u8]> for Buffer {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+impl Drop for Buffer {
+    fn drop(&mut self) {
+        if let Some(mut spare) = self.home.as_ref().map(|home| home.lock())
+            && spare.len() < SPARE_BUFFERS
+        {
+            spare.push(std::mem::take(&mut self.bytes));
+        }
+    }
+}
+
+/// How one operation reaches the disk.
+pub(crate) struct Reader<'a> {
+    storage: &'a Storage,
+    /// Without one, reads wait for the disk.
+    batch: Option<&'a mut ReadBatch>,
+    pub read_bytes: u64,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(storage: &'a Storage, batch: Option<&'a mut ReadBatch>) -> Reader<'a> {
+        Reader { storage, batch, read_bytes: 0 }
+    }
+
+    /// What the cache holds for this place in `blob`, or else what `load` returns.
+    pub fn cached(
+        &mut self,
+        kind: Cached,
+        blob: &Blob,
+        offset: usize,
+        load: impl FnOnce(&mut Self) -> Result<Bytes>,
+    ) -> Result<Bytes> {
+        let cache = &self.storage.caches[kind as usize];
+        if let Some(bytes) = cache.get(&(blob.id, offset)) {
+            return Ok(bytes);
+        }
+        // Copied, since it lies in a larger buffer.
+        let bytes = Bytes::copy_from_slice(&load(self)?);
+        cache.insert((blob.id, offset), bytes.clone());
+        Ok(bytes)
+    }
+
+    pub fn read(&mut self, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
+        self.read_bytes += range.len() as u64;
+        if let Some(batch) = &mut self.batch {
+            return Ok(batch.read(
+                &extent.file,
+                extent.offset() + range.start as u64,
+                range.len(),
+            )?);
+        }
+        let sector = extent.file.sector_bytes();
+        let start = range.start / sector * sector;
+        let len = range.end.next_multiple_of(sector) - start;
+        let mut buffer = self.storage.buffer(len);
+        extent.file.read_at(extent.offset() + start as u64, &mut buffer.bytes[..len])?;
+        Ok(Bytes::from_owner(buffer).slice(range.start - start..range.end - start))
+    }
+}
