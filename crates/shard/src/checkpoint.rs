@@ -66,21 +66,49 @@ impl Checkpoint {
 
     /// Hands `store` the last change to each key, in key order.
     pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
-        self.records.sort_unstable_by_key(|&(number, _)| number);
-        self.dropped.sort_unstable();
-        self.shards.retain(|frozen| !is_dropped(frozen.slot_range(), &self.dropped));
-        self.shards.sort_by_cached_key(|frozen| (frozen.slot, frozen.header.tokens.first));
-
-        for (number, record) in &self.records {
-            store(&keys::host(*number), record.as_deref())?;
-        }
+        self.write_host_records(store)?;
         let mut value = Vec::new();
         self.shards.iter().try_for_each(|frozen| frozen.write_header(&mut value, store))?;
         self.write_ids(store)?;
         let [marks, items, records] = self.sorted_entries();
         let entries = [&marks, &items].map(|entries| prefetched(entries, Entry::prefetch));
         entries.into_iter().flatten().try_for_each(|entry| store(entry.key, entry.value))?;
-        write_records(&records, store)
+        write_records(&records, &mut Joiner::default(), store)
+    }
+
+    /// The same, but in order only within each space. It visits each shard's memory just once.
+    pub(crate) fn write_by_shard(&mut self, store: &mut Store) -> Result<(), EngineError> {
+        self.write_host_records(store)?;
+        let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
+        let mut entries = Vec::new();
+        let mut ahead = prefetched(&self.shards, |frozen, reach| {
+            frozen.prefetch_ids(reach);
+            frozen.prefetch_entries(reach);
+        });
+        for shards in self.shards.chunk_by(|a, b| a.slot == b.slot) {
+            for frozen in ahead.by_ref().take(shards.len()) {
+                frozen.write_header(&mut value, store)?;
+                entries.extend(frozen.buffer.sorted(&mut sorting));
+                let first_record = entries.partition_point(|it| it.key[0] < Space::Records as u8);
+                let (others, records) = entries.split_at(first_record);
+                others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
+                write_records(records, &mut joiner, store)?;
+                entries.clear();
+            }
+            let sets = shards.iter().flat_map(|frozen| &frozen.ids);
+            packs::write(shards[0].slot, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
+        }
+        Ok(())
+    }
+
+    /// Also puts the shards in order, and leaves out those that are dropped.
+    fn write_host_records(&mut self, store: &mut Store) -> Result<(), EngineError> {
+        self.records.sort_unstable_by_key(|&(number, _)| number);
+        self.dropped.sort_unstable();
+        self.shards.retain(|frozen| !is_dropped(frozen.slot_range(), &self.dropped));
+        self.shards.sort_by_cached_key(|frozen| (frozen.slot, frozen.header.tokens.first));
+        let mut records = self.records.iter();
+        records.try_for_each(|(number, record)| store(&keys::host(*number), record.as_deref()))
     }
 
     /// The replicas of a slot share its packs.
@@ -119,8 +147,12 @@ fn is_dropped(replica: SlotRange, dropped: &[SlotRange]) -> bool {
 }
 
 /// Packs each log's records together.
-fn write_records(records: &[Entry], store: &mut Store) -> Result<(), EngineError> {
-    let (mut joiner, mut ahead) = (Joiner::default(), prefetched(records, Entry::prefetch));
+fn write_records(
+    records: &[Entry],
+    joiner: &mut Joiner,
+    store: &mut Store,
+) -> Result<(), EngineError> {
+    let mut ahead = prefetched(records, Entry::prefetch);
     let of_one_log = |a: &Entry, b: &Entry| {
         keys::rank(a.key) == keys::rank(b.key)
             && keys::without_position(a.key) == keys::without_position(b.key)
