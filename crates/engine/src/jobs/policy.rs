@@ -66,11 +66,12 @@ fn tiers(sizes: &[u64]) -> impl Iterator<Item = (Range<usize>, f64)> {
     })
 }
 
-/// From 0 to 1: how far compaction has fallen behind in a partition where `due` is waiting.
+/// From 0 to 1: how far compaction has fallen behind in a partition where `due` is waiting. It must
+/// be both well overdue and of many runs, since only many runs do any harm.
 pub(super) fn debt(due: &Due) -> f32 {
-    const USUAL_RUNS: f32 = 40.0;
-    const TOO_MANY_RUNS: f32 = 120.0;
-    ((due.runs.len() as f32 - USUAL_RUNS) / (TOO_MANY_RUNS - USUAL_RUNS)).clamp(0.0, 1.0)
+    let share = |value: f64, Range { start, end }| (value - start) / (end - start);
+    share(due.urgency, 1.5..5.0).min(share(due.runs.len() as f64, 40.0..120.0)).clamp(0.0, 1.0)
+        as f32
 }
 
 /// A partition is split at one and a half times this, and two are joined if they hold half of it.

@@ -31,7 +31,7 @@ pub(super) fn all() -> Vec<Family> {
         Family { fan_in: 6, ..of_shards(Space::Marks) },
         Family { fan_in: 8, ..of_shards(Space::Items) },
         // Most of the bytes, so the fewest rewrites.
-        Family { fan_in: 16, overwrites: false, ..of_shards(Space::Records) },
+        Family { fan_in: 24, overwrites: false, ..of_shards(Space::Records) },
     ]
 }
 
