@@ -10,14 +10,14 @@ use super::{Heap, OFFSET_BITS, PAGE, offsets_of};
 use crate::Result;
 
 impl Heap {
-    /// The spare space, beyond the reserve, that was never needed since the last call. It is 0
-    /// unless that is enough to matter, so that the usual ebb and flow discards nothing.
+    /// The spare space that was never needed since the last call, less the reserve and a margin, so
+    /// that the usual ebb and flow discards nothing.
     pub fn take_surplus(&self) -> u64 {
         let mut space = self.space.lock();
         let unneeded =
             space.least_spare_bytes.saturating_sub(self.reserve(&space) * self.segment_bytes);
         space.least_spare_bytes = space.spare_bytes;
-        if unneeded > space.used_bytes / 16 + 16 * PAGE { unneeded } else { 0 }
+        unneeded.saturating_sub(space.used_bytes / 16 + 16 * PAGE)
     }
 
     pub fn epoch(&self) -> u32 {
