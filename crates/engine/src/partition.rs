@@ -85,7 +85,7 @@ impl Partition {
         }
     }
 
-    /// With the partition that follows it.
+    /// With the partition that follows it, and has none of its groups.
     pub fn join(&self, next: &Partition) -> Partition {
         let mut both =
             Partition { keys: self.keys.start.clone()..next.keys.end.clone(), ..self.clone() };

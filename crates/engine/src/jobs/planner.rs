@@ -156,6 +156,9 @@ impl Planner {
                 && may_join
                 && sizes[at] + sizes[at + 1] < target / 2
                 && !self.status(&next.keys.start).is_busy
+                // A batch has a run for each of the two, and those might share a group.
+                && let Some(_no_batch) = shared.committing.try_lock()
+                && !policy::share_a_group(&shared.version().partitions[at..], shared.context.family(next))
             {
                 self.join(shared, at);
                 return true;

@@ -1,6 +1,7 @@
 //! Which runs to compact, and where partitions should end. These are pure functions of sizes.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -97,6 +98,16 @@ pub(super) fn split(partition: &Partition) -> Option<[Partition; 2]> {
     }
     let halves = [start..middle.clone(), middle.clone()..end].map(|keys| partition.clip(keys));
     halves.iter().all(|half| half.bytes() <= bytes * 3 / 4).then_some(halves)
+}
+
+/// Whether one group may have keys in each of the first two. If so they must not be joined. That
+/// would shuffle the group's runs, and both scans and rewriters rely on their order of age.
+pub(super) fn share_a_group(partitions: &[Arc<Partition>], family: &Family) -> bool {
+    let (left, right) = (&partitions[0], &partitions[1]);
+    family.group.map(|group| group(&right.keys.start)).is_some_and(|group| {
+        left.runs.iter().any(|run| &run.keys.end[..] > group)
+            && right.runs.iter().any(|run| run.keys.start.starts_with(group))
+    })
 }
 
 #[cfg(test)]
