@@ -19,6 +19,8 @@ pub(crate) struct Merge {
     heap: Vec<Head>,
     /// Whether the first of the heap has been visited.
     is_spent: bool,
+    /// Whether another cursor may be at the key that was last visited, which is then kept here.
+    may_repeat: bool,
     last_key: Vec<u8>,
 }
 
@@ -32,7 +34,8 @@ struct Head {
 impl Merge {
     pub fn new(cursors: Vec<Cursor>, direction: Direction) -> Merge {
         let heap = Vec::with_capacity(cursors.len());
-        Merge { cursors, direction, started: 0, heap, is_spent: false, last_key: Vec::new() }
+        let (is_spent, may_repeat, last_key) = Default::default();
+        Merge { cursors, direction, started: 0, heap, is_spent, may_repeat, last_key }
     }
 
     #[inline]
@@ -55,20 +58,21 @@ impl Merge {
         while let Some(&Head { cursor, rank }) = self.heap.first() {
             if !self.is_spent {
                 self.is_spent = true;
+                // If another cursor is at the same key, one of the next two in the heap is.
+                self.may_repeat = self.heap.iter().skip(1).take(2).any(|head| head.rank == rank);
+                // Now, since a cursor that has met damage is at no key.
+                if self.may_repeat {
+                    self.last_key.clear();
+                    self.last_key.extend_from_slice(self.cursors[cursor].key());
+                }
                 return Ok(true);
-            }
-            // If another cursor is at the same key, one of the next two in the heap is.
-            let may_repeat = self.heap.iter().skip(1).take(2).any(|head| head.rank == rank);
-            if may_repeat {
-                self.last_key.clear();
-                self.last_key.extend_from_slice(self.cursors[cursor].key());
             }
             match self.cursors[cursor].advance(reader)? {
                 true => self.heap[0] = self.head(cursor),
                 false => _ = self.heap.swap_remove(0),
             }
             self.sift_down(0);
-            self.is_spent = may_repeat && self.key() == self.last_key;
+            self.is_spent = self.may_repeat && !self.heap.is_empty() && self.key() == self.last_key;
         }
         Ok(false)
     }
