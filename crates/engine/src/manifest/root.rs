@@ -28,7 +28,7 @@ pub(super) struct Roots {
 }
 
 impl Roots {
-    /// Returns the handles of the manifest's records too. Both files are durable and equal
+    /// Returns the handles of the manifest's records too. Both files are durable and name those
     /// afterwards, so no extent that is reused from then on can be named by either.
     pub fn open(disk: &dyn Disk, dir: &str, may_be_new: bool) -> Result<(Roots, Vec<Handle>)> {
         let paths = NAMES.map(|name| format!("{dir}/{name}"));
@@ -42,20 +42,24 @@ impl Roots {
         if !newest.starts_with(MAGIC) {
             return Err(Error::Io(format!("{dir} has a format that this version cannot read")));
         }
-        let is_newest = |at: usize| pages[at].as_deref() == Some(&newest[..]);
-        // The process that wrote the newest may have died before it could sync.
-        for at in if is_newest(0) { [0, 1] } else { [1, 0] } {
-            if !is_newest(at) {
-                disk.create(&paths[at])?;
-                disk.open_direct(&paths[at])?.write_at(0, newest)?;
-            }
-            disk.open(&paths[at])?.sync()?;
+        let mut decoder = Decoder(&newest[HEADER_BYTES..]);
+        let (mut generation, handles) = (decoder.varint()?, decoder.0);
+
+        // The last root to be written may be readable and yet not durable, if its sync failed. So it
+        // is written again. A new generation tells a later start that `root-a` is now that one.
+        let is_first_durable = pages[0].is_some()
+            && pages[1].as_deref().is_none_or(|it| Some(it) == pages[0].as_deref());
+        generation = generation.saturating_add(u64::from(!is_first_durable));
+        let page = encode(generation, handles);
+        for path in &paths[usize::from(is_first_durable)..] {
+            // It keeps its page if it has one, since the disk may be full.
+            disk.open(path).or_else(|_| disk.create(path))?;
+            let file = disk.open_direct(path)?;
+            file.write_at(0, &page).and_then(|()| file.sync())?;
+            disk.sync_dir(dir)?;
         }
-        disk.sync_dir(dir)?;
         disk.sync_dir(dir.rsplit_once('/').map_or("", |(parent, _)| parent))?;
 
-        let mut decoder = Decoder(&newest[HEADER_BYTES..]);
-        let generation = decoder.varint()?;
         let handles = (0..decoder.varint()?).map(|_| Handle::decode(&mut decoder));
         let handles = handles.collect::<Result<_, _>>()?;
         let files = [disk.open_direct(&paths[0])?, disk.open_direct(&paths[1])?];
@@ -64,20 +68,23 @@ impl Roots {
 
     pub fn write(&mut self, records: &[Arc<Blob>]) -> Result<()> {
         self.generation += 1;
-        let page = encode(self.generation, records);
+        let mut handles = Vec::new();
+        handles.varint(records.len() as u64);
+        records.iter().for_each(|record| record.encode(&mut handles));
+        let page = encode(self.generation, &handles);
         let write = |file: &Arc<dyn File>| file.write_at(0, &page).and_then(|()| file.sync());
         // Even a full disk is not to be retried here: one root may have been written.
         self.files.iter().try_for_each(write).map_err(|error| Error::Io(error.to_string()))
     }
 }
 
-fn encode(generation: u64, records: &[Arc<Blob>]) -> AlignedBuf {
+fn encode(generation: u64, handles: &[u8]) -> AlignedBuf {
     let mut body = Vec::new();
     body.varint(generation);
-    body.varint(records.len() as u64);
-    records.iter().for_each(|record| record.encode(&mut body));
+    body.extend_from_slice(handles);
+    body.resize(PAGE_BYTES - HEADER_BYTES, 0);
     let mut page = AlignedBuf::zeroed(PAGE_BYTES);
-    page[HEADER_BYTES..][..body.len()].copy_from_slice(&body);
+    page[HEADER_BYTES..].copy_from_slice(&body);
     page[..4].copy_from_slice(MAGIC);
     let sum = checksum(&page);
     page[4..HEADER_BYTES].copy_from_slice(&sum);
