@@ -128,7 +128,7 @@ impl Handle {
 pub(crate) struct BlobWriter {
     storage: Arc<Storage>,
     purpose: Purpose,
-    epoch: u32,
+    pub epoch: u32,
     id: u64,
     pages: AlignedBuf,
     pub written_bytes: u64,

@@ -14,6 +14,7 @@ pub struct Options {
     pub filter_bytes: usize,
     /// For indexes, pages of filters, and blocks that were read ahead.
     pub cache_bytes: usize,
+    /// A step of a compaction reads about a quarter of this.
     pub segment_bytes: usize,
     pub file_bytes: u64,
     /// A partition is meant to hold a thirty-second of the store, but within these limits.
@@ -69,7 +70,7 @@ impl Family {
     }
 }
 
-/// Returns a prefix of the key.
+/// Returns a prefix of the key. Given only the start of a key, it returns the same if that is within it.
 pub type Grouping = fn(&[u8]) -> &[u8];
 
 /// Makes a rewriter, which knows what is garbage though it has been neither overwritten nor deleted.

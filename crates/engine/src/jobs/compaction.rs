@@ -8,7 +8,6 @@ use std::sync::Arc;
 
 use rangemap::RangeSet;
 
-use super::STEP_BYTES;
 use crate::heap::Purpose;
 use crate::key::{borrowed, intersection, owned};
 use crate::merge::Merge;
@@ -41,9 +40,13 @@ impl Compaction {
     pub fn new(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
         let family = *shared.context.family_of(start).expect("a partition has a family");
         // First, so that it dates its output no later than what it knows of garbage.
-        let writer = shared.context.run_writer(family, Purpose::Replacement);
+        let mut writer = shared.context.run_writer(family, Purpose::Replacement);
         let version = shared.version();
         let partition = &version.partitions[version.position(start)];
+        // What other runs have overwritten stays in its output, so that does not count for a purge.
+        if inputs.len() < partition.runs.len() {
+            partition.runs[inputs.clone()].iter().for_each(|run| writer.backdate(run.epoch()));
+        }
         let keys = borrowed(&partition.keys);
         let cursor = |run| partition.cursor(run, keys.clone(), Direction::Forward, ReadAhead::Full);
         Compaction {
@@ -84,7 +87,7 @@ impl Compaction {
             self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
             self.rewriter = self.rule.map(|rule| rule(snapshot));
         }
-        while reader.read_bytes < STEP_BYTES {
+        while reader.read_bytes <= shared.context.options.segment_bytes as u64 / 4 {
             match self.merge.advance(reader) {
                 Ok(true) => match &mut self.rewriter {
                     Some(rewriter) => {

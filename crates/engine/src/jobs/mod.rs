@@ -20,9 +20,6 @@ use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Error, Result};
 
-/// About how much a step reads.
-const STEP_BYTES: u64 = 256 << 10;
-
 /// Jobs may run side by side, and beside commits and reads. One may be dropped at any step.
 pub struct Job {
     shared: Arc<Shared>,

@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use flotilla_types::codec::Malformed;
+
 use super::block::encode_entry;
 use super::segment::IndexBuilder;
 use super::{Filter, GroupHash, Run, Segment};
@@ -47,6 +49,11 @@ impl RunWriter {
         }
     }
 
+    /// Says that it will be given bytes from as long ago as `epoch`.
+    pub fn backdate(&mut self, epoch: u32) {
+        self.blob.epoch = self.blob.epoch.min(epoch);
+    }
+
     pub fn written_bytes(&self) -> u64 {
         self.blob.written_bytes
     }
@@ -54,11 +61,9 @@ impl RunWriter {
     #[inline]
     pub fn push(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<()> {
         let mut shared = common_prefix_len(key, &self.last_key);
-        assert!(
-            key.get(shared) > self.last_key.get(shared),
-            "the key {key:?} is out of order, after {:?}",
-            self.last_key
-        );
+        if key.get(shared) <= self.last_key.get(shared) {
+            return Err(Malformed("keys are out of order").into());
+        }
         let group = self.family.group.map_or(key, |group| group(key));
         let is_new_group = group.len() != self.last_group_len || shared < group.len();
         if is_new_group && self.family.group.is_some() {
