@@ -133,9 +133,9 @@ impl Heap {
         }
         let addresses = address..address + len.next_multiple_of(PAGE);
         let mut space = self.space.lock();
-        // A file may end before this does, if it was cut short or `file_bytes` was larger.
-        let usual = address..addresses.end.min((number << OFFSET_BITS) + self.file_bytes);
-        if !usual.is_empty() && !space.is_vacant(&usual) {
+        // A file may end before this does, if it was cut short and `file_bytes` was larger.
+        space.extend_file(number, addresses.end);
+        if !space.is_vacant(&addresses) {
             return Err(Malformed("two extents overlap").into());
         }
         space.take(addresses.clone());
@@ -149,10 +149,22 @@ impl Heap {
         purpose: Purpose,
         epoch: u32,
     ) -> Result<Extent> {
-        let extent = self.allocate(pages.len() as u64, purpose, epoch)?;
-        extent.file.write_at(extent.offset(), pages)?;
-        self.unsynced.lock().insert(extent.addresses.start >> OFFSET_BITS, extent.file.clone());
-        Ok(extent)
+        let owned = |(used_bytes, spare_bytes): (u64, u64)| used_bytes + spare_bytes;
+        loop {
+            let owned_before = owned(self.bytes());
+            let extent = self.allocate(pages.len() as u64, purpose, epoch)?;
+            let outcome = extent.file.write_at(extent.offset(), pages).map_err(Error::from);
+            if outcome != Err(Error::Full) {
+                let number = extent.addresses.start >> OFFSET_BITS;
+                self.unsynced.lock().insert(number, extent.file.clone());
+                return outcome.map(|()| extent);
+            }
+            // It was a hole, which a start takes for spare. Real spare space may lie beyond it.
+            self.release_extent(extent)?;
+            if owned(self.bytes()) >= owned_before {
+                return Err(Error::Full);
+            }
+        }
     }
 
     pub fn sync(&self) -> Result<()> {
@@ -240,12 +252,10 @@ impl Heap {
         let (start, len) = (number << OFFSET_BITS, file.metadata()?.len.next_multiple_of(PAGE));
         self.files.lock().insert(number, file);
         let mut space = self.space.lock();
-        // Some of this may be holes. It is safe to think otherwise, since a write may fail anyway.
+        // Some of this may be holes. A write finds that out if the disk is full.
         space.put(start..start + len, Vacancy::Freed(0));
-        let room = room.max(self.file_bytes);
-        if len < room {
-            space.put(start + len..start + room, Vacancy::Hole);
-        }
+        space.file_ends.insert(number, start + len);
+        space.extend_file(number, start + room.max(self.file_bytes));
         Ok(())
     }
 

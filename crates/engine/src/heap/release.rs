@@ -6,7 +6,7 @@ use std::ops::Range;
 use flotilla_disk::AlignedBuf;
 
 use super::space::{Space, Vacancy};
-use super::{Heap, OFFSET_BITS, PAGE, offsets_of};
+use super::{Extent, Heap, OFFSET_BITS, PAGE, offsets_of};
 use crate::Result;
 
 impl Heap {
@@ -55,6 +55,12 @@ impl Heap {
         })
     }
 
+    pub(super) fn release_extent(&self, extent: Extent) -> Result<u64> {
+        let addresses = extent.addresses.clone();
+        drop(extent);
+        self.release(|space| space.is_vacant(&addresses).then_some(addresses))
+    }
+
     fn piece_bytes(&self) -> u64 {
         4 * self.segment_bytes
     }
@@ -91,7 +97,7 @@ impl Heap {
         let (file, number) = (self.file(address), address >> OFFSET_BITS);
         let hole = self.space.lock().hole_at(address).expect("only a resize fills a hole");
         let offsets = offsets_of(&hole);
-        if offsets.end < file.metadata()?.len.max(self.file_bytes) {
+        if hole.end < self.space.lock().file_ends[&number] {
             return Ok(());
         }
         file.set_len(offsets.start)?;

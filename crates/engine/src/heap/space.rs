@@ -18,6 +18,8 @@ pub(super) enum Vacancy {
 #[derive(Debug, Default)]
 pub(super) struct Space {
     vacant: RangeMap<u64, Vacancy>,
+    /// For each file, the address up to which it may be used. Its length is no guide, after damage.
+    pub file_ends: BTreeMap<u64, u64>,
     pub used_bytes: u64,
     /// How many extents there are from each epoch.
     pub extents: BTreeMap<u32, usize>,
@@ -85,6 +87,15 @@ impl Space {
 
     pub fn is_vacant(&self, range: &Range<u64>) -> bool {
         self.vacant.gaps(range).next().is_none()
+    }
+
+    /// Lets a file grow to the address `end`.
+    pub fn extend_file(&mut self, number: u64, end: u64) {
+        let old = self.file_ends[&number];
+        if old < end {
+            self.file_ends.insert(number, end);
+            self.put(old..end, Vacancy::Hole);
+        }
     }
 
     /// Makes a range no longer vacant.
