@@ -26,7 +26,7 @@ pub use batch::{ReadBatch, ReadMethod};
 pub use real::RealDisk;
 pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};
 #[cfg(any(test, feature = "sim"))]
-pub use sim::SimDisk;
+pub use sim::{SimDisk, Stray};
 pub use small_file::{read_checked, write_atomic};
 
 /// The unit in which a torn write does harm.

@@ -17,7 +17,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{Disk, File, Metadata, check_direct_write};
+use crate::{Disk, File, Metadata, PAGE_BYTES, check_direct_write};
 use contents::{Contents, SECTOR_BYTES};
 use names::{Inode, Names, ROOT};
 
@@ -34,9 +34,21 @@ struct State {
     operations: u64,
     cut_power_at: Option<u64>,
     fail_at: Option<u64>,
+    fill_at: Option<u64>,
+    /// The first write from this operation on goes wrong in this way.
+    stray: Option<(u64, Stray)>,
     powered: bool,
     /// Files that were opened before a power loss stay dead after it.
     boot: u64,
+}
+
+/// How a write can go wrong, and still be reported as done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stray {
+    /// The old bytes stay.
+    Lost,
+    /// They stay, and the new ones overwrite some other pages of any file.
+    Misdirected,
 }
 
 #[derive(Clone, Default)]
@@ -56,6 +68,8 @@ impl SimDisk {
             operations: 0,
             cut_power_at: None,
             fail_at: None,
+            fill_at: None,
+            stray: None,
             powered: true,
             boot: 0,
         })))
@@ -88,6 +102,18 @@ impl SimDisk {
         state.fail_at = Some(state.operations + operations);
     }
 
+    /// After `operations` more, the capacity becomes what the files then take.
+    pub fn fill_after(&self, operations: u64) {
+        let mut state = self.0.lock();
+        state.fill_at = Some(state.operations + operations);
+    }
+
+    /// Damage: after `operations` more, the next write strays.
+    pub fn stray_after(&self, operations: u64, how: Stray) {
+        let mut state = self.0.lock();
+        state.stray = Some((state.operations + operations, how));
+    }
+
     /// Whether a planned power cut or failure is still to come.
     pub fn fault_pending(&self) -> bool {
         let state = self.0.lock();
@@ -101,7 +127,8 @@ impl SimDisk {
 
     /// Writes that would take the files beyond this fail with [`ErrorKind::StorageFull`].
     pub fn set_capacity(&self, bytes: u64) {
-        self.0.lock().capacity_bytes = bytes;
+        let mut state = self.0.lock();
+        (state.capacity_bytes, state.fill_at) = (bytes, None);
     }
 
     pub fn used_bytes(&self) -> u64 {
@@ -163,11 +190,21 @@ impl State {
     fn count_operation(&mut self) -> io::Result<()> {
         let this = Some(self.operations);
         self.operations += 1;
+        if this == self.fill_at {
+            self.capacity_bytes = self.used_bytes(ROOT);
+        }
         if this == self.cut_power_at {
             self.powered = false;
             return Err(no_power());
         }
         if this == self.fail_at { Err(io::Error::other("simulated I/O error")) } else { Ok(()) }
+    }
+
+    fn overwrite_anywhere(&mut self, bytes: &[u8]) {
+        let nth = self.rng.random_range(0..self.files.len());
+        let cached = &mut self.files.values_mut().nth(nth).expect("it is in range").contents.cached;
+        let page = self.rng.random_range(0..cached.len().div_ceil(PAGE_BYTES).max(1));
+        cached[page * PAGE_BYTES..].iter_mut().zip(bytes).for_each(|(old, new)| *old = *new);
     }
 
     fn link_new(&mut self, path: &str) -> io::Result<Inode> {
@@ -302,7 +339,15 @@ impl File for SimFile {
         }
         let mut state = self.state()?;
         state.check_space(self.inode, &(offset as usize..offset as usize + bytes.len()))?;
+        let operation = state.operations;
         let outcome = state.count_operation();
+        if let Some((_, how)) = state.stray.take_if(|(from, _)| *from <= operation) {
+            state.contents(self.inode).allocate(offset as usize..offset as usize + bytes.len());
+            if how == Stray::Misdirected {
+                state.overwrite_anywhere(bytes);
+            }
+            return outcome;
+        }
         let written =
             if outcome.is_ok() { bytes.len() } else { state.rng.random_range(0..=bytes.len()) };
         state.contents(self.inode).write(offset as usize, &bytes[..written]);
@@ -382,7 +427,6 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
-    use crate::PAGE_BYTES;
 
     /// For many seeds: which of two pages hold ones after `act` and a power loss.
     fn survivors(act: impl Fn(&SimDisk, &dyn File)) -> BTreeSet<[bool; 2]> {
