@@ -120,3 +120,9 @@
 | After every node was restored from a copy, `recover` left the shards that kept a majority in the old epoch, so they handed out positions and versions twice | An independent check, with real processes | `epochs::after_every_node_is_restored_recover_moves_every_shard_past_what_it_handed_out` |
 | A restore that mixed chunks of two snapshots took its header from the last, which could disown the drops and ages in the first | The `snapshot` fuzzer | `restore::a_chunk_from_another_snapshot_cannot_undo_a_drop` |
 | Answers to plain calls and follows were not counted until the front end collected them. When its thread was starved, 2,000 followers of one large record took up to 756 MiB of a node that was given 512 | `greedy::answers_that_a_client_leaves_unread_do_not_pile_up`, in 3 of 48 runs on contested cores | `mailbox::tests::answers_to_plain_calls_count_while_the_front_end_has_yet_to_collect_them` |
+| Joining two partitions of the engine shuffled the runs of a log that lay in both. Scans gave its records out of order, and compaction then joined packs across others, for good | By reading, and 7 of the first 3,000 simulator seeds on the real engine | `space::a_log_that_lies_in_several_partitions_keeps_its_order_when_they_are_small_enough_to_join` |
+| A compaction that met a bad block just beyond a dropped range took an older entry for the next key, and so brought back a deleted one | By reading, and the engine's random histories with damage | `damage::a_bad_block_beyond_a_dropped_range_does_not_bring_back_a_deleted_key` |
+| A start trusted a root whose sync had failed. A power loss in the next commit could then leave an older checkpoint, or none | By reading, and a failure at every operation | `sweeps::a_failure_of_any_operation_and_a_power_loss_after_the_restart_lose_nothing` |
+| A purge ended with a deleted value still on disk, if the value and its deletion had been compacted apart meanwhile | By reading | `space::a_purge_is_not_done_by_compacting_a_value_and_its_deletion_apart` |
+| After a restart on a full disk the engine took holes for spare space, and could not even commit a drop | By reading | `space::a_drop_makes_room_on_a_full_disk_even_after_a_restart` |
+| The engine deleted a file that had been cut short while runs still named it, and then panicked | The engine's random histories with damage, seed 84 | `SEEDS=84..85`, `model::with_damage_everywhere_every_read_is_right_or_names_its_keys` |

@@ -1,5 +1,6 @@
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use flotilla_disk::{AlignedBuf, Disk, PAGE_BYTES};
 use flotilla_engine::{Error, Key};
@@ -67,7 +68,7 @@ fn no_page_that_is_flipped_stale_or_misplaced_gives_a_wrong_answer_or_an_older_c
     let mut rig = Rig::new(1);
     let mut earlier = Vec::new();
     for round in 0..12 {
-        earlier = rig.files();
+        earlier = files(&rig.disk);
         let mut changes = puts(PLAIN, 50 * round..50 * round + 300, &[round as u8; 20]);
         changes.extend(puts(MIRRORED, 0..50, &[round as u8; 20]));
         rig.commit(&[], &changes).unwrap();
@@ -75,7 +76,7 @@ fn no_page_that_is_flipped_stale_or_misplaced_gives_a_wrong_answer_or_an_older_c
     }
     let expected = contents(&rig.store.snapshot(), EVERYTHING).unwrap();
     let mut failures = 0;
-    for (path, bytes) in rig.files() {
+    for (path, bytes) in files(&rig.disk) {
         let pages: Vec<_> = bytes.chunks(PAGE_BYTES).collect();
         for (number, page) in pages.iter().enumerate() {
             let flipped = [&page[..20], &[page[20] ^ 1], &page[21..]].concat();
@@ -110,4 +111,18 @@ fn a_store_that_has_lost_both_roots_or_its_heap_does_not_pass_for_a_new_one() {
         names.iter().for_each(|name| rig.disk.remove(&format!("state/{name}")).unwrap());
         assert!(matches!(rig.reopen(), Err(Error::Damaged(_))));
     }
+}
+
+#[test]
+fn a_bad_block_beyond_a_dropped_range_does_not_bring_back_a_deleted_key() {
+    let (mut rig, key) = (Rig::new(1), |last: u8| vec![PLAIN, last]);
+    rig.commit(&[], &[(key(1), Some(b"old".into()))].into()).unwrap();
+    let large = |last| (key(last), Some(vec![0; 2000]));
+    let changes = [(key(1), None), (key(2), None), large(3), (key(100), Some(MARKER.into()))];
+    rig.commit(&[], &changes.into()).unwrap();
+    rig.commit(&[key(2)..key(50)], &Changes::new()).unwrap();
+    rig.flip(&rig.find(MARKER)[0]);
+    rig.store.purge(Duration::ZERO);
+    rig.idle(1);
+    assert_eq!(rig.store.snapshot().get(&key(1), None), Ok(None));
 }

@@ -1,4 +1,10 @@
 mod damage;
+mod history;
 mod model;
 mod rig;
 mod space;
+mod sweeps;
+mod workload;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_engine::{
-    Direction, Error, Family, Options, Result, Rewriter, Scan, Sink, Snapshot, Store,
+    Batch, Direction, Error, Family, Options, Result, Rewriter, Scan, Sink, Snapshot, Store,
 };
 
 pub type Contents = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -39,7 +41,7 @@ pub fn options() -> Options {
             Family { mirrored: true, group: None, ..family(MIRRORED) },
             family(PLAIN),
             family(LOGS),
-            Family { rule: Some(|snapshot| Box::new(Expiry(snapshot))), ..family(EXPIRING) },
+            Family { rule: Some(expiry), ..family(EXPIRING) },
         ],
         filter_bytes: 2 << 10,
         cache_bytes: 256 << 10,
@@ -50,12 +52,17 @@ pub fn options() -> Options {
     }
 }
 
-struct Expiry(Arc<Snapshot>);
+/// Holds the floor.
+struct Expiry(Option<u8>);
+
+fn expiry(snapshot: Arc<Snapshot>) -> Box<dyn Rewriter> {
+    let floor = snapshot.get(FLOOR, None).ok().flatten();
+    Box::new(Expiry(floor.and_then(|floor| floor.first().copied())))
+}
 
 impl Rewriter for Expiry {
     fn push(&mut self, key: &[u8], value: Option<&[u8]>, output: &mut Sink) -> Result<()> {
-        let floor = self.0.get(FLOOR, None).ok().flatten().map_or(0, |floor| floor[0]);
-        output(key, value.filter(|value| value[0] >= floor))
+        output(key, value.filter(|value| value.first().copied() >= self.0))
     }
 }
 
@@ -78,26 +85,22 @@ impl Rig {
 
     /// Its runs are large enough that the padding of their pages hardly counts.
     pub fn roomy() -> Rig {
-        let (segment_bytes, file_bytes, partition_bytes) = (64 << 10, 4 << 20, 2 << 20..=4 << 20);
-        let options = Options { segment_bytes, file_bytes, partition_bytes, ..options() };
-        Rig::open_with(Arc::new(SimDisk::new(1)), options).unwrap()
+        Rig::roomy_on(Arc::new(SimDisk::new(1)))
     }
 
-    fn open_with(disk: Arc<SimDisk>, options: Options) -> Result<Rig> {
+    pub fn roomy_on(disk: Arc<SimDisk>) -> Rig {
+        let (segment_bytes, file_bytes, partition_bytes) = (64 << 10, 4 << 20, 2 << 20..=4 << 20);
+        let options = Options { segment_bytes, file_bytes, partition_bytes, ..options() };
+        Rig::open_with(disk, options).unwrap()
+    }
+
+    pub fn open_with(disk: Arc<SimDisk>, options: Options) -> Result<Rig> {
         let store = Store::open(disk.clone(), "state", options)?;
         Ok(Rig { disk, store, now: Duration::ZERO, written_bytes: 0, released_bytes: 0 })
     }
 
     pub fn commit(&self, dropped: &[Range<Vec<u8>>], changes: &Changes) -> Result<Arc<Snapshot>> {
-        let mut batch = self.store.batch();
-        dropped.iter().for_each(|range| batch.drop_range(&range.start..&range.end));
-        let first = log_suffix(self.store.snapshot().checkpoint() + 1);
-        let is_prepended = |key: &Vec<u8>| key[3..].starts_with(&first);
-        if changes.keys().filter(|key| key[0] == LOGS).all(is_prepended) {
-            batch.promise_prepended(&[LOGS]..&[LOGS + 1]);
-        }
-        changes.iter().try_for_each(|(key, value)| batch.put(key, value.as_deref()))?;
-        batch.commit()
+        write(&self.store, dropped, changes)?.commit()
     }
 
     /// Lets time pass, and runs every job to its end.
@@ -117,27 +120,32 @@ impl Rig {
         }
     }
 
-    /// Each file's path and bytes.
-    pub fn files(&self) -> Vec<(String, Vec<u8>)> {
-        let read = |name| {
-            let path = format!("state/{name}");
-            let file = self.disk.open(&path).unwrap();
-            let mut bytes = vec![0; file.metadata().unwrap().len as usize];
-            file.read_at(0, &mut bytes).unwrap();
-            (path, bytes)
-        };
-        self.disk.list("state").unwrap().into_iter().map(read).collect()
-    }
-
     /// Where these bytes are in the files.
     pub fn find(&self, needle: &[u8]) -> Vec<(String, usize)> {
         let mut found = Vec::new();
-        for (path, bytes) in self.files() {
+        for (path, bytes) in files(&self.disk) {
             let places = bytes.windows(needle.len()).enumerate().filter(|(_, it)| *it == needle);
             found.extend(places.map(|(at, _)| (path.clone(), at)));
         }
         found
     }
+}
+
+/// All of a checkpoint but its commit.
+pub fn write<'a>(
+    store: &'a Store,
+    dropped: &[Range<Vec<u8>>],
+    changes: &Changes,
+) -> Result<Batch<'a>> {
+    let mut batch = store.batch();
+    dropped.iter().for_each(|range| batch.drop_range(&range.start..&range.end));
+    let first = log_suffix(store.snapshot().checkpoint() + 1);
+    let is_prepended = |key: &Vec<u8>| key[3..].starts_with(&first);
+    if changes.keys().filter(|key| key[0] == LOGS).all(is_prepended) {
+        batch.promise_prepended(&[LOGS]..&[LOGS + 1]);
+    }
+    changes.iter().try_for_each(|(key, value)| batch.put(key, value.as_deref()))?;
+    Ok(batch)
 }
 
 pub fn contents(snapshot: &Snapshot, keys: Range<&[u8]>) -> Result<Contents> {
@@ -156,4 +164,37 @@ pub fn key(family: u8, number: u32) -> Vec<u8> {
 
 pub fn puts(family: u8, numbers: Range<u32>, value: &[u8]) -> Changes {
     numbers.map(|number| (key(family, number), Some(value.to_vec()))).collect()
+}
+
+/// Each file's path and bytes, or nothing if the disk has no power.
+pub fn files(disk: &SimDisk) -> Vec<(String, Vec<u8>)> {
+    let read = |name| {
+        let path = format!("state/{name}");
+        let file = disk.open(&path).unwrap();
+        let mut bytes = vec![0; file.metadata().unwrap().len as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        (path, bytes)
+    };
+    disk.list("state").unwrap_or_default().into_iter().map(read).collect()
+}
+
+/// Runs the first `count` seeds, or those that `SEEDS=first..end` names.
+pub fn for_seeds(count: u64, run: impl Fn(u64) + Sync) {
+    let seeds = std::env::var("SEEDS").unwrap_or(format!("0..{count}"));
+    let (first, end) = seeds.split_once("..").expect("a range");
+    for_each("seed", first.parse().unwrap()..end.parse().unwrap(), run);
+}
+
+/// Runs a few cases at a time, and names the first that fails.
+pub fn for_each(what: &str, cases: Range<u64>, run: impl Fn(u64) + Sync) {
+    let next = AtomicU64::new(cases.start);
+    let work = || {
+        while let Some(case) = Some(next.fetch_add(1, Relaxed)).filter(|it| *it < cases.end) {
+            if catch_unwind(AssertUnwindSafe(|| run(case))).is_err() {
+                next.store(cases.end, Relaxed);
+                panic!("{what} {case} failed");
+            }
+        }
+    };
+    std::thread::scope(|scope| (0..4).for_each(|_| _ = scope.spawn(work)));
 }

@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use flotilla_engine::Error;
+use flotilla_engine::{Direction, Error, Scan};
 
 use crate::rig::*;
 
@@ -90,4 +90,68 @@ fn a_full_disk_refuses_commits_and_still_lets_garbage_be_collected() {
     assert_eq!(rig.commit(&[], &large).unwrap_err(), Error::Full);
     rig.idle(120);
     rig.commit(&[], &large).unwrap();
+}
+
+#[test]
+fn a_purge_is_not_done_by_compacting_a_value_and_its_deletion_apart() {
+    let mut rig = Rig::roomy();
+    for (expiry, secret) in [(0, Some(b"\xff a secret".to_vec())), (1, None)] {
+        let mut changes =
+            puts(EXPIRING, 1 + 200 * expiry..200 * (expiry + 1), &[expiry as u8; 2000]);
+        changes.extend(puts(EXPIRING, 1000 + 30 * expiry..1030 + 30 * expiry, &[9; 2000]));
+        changes.insert(key(EXPIRING, 0), secret);
+        rig.commit(&[], &changes).unwrap();
+    }
+    rig.store.purge(Duration::from_secs(600));
+    for floor in [1, 2] {
+        rig.raise_floor(floor);
+        rig.idle(30);
+    }
+    rig.idle(540);
+    assert!(!rig.store.is_purging());
+    assert_eq!(rig.find(b"a secret"), []);
+}
+
+#[test]
+fn a_drop_makes_room_on_a_full_disk_even_after_a_restart() {
+    let mut rig = Rig::roomy();
+    for family in [PLAIN, EXPIRING] {
+        rig.commit(&[], &puts(family, 0..8 * PER_COMMIT, &[1; VALUE_BYTES])).unwrap();
+    }
+    // This leaves holes low in the files, which are no use once the disk is full.
+    rig.commit(&[vec![PLAIN]..vec![PLAIN, 100]], &Changes::new()).unwrap();
+    rig.idle(60);
+    let disk = rig.disk.clone();
+    drop(rig);
+    disk.set_capacity(disk.used_bytes());
+    let mut rig = Rig::roomy_on(disk.clone());
+    let large = puts(PLAIN, 0..4 * PER_COMMIT, &[1; VALUE_BYTES]);
+    assert_eq!(rig.commit(&[], &large).unwrap_err(), Error::Full);
+    rig.idle(1);
+    rig.commit(&[vec![EXPIRING]..vec![EXPIRING + 1]], &puts(MIRRORED, 0..9, b"x")).unwrap();
+    rig.commit(&[], &large).unwrap();
+}
+
+#[test]
+fn a_log_that_lies_in_several_partitions_keeps_its_order_when_they_are_small_enough_to_join() {
+    let (mut rig, log) = (Rig::new(1), [LOGS, 0, 0]);
+    for checkpoint in 1..=30 {
+        let key = |number| [&log[..], &log_suffix(checkpoint), &[number]].concat();
+        rig.commit(&[], &(0..50).map(|it| (key(it), Some(vec![0; 200]))).collect()).unwrap();
+        rig.idle(3);
+    }
+    assert!(rig.store.stats().partitions > 4);
+    let mut rig = Rig::roomy_on({ rig }.disk);
+    drop(rig.store.next_job(rig.now));
+    for _ in 0..2 {
+        let (keys, direction) = (&log[..]..&[LOGS, 0, 1], Direction::Forward);
+        let mut found = Vec::new();
+        let visit = |key: &[u8], _: &[u8]| Ok::<_, Error>((found.push(key.to_vec()), true).1);
+        rig.store
+            .snapshot()
+            .scan(Scan { keys, direction, group: Some(&log) }, None, visit)
+            .unwrap();
+        assert!(found.len() == 1500 && found.is_sorted());
+        rig.idle(30);
+    }
 }
