@@ -4,6 +4,7 @@ mod batches;
 mod cache;
 mod clocks;
 mod dates;
+mod differential;
 mod fetches;
 mod formats;
 mod hostile;
