@@ -4,11 +4,12 @@
 //! the engine after the replica has been repaired, as a bad block does.
 
 use flotilla_multiraft::{Input, ReadFailure, StopReason};
-use flotilla_shard::{EngineError, MemEngine};
+use flotilla_shard::EngineError;
 use flotilla_types::{NodeId, ShardId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
+use crate::engine;
 use crate::sim::Sim;
 use crate::trace::trace;
 
@@ -27,6 +28,15 @@ impl Sim {
         };
         trace!(self, Story, "FAULT n{node} s{shard} is spoiled: {reason:?}");
         self.machines[node].data.engine.spoil(replica.slot, error_for(reason));
+    }
+
+    /// Flips a bit in one of the engine's files, or cuts it short, while the node runs.
+    pub fn damage_engine(&mut self, node: NodeId) {
+        self.coverage.hit(Rare::EngineDamaged);
+        let engine = &mut self.machines[node].data.engine;
+        engine.is_damaged = true;
+        let disk = engine.disk.clone();
+        self.damage_a_file(node, &disk, &format!("{}/", engine::DIRECTORY));
     }
 
     /// As if a read of the shard's state had just failed on `node`.
@@ -76,7 +86,7 @@ impl Sim {
         self.coverage.hit(Rare::RefilledForDamage);
         self.machines[node].data.tainted = true;
         self.begin_new_life(node, "its engine is damaged");
-        self.machines[node].data.engine = MemEngine::default();
+        self.machines[node].data.engine.clear();
     }
 
     /// Has all damage found at once. Every node that has any must then be refilled, one by one.

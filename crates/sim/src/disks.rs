@@ -10,13 +10,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk, write_atomic};
 use flotilla_multiraft::{SalvageError, salvage};
-use flotilla_shard::MemEngine;
+use flotilla_shard::EngineError;
 use flotilla_types::{BatchNo, NodeId};
 use flotilla_witness::{Custody, Safeguards, StampFiles, set_aside};
 
 use crate::check::Pledges;
 use crate::coverage::Rare;
+use crate::engine::State;
 use crate::machine::{DataDirectory, Ending, Machine};
+use crate::shape::Shape;
 use crate::sim::Sim;
 use crate::trace::trace;
 
@@ -39,7 +41,7 @@ pub enum EngineLoss {
 }
 
 /// What a snapshot of the volume would hold.
-fn snapshot(disk: &SimDisk) -> Arc<SimDisk> {
+pub(crate) fn snapshot(disk: &SimDisk) -> Arc<SimDisk> {
     let image = disk.image();
     image.power_loss();
     Arc::new(image)
@@ -54,7 +56,7 @@ impl Sim {
         machine.backup = Some(DataDirectory {
             disk: snapshot(&data.disk),
             papers: snapshot(&data.papers),
-            engine: data.engine.clone(),
+            engine: data.engine.copy(),
             map: data.map.clone(),
             pledges: data.pledges.clone(),
             wal_model: data.wal_model.clone(),
@@ -77,9 +79,9 @@ impl Sim {
     pub(crate) fn lose_engine(&mut self, node: NodeId, how: EngineLoss) {
         let backup = self.machines[node].backup.as_ref();
         let engine = match how {
-            EngineLoss::Deleted => MemEngine::default(),
-            EngineLoss::Restored => backup.expect("the node was backed up").engine.clone(),
-            EngineLoss::MixedUp(other) => self.machines[other].data.engine.clone(),
+            EngineLoss::Deleted => State::empty(self.machines[node].data.engine.disk.salt()),
+            EngineLoss::Restored => backup.expect("the node was backed up").engine.copy(),
+            EngineLoss::MixedUp(other) => self.machines[other].data.engine.copy(),
         };
         let data = &mut self.machines[node].data;
         data.engine = engine;
@@ -97,9 +99,13 @@ impl Sim {
         let data = &mut self.machines[node].data;
         data.tainted = true;
         let (disk, folder) = match self.dice.chance(0.85) {
-            true => (&data.disk, "wal/"),
-            false => (&data.papers, ""),
+            true => (data.disk.clone(), "wal/"),
+            false => (data.papers.clone(), ""),
         };
+        self.damage_a_file(node, &disk, folder);
+    }
+
+    pub(crate) fn damage_a_file(&mut self, node: NodeId, disk: &SimDisk, folder: &str) {
         // A node that has only just joined may never have run.
         let names = disk.list(folder.trim_end_matches('/')).unwrap_or_default();
         if names.is_empty() {
@@ -138,7 +144,7 @@ impl Sim {
     ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
         let Machine { data, safeguards, .. } = &mut self.machines[node];
         let (custody, stamps) = match data.condemned {
-            true => data.reincarnate(safeguards)?,
+            true => data.reincarnate(safeguards, &self.shape)?,
             false => Custody::open(data.papers.clone(), &[], safeguards)?,
         };
         let may_be_suspected = data.suspected || data.tainted || safeguards.strict_rejoin;
@@ -172,14 +178,23 @@ impl Sim {
 }
 
 impl DataDirectory {
-    /// Fails only if a trap makes the disk fail.
+    /// Fails only if a disk is full, or a trap makes it fail.
     fn reincarnate(
         &mut self,
         safeguards: &Safeguards,
+        shape: &Shape,
     ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
-        let salvage = |life| match salvage(&*self.disk, &self.engine, life) {
-            Err(SalvageError::Engine(error)) => panic!("an undamaged checkpoint loads: {error}"),
-            salvaged => salvaged.map_err(Box::<dyn Error>::from),
+        let salvage = |life| loop {
+            let engine = self.engine.open(shape).map_err(SalvageError::Engine);
+            match engine.and_then(|engine| salvage(&*self.disk, &engine, life)) {
+                Err(SalvageError::Engine(EngineError::Damaged(_))) if self.engine.is_damaged => {
+                    self.engine.clear();
+                }
+                Err(SalvageError::Engine(error)) if !matches!(error, EngineError::Io(_)) => {
+                    panic!("an undamaged checkpoint loads: {error}")
+                }
+                salvaged => break salvaged.map_err(Box::<dyn Error>::from),
+            }
         };
         let (custody, stamps) = Custody::reincarnate(self.papers.clone(), safeguards, salvage)?;
         // Nothing here reads them again, and they would count toward the WAL's cap.

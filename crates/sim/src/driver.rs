@@ -27,6 +27,8 @@ pub(crate) enum ProcessEvent {
     Synced(BatchNo),
     Job(Job),
     Done(Done),
+    /// The next step of one of the engine's own jobs.
+    Background(Box<flotilla_engine::Job>),
     Lookup {
         ticket: Ticket,
         shard: ShardId,
@@ -48,7 +50,8 @@ impl Sim {
         let Some(process) = machine.process.as_mut().filter(|_| machine.boots == boot) else {
             return;
         };
-        if machine.paused || (machine.hung_disk && matches!(event, Sync | Job(_) | Lookup { .. })) {
+        let needs_disk = matches!(event, Sync | Job(_) | Background(_) | Lookup { .. });
+        if machine.paused || (machine.hung_disk && needs_disk) {
             return process.held.push_back(event);
         }
         match event {
@@ -60,6 +63,7 @@ impl Sim {
             Synced(batch) => self.give(node, Input::Synced(batch)),
             Job(job) => self.run_job(node, job),
             Done(done) => self.give(node, Input::Done(done)),
+            Background(job) => self.step_background_job(node, job),
             Lookup { ticket, shard, lookup, confirmed } => {
                 let reply = lookup.run().map(Reply::Answer).unwrap_or_else(|error| {
                     assert!(self.spoiled_nodes().contains(&node), "an undamaged engine: {error}");
@@ -211,6 +215,7 @@ impl Sim {
         if (now - process.started).subsec_millis() < 100 {
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share });
             self.give(node, Input::Storage(storage));
+            self.start_background_jobs(node);
         }
         self.time_out_links(node);
         self.dial(node);

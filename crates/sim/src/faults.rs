@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use flotilla_disk::SimDisk;
 use flotilla_multiraft::Input;
 use flotilla_types::NodeId;
 
@@ -70,12 +71,28 @@ pub enum Fault {
 /// `everywhere` has the other nodes lose power in the same instant.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Trap {
-    /// After this many more writes, syncs, creations, renames and removals.
-    PowerCut { operations: u64, everywhere: bool },
+    /// After this many more writes, syncs, creations, renames and removals by the WAL.
+    PowerCut {
+        operations: u64,
+        everywhere: bool,
+    },
     /// One operation fails, after this many more.
-    DiskError { operations: u64 },
+    DiskError {
+        operations: u64,
+    },
+    /// The same two, counting the operations of the engine rather than the WAL.
+    EnginePowerCut {
+        operations: u64,
+        everywhere: bool,
+    },
+    EngineError {
+        operations: u64,
+    },
     /// Each checkpoint has two steps: just before the engine commits it, and just after.
-    CheckpointPowerCut { steps: u64, everywhere: bool },
+    CheckpointPowerCut {
+        steps: u64,
+        everywhere: bool,
+    },
 }
 
 impl Fault {
@@ -242,14 +259,18 @@ impl Sim {
         self.disarm(node);
         let machine = &mut self.machines[node];
         machine.trap = Some(trap);
-        match trap {
-            Trap::PowerCut { operations, .. } => machine.data.disk.cut_power_after(operations),
-            Trap::DiskError { operations } => machine.data.disk.fail_after(operations),
-            Trap::CheckpointPowerCut { .. } => {}
-        }
-        if let Trap::PowerCut { operations, .. } | Trap::DiskError { operations } = trap {
-            machine.trap_at = Some(machine.data.disk.operations() + operations);
-        }
+        let (wal, engine) = (&machine.data.disk, &machine.data.engine.disk);
+        let (disk, operations, plan): (_, _, fn(&SimDisk, u64)) = match trap {
+            Trap::PowerCut { operations, .. } => (wal, operations, SimDisk::cut_power_after),
+            Trap::DiskError { operations } => (wal, operations, SimDisk::fail_after),
+            Trap::EnginePowerCut { operations, .. } => {
+                (engine, operations, SimDisk::cut_power_after)
+            }
+            Trap::EngineError { operations } => (engine, operations, SimDisk::fail_after),
+            Trap::CheckpointPowerCut { .. } => return,
+        };
+        plan(disk, operations);
+        machine.trap_at = Some((disk.clone(), disk.operations() + operations));
     }
 
     pub(crate) fn disarm(&mut self, node: NodeId) {
@@ -257,8 +278,10 @@ impl Sim {
         let machine = &mut self.machines[node];
         machine.trap = None;
         machine.trap_at = None;
-        machine.data.disk.cut_power_after(NEVER);
-        machine.data.disk.fail_after(NEVER);
+        for disk in [&machine.data.disk, &machine.data.engine.disk] {
+            disk.cut_power_after(NEVER);
+            disk.fail_after(NEVER);
+        }
     }
 
     /// Whether `node` has a trap that is yet to spring.
@@ -268,12 +291,14 @@ impl Sim {
 
     pub(crate) fn spring_trap(&mut self, node: NodeId) {
         match self.machines[node].trap.expect("only a trap makes a disk fail") {
-            Trap::PowerCut { everywhere, .. } | Trap::CheckpointPowerCut { everywhere, .. } => {
+            Trap::PowerCut { everywhere, .. }
+            | Trap::EnginePowerCut { everywhere, .. }
+            | Trap::CheckpointPowerCut { everywhere, .. } => {
                 for victim in if everywhere { self.nodes() } else { vec![node] } {
                     self.end(victim, Ending::PowerLoss);
                 }
             }
-            Trap::DiskError { .. } => {
+            Trap::DiskError { .. } | Trap::EngineError { .. } => {
                 self.coverage.hit(Rare::DiskError);
                 self.end(node, Ending::Exit);
                 self.disarm(node);

@@ -18,6 +18,7 @@ mod dice;
 mod disaster;
 mod disks;
 mod driver;
+mod engine;
 mod faults;
 mod follow;
 mod links;

@@ -11,7 +11,7 @@ use flotilla_multiraft::{
     Counters, Host, Identity, Input, OneCore, Recovery, RecoveryError, inspect,
 };
 use flotilla_placement::ClusterMap;
-use flotilla_shard::{Engine, MemEngine};
+use flotilla_shard::Engine;
 use flotilla_types::{BatchNo, Life, Moment, NodeId};
 use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
@@ -23,9 +23,9 @@ use crate::clones::{CLONE, ClonedNode};
 use crate::coverage::Rare;
 use crate::dice::{Dice, ms};
 use crate::driver::ProcessEvent;
+use crate::engine::{SimEngine, State};
 use crate::faults::Trap;
 use crate::network::Session;
-use crate::resources::is_out_of_space;
 use crate::shape::Shape;
 use crate::sim::{Event, Sim};
 use crate::storage::LogWriter;
@@ -37,7 +37,7 @@ pub(crate) struct DataDirectory {
     pub disk: Arc<SimDisk>,
     /// The witness's files, kept apart so that traps and caps count only the log's.
     pub papers: Arc<SimDisk>,
-    pub engine: MemEngine,
+    pub engine: State,
     pub map: Option<Arc<ClusterMap>>,
     /// What the host was told is durable here.
     pub pledges: Pledges,
@@ -57,11 +57,12 @@ impl DataDirectory {
     pub fn empty(dice: &mut Dice, safeguards: &Safeguards) -> DataDirectory {
         let papers = Arc::new(SimDisk::new(dice.bits()));
         let (custody, _) = Custody::open(papers.clone(), &[], safeguards).expect("it is empty");
+        let seed = dice.bits();
         DataDirectory {
             life: custody.life(),
             papers,
-            disk: Arc::new(SimDisk::new(dice.bits())),
-            engine: MemEngine::default(),
+            disk: Arc::new(SimDisk::new(seed)),
+            engine: State::empty(!seed),
             map: None,
             pledges: Pledges::default(),
             wal_model: WalModel::default(),
@@ -94,8 +95,8 @@ pub(crate) struct Machine {
     pub slow_disk: Option<Duration>,
     pub hung_disk: bool,
     pub trap: Option<Trap>,
-    /// The disk operation that the trap makes fail.
-    pub trap_at: Option<u64>,
+    /// The disk, and the operation on it, that the trap makes fail.
+    pub trap_at: Option<(Arc<SimDisk>, u64)>,
     pub clock_error_ms: i64,
     /// Until then, peers may go by a reading from when its clock was far behind.
     pub seems_behind_until: Moment,
@@ -131,7 +132,7 @@ impl Machine {
     }
 
     pub fn disk_has_failed(&self) -> bool {
-        self.trap_at.is_some_and(|at| self.data.disk.operations() > at)
+        self.trap_at.as_ref().is_some_and(|(disk, at)| disk.operations() > *at)
     }
 
     pub fn running(&mut self) -> &mut Process {
@@ -173,6 +174,7 @@ pub(crate) struct Process {
     pub host: Host,
     pub front_end: FrontEnd,
     pub log: LogWriter,
+    pub engine: SimEngine,
     pub custody: Custody,
     /// The host's monotonic clock counts from here.
     pub started: Moment,
@@ -203,6 +205,8 @@ pub(crate) enum Ending {
     PowerLoss,
 }
 
+type Recovered = (Host, Wal, SimEngine, Custody, StampFiles);
+
 impl Sim {
     /// Starts the process, unless it runs already or something keeps it from starting.
     pub(crate) fn boot(&mut self, node: NodeId) {
@@ -214,17 +218,23 @@ impl Sim {
         machine.data.starts_since_checkpoint += 1;
         self.disturbed_at = self.now();
         self.limit_space(node);
-        let (host, wal, custody, stamps) = match self.recover(node) {
+        let (host, wal, engine, custody, stamps) = match self.recover(node) {
             Ok(recovered) => recovered,
             Err(_) if self.machines[node].disk_has_failed() => {
                 self.coverage.hit(Rare::CrashDuringRecovery);
                 return self.spring_trap(node);
             }
-            Err(error) if is_out_of_space(&*error) => return self.run_out_of_space(node),
+            Err(error) if self.is_out_of_space(node, &*error) => {
+                return self.run_out_of_space(node);
+            }
             Err(damage) => {
                 self.coverage.hit(Rare::DamageFound);
-                if let Some(RecoveryError::ForeignEngine) = damage.downcast_ref() {
-                    self.machines[node].data.engine = MemEngine::default();
+                let data = &mut self.machines[node].data;
+                data.tainted |= data.engine.is_damaged;
+                if let Some(RecoveryError::ForeignEngine | RecoveryError::Engine(_)) =
+                    damage.downcast_ref()
+                {
+                    data.engine.clear();
                 }
                 return self.begin_new_life(node, damage);
             }
@@ -245,6 +255,7 @@ impl Sim {
             host,
             front_end: FrontEnd::new(&self.shape),
             log: LogWriter::new(wal, stamps),
+            engine,
             custody,
             started,
             turn_at: Moment::NEVER,
@@ -267,19 +278,14 @@ impl Sim {
     }
 
     /// An error means damage, unless the disk is full or a trap has made it fail.
-    fn recover(
-        &mut self,
-        node: NodeId,
-    ) -> Result<(Host, Wal, Custody, StampFiles), Box<dyn Error>> {
+    fn recover(&mut self, node: NodeId) -> Result<Recovered, Box<dyn Error>> {
         let now = self.clocks(node, self.now());
         let (custody, mut stamps) = self.take_custody(node)?;
         let Machine { id, data, .. } = &self.machines[node];
         let (config, identity) =
             (self.shape.config.clone(), Identity { node: *id, life: data.life });
-        if self.shape.filters {
-            data.engine.use_filters();
-        }
-        let mut recovery = Recovery::begin(config, identity, self.dice.bits(), data.engine.view())?;
+        let engine = data.engine.open(&self.shape).map_err(RecoveryError::Engine)?;
+        let mut recovery = Recovery::begin(config, identity, self.dice.bits(), engine.view())?;
         if let Some(suspicion) = custody.suspicion() {
             recovery.rejoin_strictly(suspicion);
         }
@@ -289,13 +295,15 @@ impl Sim {
         let wal = match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),
             Err(OpenError::Damaged(damage)) => return Err(damage.into()),
-            Err(OpenError::Io(error)) if is_out_of_space(&error) => return Err(error.into()),
+            Err(OpenError::Io(error)) if self.is_out_of_space(node, &error) => {
+                return Err(error.into());
+            }
             opened => opened.expect("a healthy disk can be read"),
         };
         stamps.record(wal.last()).expect("no trap is set here");
         let host = recovery.finish(wal.last(), now, &OneCore);
         assert!(!matches!(host, Err(RecoveryError::Malformed(_))), "an undamaged log replays");
-        Ok((host?, wal, custody, stamps))
+        Ok((host?, wal, engine, custody, stamps))
     }
 
     /// Ends the process at once, in the middle of whatever it was doing.
@@ -327,7 +335,8 @@ impl Sim {
         }
         if ending == Ending::PowerLoss {
             let Machine { data, other_disk, .. } = &self.machines[node];
-            [&data.disk, &data.papers, other_disk].into_iter().for_each(|disk| disk.power_loss());
+            let disks = [&data.disk, &data.engine.disk, &data.papers, other_disk];
+            disks.into_iter().for_each(|disk| disk.power_loss());
             self.disarm(node);
         }
         let delay = self.dice.span(ms(1), ms(500));

@@ -1,5 +1,6 @@
 //! How much disk space, disk speed and bandwidth the faults in force leave a node.
 
+use std::error::Error;
 use std::io::{self, ErrorKind};
 use std::time::Duration;
 
@@ -34,10 +35,19 @@ impl Sim {
         left.min().unwrap_or(reserve * 1000)
     }
 
-    /// Call before the WAL touches its disk. Whatever room it has made, something else has taken.
+    /// Call before the node touches a disk. Whatever room it has made, something else has taken.
     pub(crate) fn limit_space(&self, node: NodeId) {
-        let disk = &self.machines[node].data.disk;
-        disk.set_capacity(if self.free_bytes(node) == 0 { disk.used_bytes() } else { u64::MAX });
+        let (data, is_full) = (&self.machines[node].data, self.free_bytes(node) == 0);
+        for disk in [&data.disk, &data.engine.disk] {
+            disk.set_capacity(if is_full { disk.used_bytes() } else { u64::MAX });
+        }
+    }
+
+    pub(crate) fn is_out_of_space(&self, node: NodeId, error: &(dyn Error + 'static)) -> bool {
+        let kind = error.downcast_ref::<io::Error>().map(io::Error::kind);
+        // An engine's errors reach us only as text.
+        let is_engines = error.to_string().contains(&flotilla_engine::Error::Full.to_string());
+        kind == Some(ErrorKind::StorageFull) || (is_engines && self.free_bytes(node) == 0)
     }
 
     /// A supervisor restarts a node on a full disk only a few times, and then leaves it to the operator.
@@ -62,8 +72,4 @@ impl Sim {
     pub(crate) fn may_stall_its_shards(&self, node: NodeId) -> bool {
         self.network.bandwidth.contains_key(&node) || self.slow_read_time(node).is_some()
     }
-}
-
-pub(crate) fn is_out_of_space(error: &(dyn std::error::Error + 'static)) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == ErrorKind::StorageFull)
 }

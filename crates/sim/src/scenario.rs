@@ -128,6 +128,7 @@ const STRIKES: &[Strike] = &[
     Sim::move_directories,
     Sim::damage_disk,
     Sim::lose_only_the_engine,
+    Sim::damage_engine_files,
     Sim::damage_shards,
     Sim::change_map,
     Sim::change_map,
@@ -230,9 +231,11 @@ impl Sim {
 
     fn set_trap(&mut self, node: NodeId) {
         let (operations, everywhere) = (self.dice.within(0..=60), self.dice.chance(0.3));
-        let trap = match self.dice.index(3) {
+        let trap = match self.dice.index(5) {
             0 => Trap::PowerCut { operations, everywhere },
             1 => Trap::DiskError { operations },
+            2 => Trap::EnginePowerCut { operations, everywhere },
+            3 => Trap::EngineError { operations },
             _ => Trap::CheckpointPowerCut { steps: operations % 4, everywhere },
         };
         self.inject(Fault::Trap(node, trap));
@@ -451,6 +454,13 @@ impl Sim {
         if self.can_lose_a_disk() && self.is_healthy(node) && !self.is_armed(node) {
             let damage = self.inject(Fault::Damage(node));
             self.heal(&damage);
+        }
+    }
+
+    fn damage_engine_files(&mut self, node: NodeId) {
+        if self.can_lose_a_disk() && self.is_healthy(node) {
+            (0..self.dice.within(1..=12)).for_each(|_| self.damage_engine(node));
+            self.burst(30, secs(1));
         }
     }
 

@@ -15,7 +15,6 @@ use crate::dice::{Dice, us};
 use crate::driver::ProcessEvent;
 use crate::faults::Trap;
 use crate::machine::Ending;
-use crate::resources::is_out_of_space;
 use crate::sim::Sim;
 use crate::trace::{Detail, trace};
 
@@ -106,10 +105,13 @@ impl Sim {
         let batch = match outcome {
             Ok(batch) => batch,
             Err(_) if machine.disk_has_failed() => return self.spring_trap(node),
-            Err(error) if is_out_of_space(&error.0) => {
+            Err(error) => {
+                assert!(
+                    self.is_out_of_space(node, &error.0),
+                    "node {node} cannot write to a healthy disk: {error}"
+                );
                 return self.run_out_of_space(node);
             }
-            Err(error) => panic!("node {node} cannot write to a healthy disk: {error}"),
         };
         let (used, cap) = (machine.data.disk.used_bytes(), self.shape.log.cap_bytes);
         // Every start writes the tail again and seals it, even if it dies before any checkpoint.
@@ -149,9 +151,10 @@ impl Sim {
         if job.kind() == JobKind::Checkpoint && self.free_bytes(node) == 0 {
             return self.run_out_of_space(node);
         }
+        self.limit_space(node);
         let machine = &mut self.machines[node];
-        let mut cut_power_after = false;
-        if matches!(job.kind(), JobKind::Checkpoint) {
+        let (is_checkpoint, mut cut_power_after) = (job.kind() == JobKind::Checkpoint, false);
+        if is_checkpoint {
             match &mut machine.trap {
                 Some(Trap::CheckpointPowerCut { steps: 0, .. }) => return self.spring_trap(node),
                 Some(Trap::CheckpointPowerCut { steps: 1, .. }) => cut_power_after = true,
@@ -161,8 +164,12 @@ impl Sim {
             machine.data.checkpoints += 1;
             machine.running().checkpointing = cut_power_after;
         }
-        let reader = machine.running().log.wal.reader();
-        match job.run(&machine.data.engine, &reader) {
+        let process = machine.running();
+        match job.run(&process.engine, &process.log.wal.reader()) {
+            _ if machine.disk_has_failed() => {
+                self.coverage.hit(Rare::CrashDuringCommit);
+                self.spring_trap(node);
+            }
             Ok(_) if cut_power_after => self.spring_trap(node),
             Ok(done) => {
                 if let Some(failure) = &done.failure {
@@ -174,6 +181,9 @@ impl Sim {
                 }
                 let delay = self.dice.span(us(10), self.shape.job_time);
                 self.plan(node, delay, ProcessEvent::Done(done));
+                if is_checkpoint {
+                    self.on_committed(node);
+                }
             }
             Err(JobError::Log(ReadError::Damaged(damage))) => {
                 self.coverage.hit(Rare::DamageFound);
@@ -185,11 +195,6 @@ impl Sim {
 
     pub fn checkpoints(&self, node: NodeId) -> u64 {
         self.machines[node].data.checkpoints
-    }
-
-    /// The size of the keys and values in its engine.
-    pub fn stored_bytes(&self, node: NodeId) -> u64 {
-        self.machines[node].data.engine.stored_bytes()
     }
 
     /// The oldest batch that a running node's log still holds.

@@ -60,6 +60,16 @@ fn nothing_is_lost_when_any_disk_operation_fails() {
 }
 
 #[test]
+fn nothing_is_lost_when_all_nodes_lose_power_in_a_checkpoint_or_a_compaction() {
+    at_every_step(|step| Trap::EnginePowerCut { operations: 3 * step, everywhere: true });
+}
+
+#[test]
+fn nothing_is_lost_when_an_operation_of_the_engine_fails() {
+    at_every_step(|step| Trap::EngineError { operations: 3 * step });
+}
+
+#[test]
 fn nothing_is_lost_when_power_fails_just_before_or_after_any_checkpoint() {
     for everywhere in [false, true] {
         at_every_step(|steps| Trap::CheckpointPowerCut { steps, everywhere });
