@@ -80,7 +80,7 @@ bench: build
 	@scripts/install-tools.sh clients
 	python3 benchmarks/compare $(BENCH_FLAGS)
 
-# Runs the six fuzzers side by side, for DURATION each: see fuzz/README.md.
+# Runs the fuzzers side by side, for DURATION each: see fuzz/README.md.
 fuzz: DURATION := 10m
 fuzz: tools
 	fuzz/run.sh $(DURATION)

@@ -22,7 +22,8 @@ fn seeds() -> impl Iterator<Item = Vec<u8>> {
         let requests = writes.chain([batch]).chain(queries().map(Into::into));
         let call = |(tag, request)| v1::Call { tag, request: Some(request) };
         let calls: Vec<_> = (0..).zip(requests).map(call).collect();
-        let encode = |calls: &[_]| v1::StreamRequest { timeout_ms: 1, calls: calls.into() }.encode_to_vec();
+        let encode =
+            |calls: &[_]| v1::StreamRequest { timeout_ms: 1, calls: calls.into() }.encode_to_vec();
         // One unusual call keeps a whole message from being plain.
         Vec::from_iter(calls.chunks(1).chain([&calls[..]]).map(encode))
     })
