@@ -51,7 +51,8 @@ pub struct Family {
     pub fan_in: u32,
     /// Whether it is written twice, and so outlasts a bad block.
     pub mirrored: bool,
-    /// Whether keys are often written again. If not, surveys need not look for that.
+    /// Whether keys are written again, and read one at a time. If not, surveys need not look for
+    /// older values, and filters need not hold whole keys.
     pub overwrites: bool,
     pub rule: Option<Rule>,
 }

@@ -9,7 +9,7 @@ use rangemap::{RangeMap, RangeSet};
 use smallvec::{SmallVec, smallvec};
 
 use crate::key::{borrowed, intersection, overlap, owned};
-use crate::run::{Cursor, GroupHash, ReadAhead, Resident, Run, Spans};
+use crate::run::{Cursor, Probe, ReadAhead, Resident, Run, Spans};
 use crate::storage::Reader;
 use crate::{Direction, Error, Key, Result};
 
@@ -109,32 +109,32 @@ impl Partition {
 
     /// From memory alone.
     #[inline]
-    pub fn may_hold(&self, hash: GroupHash) -> bool {
-        self.filters.iter().flatten().for_each(|filter| filter.prefetch(hash));
+    pub fn may_hold(&self, probe: Probe) -> bool {
+        self.filters.iter().flatten().for_each(|filter| filter.prefetch(probe));
         let may_hold =
-            |filter: &Option<Resident>| filter.as_ref().is_none_or(|it| it.may_hold(hash));
+            |filter: &Option<Resident>| filter.as_ref().is_none_or(|it| it.may_hold(probe));
         !self.lost.is_empty() || self.filters.iter().any(may_hold)
     }
 
-    /// The runs that may hold keys of `range`, which are all in `group` if that is given.
+    /// The runs that may hold keys of `range`, and that pass `probe` if there is one.
     pub fn candidates(
         &self,
         range: Range<&[u8]>,
-        group: Option<GroupHash>,
+        probe: Option<Probe>,
         reader: &mut Reader,
     ) -> Result<SmallVec<[usize; 16]>> {
-        if let Some(hash) = group {
-            self.filters.iter().flatten().for_each(|filter| filter.prefetch(hash));
+        if let Some(probe) = probe {
+            self.filters.iter().flatten().for_each(|filter| filter.prefetch(probe));
         }
         let (mut candidates, mut outcome) = (SmallVec::new(), Ok(()));
         for (number, (run, resident)) in self.runs.iter().zip(&self.filters).enumerate() {
-            if group.zip(resident.as_ref()).is_some_and(|(hash, filter)| !filter.may_hold(hash))
+            if probe.zip(resident.as_ref()).is_some_and(|(probe, filter)| !filter.may_hold(probe))
                 || intersection(borrowed(&run.keys), range.clone()).is_none()
             {
                 continue;
             }
-            let paged = run.filter.as_ref().filter(|_| resident.is_none()).zip(group);
-            match paged.map_or(Ok(true), |(filter, hash)| filter.may_hold(hash, reader)) {
+            let paged = run.filter.as_ref().filter(|_| resident.is_none()).zip(probe);
+            match paged.map_or(Ok(true), |(filter, probe)| filter.may_hold(probe, reader)) {
                 Ok(true) => candidates.push(number),
                 Ok(false) => {}
                 // The other runs note their pages too, so that all are read together.

@@ -11,7 +11,7 @@ use parking_lot::RwLock;
 use crate::key::successor;
 use crate::merge::Merge;
 use crate::partition::Partition;
-use crate::run::{GroupHash, ReadAhead};
+use crate::run::{Probe, ReadAhead};
 use crate::storage::Reader;
 use crate::store::Context;
 use crate::version::Version;
@@ -62,22 +62,22 @@ impl Snapshot {
     /// `false` if it surely holds no key of `key`'s group. Never reads the disk.
     pub fn may_contain(&self, key: &[u8]) -> bool {
         let Some(group) = self.context.group_of(key) else { return true };
-        let (version, hash) = (self.version.read(), GroupHash::of(group));
+        let (version, probe) = (self.version.read(), Probe::group(group));
         // A large group may lie in several partitions.
         let later = version.partitions[version.position(group)..].iter();
         let is_in_reach =
             |it: &&Arc<Partition>| it.keys.start.starts_with(group) || &it.keys.start[..] < group;
-        later.take_while(is_in_reach).any(|partition| partition.may_hold(hash))
+        later.take_while(is_in_reach).any(|partition| partition.may_hold(probe))
     }
 
     pub fn get(&self, key: &[u8], batch: Option<&mut ReadBatch>) -> Result<Option<Bytes>> {
         let version = self.version();
         let Some(partition) = version.partition_of(key) else { return Ok(None) };
         let reader = &mut Reader::new(&self.context.storage, batch);
-        let (end, group) = (successor(key), self.context.group_of(key).map(GroupHash::of));
+        let (end, probe) = (successor(key), self.context.probe_for(key));
         partition.check_not_lost(key..&end)?;
         let mut find = || {
-            for run in partition.candidates(key..&end, group, reader)?.into_iter().rev() {
+            for run in partition.candidates(key..&end, probe, reader)?.into_iter().rev() {
                 let mut cursor =
                     partition.cursor(run, key..&end, Direction::Forward, ReadAhead::Growing);
                 if cursor.advance(reader)? {
@@ -105,7 +105,7 @@ impl Snapshot {
         let partitions = &version.partitions[version.overlapping(keys.clone())];
         for partition in in_order(partitions.iter(), direction) {
             partition.check_not_lost(keys.clone())?;
-            let runs = partition.candidates(keys.clone(), group.map(GroupHash::of), reader)?;
+            let runs = partition.candidates(keys.clone(), group.map(Probe::group), reader)?;
             let is_in_turn = |run: &&usize| group.is_some() && partition.runs[**run].prepends;
             let in_turn = runs.iter().rev().take_while(is_in_turn).count();
             for stage in in_order(stages(&runs, in_turn, stage_len), direction) {

@@ -11,7 +11,7 @@ use crate::heap::{Heap, Purpose};
 use crate::jobs::{Planner, Signals};
 use crate::manifest::Manifest;
 use crate::partition::{Partition, lost_with_a_block};
-use crate::run::{Run, RunWriter};
+use crate::run::{Probe, Run, RunWriter};
 use crate::storage::Storage;
 use crate::version::Version;
 use crate::{Batch, Damage, Error, Family, Job, Key, Options, Result, Snapshot};
@@ -153,6 +153,11 @@ impl Context {
     #[inline]
     pub fn group_of<'a>(&self, key: &'a [u8]) -> Option<&'a [u8]> {
         self.family_of(key)?.group.map(|group| group(key))
+    }
+
+    #[inline]
+    pub fn probe_for(&self, key: &[u8]) -> Option<Probe> {
+        self.group_of(key).map(|group| Probe::key(group, key))
     }
 
     pub fn run_writer(&self, family: Family, purpose: Purpose) -> RunWriter {

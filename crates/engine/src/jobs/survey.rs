@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::key::successor;
 use crate::partition::Partition;
-use crate::run::{BlockCursor, GroupHash, ReadAhead, Segment};
+use crate::run::{BlockCursor, ReadAhead, Segment};
 use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Result};
@@ -142,8 +142,8 @@ impl Survey {
         if !shared.context.family(&self.partition).overwrites {
             return Ok(None);
         }
-        let (end, group) = (successor(key), shared.context.group_of(key).map(GroupHash::of));
-        for newer in self.partition.candidates(key..&end, group, reader)? {
+        let (end, probe) = (successor(key), shared.context.probe_for(key));
+        for newer in self.partition.candidates(key..&end, probe, reader)? {
             let cursor =
                 || self.partition.cursor(newer, key..&end, Direction::Forward, ReadAhead::Growing);
             if newer > run && cursor().advance(reader)? {

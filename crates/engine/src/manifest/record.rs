@@ -3,7 +3,8 @@
 //! ```text
 //! record      [run, blob] │ checkpoint │ [partition]
 //! partition   keys │ [number of a run] │ [keys dropped │ checkpoint] │ [keys lost]
-//! run         checkpoint │ whether it prepends u8 │ keys │ [handle of its filter] │ [segment]
+//! run         checkpoint │ whether it prepends u8 │ keys │ [filter] │ [segment]
+//! filter      whether it holds whole keys u8 │ handle
 //! segment     keys │ offset of its index │ handle
 //! keys        start, blob │ end, blob
 //! ```
@@ -60,7 +61,10 @@ fn encode_run(out: &mut Vec<u8>, run: &Run) {
     out.varint(run.checkpoint);
     out.push(run.prepends.into());
     encode_keys(out, &run.keys);
-    list(out, &run.filter, |out, filter| filter.blob.encode(out));
+    list(out, &run.filter, |out, filter| {
+        out.push(filter.has_keys.into());
+        filter.blob.encode(out);
+    });
     list(out, &run.segments, |out, segment| {
         encode_keys(out, &segment.keys);
         out.varint(segment.index_offset as u64);
@@ -129,11 +133,11 @@ impl Loader<'_> {
     }
 
     fn filter(&mut self, decoder: &mut Decoder) -> Result<Arc<Filter>> {
-        let handle = Handle::decode(decoder)?;
+        let (has_keys, handle) = (decoder.byte()? == 1, Handle::decode(decoder)?);
         Ok(match self.filters.entry(handle.id) {
             Entry::Occupied(known) => known.get().clone(),
             Entry::Vacant(new) => {
-                new.insert(Arc::new(Filter::open(handle.claim(self.heap)?)?)).clone()
+                new.insert(Arc::new(Filter::open(handle.claim(self.heap)?, has_keys)?)).clone()
             }
         })
     }

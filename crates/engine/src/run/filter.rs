@@ -1,9 +1,10 @@
-//! A run's Bloom filter of groups, split into blocks so that a probe touches one cache line.
+//! A run's Bloom filter, split into blocks so that a probe touches one cache line. It holds the
+//! run's groups, and its whole keys too where those are worth their memory.
 //!
 //! ```text
 //! filter   page*
 //! page     a block of up to 64 lines
-//! line     8 words of 64 bits, little-endian; a group sets one bit in each
+//! line     8 words of 64 bits, little-endian; a hash sets one bit in each
 //! ```
 //!
 //! It is either resident, or read a page at a time through the cache. Both give the same answers.
@@ -21,18 +22,20 @@ use crate::storage::{Cached, Reader};
 use crate::{Error, Result};
 
 /// About one false positive in 400.
-const BITS_PER_GROUP: usize = 14;
+const BITS_PER_HASH: usize = 14;
+const LARGE_ENTRY_BYTES: u64 = 128;
+const MANY_ENTRIES: usize = 24;
 const LINE_BYTES: usize = 64;
 const PAGE_LINES: usize = 64;
 const PAGE_STRIDE: usize = PAGE_LINES * LINE_BYTES + CHECKSUM_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct GroupHash(u64);
+pub(super) struct Hash(u64);
 
-impl GroupHash {
+impl Hash {
     #[inline]
-    pub fn of(group: &[u8]) -> GroupHash {
-        GroupHash(xxh3_64(group))
+    pub fn of(bytes: &[u8]) -> Hash {
+        Hash(xxh3_64(bytes))
     }
 
     #[inline]
@@ -44,6 +47,30 @@ impl GroupHash {
     fn bits(self) -> [u64; 8] {
         let mixed = self.0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
         std::array::from_fn(|word| 1 << ((mixed >> (16 + 6 * word)) & 63))
+    }
+}
+
+/// What a lookup asks of each filter.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Probe {
+    /// For a filter without whole keys, and for one with them.
+    hashes: [Hash; 2],
+}
+
+impl Probe {
+    #[inline]
+    pub fn group(group: &[u8]) -> Probe {
+        Probe { hashes: [Hash::of(group); 2] }
+    }
+
+    #[inline]
+    pub fn key(group: &[u8], key: &[u8]) -> Probe {
+        Probe { hashes: [Hash::of(group), Hash::of(key)] }
+    }
+
+    #[inline]
+    fn hash(self, has_keys: bool) -> Hash {
+        self.hashes[usize::from(has_keys)]
     }
 }
 
@@ -60,37 +87,74 @@ impl Line {
     }
 
     #[inline]
-    fn may_hold(&self, hash: GroupHash) -> bool {
+    fn may_hold(&self, hash: Hash) -> bool {
         hash.bits().iter().zip(&self.0).fold(0, |missing, (bit, word)| missing | (bit & !word)) == 0
     }
 }
 
 /// A filter in memory.
 #[derive(Clone, Debug)]
-pub(crate) struct Resident(Arc<[Line]>);
+pub(crate) struct Resident {
+    lines: Arc<[Line]>,
+    has_keys: bool,
+}
 
 impl Resident {
     #[inline]
-    pub fn prefetch(&self, hash: GroupHash) {
-        prefetch(&self.0[hash.line(self.0.len())].0[0]);
+    pub fn prefetch(&self, probe: Probe) {
+        prefetch(&self.lines[probe.hash(self.has_keys).line(self.lines.len())].0[0]);
     }
 
     #[inline]
-    pub fn may_hold(&self, hash: GroupHash) -> bool {
-        self.0[hash.line(self.0.len())].may_hold(hash)
+    pub fn may_hold(&self, probe: Probe) -> bool {
+        let hash = probe.hash(self.has_keys);
+        self.lines[hash.line(self.lines.len())].may_hold(hash)
+    }
+}
+
+/// Gathers the hashes for a run's filter.
+#[derive(Debug, Default)]
+pub(super) struct FilterBuilder {
+    groups: Vec<Hash>,
+    keys: Vec<Hash>,
+}
+
+impl FilterBuilder {
+    #[inline]
+    pub fn add_group(&mut self, group: &[u8]) {
+        self.groups.push(Hash::of(group));
+    }
+
+    /// For every key of the run, or for none.
+    #[inline]
+    pub fn add_key(&mut self, key: &[u8]) {
+        self.keys.push(Hash::of(key));
+    }
+
+    /// Writes the filter of a run of `run_bytes`, and starts afresh.
+    pub fn finish(&mut self, run_bytes: u64, writer: &mut BlobWriter) -> Result<Filter> {
+        // A group of a few small entries is better read whole, and then its keys are no use.
+        let are_large = run_bytes >= LARGE_ENTRY_BYTES * self.keys.len() as u64;
+        let are_many = self.keys.len() >= MANY_ENTRIES * self.groups.len();
+        let has_keys = !self.keys.is_empty() && (are_large || are_many);
+        self.groups.extend(self.keys.drain(..).filter(|_| has_keys));
+        let filter = Filter::write(&self.groups, has_keys, writer);
+        self.groups.clear();
+        filter
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct Filter {
     pub blob: Blob,
+    pub has_keys: bool,
     lines: usize,
     resident: Mutex<Option<Resident>>,
 }
 
 impl Filter {
-    pub fn write(hashes: &[GroupHash], writer: &mut BlobWriter) -> Result<Filter> {
-        let count = (hashes.len() * BITS_PER_GROUP).div_ceil(8 * LINE_BYTES);
+    fn write(hashes: &[Hash], has_keys: bool, writer: &mut BlobWriter) -> Result<Filter> {
+        let count = (hashes.len() * BITS_PER_HASH).div_ceil(8 * LINE_BYTES);
         let mut resident: Arc<[Line]> = std::iter::repeat_n(Line([0; 8]), count).collect();
         let lines = Arc::get_mut(&mut resident).expect("not yet shared");
         for hash in hashes {
@@ -103,17 +167,17 @@ impl Filter {
             page.extend(lines.iter().flat_map(|line| line.0).map(u64::to_le_bytes));
             writer.push_block(page.as_flattened());
         }
-        let resident = Mutex::new(Some(Resident(resident)));
-        Ok(Filter { blob: writer.finish(false)?, lines: count, resident })
+        let resident = Mutex::new(Some(Resident { lines: resident, has_keys }));
+        Ok(Filter { blob: writer.finish(false)?, has_keys, lines: count, resident })
     }
 
-    pub fn open(blob: Blob) -> Result<Filter, Malformed> {
+    pub fn open(blob: Blob, has_keys: bool) -> Result<Filter, Malformed> {
         let checksum_bytes = blob.len.div_ceil(PAGE_STRIDE) * CHECKSUM_BYTES;
         let bytes = blob.len.saturating_sub(checksum_bytes);
         if bytes == 0 || !bytes.is_multiple_of(LINE_BYTES) {
             return Err(Malformed("a filter is not made of lines"));
         }
-        Ok(Filter { blob, lines: bytes / LINE_BYTES, resident: Mutex::default() })
+        Ok(Filter { blob, has_keys, lines: bytes / LINE_BYTES, resident: Mutex::default() })
     }
 
     pub fn resident(&self) -> Option<Resident> {
@@ -136,12 +200,13 @@ impl Filter {
                 Err(error) => return Err(error),
             }
         }
-        *self.resident.lock() = Some(Resident(lines.into()));
+        *self.resident.lock() = Some(Resident { lines: lines.into(), has_keys: self.has_keys });
         Ok(())
     }
 
     /// Reads the page that it needs, unless that is cached.
-    pub fn may_hold(&self, hash: GroupHash, reader: &mut Reader) -> Result<bool> {
+    pub fn may_hold(&self, probe: Probe, reader: &mut Reader) -> Result<bool> {
+        let hash = probe.hash(self.has_keys);
         let line = hash.line(self.lines);
         let place = self.place_of(line / PAGE_LINES);
         match reader.cached(Cached::Metadata, &self.blob, place.start, |reader| {

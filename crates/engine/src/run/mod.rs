@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 pub(crate) use self::block::BlockCursor;
 pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
-pub(crate) use self::filter::{Filter, GroupHash, Resident};
+pub(crate) use self::filter::{Filter, Probe, Resident};
 pub(crate) use self::segment::Segment;
 pub(crate) use self::writer::RunWriter;
 use crate::blob::Blob;

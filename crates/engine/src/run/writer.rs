@@ -5,8 +5,9 @@ use std::sync::Arc;
 use flotilla_types::codec::Malformed;
 
 use super::block::encode_entry;
+use super::filter::FilterBuilder;
 use super::segment::IndexBuilder;
-use super::{Filter, GroupHash, Run, Segment};
+use super::{Run, Segment};
 use crate::blob::BlobWriter;
 use crate::heap::Purpose;
 use crate::key::{common_prefix_len, successor};
@@ -25,7 +26,7 @@ pub(crate) struct RunWriter {
     last_group_len: usize,
     segment_start: Key,
     segments: Vec<Arc<Segment>>,
-    hashes: Vec<GroupHash>,
+    filter: FilterBuilder,
 }
 
 impl RunWriter {
@@ -45,7 +46,7 @@ impl RunWriter {
             last_group_len: 0,
             segment_start: Key::new(),
             segments: Vec::new(),
-            hashes: Vec::new(),
+            filter: FilterBuilder::default(),
         }
     }
 
@@ -67,7 +68,10 @@ impl RunWriter {
         let group = self.family.group.map_or(key, |group| group(key));
         let is_new_group = group.len() != self.last_group_len || shared < group.len();
         if is_new_group && self.family.group.is_some() {
-            self.hashes.push(GroupHash::of(group));
+            self.filter.add_group(group);
+        }
+        if self.family.overwrites && self.family.group.is_some() {
+            self.filter.add_key(key);
         }
         // A group that stays in one block takes one read, and a large value is not read with others.
         let limit = self.family.block_bytes * if is_new_group { 1 } else { 2 };
@@ -91,9 +95,9 @@ impl RunWriter {
         }
         let end = successor(&self.last_key);
         self.end_block(&end, true)?;
-        let filter = self.family.group.map(|_| Filter::write(&self.hashes, &mut self.blob));
+        let bytes = self.segments.iter().map(|segment| segment.index_offset as u64).sum();
+        let filter = self.family.group.map(|_| self.filter.finish(bytes, &mut self.blob));
         let filter = filter.transpose()?.map(Arc::new);
-        self.hashes.clear();
         self.last_key.clear();
         let segments = std::mem::take(&mut self.segments);
         Ok(Some(Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter)))
