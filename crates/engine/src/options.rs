@@ -49,6 +49,8 @@ pub struct Family {
     /// How many runs of like size are compacted into one. More means fewer rewrites, and more runs
     /// for a read to look in.
     pub fan_in: u32,
+    /// Whether its blocks are compressed, where that saves a fifth.
+    pub compressed: bool,
     /// Whether it is written twice, and so outlasts a bad block.
     pub mirrored: bool,
     /// Whether keys are written again, and read one at a time. If not, surveys need not look for
@@ -64,6 +66,7 @@ impl Family {
             group: Some(|key| key),
             block_bytes: 4 << 10,
             fan_in: 8,
+            compressed: false,
             mirrored: false,
             overwrites: true,
             rule: None,

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::key::successor;
 use crate::partition::Partition;
-use crate::run::{BlockCursor, ReadAhead, Segment};
+use crate::run::{BlockCursor, ReadAhead, Segment, expand};
 use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Result};
@@ -176,9 +176,11 @@ fn read_entry(segment: &Segment, offset: usize, reader: &mut Reader) -> Result<B
     let index = segment.index(reader)?;
     let block = index.count_while(|block| index.place_of(0..block + 1).end <= offset);
     let place = index.place_of(block..block + 1);
-    let mut entry = BlockCursor::default();
-    entry.reset(segment.blob.read(place.clone(), reader)?);
-    while entry.advance()? && place.start + entry.offset <= offset {}
+    let entries = expand(segment.blob.read(place.clone(), reader)?)?;
+    let (offset, mut entry) =
+        ((offset - place.start) * entries.len() / place.len(), BlockCursor::default());
+    entry.reset(entries);
+    while entry.advance()? && entry.offset <= offset {}
     Ok(entry)
 }
 

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use super::segment::Index;
-use super::{BlockCursor, Run};
+use super::{BlockCursor, Run, expand};
 use crate::key::{borrowed, intersection, owned};
 use crate::storage::{Cached, Reader, WINDOW_BYTES};
 use crate::{Direction, Error, Key, Result};
@@ -164,7 +164,7 @@ impl Cursor {
         let segment = &self.run.segments[self.segment];
         let window = (self.index.place_of(self.window_blocks.clone()).start, &self.window);
         match segment.blob.check(self.index.place_of(block..block + 1), window, reader) {
-            Ok(contents) => self.entries.reset(contents),
+            Ok(contents) => self.entries.reset(expand(contents)?),
             Err(error) => return Err(self.blame(error, &segment.keys_of(&self.index, block))),
         }
         if self.direction == Direction::Backward {

@@ -4,6 +4,7 @@
 //! be cut in two, or lose a range of keys, without being read.
 
 mod block;
+mod compression;
 mod cursor;
 mod filter;
 mod segment;
@@ -13,6 +14,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use self::block::BlockCursor;
+pub(crate) use self::compression::expand;
 pub(crate) use self::cursor::{Cursor, ReadAhead, Spans};
 pub(crate) use self::filter::{Filter, Probe, Resident};
 pub(crate) use self::segment::Segment;

@@ -1,7 +1,7 @@
 //! A stretch of a run, in one blob. It is the unit in which space is taken, shared and freed.
 //!
 //! ```text
-//! segment   block of entries* │ index block
+//! segment   stored block* │ index block
 //! index     (where the block ends u32 │ where its fence ends u32)* │ fence* │ number of blocks u32
 //! ```
 //!

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use flotilla_types::codec::Malformed;
 
 use super::block::encode_entry;
+use super::compression::Compressor;
 use super::filter::FilterBuilder;
 use super::segment::IndexBuilder;
 use super::{Run, Segment};
@@ -20,6 +21,7 @@ pub(crate) struct RunWriter {
     segment_bytes: usize,
     blob: BlobWriter,
     block: Vec<u8>,
+    compressor: Compressor,
     index: IndexBuilder,
     /// Empty before the first entry.
     last_key: Vec<u8>,
@@ -41,6 +43,7 @@ impl RunWriter {
             segment_bytes,
             blob: BlobWriter::new(storage, purpose),
             block: Vec::new(),
+            compressor: Compressor::default(),
             index: IndexBuilder::default(),
             last_key: Vec::new(),
             last_group_len: 0,
@@ -104,6 +107,7 @@ impl RunWriter {
     }
 
     fn end_block(&mut self, fence: &[u8], is_last: bool) -> Result<()> {
+        self.compressor.store(&mut self.block, self.family.compressed);
         self.blob.push_block(&self.block);
         self.block.clear();
         self.index.push(self.blob.len(), fence);

@@ -38,10 +38,10 @@ pub fn options() -> Options {
         |prefix| Family { group: Some(group), block_bytes: 512, fan_in: 4, ..Family::new(prefix) };
     Options {
         families: vec![
-            Family { mirrored: true, group: None, ..family(MIRRORED) },
+            Family { compressed: true, mirrored: true, group: None, ..family(MIRRORED) },
             family(PLAIN),
-            family(LOGS),
             Family { rule: Some(expiry), ..family(EXPIRING) },
+            family(LOGS),
         ],
         filter_bytes: 2 << 10,
         cache_bytes: 256 << 10,

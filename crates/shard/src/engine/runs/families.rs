@@ -15,11 +15,13 @@ pub(super) fn all() -> Vec<Family> {
         group: None,
         block_bytes: 8 << 10,
         fan_in: 6,
+        compressed: true,
         mirrored: true,
         ..Family::new(space as u8)
     };
     let of_shards = |space: Space| Family {
         group: Some(keys::group),
+        compressed: true,
         rule: Some(|snapshot| Box::new(Compaction::new(Arc::new(RunsView(snapshot))))),
         ..Family::new(space as u8)
     };
