@@ -131,6 +131,11 @@ impl Peers {
         self.peers.values().filter(|peer| peer.up_since.is_some()).map(|peer| peer.beat.pace)
     }
 
+    /// Whether any that is up has requests from clients.
+    pub fn any_has_load(&self) -> bool {
+        self.peers.values().any(|peer| peer.up_since.is_some() && peer.beat.load > 0)
+    }
+
     /// Of those that are up.
     pub fn pressures(&self) -> impl Iterator<Item = f64> {
         let up = self.peers.values().filter(|peer| peer.up_since.is_some());

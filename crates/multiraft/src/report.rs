@@ -2,11 +2,13 @@
 
 use std::time::Duration;
 
+use flotilla_disk::IoClass;
 use flotilla_shard::Slot;
 use flotilla_types::{Epoch, Life, NodeId, ShardId, TokenRange};
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
+use crate::catch_up::Haste;
 use crate::{Membership, StopReason, StoppableVerdict};
 
 macro_rules! counters {
@@ -111,6 +113,7 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Condition {
     pub pressure: Pressure,
+    pub haste: Haste,
     pub disk_full: bool,
     pub disk_stalled: bool,
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
@@ -123,6 +126,18 @@ pub struct Condition {
     pub catch_up: Option<CatchUpReport>,
     /// A peer that is kept out because a second process runs under its id.
     pub duplicate: Option<Duplicate>,
+}
+
+impl Condition {
+    /// For the [scheduler](flotilla_disk::IoScheduler).
+    pub fn urgencies(&self) -> impl Iterator<Item = (IoClass, f64)> {
+        let Haste { reading, writing } = self.haste;
+        let hasten = move |(class, urgency): (_, f64)| match class {
+            IoClass::Checkpoint => (class, urgency.max(writing)),
+            _ => (class, urgency),
+        };
+        self.pressure.urgencies().into_iter().map(hasten).chain([(IoClass::Snapshot, reading)])
+    }
 }
 
 /// What this node has yet to receive, by its senders' estimates.

@@ -45,7 +45,7 @@ impl Budget {
         self.bytes_per_s = rate.min(most).max(least);
     }
 
-    /// Call instead of `adjust` while a shard is down for want of this node.
+    /// Call instead of `adjust` while a shard is down for want of this node, or no neighbour has clients.
     pub fn open_fully(&mut self) {
         self.bytes_per_s = self.bytes_per_s.max(self.most_bytes_per_s.unwrap_or(0));
     }

@@ -80,6 +80,11 @@ impl Feed {
         !self.tasks.is_empty() || !self.stream.is_drained()
     }
 
+    /// That of the most urgent need, as the peer was last told.
+    pub fn urgency(&self) -> Option<Urgency> {
+        self.announced
+    }
+
     pub fn wake_at(&self) -> Moment {
         let is_ready =
             !self.tasks.is_empty() && !self.is_scanning && self.stream.credit_bytes() > 0;

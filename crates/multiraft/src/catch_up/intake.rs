@@ -181,13 +181,15 @@ impl Intake {
             let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
             self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
         }
-        if self.wants().any(|want| want.urgency == Urgency::Stalled) {
-            self.budget.open_fully();
-        } else if self.is_active() {
-            let growth = self.wants().map(|want| want.growth_bytes_per_s).sum();
-            self.budget.adjust(strained || self.wants().any(|want| want.strained), growth);
-        } else {
+        let growth = self.wants().map(|want| want.growth_bytes_per_s).sum();
+        let strained = strained || self.wants().any(|want| want.strained);
+        let is_stalled = self.wants().any(|want| want.urgency == Urgency::Stalled);
+        if !self.is_active() {
             self.budget.restart();
+        } else if is_stalled || (!strained && !peers.any_has_load()) {
+            self.budget.open_fully();
+        } else {
+            self.budget.adjust(strained, growth);
         }
         let rate =
             std::mem::take(&mut self.received.since_beat) as f64 / beat_interval.as_secs_f64();
@@ -236,6 +238,12 @@ impl Intake {
 
     pub fn is_active(&self) -> bool {
         self.wants().next().is_some()
+    }
+
+    /// That of the most urgent want, while any of a snapshot is in memory.
+    pub fn snapshot_urgency(&self) -> Option<Urgency> {
+        let urgency = self.wants().map(|want| want.urgency).max();
+        urgency.filter(|_| self.staged_bytes + self.saving_bytes > 0)
     }
 
     pub fn report(&self) -> Option<CatchUpReport> {

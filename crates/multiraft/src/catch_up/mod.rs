@@ -12,6 +12,7 @@
 mod budget;
 mod errand;
 mod feed;
+mod haste;
 mod intake;
 mod snapshots;
 mod stream;
@@ -21,6 +22,7 @@ use flotilla_types::{BatchNo, ShardId};
 
 pub use self::errand::{Errand, ErrandDone};
 pub use self::feed::Feed;
+pub use self::haste::{Clients, Haste};
 pub use self::intake::Intake;
 use crate::format::frame::Urgency;
 use crate::format::run::Run;

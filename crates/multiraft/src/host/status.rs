@@ -7,6 +7,7 @@ use flotilla_shard::{Read, RowCache, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
 use super::Host;
+use crate::catch_up::{Clients, Haste};
 use crate::format::lane_of;
 use crate::lane::Lane;
 use crate::refill::Refill;
@@ -37,6 +38,7 @@ impl Host {
     pub fn condition(&self) -> Condition {
         Condition {
             pressure: self.vitals.pressure,
+            haste: self.haste(),
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
             damaged: self.refill != Refill::NotNeeded,
@@ -46,6 +48,13 @@ impl Host {
             catch_up: self.intake.report(),
             duplicate: self.gate.check.duplicates().next(),
         }
+    }
+
+    fn haste(&self) -> Haste {
+        let sending = self.sessions.values().filter_map(|session| session.feed.urgency()).max();
+        let here = self.vitals.traffic.requests_per_s > 0;
+        let clients = Clients { here, nearby: self.peers.any_has_load() };
+        Haste::of(sending, self.intake.snapshot_urgency(), clients)
     }
 
     /// Has the other replicas asked whether they could do without this node. The verdict appears

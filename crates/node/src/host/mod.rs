@@ -144,7 +144,7 @@ impl HostThread {
         self.admission.adapt(elapsed);
         self.host.handle(now, Input::CpuUsed { share: self.cpu.share_of(elapsed) });
         let status = Status::of(&self.host);
-        for (class, urgency) in status.condition.pressure.urgencies() {
+        for (class, urgency) in status.condition.urgencies() {
             self.workers.scheduler.set_urgency(class, urgency);
         }
         self.chronicle.observe(began, &status, self.metrics.overloaded.get());
