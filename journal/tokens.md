@@ -41,4 +41,5 @@ replica; data that is ordered by token within a slot. Nothing makes a split yet.
 - **Backups that carry on.** One that overlaps a split fails cleanly today, as its manifest does not tile. It should copy the gap.
 - **The fault runs' probes and the load generator's,** which cover only the shards that there were when they started.
 
-Restoring into fewer shards than a backup has would need the sources' times rebased and their request ids united. The formats allow it.
+A backup restores into any multiple of its shards, since each new range then lies within one old one. Any other number would need
+the sources' times rebased and their request ids united. The formats allow it.

@@ -2,13 +2,15 @@
 //!
 //! The shards keep track of how far they have come, so a restore that is run again carries on.
 
+use std::collections::BTreeMap;
+
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ImportReply, ImportRequest};
-use flotilla_types::{Epoch, MaxAgeRule, ShardId};
+use flotilla_types::{Epoch, MaxAgeRule, ShardId, TokenMap};
 
 use crate::leaders::{Leaders, promptly};
 use crate::pace::Meter;
-use crate::{Archive, Error, Settings, for_each_shard};
+use crate::{Archive, Error, Manifest, Settings, for_each_shard};
 
 /// Each has one chunk in flight.
 const LOADS_AT_ONCE: usize = 16;
@@ -20,6 +22,8 @@ struct Restore<'a> {
     archive: &'a Archive,
     settings: &'a Settings<'a>,
     leaders: Leaders,
+    /// For each shard of the cluster, the one in the backup that had its tokens.
+    sources: Vec<ShardId>,
     epoch: Epoch,
 }
 
@@ -31,15 +35,9 @@ pub async fn restore(
     settings: &Settings<'_>,
 ) -> Result<Epoch, Error> {
     let epoch = archive.manifest.epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
-    let restore = Restore { archive, settings, leaders: Leaders::connect(settings).await?, epoch };
-    let (backup, cluster) = (archive.manifest.shard_count(), restore.leaders.shard_count());
-    if backup != cluster {
-        return Err(Error::ShardCount { backup, cluster });
-    }
-    let tokens = restore.leaders.tokens();
-    if !archive.manifest.ranges().eq((0..cluster).map(|shard| tokens.range(ShardId(shard)))) {
-        return Err(Error::Ranges);
-    }
+    let leaders = Leaders::connect(settings).await?;
+    let sources = sources(&archive.manifest, &leaders.tokens())?;
+    let restore = Restore { archive, settings, leaders, sources, epoch };
     if restore.pass("checking", |_| None).await?.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
     }
@@ -47,13 +45,35 @@ pub async fn restore(
     let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
-    for_each_shard(backup, LOADS_AT_ONCE, load).await?;
-    let finish = |shard: usize| Some(Step::Finish(archive.manifest.shards[shard].1.chunks));
+    for_each_shard(restore.shard_count(), LOADS_AT_ONCE, load).await?;
+    let chunks = |source: ShardId| archive.manifest.shards[source.0 as usize].1.chunks;
+    let finish = |shard: usize| Some(Step::Finish(chunks(restore.sources[shard])));
     restore.pass("opening", finish).await?;
     Ok(epoch)
 }
 
+/// A shard is sent the whole of its source, and keeps what is in its range. It cannot take two, since
+/// each has its own time.
+fn sources(manifest: &Manifest, tokens: &TokenMap) -> Result<Vec<ShardId>, Error> {
+    let by_first: BTreeMap<_, _> = manifest
+        .ranges()
+        .zip(0..)
+        .map(|(range, id)| (range.first, (range.last, ShardId(id))))
+        .collect();
+    let source = |shard| {
+        let wanted = tokens.range(ShardId(shard));
+        let (_, &(last, source)) = by_first.range(..=wanted.first).next_back()?;
+        (wanted.last <= last).then_some(source)
+    };
+    let (backup, cluster) = (manifest.shard_count(), tokens.shard_count());
+    (0..cluster).map(source).collect::<Option<_>>().ok_or(Error::ShardCount { backup, cluster })
+}
+
 impl Restore<'_> {
+    fn shard_count(&self) -> u32 {
+        self.sources.len() as u32
+    }
+
     /// Before any record comes, since a longer age may be what spares it from a shorter one. A rule
     /// that the new cluster has for the very same logs stands.
     async fn add_max_ages(&self) -> Result<(), Error> {
@@ -73,7 +93,7 @@ impl Restore<'_> {
         step: impl Fn(usize) -> Option<Step>,
     ) -> Result<Vec<ImportReply>, Error> {
         let meter = self.meter(stage);
-        for_each_shard(self.leaders.shard_count(), SMALL_STEPS_AT_ONCE, async |shard| {
+        for_each_shard(self.shard_count(), SMALL_STEPS_AT_ONCE, async |shard| {
             let progress = self.step(shard, step(shard.0 as usize)).await?;
             meter.finish_shard();
             Ok(progress)
@@ -82,7 +102,7 @@ impl Restore<'_> {
     }
 
     async fn load(&self, shard: ShardId, had: ImportReply, meter: &Meter<'_>) -> Result<(), Error> {
-        let (mut file, mut number) = (self.archive.open(shard).await?, 0);
+        let (mut file, mut number) = (self.archive.open(self.sources[shard.0 as usize]).await?, 0);
         while let Some(chunk) = file.next_chunk().await? {
             if number >= had.chunks {
                 meter.pace(chunk.len()).await;
@@ -105,6 +125,6 @@ impl Restore<'_> {
 
     fn meter(&self, stage: &'static str) -> Meter<'_> {
         let Settings { bytes_per_s, progress, .. } = *self.settings;
-        Meter::new(stage, self.leaders.shard_count(), bytes_per_s, progress)
+        Meter::new(stage, self.shard_count(), bytes_per_s, progress)
     }
 }

@@ -69,10 +69,11 @@ pub enum Error {
          changed: restore it with the version of Flotilla that wrote it"
     )]
     Format(u8),
-    #[error("the backup has {backup} shards and the cluster {cluster}. Found one with {backup}")]
+    #[error(
+        "the backup has {backup} shards and the cluster {cluster}. Found one with {backup}, or with a \
+         multiple of that"
+    )]
     ShardCount { backup: u32, cluster: u32 },
-    #[error("the backup's shards and the cluster's have different ranges of tokens")]
-    Ranges,
     #[error("the backup does not hold token {0} exactly once. Take another")]
     Untiled(Token),
     #[error("this backup has already been restored into this cluster, whole. Nothing was changed")]

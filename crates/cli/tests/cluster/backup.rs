@@ -119,6 +119,36 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
 }
 
 #[tokio::test]
+async fn a_backup_is_restored_into_a_multiple_of_its_shards() {
+    let (old, (_parent, directory)) = (new_cluster(1, 3).await, new_directory());
+    let rooms: Vec<_> = (0..60).map(|number| format!("room-{number}")).collect();
+    let greet = |room: &String| Write {
+        id: RequestId::generate(),
+        partition: room.clone().into(),
+        guards: Vec::new(),
+        mutations: [Mutation::Append { log: "messages".into(), record: room.clone().into() }]
+            .into(),
+    };
+    let (client, writes) = (old.client().await, rooms.iter().map(greet).collect::<Vec<_>>());
+    let mut effects = Vec::new();
+    for write in &writes {
+        effects.push(client.write(write.clone()).await.unwrap().effects);
+    }
+    add_large_room(&client).await;
+    old.run(&format!("backup {}", directory.display())).await.text();
+
+    let new = new_cluster(1, 15).await;
+    new.run(&format!("restore {}", directory.display())).await.text();
+    let restored = new.client().await;
+    for (write, effects) in writes.into_iter().zip(effects) {
+        assert_eq!(restored.write(write).await.unwrap().effects, effects, "a retry ran again");
+    }
+    for room in rooms.iter().map(String::as_str).chain(["large"]) {
+        assert!(read_all(&restored, room).await == read_all(&client, room).await, "{room}");
+    }
+}
+
+#[tokio::test]
 async fn one_request_id_is_applied_once_in_each_room_even_across_a_restore() {
     let (old, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
     let id = RequestId::generate();
