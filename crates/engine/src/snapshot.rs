@@ -6,7 +6,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_disk::ReadBatch;
-use parking_lot::RwLock;
 
 use crate::key::successor;
 use crate::merge::Merge;
@@ -21,14 +20,14 @@ use crate::{Direction, Error, Result};
 /// reads, and take more trips to the disk.
 const BATCHED_STAGE_RUNS: usize = 4;
 
-/// What it shows never changes, except that whatever a family's rule calls garbage may vanish.
-/// Once there is a later checkpoint, holding it keeps space from being reused.
+/// What it shows never changes, garbage included: a rewriter may move data from one key to another,
+/// and a reader that saw that happen between two scans would miss the data. So holding it keeps space
+/// from being reused. Whoever holds one for long should swap it for a [refreshed](Self::refreshed) one.
 ///
 /// Given a [`ReadBatch`], a read never waits for the disk, and may fail with [`Error::WouldBlock`].
 pub struct Snapshot {
     context: Arc<Context>,
-    /// While this is the newest checkpoint, compactions put their results here.
-    version: RwLock<Arc<Version>>,
+    pub(crate) version: Arc<Version>,
 }
 
 #[derive(Clone, Debug)]
@@ -40,29 +39,28 @@ pub struct Scan<'a> {
 }
 
 impl Snapshot {
+    /// It becomes the newest.
     pub(crate) fn new(context: Arc<Context>, version: Arc<Version>) -> Arc<Snapshot> {
-        Arc::new(Snapshot { context, version: RwLock::new(version) })
+        let snapshot = Arc::new(Snapshot { context, version });
+        *snapshot.context.newest.lock() = Arc::downgrade(&snapshot);
+        snapshot
     }
 
-    pub(crate) fn version(&self) -> Arc<Version> {
-        self.version.read().clone()
-    }
-
-    pub(crate) fn set_version(&self, version: Arc<Version>) {
-        let old = std::mem::replace(&mut *self.version.write(), version);
-        // Freeing its runs may take a while, so the lock has been let go first.
-        drop(old);
+    /// The same checkpoint as it is stored now, if it is still the last and jobs have changed that.
+    pub fn refreshed(&self) -> Option<Arc<Snapshot>> {
+        let newest = self.context.newest.lock().upgrade();
+        newest.filter(|it| it.checkpoint() == self.checkpoint() && !std::ptr::eq(&**it, self))
     }
 
     /// How many commits it holds.
     pub fn checkpoint(&self) -> u64 {
-        self.version.read().checkpoint
+        self.version.checkpoint
     }
 
     /// `false` if it surely holds no key of `key`'s group. Never reads the disk.
     pub fn may_contain(&self, key: &[u8]) -> bool {
         let Some(group) = self.context.group_of(key) else { return true };
-        let (version, probe) = (self.version.read(), Probe::group(group));
+        let (version, probe) = (&self.version, Probe::group(group));
         // A large group may lie in several partitions.
         let later = version.partitions[version.position(group)..].iter();
         let is_in_reach =
@@ -71,7 +69,7 @@ impl Snapshot {
     }
 
     pub fn get(&self, key: &[u8], batch: Option<&mut ReadBatch>) -> Result<Option<Bytes>> {
-        let version = self.version();
+        let version = &self.version;
         let Some(partition) = version.partition_of(key) else { return Ok(None) };
         let reader = &mut Reader::new(&self.context.storage, batch);
         let (end, probe) = (successor(key), self.context.probe_for(key));
@@ -96,7 +94,7 @@ impl Snapshot {
         batch: Option<&mut ReadBatch>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, E>,
     ) -> Result<(), E> {
-        let version = self.version();
+        let version = &self.version;
         let is_wide = group.is_none() && batch.is_none();
         let stage_len = if batch.is_some() { BATCHED_STAGE_RUNS } else { 1 };
         let read_ahead = if is_wide { ReadAhead::Shared } else { ReadAhead::Growing };
@@ -127,7 +125,7 @@ impl Snapshot {
     /// The size on disk of the keys in `range`, garbage included, to the nearest block of each run.
     /// It may read indexes, and counts nothing for those that it cannot.
     pub fn approximate_bytes(&self, range: Range<&[u8]>) -> u64 {
-        let (version, reader) = (self.version(), &mut Reader::new(&self.context.storage, None));
+        let (version, reader) = (&self.version, &mut Reader::new(&self.context.storage, None));
         let mut bytes = 0;
         for partition in &version.partitions[version.overlapping(range.clone())] {
             for run in &partition.runs {

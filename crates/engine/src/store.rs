@@ -1,7 +1,7 @@
 //! Opens a store, and holds what its commits, reads and jobs share.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use flotilla_disk::Disk;
@@ -52,7 +52,12 @@ impl Store {
         let storage = Arc::new(Storage::new(heap, options.cache_bytes, disk.salt()));
         let manifest = Manifest::open(&*disk, dir, storage.clone())?;
         let version = manifest.version().with_families(&options.families);
-        let context = Arc::new(Context { options, storage, noted: Mutex::default() });
+        let context = Arc::new(Context {
+            options,
+            storage,
+            noted: Mutex::default(),
+            newest: Mutex::default(),
+        });
         if let Some(it) =
             version.partitions.iter().find(|it| context.family_of(&it.keys.start).is_none())
         {
@@ -130,6 +135,7 @@ pub(crate) struct Context {
     pub options: Options,
     pub storage: Arc<Storage>,
     noted: Mutex<Noted>,
+    pub newest: Mutex<Weak<Snapshot>>,
 }
 
 /// The damage that reads have met.
@@ -206,7 +212,7 @@ pub(crate) struct Shared {
 
 impl Shared {
     pub fn version(&self) -> Arc<Version> {
-        self.snapshot().version()
+        self.current.lock().version.clone()
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
@@ -220,9 +226,14 @@ impl Shared {
         let version = self.version().after(dropped, runs);
         manifest.save(&version)?;
         self.context.forget_damage(dropped, version.checkpoint);
+        Ok(self.publish(version))
+    }
+
+    fn publish(&self, version: Arc<Version>) -> Arc<Snapshot> {
         let snapshot = Snapshot::new(self.context.clone(), version);
+        // Freeing its runs may take a while, so the lock is let go first.
         let _previous = std::mem::replace(&mut *self.current.lock(), snapshot.clone());
-        Ok(snapshot)
+        snapshot
     }
 
     /// Changes how the last checkpoint is stored, and not what it holds. That becomes durable with
@@ -232,6 +243,6 @@ impl Shared {
         let old = self.version();
         let mut partitions = old.partitions.clone();
         change(&old, &mut partitions);
-        self.snapshot().set_version(Version::new(old.checkpoint, partitions));
+        self.publish(Version::new(old.checkpoint, partitions));
     }
 }

@@ -154,6 +154,11 @@ impl View for SimView {
         !self.has_filters || self.real.may_contain(key)
     }
 
+    fn refreshed(&self) -> Option<Arc<dyn View>> {
+        let (real, spoiled) = (self.real.refreshed()?, self.spoiled.clone());
+        Some(Arc::new(SimView { real, spoiled, ..*self }))
+    }
+
     fn approximate_bytes(&self, range: &Keys) -> u64 {
         self.real.approximate_bytes(range)
     }

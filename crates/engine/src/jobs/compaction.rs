@@ -4,7 +4,7 @@
 //! replaces the runs, so that older entries under them are never taken for the newest.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use rangemap::RangeSet;
 
@@ -15,7 +15,7 @@ use crate::partition::Partition;
 use crate::run::{ReadAhead, Run, RunWriter};
 use crate::storage::Reader;
 use crate::store::Shared;
-use crate::{Direction, Error, Key, Result, Rewriter, Rule};
+use crate::{Direction, Error, Key, Result, Rewriter, Rule, Snapshot};
 
 pub(super) struct Compaction {
     /// Of the partition.
@@ -29,8 +29,8 @@ pub(super) struct Compaction {
     merge: Merge,
     rule: Option<Rule>,
     rewriter: Option<Box<dyn Rewriter>>,
-    /// The checkpoint that the rewriter judges by.
-    judged_by: u64,
+    /// What the rewriter judges by.
+    judged_by: Weak<Snapshot>,
     writer: RunWriter,
     lost: RangeSet<Key>,
 }
@@ -62,7 +62,7 @@ impl Compaction {
             merge: Merge::new(inputs.clone().map(cursor).collect(), Direction::Forward),
             rule: family.rule,
             rewriter: None,
-            judged_by: 0,
+            judged_by: Weak::new(),
             inputs,
             writer,
             lost: RangeSet::new(),
@@ -83,7 +83,8 @@ impl Compaction {
         };
         // A rewriter's snapshot would keep every run of its time from being freed, so none is kept long.
         let snapshot = shared.snapshot();
-        if std::mem::replace(&mut self.judged_by, snapshot.checkpoint()) != self.judged_by {
+        if self.judged_by.as_ptr() != Arc::as_ptr(&snapshot) {
+            self.judged_by = Arc::downgrade(&snapshot);
             self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
             self.rewriter = self.rule.map(|rule| rule(snapshot));
         }

@@ -126,6 +126,8 @@ impl History {
                 self.jobs.remove(at);
             }
         }
+        let (last, _) = self.held.last_mut().unwrap();
+        *last = last.refreshed().unwrap_or(last.clone());
         if !self.condemned.is_empty() && !self.rig.store.is_purging() && !self.is_harmed {
             let (condemned, image) = (std::mem::take(&mut self.condemned), self.rig.disk.image());
             image.power_loss();
@@ -141,9 +143,10 @@ impl History {
 
     /// Lets go of old snapshots, and lets the store finish what it has to do.
     pub fn settle(&mut self, seconds: u64) {
-        self.held.drain(..self.held.len() - 1);
+        let (_, all) = self.held.drain(..).next_back().unwrap();
         self.jobs.clear();
         self.rig.idle(seconds);
+        self.held.push((self.rig.store.snapshot(), all));
     }
 
     pub fn purge(&mut self) {

@@ -54,7 +54,13 @@ impl Host {
             }
             Input::StartAfresh(shard, epoch) => self.start_afresh(shard, epoch),
             Input::CpuUsed { share } => self.batching.on_cpu_used(share),
-            Input::Storage(storage) => self.vitals.storage = storage,
+            Input::Storage(storage) => {
+                self.vitals.storage = storage;
+                // An idle node would otherwise keep what compactions have replaced.
+                if let Some(view) = self.view.refreshed() {
+                    self.view = view;
+                }
+            }
             Input::Retire => self.vitals.told_to_retire = true,
         }
     }

@@ -208,6 +208,11 @@ impl View for CachedView {
         self.view.approximate_bytes(range)
     }
 
+    fn refreshed(&self) -> Option<Arc<dyn View>> {
+        let view = self.view.refreshed()?;
+        Some(Arc::new(CachedView { cache: self.cache.clone(), number: self.number, view }))
+    }
+
     fn copied_bytes(&self) -> usize {
         self.view.copied_bytes()
     }

@@ -76,7 +76,8 @@ pub struct Debt {
 }
 
 /// One checkpoint. Nothing that a shard could ask of it ever changes, though
-/// [garbage](crate::garbage) may vanish. Holding one keeps space from being reclaimed.
+/// [garbage](crate::garbage) may vanish. Packs are never joined within a view, since readers go
+/// through them in several scans. Holding one keeps space from being reclaimed.
 pub trait View: Send + Sync + Debug {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError>;
 
@@ -116,6 +117,12 @@ pub trait View: Send + Sync + Debug {
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
+
+    /// A view of the same checkpoint, if one has come to be that holds on to less and reads faster.
+    /// Whoever keeps a view while no checkpoints come should ask now and then. Never waits.
+    fn refreshed(&self) -> Option<Arc<dyn View>> {
+        None
+    }
 
     /// The memory that it shares with no other view.
     fn copied_bytes(&self) -> usize {

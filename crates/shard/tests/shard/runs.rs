@@ -6,6 +6,8 @@ use std::time::Duration;
 use flotilla_disk::SimDisk;
 use flotilla_shard::{Checkpoint, Engine, EngineError, RunsEngine, RunsOptions, View};
 
+use crate::replica::{Replica, append, chunks};
+
 /// Runs every job that is due, after each commit.
 pub struct Compacting(RunsEngine);
 
@@ -35,5 +37,23 @@ impl Engine for Compacting {
 
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         self.0.commit(checkpoint).inspect(|_| self.run_jobs())
+    }
+}
+
+#[test]
+fn a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks() {
+    for chunks_before in 1..12 {
+        let (mut source, mut copy) = (Replica::new(Compacting::new(2).0), Replica::in_memory());
+        for _ in 0..8 {
+            source.write(append(10));
+            source.checkpoint();
+        }
+        let mut reader = source.shard.snapshot(&source.view);
+        for _ in 0..chunks_before {
+            copy.shard.install(&reader.next_chunk(1).unwrap().unwrap()).unwrap();
+        }
+        Compacting(source.engine).run_jobs();
+        chunks(reader, 1).iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
+        assert_eq!(copy.positions().len(), 8);
     }
 }

@@ -55,6 +55,10 @@ impl View for RunsView {
         self.0.may_contain(key)
     }
 
+    fn refreshed(&self) -> Option<Arc<dyn View>> {
+        Some(Arc::new(RunsView(self.0.refreshed()?)))
+    }
+
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.0.approximate_bytes(&range.start..&range.end)
     }
