@@ -172,8 +172,8 @@ impl History {
         let (key, range, batched) = (self.load.key(), self.range(), self.load.rng.random());
         let direction = self.load.pick(&[Direction::Forward, Direction::Backward]);
         let (snapshot, all) = &self.held[self.load.rng.random_range(0..self.held.len())];
-        // Half of the time, one that is there.
-        let key = all.range(key.clone()..).next().filter(|_| batched).map_or(&key, |it| it.0);
+        let present = all.range(key.clone()..).next().filter(|_| self.load.rng.random());
+        let key = present.map_or(&key, |it| it.0);
 
         let found = read(batched, |batch| snapshot.get(key, batch));
         assert!(!matches!(found, Ok(Some(_))) || snapshot.may_contain(key));

@@ -8,7 +8,7 @@ use rand::rngs::SmallRng;
 
 use crate::rig::*;
 
-/// A value is its expiry, this, a serial number of four bytes, and filler.
+/// A value is its expiry, this, a serial number of four bytes, its complement, and filler.
 pub const TAG: &[u8; 8] = b"<value> ";
 /// A log that is larger than a partition.
 const LONG_LOG: [u8; 3] = [LOGS, 120, 0];
@@ -23,8 +23,9 @@ pub struct Workload {
 
 /// Which of its values `bytes` holds.
 pub fn serials(bytes: &[u8]) -> impl Iterator<Item = u32> {
-    let tagged = bytes.windows(TAG.len() + 4).filter_map(|window| window.strip_prefix(TAG));
-    tagged.map(|serial| u32::from_le_bytes(serial.try_into().unwrap()))
+    let tagged = bytes.windows(TAG.len() + 8).filter_map(|window| window.strip_prefix(TAG));
+    let both = tagged.map(|both| u64::from_le_bytes(both.try_into().unwrap()));
+    both.filter_map(|both| Some(both as u32).filter(|serial| !serial == (both >> 32) as u32))
 }
 
 impl Workload {
@@ -43,6 +44,8 @@ impl Workload {
         };
         for family in &mut options.families {
             (family.block_bytes, family.fan_in) = (self.pick(&[64, 512]), self.pick(&[2, 4, 8]));
+            family.compressed = self.rng.random_ratio(1, 4);
+            family.overwrites = self.rng.random_ratio(3, 4);
         }
         options
     }
@@ -99,6 +102,7 @@ impl Workload {
         };
         let expiry = floor.saturating_add(self.rng.random_range(0..4));
         self.values += 1;
-        [&[expiry], &TAG[..], &self.values.to_le_bytes(), &vec![self.rng.random(); filler]].concat()
+        let serial = [self.values, !self.values].map(u32::to_le_bytes);
+        [&[expiry], &TAG[..], serial.as_flattened(), &vec![self.rng.random(); filler]].concat()
     }
 }

@@ -12,7 +12,7 @@ use flotilla_disk::RealDisk;
 use flotilla_shard::*;
 use flotilla_types::*;
 use rand::rngs::SmallRng;
-use rand::{RngExt, SeedableRng};
+use rand::{Rng, RngExt, SeedableRng};
 
 use crate::batches::run_together;
 use crate::replica::{Outcome, START, chunks, request_id};
@@ -146,7 +146,11 @@ impl Load {
 
     fn value(&mut self) -> Bytes {
         let longest = if self.rng.random_ratio(1, 2000) { 100_000 } else { 400 };
-        (0..self.rng.random_range(0..longest)).map(|_| self.rng.random::<u8>()).collect()
+        let mut value = vec![0; self.rng.random_range(0..longest)];
+        // Some blocks are worth compressing, and some are not.
+        let random = value.len() - self.skewed(value.len());
+        self.rng.fill_bytes(&mut value[..random]);
+        value.into()
     }
 
     fn mutation(&mut self, shard: usize) -> Mutation {
