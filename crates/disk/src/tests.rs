@@ -87,16 +87,16 @@ fn a_batch_gives_each_range_its_own_bytes_or_its_own_error() {
             let mut kept = Vec::new();
             for count in [5, 301, 3] {
                 for (file, at, len) in ranges().take(count).chain(ranges().take(2)) {
-                    let waits = batch.read(file, at as u64, len).unwrap_err();
+                    let waits = batch.read(file, 0, at as u64, len).unwrap_err();
                     assert_eq!(waits.kind(), ErrorKind::WouldBlock);
                 }
                 assert_eq!(batch.submit(), count);
-                batch.read(&files[0], 1_000_000, 2).unwrap_err();
+                batch.read(&files[0], 0, 1_000_000, 2).unwrap_err();
                 assert_eq!(batch.submit(), 1);
-                let past_the_end = batch.read(&files[0], 1_000_000, 2).unwrap_err();
+                let past_the_end = batch.read(&files[0], 0, 1_000_000, 2).unwrap_err();
                 assert_eq!(past_the_end.kind(), ErrorKind::UnexpectedEof);
                 for (file, at, len) in ranges().take(count) {
-                    kept.push((batch.read(file, at as u64, len).unwrap(), &bytes[at..][..len]));
+                    kept.push((batch.read(file, 0, at as u64, len).unwrap(), &bytes[at..][..len]));
                 }
                 batch.clear();
             }
@@ -106,12 +106,25 @@ fn a_batch_gives_each_range_its_own_bytes_or_its_own_error() {
 }
 
 #[test]
+fn a_batch_reads_a_range_again_for_its_next_contents() {
+    on_each_disk(|disk| {
+        let (file, mut batch) = (disk.create("f").unwrap(), ReadBatch::new(ReadMethod::best()));
+        for contents in [1, 2] {
+            file.write_at(0, &[contents]).unwrap();
+            batch.read(&file, contents.into(), 0, 1).unwrap_err();
+            batch.submit();
+            assert_eq!(batch.read(&file, contents.into(), 0, 1).unwrap(), [contents][..]);
+        }
+    });
+}
+
+#[test]
 fn a_batch_that_changes_threads_falls_back_and_still_reads() {
     on_each_disk(|disk| {
         let (file, bytes) = patterned(disk, 100);
         let mut batch = std::thread::spawn(|| ReadBatch::new(ReadMethod::best())).join().unwrap();
-        batch.read(&file, 10, 20).unwrap_err();
+        batch.read(&file, 0, 10, 20).unwrap_err();
         batch.submit();
-        assert_eq!(batch.read(&file, 10, 20).unwrap(), bytes[10..30]);
+        assert_eq!(batch.read(&file, 0, 10, 20).unwrap(), bytes[10..30]);
     });
 }

@@ -50,7 +50,7 @@ impl Blob {
 
     /// Reads whole blocks, and does not check them.
     pub fn read_unchecked(&self, range: Range<usize>, reader: &mut Reader) -> Result<Bytes> {
-        match reader.read(&self.copies[0], range) {
+        match reader.read(self.id, &self.copies[0], range) {
             // Each block will then fail, or be found in the mirror, by itself.
             Err(Error::Damaged(_)) => Ok(Bytes::new()),
             outcome => outcome,
@@ -74,7 +74,8 @@ impl Blob {
         }
         // The first copy is read again, since a longer read may have failed for another block.
         for copy in &self.copies {
-            match reader.read(copy, range.clone()).map(|read| contents(range.start, &read)) {
+            match reader.read(self.id, copy, range.clone()).map(|read| contents(range.start, &read))
+            {
                 Ok(Some(contents)) => return Ok(contents),
                 Ok(None) | Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),

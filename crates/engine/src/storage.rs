@@ -143,11 +143,13 @@ impl<'a> Reader<'a> {
         Ok(bytes)
     }
 
-    pub fn read(&mut self, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
+    /// `extent` is a copy of the blob with this `id`.
+    pub fn read(&mut self, id: u64, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
         self.read_bytes += range.len() as u64;
         if let Some(batch) = &mut self.batch {
             return Ok(batch.read(
                 &extent.file,
+                id,
                 extent.offset() + range.start as u64,
                 range.len(),
             )?);

@@ -17,8 +17,9 @@ use foldhash::HashMap;
 use crate::{AlignedBuf, File};
 
 /// A buffer is at least this large, so that it suits later batches too.
-const BUFFER_BYTES: usize = 256 << 10;
-const SPARE_BUFFERS: usize = 8;
+const BUFFER_BYTES: usize = 64 << 10;
+/// Zeroing a new buffer costs as much as reading into it, so this much is kept.
+const SPARE_BYTES: usize = 2 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadMethod {
@@ -42,8 +43,8 @@ pub struct ReadBatch {
     reads: Vec<Read>,
     /// How many of `reads` have been submitted.
     submitted: usize,
-    /// By the file's address, the offset and the length.
-    places: HashMap<(usize, u64, usize), usize>,
+    /// By the file's address, the contents' name, the offset and the length.
+    places: HashMap<(usize, u64, u64, usize), usize>,
     buffers: Vec<(Arc<AlignedBuf>, Bytes)>,
     spare: Vec<AlignedBuf>,
     bytes: usize,
@@ -95,8 +96,17 @@ impl ReadBatch {
 
     /// Fails with [`ErrorKind::WouldBlock`] until the range has been asked for and submitted.
     /// The bytes share a large buffer, so copy whatever is kept for long.
-    pub fn read(&mut self, file: &Arc<dyn File>, offset: u64, len: usize) -> io::Result<Bytes> {
-        let read = match self.places.entry((Arc::as_ptr(file).addr(), offset, len)) {
+    ///
+    /// A range may be freed and written again while a batch is open. So `contents` names what the
+    /// caller expects there, and bytes that were read under another name are not given to it.
+    pub fn read(
+        &mut self,
+        file: &Arc<dyn File>,
+        contents: u64,
+        offset: u64,
+        len: usize,
+    ) -> io::Result<Bytes> {
+        let read = match self.places.entry((Arc::as_ptr(file).addr(), contents, offset, len)) {
             Entry::Occupied(place) => &self.reads[*place.get()],
             Entry::Vacant(place) => {
                 place.insert(self.reads.len());
@@ -127,8 +137,11 @@ impl ReadBatch {
         let first = std::mem::replace(&mut self.submitted, self.reads.len());
         let reads = &mut self.reads[first..];
         let Some(bytes) = reads.last().map(|last| last.span.end) else { return 0 };
-        let mut buffer = (self.spare.pop_if(|spare| spare.len() >= bytes))
-            .unwrap_or_else(|| AlignedBuf::zeroed(bytes.max(BUFFER_BYTES)));
+        let size = bytes.max(BUFFER_BYTES).next_power_of_two();
+        let mut buffer = match self.spare.iter().position(|spare| spare.len() == size) {
+            Some(at) => self.spare.swap_remove(at),
+            None => AlignedBuf::zeroed(size),
+        };
         self.ring = self.ring.take().and_then(|ring| ring.read(reads, &mut buffer));
         // This also retries whatever the ring could not do, and so finds the proper error.
         for read in reads.iter_mut().filter(|read| read.outcome.is_none()) {
@@ -151,8 +164,10 @@ impl ReadBatch {
         (self.submitted, self.bytes) = (0, 0);
         for (buffer, bytes) in self.buffers.drain(..) {
             drop(bytes);
-            let unshared = Arc::into_inner(buffer).filter(|buffer| buffer.len() == BUFFER_BYTES);
-            self.spare.extend(unshared.filter(|_| self.spare.len() < SPARE_BUFFERS));
+            self.spare.extend(Arc::into_inner(buffer));
+        }
+        while self.spare.iter().map(|spare| spare.len()).sum::<usize>() > SPARE_BYTES {
+            self.spare.remove(0);
         }
     }
 }

@@ -38,7 +38,7 @@ impl Engine for Cold<MemEngine> {
 impl Cold<Arc<dyn View>> {
     fn need(&self, key: &[u8], value: &[u8], batch: &mut ReadBatch) -> Result<(), EngineError> {
         let length = value.len().min(1 << 19);
-        let block = batch.read(&self.1, self.2.hash_one(key) % (1 << 19), length);
+        let block = batch.read(&self.1, 0, self.2.hash_one(key) % (1 << 19), length);
         block.map(drop).or(Err(EngineError::WouldBlock))
     }
 }
