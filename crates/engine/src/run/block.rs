@@ -11,6 +11,8 @@ use std::ops::Range;
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
+use crate::key::common_prefix_len;
+
 #[inline]
 pub(super) fn encode_entry(block: &mut Vec<u8>, key: &[u8], shared: usize, value: Option<&[u8]>) {
     block.varint(shared as u64);
@@ -39,6 +41,28 @@ impl BlockCursor {
         self.key.reserve(64);
         self.stack.clear();
         self.stacked_keys.clear();
+    }
+
+    /// Passes over the entries before `target`. It follows how much of `target` each key shares, so
+    /// most keys are neither put together nor compared.
+    pub fn seek(&mut self, target: &[u8]) -> Result<(), Malformed> {
+        let (mut entry, mut matched) = (Decoder(&self.block[self.offset..]), 0);
+        while !entry.is_empty() {
+            let (shared, rest) = (entry.varint()? as usize, entry.blob()?);
+            if shared <= matched {
+                let common = common_prefix_len(rest, &target[shared..]);
+                if rest.get(common) >= target.get(shared + common) {
+                    break;
+                }
+                matched = shared + common;
+            }
+            let len = (entry.varint()? as usize).saturating_sub(1);
+            entry.take(len)?;
+            self.offset = self.block.len() - entry.0.len();
+        }
+        // The next key shares no more than this with the one before it.
+        self.key.extend_from_slice(&target[..matched]);
+        Ok(())
     }
 
     /// Starts after the last entry instead, and moves backward.

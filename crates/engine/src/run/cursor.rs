@@ -169,6 +169,8 @@ impl Cursor {
         }
         if self.direction == Direction::Backward {
             self.entries.reverse()?;
+        } else if self.may_start_early {
+            self.entries.seek(&self.span.start)?;
         }
         Ok(())
     }
