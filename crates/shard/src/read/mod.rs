@@ -57,7 +57,14 @@ impl Shard {
         self.check_serving()?;
         self.check_owns(partition.token)?;
         Ok(match &query {
-            Query::Get { key: name, .. } => self.get(partition.item(name), name.clone(), view),
+            Query::Get { key: name, .. } => {
+                let key = partition.item(name);
+                // Cloning the name would cost an allocation, to count its owners.
+                let Query::Get { key: name, .. } = query else {
+                    unreachable!("it has just matched")
+                };
+                self.get(key, name, view)
+            }
             Query::Scan { start, end, limit, .. } => {
                 let all = keys::starting_with(partition.item(&[]));
                 let end = end.as_ref().map_or(all.end, |end| partition.item(end));
