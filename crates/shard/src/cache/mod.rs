@@ -118,29 +118,34 @@ impl Rows<'_> {
         self.cache.updating.load(SeqCst) == self.number
     }
 
-    /// Gives `read` the row of `key` and its number, unless that is below `valid_from`. If `read`
-    /// makes use of it, the row earns credit. Never waits.
+    /// Gives `read` the row of `key` and its number, unless that is below `valid_from`. The row earns
+    /// credit. Never waits.
     #[inline]
     fn probe<T>(
         self,
         key: &[u8],
         valid_from: Number,
-        read: impl FnOnce(Number, &[u8]) -> Option<T>,
+        read: impl FnOnce(Number, &[u8]) -> T,
     ) -> Option<T> {
         let mut entry = self.cache.table.try_entry(key, self.cache.table.hash(key))?;
-        let (since, row) = valid(&entry, valid_from)?;
-        let found = read(since, row)?;
+        let found = valid(&entry, valid_from).map(|(since, row)| read(since, row))?;
         entry.earn_credit();
         Some(found)
     }
 
-    /// Admits a row that was read from this view, if that is still the newest. It leaves in place any
-    /// row whose number is at least `keep_from`.
-    fn offer(self, key: &[u8], keep_from: Number, row: &[&[u8]]) {
+    /// Admits what was read from this view, if that is still the newest. `make` is given any row that
+    /// is there, valid or not, and returns the one to put in its place.
+    fn offer<R: AsRef<[u8]>>(
+        self,
+        key: &[u8],
+        make: impl FnOnce(Option<(Number, &[u8])>) -> Option<R>,
+    ) {
         let entry = self.cache.table.try_entry(key, self.cache.table.hash(key));
         // Checked under the lock, which an update takes after it has said that it has begun.
-        if let Some(entry) = entry.filter(|it| self.is_newest() && valid(it, keep_from).is_none()) {
-            store(entry, self.number, row);
+        if let Some(entry) = entry.filter(|_| self.is_newest())
+            && let Some(row) = make(valid(&entry, 0))
+        {
+            store(entry, self.number, &[row.as_ref()]);
         }
     }
 }

@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode};
 
-use super::{Number, Rows, has_no_marks, store, valid};
+use super::{Rows, has_no_marks, store, valid};
 use crate::buffer::Entry;
 use crate::keys::Space;
 use crate::log::Log;
@@ -58,12 +58,9 @@ pub(crate) fn read(
     stored.newest_first(first..u64::MAX, |it| {
         row.push(if erased.contains(&it.position) { it.erased() } else { it })
     })?;
-    let row = row.finish();
-    if let Some(rows) = view.rows() {
-        // Any row that is there was too short.
-        rows.offer(log, Number::MAX, &row);
-    }
-    Ok(row.concat().into())
+    let row = Bytes::from(row.finish().concat());
+    view.rows().inspect(|rows| rows.offer(log, |_| Some(&row)));
+    Ok(row)
 }
 
 /// Whether the filters show that the log has neither records nor a state.
@@ -75,7 +72,7 @@ impl Rows<'_> {
     #[inline]
     fn tail(self, log: &[u8]) -> Option<Bytes> {
         let valid_from = self.cache.slots.tails_valid_from(log);
-        self.probe(log, valid_from, |_, row| Some(Bytes::copy_from_slice(row)))
+        self.probe(log, valid_from, |_, row| Bytes::copy_from_slice(row))
     }
 
     /// Gives a log its new `state`, if any, and its new `records`, which are newest first. If it has

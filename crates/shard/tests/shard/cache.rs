@@ -53,10 +53,12 @@ fn from_memory(replica: &CachedReplica, query: &Query) -> Option<Answer> {
 
 #[test]
 fn what_was_read_once_needs_no_lookup_and_keeps_up_with_every_change() {
-    for others_bytes in [1, 10_000] {
+    // The room's row holds one item, all of them, or none since it is large.
+    for (others_bytes, others_read) in [(1, 0), (1, 3), (10_000, 3)] {
         let first = [put("other", others_bytes), append(1)];
         let (mut replica, mut twin) = (replica_after(first.clone()), Replica::in_memory());
         first.into_iter().for_each(|change| _ = twin.write(change));
+        (0..others_read).for_each(|key| _ = replica.read(get(key)));
         let queries = [get("key"), read_log(LogRange::LATEST, 3)];
         queries.iter().for_each(|query| _ = replica.read(query.clone()));
 
@@ -78,12 +80,14 @@ fn what_was_read_once_needs_no_lookup_and_keeps_up_with_every_change() {
 }
 
 #[test]
-fn one_lookup_answers_for_all_of_a_small_room_but_for_one_key_of_a_large_one() {
+fn three_lookups_answer_for_all_of_a_small_room_but_only_for_their_keys_in_a_large_one() {
     for (keys, is_small) in [(16, true), (10_000, false)] {
         let replica = replica_after((0..keys).map(|key| put(key, 32)));
-        assert_eq!(from_memory(&replica, &get(3)), None);
-        let answer = replica.read(get(3));
-        assert_eq!(from_memory(&replica, &get(3)), Some(answer));
+        for query in [get(1), get("none"), get(3)] {
+            assert_eq!(from_memory(&replica, &query), None);
+            let answer = replica.read(query.clone());
+            assert_eq!(from_memory(&replica, &query), Some(answer));
+        }
         for other in [get(4), get("absent")] {
             assert_eq!(from_memory(&replica, &other).is_some(), is_small);
         }
@@ -93,6 +97,7 @@ fn one_lookup_answers_for_all_of_a_small_room_but_for_one_key_of_a_large_one() {
 #[test]
 fn a_drop_in_a_large_room_forgets_the_rows_of_its_items() {
     let mut replica = replica_after([put("large", 10_000), put("key", 1)]);
+    replica.read(get("large"));
     replica.read(get("key"));
     replica.write(Mutation::DropKeys { prefix: "k".into() });
     replica.checkpoint();
@@ -125,15 +130,15 @@ fn new_rooms_of_a_shard_that_is_being_read_need_no_lookup() {
 }
 
 #[test]
-fn increments_and_guards_wait_only_for_the_first_fetch_of_a_room() {
+fn increments_and_guards_wait_only_for_the_first_fetches_of_a_room() {
     let mut replica = replica_after([put("other", 1)]);
-    for key in (0..30).map(|round| (round % 3).to_string()) {
+    for key in (0..30).map(|round| (round % 6).to_string()) {
         replica.write(Mutation::Increment { key: key.into(), delta: 1 });
         replica.checkpoint();
     }
-    assert_eq!(replica.fetches, 1);
+    assert_eq!(replica.fetches, 3);
     let Answer::Item(Some(item)) = replica.read(get(0)) else { panic!() };
-    assert_eq!(item.value, "10");
+    assert_eq!(item.value, "5");
 }
 
 #[test]
