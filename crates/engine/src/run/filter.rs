@@ -24,6 +24,7 @@ use crate::{Error, Result};
 /// About one false positive in 400.
 const BITS_PER_HASH: usize = 14;
 const LARGE_ENTRY_BYTES: u64 = 128;
+const FEW_ENTRIES: usize = 4;
 const MANY_ENTRIES: usize = 24;
 const LINE_BYTES: usize = 64;
 const PAGE_LINES: usize = 64;
@@ -133,10 +134,12 @@ impl FilterBuilder {
 
     /// Writes the filter of a run of `run_bytes`, and starts afresh.
     pub fn finish(&mut self, run_bytes: u64, writer: &mut BlobWriter) -> Result<Filter> {
-        // A group of a few small entries is better read whole, and then its keys are no use.
+        // A run with a few of each group's keys seldom has the one that is wanted, and they are cheap
+        // to list. One with a dozen small ones probably has it, and the memory is better saved.
+        let are_few = self.keys.len() <= FEW_ENTRIES * self.groups.len();
         let are_large = run_bytes >= LARGE_ENTRY_BYTES * self.keys.len() as u64;
         let are_many = self.keys.len() >= MANY_ENTRIES * self.groups.len();
-        let has_keys = !self.keys.is_empty() && (are_large || are_many);
+        let has_keys = !self.keys.is_empty() && (are_few || are_large || are_many);
         self.groups.extend(self.keys.drain(..).filter(|_| has_keys));
         let filter = Filter::write(&self.groups, has_keys, writer);
         self.groups.clear();
