@@ -33,7 +33,6 @@ const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
 pub enum Message {
     Input(Input),
     Connected(Established),
-    LookedUp(Vec<(Ticket, Reply)>),
     Inspect(Box<dyn FnOnce(&mut Host) + Send>),
 }
 
@@ -75,6 +74,8 @@ pub struct HostHandle {
 #[derive(Default)]
 struct Inbox {
     messages: Vec<Message>,
+    /// From lookups. Like submissions, they wait for the next turn while requests gather.
+    answers: Vec<(Ticket, Reply)>,
     answer_bytes: usize,
     submissions: VecDeque<(Submission, Instant)>,
     /// Only for this is it worth a system call to wake the host thread.
@@ -109,9 +110,11 @@ impl HostHandle {
     /// else counts them until then, and many threads can read faster than one host delivers.
     pub fn send_answers(&self, replies: Vec<(Ticket, Reply)>, bytes: usize) {
         self.taken.wait_while(&mut self.inbox.lock(), |inbox| inbox.answer_bytes > ANSWER_BYTES);
-        self.post(Awaited::Messages, |inbox| {
+        let is_large = bytes > ANSWER_BYTES / 16;
+        let wakes = if is_large { Awaited::Messages } else { Awaited::MessagesAndSubmissions };
+        self.post(wakes, |inbox| {
             inbox.answer_bytes += bytes;
-            inbox.messages.push(Message::LookedUp(replies));
+            inbox.answers.extend(replies);
         });
     }
 
@@ -215,10 +218,11 @@ impl HostHandle {
     }
 
     /// Returns whether there is nothing to take. If so, whatever comes next wakes the host thread,
-    /// except a submission while requests are gathering.
+    /// except a submission or a short answer while requests are gathering.
     pub(super) fn prepare_to_wait(&self, is_gathering: bool) -> bool {
         let mut inbox = self.inbox.lock();
-        let is_empty = inbox.messages.is_empty() && (is_gathering || inbox.submissions.is_empty());
+        let has_gathered = !inbox.submissions.is_empty() || !inbox.answers.is_empty();
+        let is_empty = inbox.messages.is_empty() && (is_gathering || !has_gathered);
         inbox.host_awaits = match (is_empty, is_gathering) {
             (false, _) => Awaited::Nothing,
             (true, true) => Awaited::Messages,
@@ -232,8 +236,13 @@ impl HostHandle {
         let mut inbox = self.inbox.lock();
         inbox.host_awaits = Awaited::Nothing;
         std::mem::swap(&mut inbox.messages, empty);
+    }
+
+    pub(super) fn take_answers(&self) -> Vec<(Ticket, Reply)> {
+        let mut inbox = self.inbox.lock();
         inbox.answer_bytes = 0;
         self.taken.notify_all();
+        std::mem::take(&mut inbox.answers)
     }
 
     /// With the time at which it was submitted.

@@ -121,12 +121,10 @@ impl HostThread {
             match message {
                 Message::Input(input) => self.host.handle(now, input),
                 Message::Connected(connection) => self.links.adopt(connection, began),
-                Message::LookedUp(replies) => {
-                    replies.into_iter().for_each(|(ticket, reply)| callers.reply(ticket, reply));
-                }
                 Message::Inspect(question) => question(&mut self.host),
             }
         }
+        self.handle.take_answers().into_iter().for_each(|(to, reply)| callers.reply(to, reply));
         self.links.receive(began).for_each(|input| self.host.handle(now, input));
     }
 
