@@ -124,7 +124,7 @@ impl Heap {
     /// Says, at a start, that an extent is in use. If its file is missing or short, reads will fail.
     pub fn claim(self: &Arc<Self>, address: u64, len: u64) -> Result<Extent> {
         let number = address >> OFFSET_BITS;
-        let fits = len > 0 && len < (1 << OFFSET_BITS) - PAGE - offset_of(address);
+        let fits = len > 0 && offset_of(address) + len + PAGE < 1 << OFFSET_BITS;
         if !fits || !address.is_multiple_of(PAGE) || number > u16::MAX.into() {
             return Err(Malformed("an extent is out of bounds").into());
         }
