@@ -178,9 +178,9 @@ pub fn files(disk: &SimDisk) -> Vec<(String, Vec<u8>)> {
     disk.list("state").unwrap_or_default().into_iter().map(read).collect()
 }
 
-/// Runs the first `count` seeds, or those that `SEEDS=first..end` names.
+/// Runs the first `count` seeds, or those that `SEED_RANGE=first..end` names.
 pub fn for_seeds(count: u64, run: impl Fn(u64) + Sync) {
-    let seeds = std::env::var("SEEDS").unwrap_or(format!("0..{count}"));
+    let seeds = std::env::var("SEED_RANGE").unwrap_or(format!("0..{count}"));
     let (first, end) = seeds.split_once("..").expect("a range");
     for_each("seed", first.parse().unwrap()..end.parse().unwrap(), run);
 }

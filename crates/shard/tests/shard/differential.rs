@@ -1,7 +1,7 @@
 //! Gives the same commands to many shards on two engines, and compares outcomes, answers and digests.
 //!
 //! Each side checkpoints, restarts and takes snapshots from the other when it pleases. The engine of
-//! runs has its own threads here, and real files. `SEEDS=first..end`, `ROUNDS` and `SCALE` make it
+//! runs has its own threads here, and real files. `SEED_RANGE=first..end`, `ROUNDS` and `SCALE` make it
 //! longer and larger: from a scale of 64 the engine has the sizes that a node gives it.
 
 use std::sync::Arc;
@@ -207,7 +207,7 @@ impl Load {
 
 fn compare(other: impl Fn() -> Opener) {
     let setting = |name, usual: &str| std::env::var(name).unwrap_or(usual.into());
-    let (seeds, scale) = (setting("SEEDS", "0..1"), setting("SCALE", "1").parse().unwrap());
+    let (seeds, scale) = (setting("SEED_RANGE", "0..1"), setting("SCALE", "1").parse().unwrap());
     let (first, end) = seeds.split_once("..").expect("a range");
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let (rng, stamped_at, versions) = (SmallRng::seed_from_u64(seed), [START; _], [0; _]);
