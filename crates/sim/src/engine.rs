@@ -70,8 +70,10 @@ impl State {
         let mut dice = Dice::new(Seed(self.disk.salt()));
         let mut options = RunsOptions { threads: 0, ..RunsOptions::new(dice.pick(&[0, 1 << 20])) };
         let store = &mut options.store;
-        (store.segment_bytes, store.file_bytes) = (dice.pick(&[1 << 10, 16 << 10]), 256 << 10);
-        store.partition_bytes = dice.pick(&[16 << 10, 256 << 10])..=64 << 20;
+        // Or large values would make thousands of partitions.
+        let unit = (shape.largest_value_bytes as u64 / 4).max(1 << 10);
+        (store.segment_bytes, store.file_bytes) = (dice.pick(&[1, 16]) * unit as usize, 256 * unit);
+        store.partition_bytes = dice.pick(&[16, 256]) * unit..=1 << 30;
         store.survey_interval = dice.pick(&[secs(2), secs(15)]);
         for family in &mut store.families {
             (family.block_bytes, family.fan_in) = (dice.pick(&[128, 2048]), dice.pick(&[2, 4, 8]));
@@ -167,7 +169,7 @@ impl View for SimView {
 impl Sim {
     pub(crate) fn on_committed(&mut self, node: NodeId) {
         let engine = &mut self.machines[node].running().engine;
-        if engine.dice.chance(engine.purge_chance) {
+        if engine.dice.chance(engine.purge_chance) && !engine.real.is_purging() {
             engine.real.purge(engine.dice.span(ms(1), secs(2)));
         }
         self.start_background_jobs(node);
