@@ -224,6 +224,18 @@ impl History {
         Ok(damaged)
     }
 
+    /// Gets every key of the last checkpoint, since scans of everything pass the filters by.
+    pub fn check_keys(&self) -> Result<()> {
+        let (snapshot, all) = self.held.last().unwrap();
+        for (key, value) in live(all, all) {
+            let found = self.excuse(snapshot.get(key, None), key..&[&key[..], &[0]].concat())?;
+            assert!(
+                found.is_none_or(|it| it.as_deref() == Some(value) && snapshot.may_contain(key))
+            );
+        }
+        Ok(())
+    }
+
     /// Drops whatever is damaged, as a repair would.
     pub fn repair(&mut self) -> Result<()> {
         let mut damaged = self.check_all()?;

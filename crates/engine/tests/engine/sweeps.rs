@@ -35,7 +35,7 @@ fn sweep(
     fault: impl Fn(&SimDisk, u64) + Sync,
     check: impl Fn(&mut History, Result<()>) + Sync,
 ) {
-    for_seeds(1, |seed| {
+    for_seeds(2, |seed| {
         let disk = Arc::new(SimDisk::new(seed));
         live_through(&mut History::new(disk.clone(), seed, SCALE).unwrap(), |_| true).unwrap();
         println!("seed {seed} has {} operations", disk.operations());
@@ -73,6 +73,26 @@ fn a_power_loss_at_any_operation_leaves_the_last_checkpoint_or_the_one_under_way
     });
 }
 
+/// The sweep tries only one way of tearing at each operation, and some ways are rare.
+#[test]
+fn a_commit_is_atomic_however_its_pages_are_torn() {
+    for_seeds(1000, |seed| {
+        for operations in 0.. {
+            let rig = Rig::new(seed);
+            rig.commit(&[], &puts(PLAIN, 0..1, b"old")).unwrap();
+            rig.disk.cut_power_after(operations);
+            let is_confirmed = rig.commit(&[], &puts(PLAIN, 0..1, b"new")).is_ok();
+            rig.disk.power_loss();
+            let snapshot = Rig::open(rig.disk).unwrap().store.snapshot();
+            let found = snapshot.get(&key(PLAIN, 0), None).unwrap().unwrap();
+            assert!(found == "new" || (found == "old" && !is_confirmed));
+            if is_confirmed {
+                break;
+            }
+        }
+    });
+}
+
 /// After a failed sync, what can be read may never reach the device.
 #[test]
 fn a_failure_of_any_operation_and_a_power_loss_after_the_restart_lose_nothing() {
@@ -103,7 +123,8 @@ fn check_harm(history: &mut History, outcome: Result<()>, may_stop_it: bool) {
         // It took both copies of a record of the manifest.
         Err(Error::Damaged(damage)) if may_stop_it && damage.keys.is_none() => {}
         outcome => {
-            outcome.and_then(|()| history.work()).and_then(|()| history.repair()).unwrap();
+            outcome.and_then(|()| history.check_keys()).unwrap();
+            history.work().and_then(|()| history.repair()).unwrap();
             assert_eq!(history.check_all(), Ok(Vec::new()));
         }
     }
@@ -151,11 +172,13 @@ fn a_flipped_bit_in_any_byte_costs_at_most_one_segment_and_never_a_mirrored_key(
             let (mut history, (path, at)) = (small_history(seed, 9), &bytes[number as usize]);
             history.rig.disk.flip_bit(path, 8 * at + number % 8);
             history.is_harmed = true;
-            history.reopen().and_then(|()| history.check_reads()).unwrap();
+            history.reopen().and_then(|()| history.check_keys()).unwrap();
             let mut damaged = history.check_all().unwrap();
             damaged.dedup();
             assert!(damaged.len() <= 1 && damaged.iter().all(|keys| keys.start[0] != MIRRORED));
-            // Compacts everything.
+            // Filters are loaded, and then everything is compacted.
+            history.settle(1);
+            history.check_keys().unwrap();
             history.purge();
             history.settle(51);
             assert!(!history.rig.store.is_purging());
