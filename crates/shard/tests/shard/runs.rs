@@ -52,7 +52,8 @@ fn a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks(
         for _ in 0..chunks_before {
             copy.shard.install(&reader.next_chunk(1).unwrap().unwrap()).unwrap();
         }
-        Compacting(source.engine).run_jobs();
+        let engine = Compacting(source.engine);
+        engine.run_jobs();
         chunks(reader, 1).iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
         assert_eq!(copy.positions().len(), 8);
     }
