@@ -1,0 +1,50 @@
+# Qualifying the engine of runs
+
+A bug in compaction can damage all three replicas alike, so the engine had to pass a set list of tests before it could hold data.
+They were written by someone who had not written it. All figures are measured.
+
+## How it is tested
+
+| Option | What it is good for | Outcome |
+|---|---|---|
+| Reading, with a list of hazards | Rare orders of events | Five of the seven bugs were seen this way first |
+| Random histories against a map | Faults that meet each other | Kept. The first version passed with all seven bugs in: its logs never spanned two partitions, and it checked neither purges nor damage |
+| One history, rerun with a fault at each operation | No step is missed | Kept. It tries one way of tearing for each step, so a small test tears one commit a thousand ways |
+| Two engines under the same commands, with real threads and files | What the layers assume of each other | Kept. Only this found the worst bug |
+| The real engine in the simulator | The same, under the cluster's faults, and it replays | Kept. A seed takes about 0.16 s of CPU |
+| Fuzzing with checksums switched off | Reaching the decoders | Not built: the fuzzer finds each block by its checksum and repairs it, so it runs the code that ships |
+
+## What it found
+
+Seven bugs, in [bugs.md](bugs.md), and two panics on forged blocks. The two worst were in the contract between the engine and the rule that joins a log's
+packs, where neither side's tests could see them:
+
+- **Joining partitions** interleaved their runs, so "adjacent runs" no longer meant neighbours in age. Our first fix only corrected the order
+  of scans. The simulator then failed 7 seeds in 3,000, because packs were being joined across a run. Now two partitions that share a group stay apart.
+- **A compaction changed the newest view in place.** That is harmless if it only removes garbage, but joining packs moves records to another
+  key, and a reader that made two scans missed them. We could have had each such reader pin the view, but one that forgot would lose data.
+  Views are immutable instead, and the host asks for a refreshed one. Forgetting that costs only space.
+
+Of fourteen planted bugs, five escaped at first. The tests scanned everything, which passes the filters by, and swept only one set of sizes.
+
+## Counts
+
+With no failure, after the last of those fixes:
+
+| Test | Count |
+|---|---|
+| A power loss, a failure, a full disk, a lost write and a misdirected write, each at every operation | 8,304 operations, in 8 histories |
+| A flipped bit in every byte | 96,652 bytes, in 8 stores |
+| Against RocksDB, and against the engine in memory | 158 histories of 100,000 writes |
+| Simulator | 3,850 seeds, with 836,000 compactions |
+| Fuzzers | `engine` 6,019 executions, `blocks` 84,267 |
+
+## Still open
+
+- A read that fails with `EIO` stops the node, as any I/O error does. It names no range, and a mirror is not tried. A compaction will meet it again
+  after a restart. Calling it damage would let a passing fault of the device record keys as lost.
+- The two copies of a mirrored blob usually lie side by side in one file. One large misdirected write, or the loss of that file, takes both, and the node is refilled whole.
+- Two faults can give an older checkpoint: a lost write to one root, and then a tear of the other. Only the node's check against its WAL notices that.
+- A purge removes values. A deleted key's name can stay in the manifest, as the bound of a partition.
+- After a start, holes in the files count as spare space until they are needed or given back, so the reserve for a full disk may be smaller than it seems.
+- The sweeps use the simulated disk. They say nothing of a file system or a drive that breaks its contract.
