@@ -8,7 +8,7 @@ They were written by someone who had not written it. All figures are measured.
 | Option | What it is good for | Outcome |
 |---|---|---|
 | Reading, with a list of hazards | Rare orders of events | Five of the seven bugs were seen this way first |
-| Random histories against a map | Faults that meet each other | Kept. The first version passed with all seven bugs in: its logs never spanned two partitions, and it checked neither purges nor damage |
+| Random histories against a map | Faults that meet each other | Kept. The first version passed with all seven bugs in: its logs were too short, and it checked neither purges nor damage |
 | One history, rerun with a fault at each operation | No step is missed | Kept. It tries one way of tearing for each step, so a small test tears one commit a thousand ways |
 | Two engines under the same commands, with real threads and files | What the layers assume of each other | Kept. Only this found the worst bug |
 | The real engine in the simulator | The same, under the cluster's faults, and it replays | Kept. A seed takes about 0.16 s of CPU |

@@ -6,7 +6,7 @@ use std::time::Duration;
 use flotilla_disk::SimDisk;
 use flotilla_shard::{Checkpoint, Engine, EngineError, RunsEngine, RunsOptions, View};
 
-use crate::replica::{Replica, append, chunks};
+use crate::replica::{Replica, append, chunks, put};
 
 /// Runs every job that is due, after each commit.
 pub struct Compacting(RunsEngine);
@@ -57,4 +57,28 @@ fn a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks(
         chunks(reader, 1).iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
         assert_eq!(copy.positions().len(), 8);
     }
+}
+
+#[test]
+fn a_checkpoint_that_waits_for_room_is_written_whole_when_there_is_some() {
+    let disk = Arc::new(SimDisk::new(0));
+    let open = || RunsEngine::open(disk.clone(), "state", RunsOptions::new(1 << 20)).unwrap();
+    let mut replica = Replica::new(open());
+    for number in 0..100 {
+        replica.write(append(100));
+        replica.write(put(number, 100));
+    }
+    let digest = replica.shard.snapshot(&replica.view).digest();
+    // Some of its runs fit, and must be written again.
+    disk.set_capacity(disk.used_bytes() + (12 << 10));
+    std::thread::scope(|scope| {
+        let checkpoint = scope.spawn(|| replica.checkpoint());
+        std::thread::sleep(Duration::from_millis(700));
+        assert!(!checkpoint.is_finished());
+        disk.set_capacity(u64::MAX);
+    });
+    drop(replica);
+    disk.power_loss();
+    let mut replica = Replica::new(open());
+    assert_eq!(replica.shard.snapshot(&replica.view).digest(), digest);
 }
