@@ -97,7 +97,7 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
     });
 }
 
-/// The process aims to stay within three quarters of `memory`. Rows count for only three quarters
+/// The process aims to stay within three quarters of `memory`. Rows count for only five eighths
 /// of their size, since they never surge and can be let go of at once.
 struct Budget {
     memory_bytes: u64,
@@ -107,7 +107,7 @@ struct Budget {
 
 impl Budget {
     fn headroom(&self, resident_bytes: u64, row_bytes: u64) -> u64 {
-        (self.memory_bytes / 4 * 3 + row_bytes / 4).saturating_sub(resident_bytes)
+        (self.memory_bytes / 4 * 3 + row_bytes / 8 * 3).saturating_sub(resident_bytes)
     }
 
     /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
@@ -116,7 +116,7 @@ impl Budget {
         self.others_peak_bytes =
             others_bytes.max(self.others_peak_bytes.saturating_sub(forgotten as u64));
         let sixteenth = self.memory_bytes / 16;
-        ((11 * sixteenth).saturating_sub(self.others_peak_bytes) / 3 * 4).max(sixteenth)
+        ((11 * sixteenth).saturating_sub(self.others_peak_bytes) / 5 * 8).max(sixteenth)
     }
 }
 
@@ -139,8 +139,8 @@ mod tests {
     fn rows_give_memory_back_at_once_and_borrow_it_again_slowly() {
         let mut budget = Budget { memory_bytes: 1600, others_peak_bytes: 0 };
         let mut room = |others, seconds| budget.room_for_rows(others, Duration::from_secs(seconds));
-        let rooms = [room(500, 0), room(1400, 0), room(500, 16), room(500, 80), room(500, 100)];
-        assert_eq!(rooms, [800, 100, 100, 400, 800]);
-        assert_eq!(budget.headroom(500 + 800, 800), 100);
+        let rooms = [room(600, 0), room(1400, 0), room(600, 16), room(600, 80), room(600, 100)];
+        assert_eq!(rooms, [800, 100, 100, 480, 800]);
+        assert_eq!(budget.headroom(600 + 800, 800), 100);
     }
 }
