@@ -183,8 +183,8 @@ impl Recovery {
         }
         // What is left belonged to replicas since removed or replaced, or to unfinished snapshots.
         self.states.into_keys().for_each(|slot| lanes[0].drop_slot(slot));
-        let rows = RowCache::new(self.config.row_cache_bytes, self.seed, self.view);
-        let view = rows.view();
+        let rows = RowCache::new(self.config.row_cache_bytes, self.seed);
+        let view = rows.in_front_of(self.view);
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes, rows);
         let (boot, suspect_after) = (BootId(self.seed), self.config.suspect_after);
         let gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);

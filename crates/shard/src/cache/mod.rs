@@ -24,7 +24,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use bytes::Bytes;
 use flotilla_disk::ReadBatch;
 use flotilla_types::prefetch::Reach;
-use parking_lot::Mutex;
 
 use self::slots::Slots;
 pub use self::table::CacheStats;
@@ -38,14 +37,7 @@ type Number = u32;
 
 /// Serves one engine, all of whose commits must go through it. Clones share the rows.
 #[derive(Clone, Debug)]
-pub struct RowCache(Arc<Inner>);
-
-#[derive(Debug)]
-struct Inner {
-    shared: Arc<Shared>,
-    /// The engine's own view of the last checkpoint.
-    last: Mutex<(Number, Arc<dyn View>)>,
-}
+pub struct RowCache(Arc<Shared>);
 
 #[derive(Debug)]
 struct Shared {
@@ -63,44 +55,39 @@ pub struct Rows<'a> {
 }
 
 impl RowCache {
-    /// `view` is the engine's last. Clients that knew `seed` could choose keys that collide.
-    pub fn new(most_bytes: usize, seed: u64, view: Arc<dyn View>) -> RowCache {
+    /// Clients that knew `seed` could choose keys that collide.
+    pub fn new(most_bytes: usize, seed: u64) -> RowCache {
         let (table, slots) = (Table::new(most_bytes, seed), Slots::new(most_bytes));
-        let shared = Arc::new(Shared { table, slots, updating: AtomicU32::new(0) });
-        RowCache(Arc::new(Inner { shared, last: Mutex::new((0, view)) }))
+        RowCache(Arc::new(Shared { table, slots, updating: AtomicU32::new(0) }))
     }
 
-    /// The last checkpoint, with the rows in front of it.
-    pub fn view(&self) -> Arc<dyn View> {
-        let (number, view) = self.0.last.lock().clone();
-        Arc::new(CachedView { cache: self.0.shared.clone(), number, view })
+    /// Puts the rows in front of the engine's last `view`. No commit may be under way.
+    pub fn in_front_of(&self, view: Arc<dyn View>) -> Arc<dyn View> {
+        Arc::new(CachedView { cache: self.0.clone(), number: self.0.updating.load(SeqCst), view })
     }
 
-    /// As [`Engine::commit`].
+    /// As [`Engine::commit`]. It keeps no view afterwards, which would keep space from being reclaimed.
     pub fn commit(
         &self,
         engine: &dyn Engine,
         checkpoint: Checkpoint,
     ) -> Result<Arc<dyn View>, EngineError> {
-        let (cache, (last, before)) = (&*self.0.shared, self.0.last.lock().clone());
-        let changes = update::Changes::of(&checkpoint);
+        let (before, changes) = (engine.view(), update::Changes::of(&checkpoint));
         // The commit comes first, since it takes long and rows can be admitted meanwhile.
         let view = engine.commit(checkpoint)?;
-        let number = last.checked_add(1).expect("one a second lasts a century");
-        cache.updating.store(number, SeqCst);
-        changes.apply(Rows { cache, number }, &*before);
-        *self.0.last.lock() = (number, view);
-        Ok(self.view())
+        let number = self.0.updating.fetch_add(1, SeqCst).strict_add(1);
+        changes.apply(Rows { cache: &self.0, number }, &*before);
+        Ok(self.in_front_of(view))
     }
 
     /// Evicts at once whatever no longer fits, and gives its memory back to the kernel. The capacity
     /// never exceeds what the cache was made with.
     pub fn set_capacity(&self, bytes: usize) {
-        self.0.shared.table.set_capacity(bytes);
+        self.0.table.set_capacity(bytes);
     }
 
     pub fn stats(&self) -> CacheStats {
-        self.0.shared.table.stats()
+        self.0.table.stats()
     }
 }
 

@@ -17,13 +17,13 @@ pub struct Cached<E> {
 
 impl<E: Engine> Cached<E> {
     pub fn new(engine: E, bytes: usize) -> Cached<E> {
-        Cached { rows: RowCache::new(bytes, 1, engine.view()), engine }
+        Cached { rows: RowCache::new(bytes, 1), engine }
     }
 }
 
 impl<E: Engine> Engine for Cached<E> {
     fn view(&self) -> Arc<dyn View> {
-        self.rows.view()
+        self.rows.in_front_of(self.engine.view())
     }
 
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
@@ -152,6 +152,15 @@ fn a_shard_that_is_no_longer_read_forgets_its_rows_rather_than_let_them_go_stale
     assert_eq!(from_memory(&replica, &get("key")), None);
     let Answer::Item(Some(item)) = replica.read(get("key")) else { panic!() };
     assert_eq!(item.value.len(), 100);
+}
+
+#[test]
+fn the_cache_keeps_no_view_of_the_engine_alive() {
+    let Replica { engine: Cached { engine, rows }, view, .. } = replica_after([put("key", 0)]);
+    let last = Arc::downgrade(&engine.view());
+    drop((engine, view));
+    assert!(last.upgrade().is_none());
+    drop(rows);
 }
 
 #[test]
