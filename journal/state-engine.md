@@ -151,7 +151,7 @@ Commits `4f487c4` and `341d498` hold the losers, chosen by the environment varia
 
 ### Rows
 
-`engine/rocks/rows.rs` remembers what reads found: an item, its absence, or a log's trim mark with its latest records.
+[The row cache](row-cache.md) has since replaced this. `engine/rocks/rows.rs` remembers what reads found: an item, its absence, or a log's trim mark with its latest records.
 A hit is answered on the host's thread, with no lookup. Each commit updates the rows that exist, and skips shards that
 were never read, so followers and write-only loads pay nothing. Rows take two thirds of the cache.
 
