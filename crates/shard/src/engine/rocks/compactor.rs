@@ -34,6 +34,7 @@ const LEAST_FILE_BYTES: u64 = 512 << 10;
 const PIECE_ONE_IN: u64 = 8;
 /// At once, besides that of level 0. With only one, runs would pile up over a merge that takes minutes.
 const DEEP_MERGES: usize = 2;
+const BYTES_PER_RARE_READ: u64 = 32 << 10;
 const FLOOD_BYTES_PER_S: f64 = 16e6;
 
 pub(super) struct Compactor {
@@ -106,7 +107,8 @@ impl Compactor {
     }
 
     /// A flood ends with a checkpoint that comes late, so its last files are not left unmerged.
-    pub fn on_checkpoint(self: &Arc<Self>, bytes: u64, is_read: bool) -> Result<(), EngineError> {
+    pub fn on_checkpoint(self: &Arc<Self>, bytes: u64, reads: u64) -> Result<(), EngineError> {
+        let is_read = reads >= bytes / BYTES_PER_RARE_READ;
         let mut state = self.state.lock();
         let is_soon =
             |last: Instant| bytes as f64 >= FLOOD_BYTES_PER_S * last.elapsed().as_secs_f64();

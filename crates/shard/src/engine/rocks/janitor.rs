@@ -36,6 +36,8 @@ pub(super) type Garbage = [u64; 4];
 #[derive(Default)]
 pub(super) struct Footprint {
     pub garbage: Garbage,
+    /// Of all records. Those that expire are named by no checkpoint.
+    pub sampled_record_garbage: u64,
 }
 
 pub(super) struct Janitor(Arc<Shared>);
@@ -63,13 +65,17 @@ impl Janitor {
 
     /// Seals a checkpoint.
     pub fn record(&self, checkpoint: u64, footprint: Footprint) -> Result<(), EngineError> {
-        let Footprint { garbage } = footprint;
+        let Footprint { garbage, sampled_record_garbage } = footprint;
         let mut state = self.0.state.lock();
         state.seal.checkpoint = checkpoint;
         let owed = state.seal.garbage.iter().sum::<u64>().max(1);
         let left = 1.0 - self.0.compactor.take_shed_bytes().min(owed) as f64 / owed as f64;
         for (total, more) in state.seal.garbage.iter_mut().zip(garbage) {
             *total = (*total as f64 * left) as u64 + more;
+        }
+        if !state.working {
+            let [.., records] = &mut state.seal.garbage;
+            *records = sampled_record_garbage.max(*records);
         }
         state.seal.save()?;
         if !state.working && !self.0.worth_compacting(state.seal.garbage).is_empty() {

@@ -26,7 +26,7 @@ use std::{fmt, fs, io};
 use flotilla_disk::{IoClass, IoScheduler, STEP_BYTES};
 use flotilla_types::codec::{Decoder, Encode};
 use parking_lot::Mutex;
-use rocksdb::{DB, ErrorKind, SstFileWriter, properties};
+use rocksdb::{Cache, DB, ErrorKind, SstFileWriter, properties};
 
 use self::compactor::Compactor;
 use self::damage::Damage;
@@ -52,6 +52,8 @@ pub struct RocksEngine {
     /// Where the next checkpoint is written. Locked for a whole commit.
     incoming: Mutex<PathBuf>,
     direct_io: bool,
+    cache: Mutex<Cache>,
+    most_cache_bytes: usize,
     scheduler: Arc<IoScheduler>,
 }
 
@@ -68,7 +70,9 @@ impl RocksEngine {
         let views = Arc::new(LiveViews::default());
         let scheduler = settings.scheduler.clone();
         let filters = GarbageFilters { views: views.clone(), scheduler: scheduler.clone() };
-        let mut options = options::database(settings.cache_bytes, filters)?;
+        let direct_io = options::allows_direct_io(&path.join(seal::NAME));
+        let cache = Cache::new_hyper_clock_cache(settings.cache_bytes, 0);
+        let mut options = options::database(&cache, direct_io, filters)?;
         options.create_if_missing(seal.checkpoint == 0);
         let damage = Damage::default();
         options.add_event_listener(damage.clone());
@@ -86,7 +90,6 @@ impl RocksEngine {
         let compactor = Compactor::new(db.clone(), scheduler.clone(), damage.clone());
         let janitor = Janitor::new(compactor.clone(), views.clone(), seal);
         let incoming = Mutex::new(incoming);
-        let direct_io = options::allows_direct_io(&path.join("CURRENT"));
         let engine = RocksEngine {
             db,
             views,
@@ -96,9 +99,12 @@ impl RocksEngine {
             damage,
             incoming,
             direct_io,
+            cache: Mutex::new(cache),
+            most_cache_bytes: settings.cache_bytes,
             scheduler,
         };
         engine.janitor.record(number, Footprint::default())?;
+        engine.fit_cache();
         engine.compactor.start_merges()?;
         Ok(engine)
     }
@@ -116,16 +122,8 @@ impl Engine for RocksEngine {
         let number = before.number + 1;
         let mut sample = Sample::default();
         let bytes = self.write_file(&incoming, number, &mut checkpoint, &mut sample)?;
-        let is_read = options::is_worth_caching(bytes, before.reads());
-        if is_read {
-            options::read_ahead(&incoming, bytes);
-        }
-
-        let file = fs::File::open(&*incoming)?;
         self.db.ingest_external_file_opts(&options::ingestion(), vec![&*incoming])?;
-        if !is_read {
-            options::evict(&file);
-        }
+        self.fit_cache();
 
         let footprint = sample
             .footprint(&*before, checkpoint.dropped_ranges())
@@ -133,7 +131,7 @@ impl Engine for RocksEngine {
         self.janitor.record(number, footprint)?;
         let view = self.views.create(self.db.clone(), number);
         *self.current.lock() = view.clone();
-        self.compactor.on_checkpoint(bytes, is_read)?;
+        self.compactor.on_checkpoint(bytes, before.reads())?;
         Ok(view)
     }
 
@@ -174,6 +172,12 @@ impl fmt::Debug for RocksEngine {
 }
 
 impl RocksEngine {
+    fn fit_cache(&self) {
+        let stored_bytes = self.db.property_int_value(properties::TOTAL_SST_FILES_SIZE);
+        let wanted = options::wanted_cache_bytes(stored_bytes.ok().flatten().unwrap_or(0));
+        self.cache.lock().set_capacity(wanted.min(self.most_cache_bytes));
+    }
+
     /// Returns the file's size, once it is synced.
     fn write_file(
         &self,

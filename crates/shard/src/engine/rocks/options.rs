@@ -1,7 +1,5 @@
 //! How RocksDB is tuned. `journal/state-engine.md` has the measurements.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -19,8 +17,8 @@ pub(super) const FILE_BYTES: u64 = 32 << 20;
 /// The most that one step of pushing runs down should read, and so the free disk that it needs.
 pub(super) const PIECE_BYTES: u64 = 96 << 20;
 const STEP_BYTES: u64 = flotilla_disk::STEP_BYTES as u64;
-/// One read from the disk costs about as much CPU as loading this much of a file in bulk.
-const COLD_READ_BYTES: u64 = 32 << 10;
+const LEAST_CACHE_BYTES: u64 = 64 << 20;
+const STORED_PER_CACHED: u64 = 40;
 
 #[derive(Clone, Debug)]
 pub struct RocksOptions {
@@ -36,10 +34,11 @@ impl Default for RocksOptions {
 }
 
 pub(super) fn database(
-    cache_bytes: usize,
+    cache: &Cache,
+    direct_io: bool,
     filters: GarbageFilters,
 ) -> Result<Options, EngineError> {
-    let mut options = for_files(merged_tables(cache_bytes));
+    let mut options = for_files(merged_tables(cache));
     let mut env = Env::new()?;
     env.lower_thread_pool_cpu_priority();
     options.set_env(&env);
@@ -56,6 +55,10 @@ pub(super) fn database(
     options.set_max_manifest_file_size(4 << 20);
     // Whoever drops the last reader of a merged file does not wait for its deletion.
     options.set_avoid_unnecessary_blocking_io(true);
+
+    // The page cache would hold whole blocks for the sake of one row each.
+    options.set_use_direct_reads(direct_io);
+    options.set_use_direct_io_for_flush_and_compaction(direct_io);
 
     options.set_disable_auto_compactions(true);
     options.set_num_levels(LEVELS as i32);
@@ -80,12 +83,11 @@ pub(super) fn checkpoint_file(direct: bool) -> (Options, EnvOptions) {
     writing.set_writable_file_max_buffer_size(STEP_BYTES as usize);
     writing.set_bytes_per_sync(STEP_BYTES);
     writing.set_allow_fallocate(false);
-    // The writer would only evict its pages again.
     writing.set_use_direct_writes(direct);
     (for_files(tables()), writing)
 }
 
-/// Whether the file system that holds `file` lets writes go around the page cache.
+/// Whether the file system that holds `file` lets I/O go around the page cache.
 pub(super) fn allows_direct_io(file: &Path) -> bool {
     #[cfg(target_os = "linux")]
     return rustix::fs::open(file, rustix::fs::OFlags::DIRECT, rustix::fs::Mode::empty()).is_ok();
@@ -93,34 +95,9 @@ pub(super) fn allows_direct_io(file: &Path) -> bool {
     return false;
 }
 
-/// A checkpoint holds the data most likely to be read. `reads` reached the engine since the last.
-pub(super) fn is_worth_caching(file_bytes: u64, reads: u64) -> bool {
-    file_bytes <= reads * COLD_READ_BYTES
-}
-
-/// Has the kernel bring a file into the page cache, without copying it out. It is only a hint, so
-/// failure does not matter.
-pub(super) fn read_ahead(path: &Path, bytes: u64) {
-    let Ok(file) = File::open(path) else { return };
-    for offset in (0..bytes).step_by(STEP_BYTES as usize) {
-        #[cfg(target_os = "linux")]
-        rustix::fs::fadvise(
-            &file,
-            offset,
-            STEP_BYTES.try_into().ok(),
-            rustix::fs::Advice::WillNeed,
-        )
-        .ok();
-        // Waiting for each piece keeps the disk's queue short.
-        file.read_at(&mut [0], offset).ok();
-    }
-}
-
-/// Ingesting a file that is not cached sets off the kernel's own reading ahead. The pages that it
-/// leaves would set it off again in a merge, where it grows to megabytes of every input at once.
-pub(super) fn evict(file: &File) {
-    #[cfg(target_os = "linux")]
-    rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed).ok();
+/// Room for every filter and index, and for a few blocks of data. Rows make better use of the rest.
+pub(super) fn wanted_cache_bytes(stored_bytes: u64) -> usize {
+    (LEAST_CACHE_BYTES + stored_bytes / STORED_PER_CACHED) as usize
 }
 
 pub(super) fn ingestion() -> IngestExternalFileOptions {
@@ -139,18 +116,18 @@ fn for_files(tables: BlockBasedOptions) -> Options {
 
 fn tables() -> BlockBasedOptions {
     let mut tables = BlockBasedOptions::default();
-    tables.set_block_size(8 << 10);
+    tables.set_block_size(4 << 10);
     // Filters hold groups, not keys: one entry for a partition's items, and one for a log's records.
-    tables.set_bloom_filter(10.0, false);
+    tables.set_bloom_filter(14.0, false);
     tables.set_whole_key_filtering(false);
     tables
 }
 
 /// Filters and indexes come in small pieces and live in the cache, so that neither their memory nor
 /// the cost of a miss grows with the data.
-fn merged_tables(cache_bytes: usize) -> BlockBasedOptions {
+fn merged_tables(cache: &Cache) -> BlockBasedOptions {
     let mut tables = tables();
-    tables.set_block_cache(&Cache::new_hyper_clock_cache(cache_bytes, 0));
+    tables.set_block_cache(cache);
     tables.set_cache_index_and_filter_blocks(true);
     tables.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     tables.set_partition_filters(true);

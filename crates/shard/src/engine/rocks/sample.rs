@@ -4,12 +4,15 @@
 use std::ops::Range;
 
 use super::janitor::{Footprint, SPACES};
+use crate::garbage::{Sieve, Verdict};
 use crate::header::Header;
 use crate::keys::{self, Key, Kind, Parts, Space};
 use crate::values::LogState;
-use crate::{EngineError, View};
+use crate::{Direction, EngineError, View};
 
 const MOST_SAMPLES: usize = 128;
+const JUDGED_SHARDS: usize = 16;
+const JUDGED_BYTES: usize = 32 << 10;
 
 /// Evenly spaced changes to a checkpoint's headers, logs and items.
 #[derive(Default)]
@@ -60,6 +63,7 @@ impl Sample {
         for range in dropped {
             add(&range.start, before.approximate_bytes(&range));
         }
+        let sampled_record_garbage = self.record_garbage(before)?;
         for Strided { offered, changes, .. } in self.0 {
             let scaled = |bytes: u64| bytes * offered / changes.len() as u64;
             for (key, value) in &changes {
@@ -73,7 +77,29 @@ impl Sample {
                 }
             }
         }
-        Ok(Footprint { garbage })
+        Ok(Footprint { garbage, sampled_record_garbage })
+    }
+
+    /// Judges the first records of a few of the shards that changed, and takes the rest to be alike.
+    fn record_garbage(&self, view: &dyn View) -> Result<u64, EngineError> {
+        let (headers, mut seen_bytes, mut garbage_bytes) = (&self.0[0].changes, 0, 0);
+        for (header, _) in headers.iter().step_by(headers.len() / JUDGED_SHARDS + 1) {
+            let (range, mut sieve) =
+                (Space::Records.slot_range(keys::slot_of(header)?), Sieve::default());
+            let enough_bytes = seen_bytes + JUDGED_BYTES;
+            view.scan(&range, Direction::Forward, &mut |key, pack| {
+                seen_bytes += pack.len();
+                garbage_bytes += match sieve.judge(key, pack, view)? {
+                    Verdict::Keep => 0,
+                    Verdict::Replace(rest) => pack.len().saturating_sub(rest.len()),
+                    Verdict::Drop | Verdict::Delete => pack.len(),
+                };
+                Ok(seen_bytes < enough_bytes)
+            })?;
+        }
+        // One small shard says nothing of the others, and compacting them would not change it.
+        let share = garbage_bytes as f64 / seen_bytes.max(JUDGED_SHARDS * JUDGED_BYTES / 4) as f64;
+        Ok((share * view.approximate_bytes(&Space::Records.range()) as f64) as u64)
     }
 }
 

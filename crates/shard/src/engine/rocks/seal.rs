@@ -16,7 +16,7 @@ use flotilla_types::codec::{Decoder, Encode};
 use super::janitor::Garbage;
 use crate::EngineError;
 
-const NAME: &str = "SEAL";
+pub(super) const NAME: &str = "SEAL";
 
 #[derive(Debug)]
 pub(super) struct Seal {
