@@ -59,7 +59,7 @@ impl LocalNode for Local {
     }
 
     async fn report(&self) -> Option<Report> {
-        self.0.inspect(Host::report).await
+        self.0.report().await
     }
 
     async fn shard_reports(&self, shards: Vec<ShardId>) -> Option<Vec<(ShardId, ShardReport)>> {

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_multiraft::admission::Admission;
-use flotilla_multiraft::{Condition, Counters, Host};
+use flotilla_multiraft::{Condition, Counters};
 use flotilla_shard::{Engine, RowCache};
 use flotilla_types::WallTime;
 use prometheus_client::collector::Collector;
@@ -89,7 +89,7 @@ impl Exporter {
     /// Left out if the host thread does not answer promptly, since no figure would be true.
     #[rustfmt::skip]
     fn encode_shards(&self, out: &mut Page) -> fmt::Result {
-        let ask = async { tokio::time::timeout(Duration::from_secs(1), self.host.inspect(Host::report)).await };
+        let ask = async { tokio::time::timeout(Duration::from_secs(1), self.host.report()).await };
         let Ok(Some(report)) = Handle::current().block_on(ask) else { return Ok(()) };
         let hottest = report.loads.iter().map(|&(_, load)| load).max().unwrap_or(0);
         out.gauge("flotilla_under_replicated", "Shards led here with a voter missing, down, stopped or catching up", report.under_replicated.len() as u64)?;

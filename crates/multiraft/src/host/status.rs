@@ -8,13 +8,15 @@ use flotilla_types::{NodeId, Query, ShardId};
 
 use super::Host;
 use crate::catch_up::{Clients, Haste};
-use crate::format::lane_of;
+use crate::format::{LANES, lane_of};
 use crate::lane::Lane;
 use crate::refill::Refill;
 use crate::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 use crate::stoppable::RoundNo;
 
 impl Host {
+    pub const REPORT_PARTS: usize = LANES;
+
     /// The nodes to keep links to: those that share a group with this one, or are meant to.
     pub fn neighbours(&self) -> Vec<NodeId> {
         self.neighbours.clone()
@@ -65,19 +67,28 @@ impl Host {
 
     /// Walks every replica, so it is for operators and not for every turn.
     pub fn report(&self) -> Report {
+        let mut report = self.begin_report();
+        (0..Self::REPORT_PARTS).for_each(|part| self.add_to_report(part, &mut report));
+        report
+    }
+
+    /// A report with no replica in it yet.
+    pub fn begin_report(&self) -> Report {
         let env = self.env();
-        let mut report = Report {
+        Report {
             counters: self.counters(),
             map_version: env.map.map_or(0, |map| map.version()),
             epoch: env.epoch(),
             peers: self.peers(),
             condition: self.condition(),
             ..Report::default()
-        };
-        for (_, replica) in self.lanes.iter().flat_map(Lane::replicas) {
-            replica.add_to_report(&env, &mut report);
         }
-        report
+    }
+
+    /// Turns may come between the parts, so that a node with many replicas need not pause for all.
+    pub fn add_to_report(&self, part: usize, report: &mut Report) {
+        let env = self.env();
+        self.lanes[part].replicas().for_each(|(_, replica)| replica.add_to_report(&env, report));
     }
 
     pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
