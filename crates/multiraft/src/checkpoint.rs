@@ -40,6 +40,8 @@ const SPREAD_OVER_ONE_IN: usize = 3;
 const LEAST_STRIDE: usize = 2;
 /// Once checkpoints have fallen behind, the log may stop growing.
 const LATE_STRIDE: usize = 64;
+/// One list for a whole lane would be fresh memory, and all lanes' faults would fall in one turn.
+const REPLICAS_PER_PART: usize = 64;
 
 /// One lane's part in checkpoints.
 #[derive(Default)]
@@ -48,7 +50,7 @@ pub struct LaneChanges {
     /// Slots go with the checkpoint that begins next, which also saves whatever replaced them.
     dropped: Vec<Slot>,
     to_save: Vec<ShardId>,
-    saved: Checkpoint,
+    saved: Vec<Checkpoint>,
     /// Shards whose frozen buffers are being written.
     in_flight: Vec<ShardId>,
     to_release: Vec<ShardId>,
@@ -79,10 +81,14 @@ impl LaneChanges {
     }
 
     pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {
-        self.saved.records.push((shard.0.into(), Some(record)));
+        if self.saved.last().is_none_or(|part| part.records.len() == REPLICAS_PER_PART) {
+            self.saved.push(Checkpoint::default());
+        }
+        let part = self.saved.last_mut().expect("there is one with room");
+        part.records.push((shard.0.into(), Some(record)));
         if let Some(frozen) = frozen {
             self.in_flight.push(shard);
-            self.saved.shards.push(frozen);
+            part.shards.push(frozen);
         }
     }
 }
@@ -214,15 +220,13 @@ impl Checkpointer {
         }
         let mut dropped = intake.take_abandoned();
         self.lane_work = 0;
-        for LaneChanges { unsaved, to_save, dropped: more, saved, .. } in
+        for LaneChanges { unsaved, to_save, dropped: more, .. } in
             lanes.iter_mut().map(|it| &mut it.changes)
         {
             dropped.append(more);
             *to_save = std::mem::take(unsaved);
             to_save.sort_unstable();
             to_save.dedup();
-            saved.records.reserve(to_save.len());
-            saved.shards.reserve(to_save.len());
             self.lane_work = self.lane_work.max(to_save.len());
         }
         self.began = syncs.issued.next();
@@ -244,7 +248,9 @@ impl Checkpointer {
                 let records = vec![(TESTIMONY_KEY, Some(testimony.encode()))];
                 let dropped = dropped.into_iter().map(Into::into).collect();
                 let mut parts = vec![Checkpoint { shards: Vec::new(), records, dropped }];
-                parts.extend(lanes.iter_mut().map(|lane| std::mem::take(&mut lane.changes.saved)));
+                parts.extend(
+                    lanes.iter_mut().flat_map(|lane| std::mem::take(&mut lane.changes.saved)),
+                );
                 Stage::Syncing { through: syncs.issued, parts }
             }
             stage => stage,

@@ -18,7 +18,8 @@ use std::time::{Duration, Instant};
 
 use flotilla_shard::RowCache;
 use libmimalloc_sys::{
-    mi_arenas_purge, mi_option_arena_purge_min_size, mi_option_purge_delay, mi_option_set,
+    mi_arenas_purge, mi_option_arena_purge_min_size, mi_option_generic_collect,
+    mi_option_purge_delay, mi_option_set,
 };
 
 use crate::{failure, process};
@@ -26,12 +27,16 @@ use crate::{failure, process};
 /// Sets how long a given headroom is sure to last.
 const FASTEST_GROWTH_BYTES_PER_S: f64 = 4e9;
 const SHORTEST_PAUSE: Duration = Duration::from_millis(5);
+const LONGEST_PAUSE: Duration = Duration::from_secs(4);
 /// How long free pages are still returned at once, after the process has shrunk.
 const CAUTION: Duration = Duration::from_secs(1);
-/// How often free pages are returned while there is room.
-const SWEEP_INTERVAL: Duration = Duration::from_secs(4);
+/// How often free pages are returned while there is room. Seldom, or each checkpoint would fault in
+/// again what the last one freed.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
 /// So long that a sweep always comes first.
 const USUAL_DELAY_MS: c_long = 60_000;
+/// Of slow allocations, between two in which a thread tidies all its pages. It is the most allowed.
+const ALLOCATIONS_PER_TIDYING: c_long = 1_000_000;
 /// How long the rows would take to borrow all of `memory` back. Longer than any pause between peaks.
 const BORROWING_TIME: Duration = Duration::from_secs(256);
 /// With this many, a turn misses the TLB so often that huge pages are worth their price.
@@ -42,6 +47,14 @@ const SMALL_RANGE_KIB: c_long = 64;
 static USES_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 /// False if whoever started the process had turned them off.
 static HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
+
+/// A checkpoint's thread frees much that the host's allocated. Taking all of that back at once would
+/// stop the host for 9 ms, so it is left until each page is next needed.
+#[expect(unsafe_code, reason = "no library wraps this call")]
+pub fn tidy_seldom() {
+    // SAFETY: it takes no pointer, and the allocator reads the option afresh at each use.
+    unsafe { mi_option_set(mi_option_generic_collect, ALLOCATIONS_PER_TIDYING) }
+}
 
 /// The allocator asks for huge pages. They quadruple the memory of a small node, and on a virtual
 /// machine touching a new one can stop a thread for milliseconds.
@@ -91,7 +104,7 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
             let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
             rows.get().inspect(|rows| rows.set_capacity(room as usize));
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
-            pause = SHORTEST_PAUSE + lasts.min(SWEEP_INTERVAL);
+            pause = SHORTEST_PAUSE + lasts.min(LONGEST_PAUSE);
             std::thread::sleep(pause);
         }
     });

@@ -83,6 +83,7 @@ pub fn run(options: Options) -> ! {
     process::stop_on_panic();
     process::raise_file_limit();
     allocator::postpone_huge_pages();
+    allocator::tidy_seldom();
     let logging = process::log_to_stderr();
     let pause = Arc::new(Pause::default());
     let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
