@@ -13,8 +13,8 @@ use crate::{Config, process};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum EngineKind {
-    #[default]
     Rocksdb,
+    #[default]
     Runs,
 }
 
