@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use rustix::process::Signal;
 
-use crate::harness::{Acknowledged, Cluster, Load, append, eventually, run};
+use crate::harness::{Acknowledged, Cluster, Load, append, eventually, record_value, run};
 
 const A: usize = 0;
 const B: usize = 1;
@@ -188,6 +188,16 @@ fn flip_a_bit(file: &fs::File, offset: u64) {
     file.write_all_at(&[byte[0] ^ 4], offset).unwrap();
 }
 
+/// Where the copies of a room's first record begin. Part of the engine's heap is free space, but
+/// it needs one of these.
+fn live_offsets(file: &fs::File) -> Vec<u64> {
+    let mut content = vec![0; file.metadata().unwrap().len() as usize];
+    file.read_exact_at(&mut content, 0).unwrap();
+    let record = record_value("room-0", 0, 32);
+    let windows = (0..).zip(content.windows(record.len()));
+    windows.filter(|(_, window)| *window == record).map(|(offset, _)| offset).collect()
+}
+
 fn lives_of_b(cluster: &Cluster) -> usize {
     1 + cluster.log_text(B).matches("cannot be trusted").count()
 }
@@ -197,9 +207,8 @@ fn lives_of_b(cluster: &Cluster) -> usize {
 async fn heals_unaided(damage: impl Fn(&fs::File, u64)) {
     let mut cluster = Cluster::with_config(&format!("{BUSY}scrub_interval = '2s'")).await;
     let load = Load::start(&cluster, 200).await;
-    let vital =
-        ["founding", "wal/", ".sst", "MANIFEST", "CURRENT", "SEAL", "identity", "membership"];
-    for kind in vital.into_iter().chain(["OPTIONS", "IDENTITY", "stamp", "seal"]) {
+    let vital = ["founding", "wal/", ".heap", "root-", "identity", "membership"];
+    for kind in vital.into_iter().chain(["root-a", "root-b", "stamp", "seal"]) {
         let has_checkpointed = async || cluster.metric(B, "flotilla_checkpoints_total").await > 1;
         eventually("B has checkpointed", has_checkpointed).await;
         cluster.kill([B]);
@@ -230,7 +239,10 @@ async fn flipped_bits_in_any_kind_of_file_heal_unaided() {
 
 #[tokio::test]
 async fn truncated_files_of_any_kind_heal_unaided() {
-    heals_unaided(|file, len| file.set_len(len / 2).unwrap()).await;
+    heals_unaided(|file, len| {
+        file.set_len(live_offsets(file).into_iter().fold(len / 2, u64::min)).unwrap()
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -240,7 +252,9 @@ async fn the_scrub_finds_a_flipped_bit_that_no_client_reads() {
     load.progress(40).await;
     let acknowledged = load.stop().await;
     cluster.stop(B).await;
-    files_of_kind(&cluster, ".sst").iter().for_each(|(file, len)| flip_a_bit(file, len / 2));
+    for (file, _) in files_of_kind(&cluster, ".heap") {
+        live_offsets(&file).into_iter().for_each(|at| flip_a_bit(&file, at));
+    }
     cluster.restart(B);
     eventually("the damage is found", async || lives_of_b(&cluster) > 1).await;
     await_healed(&cluster).await;
@@ -290,7 +304,7 @@ async fn with_b_damaged_and_c_down() -> (Cluster, Acknowledged) {
     cluster.kill([C]);
     let is_merging = async || cluster.metric(B, "flotilla_engine_merging_bytes").await > 0;
     eventually("B's merges have ended", async || !is_merging().await).await;
-    for (file, len) in files_of_kind(&cluster, ".sst").iter().filter(|(_, len)| *len > 100_000) {
+    for (file, len) in files_of_kind(&cluster, ".heap").iter().filter(|(_, len)| *len > 100_000) {
         (len / 4..len * 3 / 4).step_by(20_000).for_each(|at| flip_a_bit(file, at));
     }
     (cluster, acknowledged)

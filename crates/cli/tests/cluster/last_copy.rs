@@ -118,7 +118,7 @@ async fn files_that_cannot_be_read_are_kept_once_recover_has_gone_on_without_the
     load.progress(20).await;
     load.stop().await;
     cluster.kill(cluster.nodes());
-    cluster.shell("rm node-0/state/CURRENT; rm -r node-1 node-2").await;
+    cluster.shell("rm node-0/state/root-?; rm -r node-1 node-2").await;
     cluster.restart_all();
     await_leaderless(&cluster, 8).await;
 
@@ -126,7 +126,7 @@ async fn files_that_cannot_be_read_are_kept_once_recover_has_gone_on_without_the
     cluster.await_whole().await;
     let is_kept = async || cluster.log_text(0).contains("are kept until you delete them");
     eventually("the node is whole, and keeps its files", is_kept).await;
-    cluster.shell("ls node-0/set-aside/*/*.sst > /dev/null").await;
+    cluster.shell("ls node-0/set-aside/*/*.heap > /dev/null").await;
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Writers that keep a cluster busy, and know exactly what it must hold.
 
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -31,6 +32,16 @@ pub fn append(room: &str, record: impl Into<Bytes>) -> Write {
         guards: Vec::new(),
         mutations,
     }
+}
+
+/// It is noise, which takes its full length on disk and can be found there.
+pub fn record_value(room: &str, number: usize, bytes: usize) -> Bytes {
+    let word = |at: usize| {
+        let mut hasher = DefaultHasher::new();
+        (room, number, at).hash(&mut hasher);
+        hasher.finish().to_le_bytes()
+    };
+    (0..).flat_map(word).take(bytes).collect()
 }
 
 pub async fn read_all(client: &Client, room: &str) -> Vec<Record> {
@@ -110,7 +121,7 @@ async fn write(
 ) -> Vec<Record> {
     let mut records = Vec::new();
     while !stopping.load(Relaxed) {
-        let value = Bytes::from(format!("{:>record_bytes$}", records.len()));
+        let value = record_value(&room, records.len(), record_bytes);
         let position = insist(&client, append(&room, value.clone())).await.effects[0].version;
         let record = Record::undated(position, value);
         let latest = client.read(room.clone(), LOG, LogRange::LATEST, 1).await.unwrap().records;
