@@ -69,6 +69,7 @@ func (t *turn) restartWith(settings string) {
 
 // damagedMajority spoils a file in the corner. The node may serve if it lost nothing that matters.
 func damagedMajority(t *turn) {
+	t.plantMarkers()
 	c := t.cutOffAnother()
 	oneOf(t, t.flipBits, t.cutFile)(c.killTheOtherTwo())
 	c.reunite(history.Harm{})

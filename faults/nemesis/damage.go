@@ -16,6 +16,7 @@ import (
 
 // damageDisk spoils one file, of a stopped node or under a running one.
 func damageDisk(t *turn) {
+	t.plantMarkers()
 	damage := oneOf(t, t.flipBits, t.flipBits, t.cutFile)
 	if t.coin() {
 		t.note(doubtful(t.victim), "pausing %v", t.victim)
@@ -38,15 +39,17 @@ func damageDisk(t *turn) {
 // damageDuringRefill gives a neighbour an empty disk, whose refill reads the victim's bad blocks.
 // The neighbour is down first, or the victim might rightly give up its own data just before.
 func damageDuringRefill(t *turn) {
+	t.plantMarkers()
 	neighbour := t.others()[0]
 	harm := doubtful(t.victim, neighbour)
 	t.kill(neighbour)
 	t.note(harm, "pausing %v", t.victim)
 	t.victim.Pause()
-	path, size := t.largestFile(filepath.Join(t.victim.DataDir, "state"), "*.sst")
+	path, size := t.largestFile(t.engineFile(""), "*.heap")
 	for range 8 {
 		t.flipBit(harm, path, size/4+t.dice.Int64N(size/2))
 	}
+	t.flipMarkers(harm)
 	t.victim.Signal(syscall.SIGCONT)
 	t.wipe(neighbour)
 	t.startLeaving(harm, neighbour)
@@ -63,16 +66,50 @@ func (t *turn) replaceDamagedDisk() {
 
 func (t *turn) cutFile(harm history.Harm) {
 	path, size := t.pickFile(t.victim.DataDir)
-	length := oneOf(t, t.dice.Int64N(size), max(0, size-1-t.dice.Int64N(200)), 0)
-	t.note(harm, "cutting %s from %d to %d bytes", path, size, length)
+	if isHeap(path) {
+		// The first copy of a marker, and so every other in that file, is cut off.
+		for _, first := range slices.CompactFunc(t.livePlaces(), func(a, b place) bool { return a.path == b.path }) {
+			t.cut(harm, first.path, first.offset+1)
+		}
+		return
+	}
+	for _, path := range t.maybeWithTwin(path) {
+		t.cut(harm, path, size)
+	}
+}
+
+func (t *turn) cut(harm history.Harm, path string, below int64) {
+	length := oneOf(t, t.dice.Int64N(below), max(0, below-1-t.dice.Int64N(200)), 0)
+	t.note(harm, "cutting %s to %d bytes", path, length)
 	t.must(shell.Script([]string{"truncate", "-s", strconv.FormatInt(length, 10), path}, []string{"sync", path}))
 }
 
 func (t *turn) flipBits(harm history.Harm) {
 	path, size := t.pickFile(t.victim.DataDir)
-	for range oneOf(t, 1, 8) {
-		t.flipBit(harm, path, t.dice.Int64N(size))
+	if isHeap(path) {
+		t.flipMarkers(harm)
 	}
+	for _, path := range t.maybeWithTwin(path) {
+		for range oneOf(t, 1, 8) {
+			t.flipBit(harm, path, t.dice.Int64N(size))
+		}
+	}
+}
+
+func (t *turn) flipMarkers(harm history.Harm) {
+	for _, place := range t.livePlaces() {
+		t.flipBit(harm, place.path, place.offset)
+	}
+}
+
+func isHeap(path string) bool { return filepath.Ext(path) == ".heap" }
+
+// Either of the engine's roots is enough, so mostly both are damaged.
+func (t *turn) maybeWithTwin(path string) []string {
+	if strings.HasPrefix(filepath.Base(path), "root-") && t.dice.IntN(4) > 0 {
+		return []string{t.engineFile("root-a"), t.engineFile("root-b")}
+	}
+	return []string{path}
 }
 
 func (t *turn) flipBit(harm history.Harm, path string, offset int64) {

@@ -22,6 +22,8 @@ type turn struct {
 	victim *cluster.Node
 	dice   *rand.Rand
 	err    error
+	// Values that the victim's engine is known to hold.
+	markers []string
 }
 
 func (n *Nemesis) newTurn(name string, victim *cluster.Node) *turn {
