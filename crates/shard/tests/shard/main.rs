@@ -3,6 +3,7 @@
 mod batches;
 mod cache;
 mod clocks;
+mod damage;
 mod dates;
 mod differential;
 mod fetches;
@@ -16,9 +17,6 @@ mod removal;
 mod replica;
 mod request_ids;
 mod restore;
-#[cfg(feature = "rocks")]
-mod rocks_damage;
-#[cfg(feature = "rocks")]
-mod rocks_space;
 mod runs;
+mod space;
 mod tokens;

@@ -38,6 +38,15 @@ pub fn with_filters() -> MemEngine {
     engine
 }
 
+/// The engine as a node has it, with its threads and real files, but quicker to look for garbage.
+pub fn open_on_disk(path: &std::path::Path) -> Result<RunsEngine, EngineError> {
+    let mut options = RunsOptions::new(1 << 20);
+    // These tests' values would take no space otherwise.
+    options.store.families.iter_mut().for_each(|family| family.compressed = false);
+    options.store.survey_interval = Duration::from_millis(50);
+    RunsEngine::open(Arc::new(flotilla_disk::RealDisk::new(path).unwrap()), "state", options)
+}
+
 #[cfg(feature = "rocks")]
 pub fn open_rocks(path: &std::path::Path) -> Result<RocksEngine, EngineError> {
     RocksEngine::open(path, RocksOptions { cache_bytes: 1 << 20, ..Default::default() })

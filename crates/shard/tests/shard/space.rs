@@ -3,7 +3,7 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use flotilla_shard::{Checkpoint, Engine, RocksEngine, Shard, Slot, load};
+use flotilla_shard::{Checkpoint, Engine, RunsEngine, Shard, Slot, load};
 use flotilla_types::{LogRange, Mutation};
 use tempfile::TempDir;
 
@@ -11,16 +11,16 @@ use crate::replica::*;
 
 const MB: u64 = 1_000_000;
 
-fn filled_with(mutation: impl Fn(usize) -> Mutation) -> (Replica<RocksEngine>, TempDir) {
+fn filled_with(mutation: impl Fn(usize) -> Mutation) -> (Replica<RunsEngine>, TempDir) {
     let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
     (0..1000).for_each(|number| _ = replica.write(mutation(number)));
     replica.checkpoint();
     assert!(replica.engine.stats().disk_bytes > 4 * MB);
     (replica, directory)
 }
 
-fn eventually(what: &str, holds: impl Fn() -> bool) {
+pub fn eventually(what: &str, mut holds: impl FnMut() -> bool) {
     let deadline = Instant::now() + Duration::from_secs(120);
     while !holds() {
         assert!(Instant::now() < deadline, "never happened: {what}");
@@ -28,8 +28,22 @@ fn eventually(what: &str, holds: impl Fn() -> bool) {
     }
 }
 
-fn shrinks_below(bytes: u64, engine: &RocksEngine) {
-    eventually("the engine shrinks", || engine.stats().disk_bytes < bytes);
+/// As a host does, it keeps swapping its view for one without the garbage.
+fn await_engine(replica: &mut Replica<RunsEngine>, holds: impl Fn(&RunsEngine) -> bool) {
+    eventually("the engine shrinks", || {
+        replica.view = replica.engine.view();
+        holds(&replica.engine)
+    });
+}
+
+fn shrinks_below(bytes: u64, replica: &mut Replica<RunsEngine>) {
+    await_engine(replica, |engine| engine.stats().disk_bytes < bytes);
+}
+
+/// Leaves out the spare space that the engine keeps on purpose: its reserve, and a margin.
+fn needs_less_than(bytes: u64, replica: &mut Replica<RunsEngine>) {
+    await_engine(replica, |engine| engine.store().stats().used_bytes < bytes);
+    shrinks_below(bytes + bytes / 10 + (bytes / 2).min(4 << 20) + (64 << 10), replica);
 }
 
 #[test]
@@ -37,7 +51,7 @@ fn overwritten_values_give_their_space_back() {
     let (mut replica, _directory) = filled_with(|key| put(key, 4000));
     (0..1000).for_each(|key| _ = replica.write(put(key, 1)));
     replica.checkpoint();
-    shrinks_below(MB / 5, &replica.engine);
+    needs_less_than(MB / 5, &mut replica);
 }
 
 #[test]
@@ -45,7 +59,7 @@ fn deleted_keys_give_their_space_back() {
     let (mut replica, _directory) = filled_with(|key| put(key, 4000));
     (0..1000).for_each(|key| _ = replica.write(Mutation::Delete { key: key.to_string().into() }));
     replica.checkpoint();
-    shrinks_below(MB / 5, &replica.engine);
+    needs_less_than(MB / 5, &mut replica);
 }
 
 #[test]
@@ -56,26 +70,24 @@ fn trimmed_records_give_their_space_back_even_across_a_restart() {
     replica.checkpoint();
     drop((replica, reader));
 
-    let replica = Replica::new(open_rocks(directory.path()).unwrap());
-    shrinks_below(MB / 5, &replica.engine);
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
+    needs_less_than(MB / 5, &mut replica);
     assert_eq!(replica.positions(), Vec::from_iter(991..=1000));
 }
 
-/// Sized so that the newer records alone fill the first piece of a compaction. Without the items,
-/// the records would be the whole engine, and one merge would take them all.
 #[test]
 fn trimmed_records_give_their_space_back_from_behind_many_newer_ones() {
     let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
     (0..20).for_each(|key| _ = replica.write(put(key, MB as usize)));
     replica.checkpoint();
     (0..160).for_each(|_| _ = replica.write(append(MB as usize)));
     (0..6).for_each(|_| replica.checkpoint());
-    eventually("all is merged", || replica.engine.stats().sorted_runs == 1);
+    eventually("all is compacted", || replica.engine.stats().compaction_debt_bytes == 0);
     (0..300).for_each(|_| _ = replica.write(append(MB as usize)));
     replica.write(Mutation::Trim { log: LOG, before: 171 });
     replica.checkpoint();
-    shrinks_below(340 * MB, &replica.engine);
+    needs_less_than(340 * MB, &mut replica);
 }
 
 #[test]
@@ -84,13 +96,13 @@ fn a_dropped_slot_gives_its_space_back() {
         filled_with(|n| if n % 2 == 0 { append(4000) } else { put(n, 4000) });
     let dropped = vec![replica.shard.slot_range()];
     replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
-    shrinks_below(MB / 5, &replica.engine);
+    needs_less_than(MB / 5, &mut replica);
 }
 
 #[test]
 fn dropping_a_slot_spares_its_neighbours() {
     let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
     for slot in [254, 255, 256, u32::MAX] {
         replica.shard = Shard::new(Slot(slot));
         (0..100).for_each(|_| _ = replica.write(append(10_000)));
@@ -98,7 +110,7 @@ fn dropping_a_slot_spares_its_neighbours() {
     }
     let dropped = vec![Slot(255).into(), Slot(u32::MAX).into()];
     replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
-    shrinks_below(5 * MB / 2, &replica.engine);
+    shrinks_below(5 * MB / 2, &mut replica);
 
     let shards = load(&replica.view).unwrap().shards;
     assert_eq!(Vec::from_iter(shards.iter().map(Shard::slot)), [Slot(254), Slot(256)]);
@@ -111,13 +123,13 @@ fn dropping_a_slot_spares_its_neighbours() {
 #[test]
 fn expired_request_ids_give_their_space_back() {
     let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
     (0..100_000).for_each(|_| _ = replica.write(put("key", 1)));
     replica.checkpoint();
     assert!(replica.engine.stats().disk_bytes > MB);
     replica.wait(WINDOW * 2);
     replica.checkpoint();
-    shrinks_below(MB / 20, &replica.engine);
+    needs_less_than(MB / 20, &mut replica);
 }
 
 #[test]
@@ -137,5 +149,5 @@ fn compaction_leaves_what_an_older_snapshot_or_lookup_still_needs() {
     }
     assert_eq!(snapshot.digest(), digest);
     assert_eq!(finish(lookup), Ok(answer));
-    shrinks_below(9 * MB, &replica.engine);
+    needs_less_than(9 * MB, &mut replica);
 }

@@ -1,19 +1,21 @@
 //! A crash leaves a whole checkpoint, and damage is reported rather than served.
 
 use std::io::{BufRead, BufReader};
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use flotilla_shard::{Engine, EngineError, load};
+use flotilla_shard::{Damage, Engine, EngineError, load};
 use flotilla_types::{Answer, LogRange, Query};
 
 use crate::replica::*;
+use crate::space::eventually;
 
 /// Opens the engine and reads everything in it, in each of the ways that it can be read.
 fn read_everything(directory: &Path) -> Result<(Vec<Answer>, u128), EngineError> {
-    let engine = open_rocks(directory)?;
+    let engine = open_on_disk(directory)?;
     let view = engine.view();
     let mut shard = load(&view)?.shards.pop().expect("the shard vanished silently");
     let gets = (0..60).map(|key: u32| Query::Get { partition: ROOM, key: key.to_string().into() });
@@ -25,14 +27,14 @@ fn read_everything(directory: &Path) -> Result<(Vec<Answer>, u128), EngineError>
 
 /// The engine must be closed, or a file may vanish before it is read.
 fn files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
-    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = fs::read_dir(directory.join("state")).unwrap().map(|entry| entry.unwrap().path());
     paths.map(|path| (path.file_name().unwrap().into(), fs::read(&path).unwrap())).collect()
 }
 
 /// Does each of the `harms` to each file in turn. `None` removes the file.
 fn check_harms(harms: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) {
     let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
     for key in 0..60 {
         replica.write(put(key, 100));
         replica.write(append(100));
@@ -46,13 +48,13 @@ fn check_harms(harms: impl Fn(&[u8]) -> Vec<Option<Vec<u8>>>) {
 
     for (victim, content) in &sound {
         let name = victim.to_str().unwrap();
-        let matters = !["LOG", "OPTIONS"].iter().any(|prefix| name.starts_with(prefix));
-        let harms = harms(content);
-        for (number, harmed) in harms.iter().enumerate().filter(|&(n, _)| matters || n == 0) {
+        for (number, harmed) in harms(content).iter().enumerate() {
             let copy = tempfile::tempdir().unwrap();
+            let state = copy.path().join("state");
+            fs::create_dir(&state).unwrap();
             for (name, content) in &sound {
                 let content = if name == victim { harmed.as_ref() } else { Some(content) };
-                content.inspect(|content| fs::write(copy.path().join(name), content).unwrap());
+                content.inspect(|content| fs::write(state.join(name), content).unwrap());
             }
             match read_everything(copy.path()) {
                 Ok(found) => assert!(found == truth, "harm {number} to {name} changed an answer"),
@@ -94,42 +96,32 @@ fn a_file_cut_short_or_removed_never_takes_the_engine_back_in_time() {
 }
 
 #[test]
-fn a_manifest_record_that_looks_recycled_does_not_hang_the_open() {
+fn damage_that_only_a_compaction_meets_is_reported_and_neither_fails_nor_stalls_a_commit() {
     let directory = tempfile::tempdir().unwrap();
-    Replica::new(open_rocks(directory.path()).unwrap()).checkpoint();
-    let current = fs::read_to_string(directory.path().join("CURRENT")).unwrap();
-    let path = directory.path().join(current.trim());
-    let mut manifest = fs::read(&path).unwrap();
-    let second_record = 7 + usize::from(u16::from_le_bytes([manifest[4], manifest[5]]));
-    manifest[second_record + 6] ^= 4;
-    fs::write(path, manifest).unwrap();
-    assert!(matches!(open_rocks(directory.path()), Err(EngineError::Damaged(_))));
-}
-
-#[test]
-fn damage_that_only_a_merge_meets_is_reported_and_neither_fails_nor_stalls_a_commit() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut replica = Replica::new(open_rocks(directory.path()).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
     replica.checkpoint();
     (0..100).for_each(|_| _ = replica.write(append(4000)));
     replica.checkpoint();
-    // The open engine deletes other files in the background, but two tables are too few to merge.
-    let paths = fs::read_dir(directory.path()).unwrap().map(|entry| entry.unwrap().path());
-    let tables = paths.filter(|path| path.extension().is_some_and(|it| it == "sst"));
-    let largest = tables.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
-    let mut content = fs::read(&largest).unwrap();
-    content[200_000] ^= 1;
-    fs::write(largest, content).unwrap();
+    // These records are all that is large, and their run is too young to have been compacted.
+    let heap = directory.path().join("state/00000.heap");
+    let heap = fs::File::options().read(true).write(true).open(heap).unwrap();
+    let mut byte = [0];
+    heap.read_exact_at(&mut byte, 200_000).unwrap();
+    heap.write_all_at(&[byte[0] ^ 1], 200_000).unwrap();
 
-    (0..100).for_each(|_| _ = replica.engine.commit(Default::default()).unwrap());
-    let damage = replica.engine.damage();
-    assert!(damage.iter().any(|it| it.touches(replica.shard.slot_range())), "{damage:?}");
+    let commit_often =
+        || (0..100).for_each(|_| _ = replica.engine.commit(Default::default()).unwrap());
+    replica.engine.purge(Duration::ZERO);
+    commit_often();
+    let is_ours = |damage: &Damage| damage.touches(replica.shard.slot_range());
+    eventually("it is reported", || replica.engine.damage().iter().any(is_ours));
+    commit_often();
 }
 
 /// Runs itself as a child process that commits until it is killed.
 #[test]
 fn a_crash_during_a_commit_leaves_the_old_checkpoint_or_the_new() {
-    const NAME: &str = "rocks_damage::a_crash_during_a_commit_leaves_the_old_checkpoint_or_the_new";
+    const NAME: &str = "damage::a_crash_during_a_commit_leaves_the_old_checkpoint_or_the_new";
     if let Some(directory) = env::var_os("COMMIT_FOREVER_IN") {
         commit_forever(directory.as_ref());
     }
@@ -146,18 +138,17 @@ fn a_crash_during_a_commit_leaves_the_old_checkpoint_or_the_new() {
         child.wait().unwrap();
         let confirmed = committed.last().unwrap_or(first);
 
-        let replica = Replica::new(open_rocks(directory.path()).unwrap());
+        let replica = Replica::new(open_on_disk(directory.path()).unwrap());
         let Answer::Log(log) = replica.read(read_log(LogRange::LATEST, 1)) else { panic!() };
         let get = Query::Get { partition: ROOM, key: "key".into() };
         let Answer::Item(Some(item)) = replica.read(get) else { panic!() };
         assert!([confirmed, confirmed + 2].contains(&item.version));
         assert_eq!(log.records[0].position + 1, item.version);
-        assert!(!directory.path().join("incoming").exists());
     }
 }
 
 fn commit_forever(directory: &Path) -> ! {
-    let mut replica = Replica::new(open_rocks(directory).unwrap());
+    let mut replica = Replica::new(open_on_disk(directory).unwrap());
     replica.now = START + Duration::from_secs(replica.positions().len() as u64);
     loop {
         replica.write(append(100));
