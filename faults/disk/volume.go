@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"time"
 
 	"flotilla/faults/shell"
 )
@@ -47,11 +48,21 @@ func (v *Volume) mount() error {
 // No file may be open.
 func (v *Volume) Boot(image Image) error {
 	v.SetHealth(Health{})
-	if err := shell.Run("umount", v.dir); err != nil {
+	if err := v.unmount(); err != nil {
 		return err
 	}
 	v.load(image)
 	return v.mount()
+}
+
+// The kernel tears down a dead process's io_uring later, and until then its reads hold their files.
+func (v *Volume) unmount() error {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(10 * time.Millisecond) {
+		err := shell.Run("umount", v.dir)
+		if err == nil || !strings.Contains(err.Error(), "busy") || time.Now().After(deadline) {
+			return err
+		}
+	}
 }
 
 // Fill takes all the free space but the given number of bytes.
