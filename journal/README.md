@@ -23,6 +23,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
 | [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
+| [The row cache](row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
 | [The scope of a request id](request-id-scope.md) | An id is remembered with its partition's token and a second hash | The token alone, the whole hash or the name: on paper |
 | [Tokens](tokens.md) | A shard owns a range of tokens, and routes name only where later shards begin | A remainder of the hash `d949b89`; a first token for every shard: on paper |
 | [Maximum ages](max-ages.md) | The rules are in the map, and each leader proposes them to its shard | Writing to every shard, or reading the map at apply: on paper |
