@@ -155,6 +155,16 @@ fn a_shard_that_is_no_longer_read_forgets_its_rows_rather_than_let_them_go_stale
 }
 
 #[test]
+fn a_slow_lookup_does_not_answer_from_a_newer_row() {
+    let mut replica = replica_after([put("key", 1)]);
+    let slow = replica.shard.read(get("key"), &replica.view);
+    let before = replica.read(get("key"));
+    replica.write(put("key", 2));
+    replica.checkpoint();
+    assert_eq!(finish(slow), Ok(before));
+}
+
+#[test]
 fn the_cache_keeps_no_view_of_the_engine_alive() {
     let Replica { engine: Cached { engine, rows }, view, .. } = replica_after([put("key", 0)]);
     let last = Arc::downgrade(&engine.view());
