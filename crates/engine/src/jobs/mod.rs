@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use self::compaction::Compaction;
 pub(crate) use self::planner::Planner;
-use self::planner::{Claim, GARBAGE_SHARE, NEARLY_ALL, Outcome};
+use self::planner::{Claim, Outcome};
 pub(crate) use self::signals::Signals;
 use self::survey::Survey;
 use crate::run::Filter;
@@ -44,7 +44,7 @@ enum Task {
     /// Goes on to compact the best runs, if enough of them is garbage.
     Survey {
         survey: Survey,
-        is_collecting: bool,
+        least_share: f64,
     },
     /// Makes the results of compactions durable, when no commit comes to do so.
     Save,
@@ -87,14 +87,14 @@ impl Job {
                 step.written_bytes = compaction.written_bytes() - before;
                 self.outcome.freed_bytes.is_none().then_some(Task::Compact(compaction))
             }
-            Task::Survey { mut survey, is_collecting } => {
+            Task::Survey { mut survey, least_share } => {
                 if !survey.step(shared, reader)? {
-                    return Ok(Some(Task::Survey { survey, is_collecting }));
+                    return Ok(Some(Task::Survey { survey, least_share }));
                 }
-                self.outcome.garbage_bytes = Some(survey.garbage_bytes());
-                self.outcome.was_collecting = is_collecting;
-                let least_share = if is_collecting { GARBAGE_SHARE } else { NEARLY_ALL };
-                let best = survey.best().filter(|best| best.share >= least_share);
+                let best = survey.best();
+                let best_share = best.as_ref().map_or(0.0, |best| best.share);
+                self.outcome.surveyed = Some((survey.garbage_bytes(), best_share));
+                let best = best.filter(|_| best_share >= least_share);
                 best.map(|best| {
                     Task::Compact(Box::new(Compaction::new(shared, survey.start(), best.runs)))
                 })

@@ -15,10 +15,6 @@ use crate::partition::Partition;
 use crate::store::Shared;
 use crate::version::Version;
 
-/// Garbage is collected while it is more than this share of the whole store.
-pub(super) const GARBAGE_SHARE: f64 = 0.2;
-/// Below that, runs are compacted for their garbage only if it is nearly all that they hold.
-pub(super) const NEARLY_ALL: f64 = 0.8;
 /// Tiers that are this far overdue come before garbage and purges.
 const OVERDUE: f64 = 1.5;
 
@@ -48,8 +44,8 @@ struct Status {
     garbage_bytes: u64,
     /// The time and the checkpoint of the last survey.
     surveyed: Option<(Duration, u64)>,
-    /// The last survey led to nothing, so another would be no use until the next is due anyway.
-    is_barren: bool,
+    /// The share of garbage in the runs that the last survey would have compacted.
+    best_share: f64,
     /// How often in a row its garbage could not be collected for want of room.
     setbacks: u32,
 }
@@ -64,10 +60,8 @@ pub(super) enum Claim {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Outcome {
-    /// If a survey ended.
-    pub garbage_bytes: Option<u64>,
-    /// Whether that survey was meant to lead to a compaction.
-    pub was_collecting: bool,
+    /// If a survey ended: the partition's garbage, and the share of it in the best runs.
+    pub surveyed: Option<(u64, f64)>,
     /// If a compaction ended.
     pub freed_bytes: Option<u64>,
     pub met_full_disk: bool,
@@ -101,11 +95,12 @@ impl Planner {
         };
         let status = self.status(start);
         status.is_busy = false;
-        if let Some(bytes) = outcome.garbage_bytes {
+        if let Some((bytes, best_share)) = outcome.surveyed {
+            // After a compaction it is worth looking again only if that did some good, and left some.
+            let may_have_more = |freed| (bytes / 8..bytes / 4 * 3).contains(&freed);
+            status.best_share =
+                if outcome.freed_bytes.is_none_or(may_have_more) { best_share } else { 0.0 };
             status.garbage_bytes = bytes;
-            let is_fruitless =
-                outcome.freed_bytes.unwrap_or(0) <= bytes / 8 && !outcome.met_full_disk;
-            status.is_barren = is_fruitless && outcome.was_collecting;
             status.setbacks = if outcome.met_full_disk { status.setbacks + 1 } else { 0 };
         }
         status.garbage_bytes =
@@ -299,15 +294,12 @@ impl Planner {
     ) -> Option<(Claim, Task)> {
         let (options, now) = (&shared.context.options, self.now);
         let bytes: u64 = version.partitions.iter().map(|partition| partition.bytes()).sum();
-        let is_littered =
-            shared.signals.garbage_bytes.load(Relaxed) as f64 > GARBAGE_SHARE * bytes as f64;
+        let garbage_bytes = shared.signals.garbage_bytes.load(Relaxed);
+        let least_share = policy::least_share(garbage_bytes as f64 / bytes.max(1) as f64);
         let candidates =
             free.iter().filter(|partition| partition.bytes() >= least_surveyed(shared));
         let candidates =
             candidates.filter_map(|&it| Some((it, self.statuses.get(&it.keys.start)?)));
-        let share = |(it, status): &(&Arc<Partition>, &Status)| {
-            status.garbage_bytes as f64 / it.bytes() as f64
-        };
         // Without a commit nothing can have become garbage.
         let is_stale = |status: &Status| {
             self.next_survey_at <= now
@@ -316,24 +308,17 @@ impl Planner {
                 })
         };
         let stalest = candidates.clone().filter(|it| is_stale(it.1)).min_by_key(|it| it.1.surveyed);
-        let richest =
-            candidates.filter(|it| is_littered && !it.1.is_barren && share(it) > GARBAGE_SHARE);
-        let richest = richest.max_by(|a, b| share(a).total_cmp(&share(b)));
-        let (partition, is_collecting) = match (stalest, richest) {
-            (Some((partition, _)), _) => (partition, false),
-            (None, richest) => (richest?.0, true),
-        };
-        if !is_collecting {
+        let richest = candidates.filter(|(_, status)| status.best_share >= least_share);
+        let richest = richest.max_by(|a, b| a.1.best_share.total_cmp(&b.1.best_share));
+        let (partition, is_routine) = (stalest.or(richest)?.0, stalest.is_some());
+        if is_routine {
             let gap = options.survey_interval / version.partitions.len() as u32;
             let earliest = now.saturating_sub(options.survey_interval / 8);
             self.next_survey_at = self.next_survey_at.max(earliest) + gap;
         }
         self.status(&partition.keys.start).surveyed = Some((now, version.checkpoint));
-        let survey = Survey::new(partition.clone(), version.checkpoint, is_collecting);
-        Some((
-            Claim::Partition(partition.keys.start.clone()),
-            Task::Survey { survey, is_collecting },
-        ))
+        let survey = Survey::new(partition.clone(), version.checkpoint, !is_routine);
+        Some((Claim::Partition(partition.keys.start.clone()), Task::Survey { survey, least_share }))
     }
 }
 

@@ -75,6 +75,17 @@ pub(super) fn debt(due: &Due) -> f32 {
         as f32
 }
 
+/// How much of some runs must be garbage for them to be compacted, when `garbage` of the store is.
+/// Waiting makes a compaction cheaper, so the bar falls only as space is wasted.
+pub(super) fn least_share(garbage: f64) -> f64 {
+    (1.15 - 3.4 * garbage).clamp(0.2, 0.8)
+}
+
+/// Up to a half, which hurries compaction and slows no writer.
+pub(super) fn garbage_debt(garbage: f64) -> f32 {
+    (2.0 * (garbage - 0.2)).clamp(0.0, 0.5) as f32
+}
+
 /// A partition is split at one and a half times this, and two are joined if they hold half of it.
 pub(super) fn partition_bytes(store_bytes: u64, options: &Options) -> u64 {
     let limits = &options.partition_bytes;

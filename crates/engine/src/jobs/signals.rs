@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-use super::planner::GARBAGE_SHARE;
 use super::policy;
 use crate::Stats;
 use crate::store::Context;
@@ -49,8 +48,7 @@ impl Signals {
                 due_bytes += partition.runs[due.runs].iter().map(|run| run.bytes).sum::<u64>();
             }
         }
-        let excess = garbage_bytes as f64 / bytes.max(1) as f64 - GARBAGE_SHARE;
-        let debt = debt.max((2.0 * excess).min(0.5) as f32);
+        let debt = debt.max(policy::garbage_debt(garbage_bytes as f64 / bytes.max(1) as f64));
         Stats { garbage_bytes, filter_bytes, due_bytes, debt, ..Stats::default() }
     }
 }
