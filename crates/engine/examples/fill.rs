@@ -27,8 +27,9 @@ const ROOM_BYTES: usize = 28;
 const VALUE_BYTES: usize = 200;
 const LOOKUPS: usize = 4096;
 
-/// Records from before this checkpoint have expired.
+/// Records from before this checkpoint have expired, in this percentage of the rooms.
 static FLOOR: AtomicU64 = AtomicU64::new(0);
+static EXPIRING_PERCENT: AtomicU64 = AtomicU64::new(0);
 
 #[derive(Parser)]
 struct Args {
@@ -36,14 +37,19 @@ struct Args {
     /// How much to write in all.
     #[arg(long, default_value_t = 4)]
     gigabytes: u64,
-    /// One is committed for each simulated second.
     #[arg(long, default_value_t = 64)]
     checkpoint_megabytes: u64,
-    #[arg(long, default_value_t = 16)]
+    /// The simulated time between checkpoints.
+    #[arg(long, default_value_t = 1)]
+    checkpoint_seconds: u64,
+    #[arg(long, default_value_t = 24)]
     fan_in: u32,
-    /// In seconds. By default records never expire.
+    /// In checkpoints. By default records never expire.
     #[arg(long)]
     max_age: Option<u64>,
+    /// The rooms that have that age.
+    #[arg(long, default_value_t = 100)]
+    expiring_percent: u64,
     /// For filters, and as much again for the cache.
     #[arg(long, default_value_t = 128)]
     filter_megabytes: usize,
@@ -56,7 +62,8 @@ struct Expiry;
 impl Rewriter for Expiry {
     fn push(&mut self, key: &[u8], value: Option<&[u8]>, output: &mut Sink) -> Result<(), Error> {
         let position = !u64::from_be_bytes(*key.last_chunk().expect("a position"));
-        if position >> 32 < FLOOR.load(Relaxed) { Ok(()) } else { output(key, value) }
+        let expires = u64::from(key[8]) * 100 / 256 < EXPIRING_PERCENT.load(Relaxed);
+        if expires && position >> 32 < FLOOR.load(Relaxed) { Ok(()) } else { output(key, value) }
     }
 }
 
@@ -129,7 +136,7 @@ struct Costs {
     rewritten_bytes: u64,
     released_bytes: u64,
     most_disk_bytes: u64,
-    /// The most that followed any one checkpoint.
+    /// The most in any one second.
     most_rewritten_bytes: u64,
 }
 
@@ -177,17 +184,18 @@ impl Costs {
 
 fn main() -> Result<()> {
     let args = Args::parse();
+    EXPIRING_PERCENT.store(args.expiring_percent, Relaxed);
     let (store, mut rng, mut costs) = (open(&args)?, SmallRng::seed_from_u64(1), Costs::default());
-    let (first, seconds) =
+    let (first, count) =
         (store.snapshot().checkpoint(), (args.gigabytes << 10) / args.checkpoint_megabytes);
     let records = (args.checkpoint_megabytes << 20) / (VALUE_BYTES + 20) as u64;
     println!("Sizes are in MiB, and CPU times in µs for a record or a cold latest-ten.");
     println!(
         "   disk  spare   runs filters  commit    jobs  rewrites  burst  released     lookup  reads"
     );
-    for second in first + 1..=first + seconds {
+    for number in first + 1..=first + count {
         let mut keys =
-            Vec::from_iter((0..records).map(|at| (random_room(&mut rng), !(second << 32 | at))));
+            Vec::from_iter((0..records).map(|at| (random_room(&mut rng), !(number << 32 | at))));
         keys.sort_unstable();
         timed(&mut costs.commit_us, || {
             let mut batch = store.batch();
@@ -199,9 +207,11 @@ fn main() -> Result<()> {
             batch.commit()
         })?;
         costs.records += records;
-        FLOOR.store(args.max_age.map_or(0, |age| second.saturating_sub(age)), Relaxed);
-        costs.run_jobs(&store, Duration::from_secs(second))?;
-        if (second - first).is_multiple_of((seconds / args.reports).max(1)) {
+        FLOOR.store(args.max_age.map_or(0, |age| number.saturating_sub(age)), Relaxed);
+        for second in number * args.checkpoint_seconds..(number + 1) * args.checkpoint_seconds {
+            costs.run_jobs(&store, Duration::from_secs(second))?;
+        }
+        if (number - first).is_multiple_of((count / args.reports).max(1)) {
             std::mem::take(&mut costs).report(&store, &mut rng)?;
         }
     }
