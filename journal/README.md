@@ -24,6 +24,9 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
 | [The row cache](row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
+| [Compaction](compaction.md) | Range partitions that split without I/O, in tiers by size, with a fan-in of 24 for records | Other fan-ins: `fill --fan-in`. Fixed cohorts: on paper |
+| | Garbage is found by sampling, and the bar for collecting it falls gradually | One threshold `dd91e6e`. Counting at each commit: on paper |
+| [The engine's space](engine-space.md) | Extents of pages in a few files, reused lowest first, and given back by punching holes | A file for each run, equal extents, moving live data: on paper |
 | [The scope of a request id](request-id-scope.md) | An id is remembered with its partition's token and a second hash | The token alone, the whole hash or the name: on paper |
 | [Tokens](tokens.md) | A shard owns a range of tokens, and routes name only where later shards begin | A remainder of the hash `d949b89`; a first token for every shard: on paper |
 | [Maximum ages](max-ages.md) | The rules are in the map, and each leader proposes them to its shard | Writing to every shard, or reading the map at apply: on paper |

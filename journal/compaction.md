@@ -5,7 +5,7 @@ stay small however large the store, about one rewrite for a record, and garbage 
 describes the result.
 
 Figures are measured, from single runs on a virtual machine that other work had overloaded. The tables come from `crates/engine/examples/fill.rs`,
-which writes only records, shaped like `chat`'s, on one thread and in simulated time. Its counts of bytes and reads repeat exactly; its CPU times do not.
+which writes only records, shaped like `chat`'s, on one thread and in simulated time. Its counts of bytes and reads repeat on the same commit; its CPU times do not.
 
 ## What is compacted together
 
@@ -30,7 +30,7 @@ adjacent runs are due when together they are *fan-in* times the largest of them.
 
 Reads hardly depend on the fan-in, since a quiet room's records are in separate runs under any policy, and filters rule out the others. So records
 get 24. We began with 16, whose second tier starts within the ten-minute benchmark. Items get 8, since a room's row must be read from every run that
-has any of it, and they are a sixth of the bytes. Without jitter, the second tier came due everywhere at once: 187 MiB after one checkpoint, against 106.
+has any of it, and they are a sixth of the bytes. Without jitter, the second tier came due nearly everywhere at once: 187 MiB after one checkpoint, against 106.
 
 ## As the store grows
 
@@ -54,12 +54,32 @@ Counting at each commit, as we did for RocksDB, cannot see a record that expires
 alike: it picks entries by their bytes, and asks whether a newer run, a tombstone or the shard's rule would remove them. Each find also says which runs
 must be compacted together to be rid of it, so expiry picks the oldest runs alone, and overwrites pick a wider span.
 
-With a maximum age of 120 checkpoints (`--gigabytes 6 --checkpoint-megabytes 8 --fan-in 24 --max-age 120`), a record was rewritten 1.06 times, and the
-files peaked at 1.39 times the live data. Thresholds of 10%, 20% and 33% for the whole store gave identical results, which we had not expected: runs
-became four fifths garbage, and went at next to no cost, before any threshold was reached.
+The first rule had two bars: runs went at once if they were four fifths garbage, and at one fifth while the store was over some threshold. But waiting always makes
+a compaction cheaper, so the bar should fall with the space that is wasted. With `--checkpoint-megabytes 16 --checkpoint-seconds 3`, these are the files' peak as a
+multiple of the live data, and the rewrites of a record:
+
+| | All expire: `--gigabytes 4 --max-age 40`, second half | Some are trimmed: `--gigabytes 3 --max-age 30 --expiring-percent 40` |
+|---|---|---|
+| A threshold of 12% | 1.56, 1.27 | 1.28, 1.25 |
+| 20% | 1.60, 1.15 | 1.40, 1.12 |
+| 28% | 1.62, 1.15 | 1.50, 1.00 |
+| **A bar of 1 − 3.2 × the store's garbage** | 1.54, 1.26 | 1.30, 1.21 |
+| The same, with surveys every 5 s | 1.53, 1.36 | 1.27, 1.24 |
+
+So the gradual bar lies on the same curve as the thresholds, and is kept because it has no step. **Records that live only 40 checkpoints miss the target of 1.5.**
+A tier then spans more than half of a lifetime, and spare space is a sixth of so small a store. With 120 checkpoints the files peaked at 1.39, under the first rule.
+On three real nodes under that rule, `chat-steady` at 80,000 writes/s with 64 MiB checkpoints kept 2.4 GiB in `state/`, of which we estimate 1.6 to be live.
 
 Runs of request ids go the same way. We did not build dropping them unread, by their dates. That needs a scan of every header, which by our estimate
 costs as much as reading the ids once, and one idle shard could hold it back.
+
+## On real nodes
+
+`chat` at 120,000 writes/s on 40,000 shards for 150 s, with a fan-in of 16 and before compression. A write cost, for three replicas, 2.3-2.7 µs in checkpoints,
+0.4-0.9 in compaction and 0.5-1.3 in lookups, after the first 30 s. Over a third of the checkpoint thread's time went on the row cache. The first profile of compaction had 13% in
+zeroing read buffers, which are now reused. Writing a checkpoint shard by shard, and not space by space, was lost in the noise.
+
+Compressed, a checkpoint's 40,000 host records take 1 MB, where the design study found 7. That matters since they are written twice: with checkpoints of 64 MiB, a write went from about 200 bytes to 186.
 
 ## Wrong guesses
 
@@ -67,4 +87,4 @@ costs as much as reading the ids once, and one idle shard could hold it back.
   time from another can condemn a live record. Now a job starts a fresh rule after each commit.
 - Surveys first all ran together every 15 s, so their compactions did too. They are now spread evenly.
 - A filter of rooms alone made a get in a room of 100 keys read a block from every run. Whole keys cost too much for cursors, so a run has them
-  only if its entries are large, or many to a room.
+  only if they are worth it: see `run/filter.rs`.

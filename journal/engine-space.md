@@ -19,7 +19,7 @@ Moving live extents down, so that files could be deleted, would work on any file
 wipes the bytes too. So we punch, and also cut off or delete files whose ends are holes. Where holes are not supported, zeros are written, and only those ends come back.
 
 Only space that went unused for a whole 15 s is given back, less a margin of a sixteenth of the store. Under steady expiry that still discards 4% of what is
-committed (`fill --gigabytes 6 --checkpoint-megabytes 8 --fan-in 24 --max-age 120`). Without the margin a similar run discarded 8%.
+committed (`fill --gigabytes 6 --checkpoint-megabytes 8 --fan-in 24 --max-age 120`). Without the margin a similar run discarded 8%. Records that live only 40 checkpoints make it 13%.
 
 ## A full disk
 

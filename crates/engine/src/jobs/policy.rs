@@ -78,7 +78,7 @@ pub(super) fn debt(due: &Due) -> f32 {
 /// How much of some runs must be garbage for them to be compacted, when `garbage` of the store is.
 /// Waiting makes a compaction cheaper, so the bar falls only as space is wasted.
 pub(super) fn least_share(garbage: f64) -> f64 {
-    (1.15 - 3.4 * garbage).clamp(0.2, 0.8)
+    (1.0 - 3.2 * garbage).clamp(0.2, 0.8)
 }
 
 /// Up to a half, which hurries compaction and slows no writer.
