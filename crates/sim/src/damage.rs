@@ -60,7 +60,11 @@ impl Sim {
 
     pub(crate) fn note_failed_read(&mut self, node: NodeId, failure: &ReadFailure) {
         trace!(self, Story, "n{node} fails to read: {failure:?}");
-        self.disturbed_at = self.now();
+        // Every checkpoint reports the engine's damage again. That must not restart the 5 s for ever.
+        let has_reported = &mut self.machines[node].running().has_reported_damage;
+        if failure.shard.is_some() || !std::mem::replace(has_reported, true) {
+            self.disturbed_at = self.now();
+        }
         self.coverage.hit_if(failure.shard.is_some(), Rare::ReadFailed);
         let is_refilling = self.machines.iter().any(|it| it.rebuilding && it.id != node);
         self.coverage.hit_if(failure.shard.is_some() && is_refilling, Rare::ReadFailedDuringRefill);

@@ -193,6 +193,8 @@ pub(crate) struct Process {
     pub unread: Vec<Input>,
     pub frames: inspect::Frames,
     pub checkpointing: bool,
+    /// Damage that names no shard.
+    pub has_reported_damage: bool,
     /// As of the last turn.
     pub counters: Counters,
     pub turns: u64,
@@ -268,6 +270,7 @@ impl Sim {
             unread: Vec::new(),
             frames: inspect::Frames::default(),
             checkpointing: false,
+            has_reported_damage: false,
             counters: Counters::default(),
             turns: 0,
         });
