@@ -127,3 +127,4 @@
 | After a restart on a full disk the engine took holes for spare space, and could not even commit a drop | By reading | `space::a_drop_makes_room_on_a_full_disk_even_after_a_restart` |
 | The engine deleted a file that had been cut short while runs still named it, and then panicked | The engine's random histories with damage, seed 84 | `SEED_RANGE=84..85`, `model::with_damage_everywhere_every_read_is_right_or_names_its_keys` |
 | A compaction changed the newest view in place. A snapshot that resumed after a pack missed the records that had since been joined into it, so a refilled replica or a backup silently lacked them | The differential test against RocksDB, once in 2,000 rounds | `runs::a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks` |
+| After a restart of its leader, or a change of leader, a follower that had been away for seconds was sent snapshots, though the WAL was far under its cap | An independent check, with real processes | The stories in `catch_up` |

@@ -40,3 +40,30 @@ is going. When all three of its replicas moved, clients asked only the new nodes
 pointed at another. The shard was serving all along. No request failed, so tests that look for errors passed. A node that
 awaits a replica now points at where the shard was (`08713e6`). On a busy machine at 20,000 writes/s, that cut the requests
 turned away from 24,000 to 5,400. The latency has not been measured again.
+
+## Keeping the WAL for whoever leads next
+
+An independent check took one node away for 8 s and restarted another just before it returned. The first was sent snapshots of half its
+shards, though the WAL was far under its cap. So the cost of an absence grew with the data, and with the third node out shards stalled for 10 s.
+Stories in the simulator found four causes.
+
+| Cause | Now |
+|---|---|
+| A restart forgot where each replica's entries lay, and their terms | A saved replica ends with both (`format/history.rs`) |
+| The first checkpoint after a restart let go of the WAL that had been kept | A node starts by wanting all that is left |
+| One more checkpoint's worth was kept for a node whose silence was not yet noticed, and checkpoints can come sooner than that | All must have been well for twice `suspect_after`, on every beat |
+| A node that is up but has no leader for some shard looked well, so a later leader had let go of what it lacked | Its beat says so |
+
+The principle is that any replica may come to lead, so keeping the WAL cannot depend on what a node leads or has noticed so far.
+Safety rests where it did: an entry goes only if the leader's log has its term at its index, and the terms are now saved with the log that they describe.
+
+**Measured** with that check's script (3 nodes, 400 shards, `chat` at 20,000 writes/s, a busy machine): 171 to 200 snapshots and about 70 MB before,
+and none and 36 to 42 MB after, three runs each.
+
+Two other ways were weighed and not built. Rebuilding the marks by reading the kept WAL would add up to 2 GiB to each restart. Saving only the oldest
+mark, as the design study had it, fails because that is the first to be recycled. All the marks take about 3 bytes each: three or so
+as a rule, and at most 48 while a neighbour is away, beside some 3 KiB of data for each replica in a full checkpoint (projected). The host now hears
+where the WAL begins, so that marks go when the cap takes their batches.
+
+The price is disk. The WAL is also kept during elections, and often while leadership returns to a node. A start checks only the WAL that it replays, so
+damage to an older batch counts as that batch being gone, and does not condemn the disk. Nothing is kept beyond `log_cap`: a long absence at a high rate still ends in snapshots.

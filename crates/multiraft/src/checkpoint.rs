@@ -24,12 +24,11 @@ use flotilla_types::{BatchNo, Moment, ShardId};
 use flotilla_witness::Testimony;
 
 use crate::catch_up::Intake;
-use crate::entries::LogSpan;
 use crate::format::put_section;
 use crate::format::record::{CHECKPOINTED, SavedNode, TESTIMONY_KEY};
 use crate::lane::Lane;
 use crate::syncs::Syncs;
-use crate::{Config, Job, Output, Release};
+use crate::{Config, Job, Output};
 
 /// The least time between commits that finished snapshots or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
@@ -106,7 +105,6 @@ pub struct Checkpointer {
     logged: u64,
     /// Where the checkpoint under way, or else the last one, began.
     began: BatchNo,
-    retained: Release,
     next_slot: Slot,
     /// Log written since `began`, and before it but still needed for replay.
     new_log_bytes: usize,
@@ -143,7 +141,6 @@ impl Checkpointer {
             written: saved.number,
             logged: 0,
             began: saved.replay_from,
-            retained: Release { needed: saved.replay_from, wanted: saved.replay_from },
             next_slot: saved.next_slot,
             new_log_bytes: replayed_bytes,
             old_log_bytes: 0,
@@ -160,8 +157,8 @@ impl Checkpointer {
         slot
     }
 
-    pub fn log_span(&self, current: BatchNo) -> LogSpan {
-        LogSpan { oldest: self.retained.wanted, checkpoint: self.began, current }
+    pub fn began(&self) -> BatchNo {
+        self.began
     }
 
     /// Call with every batch, since any may hold a record that relies on the last checkpoint.
@@ -292,13 +289,8 @@ impl Checkpointer {
         std::mem::take(&mut self.is_writing_snapshots)
     }
 
-    /// `keep_for_followers` holds on to older log, for as long as its cap allows.
-    pub fn on_written(
-        &mut self,
-        now: Moment,
-        lanes: &mut [Lane],
-        keep_for_followers: bool,
-    ) -> Release {
+    /// Returns the batch that replay now starts from.
+    pub fn on_written(&mut self, now: Moment, lanes: &mut [Lane]) -> BatchNo {
         assert!(matches!(self.stage, Stage::Writing), "no checkpoint was being written");
         for lane in lanes {
             lane.changes.to_release = std::mem::take(&mut lane.changes.in_flight);
@@ -307,9 +299,6 @@ impl Checkpointer {
         self.written += 1;
         self.old_log_bytes = 0;
         self.finished_at = now;
-        // One more checkpoint's worth always stays, for a follower whose absence is not yet known.
-        let wanted = if keep_for_followers { self.retained.wanted } else { self.retained.needed };
-        self.retained = Release { needed: self.began, wanted };
-        self.retained
+        self.began
     }
 }

@@ -8,7 +8,8 @@
 //! ```
 //!
 //! Invariant: every unapplied entry is cached, so applying never reads the disk and a checkpoint
-//! can save the whole tail. Older entries are only ever needed by a follower that trails.
+//! can save the whole tail. Older entries are only ever needed by a follower that trails. A checkpoint
+//! also saves their terms and marks, the *history*, so that they can be found after a restart.
 
 use std::ops::Range;
 
@@ -21,7 +22,7 @@ use crate::numbers::{LogIndex, Term};
 use crate::pool::Pool;
 
 /// Enough to span the shared log's default cap, at one mark for each checkpoint.
-const MAX_MARKS: usize = 48;
+pub const MAX_MARKS: usize = 48;
 /// A cache this small goes back to the pool when it empties.
 const SMALL_CACHE_BYTES: usize = 2 << 10;
 
@@ -41,9 +42,9 @@ impl std::fmt::Debug for EntryId {
 
 /// Entries from `index` on lie in the shared log at or after `batch`.
 #[derive(Clone, Copy, Debug)]
-struct Mark {
-    index: LogIndex,
-    batch: BatchNo,
+pub struct Mark {
+    pub index: LogIndex,
+    pub batch: BatchNo,
 }
 
 /// Where the shared log stands.
@@ -151,6 +152,34 @@ impl Entries {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)
     }
 
+    pub fn marks(&self) -> &[Mark] {
+        &self.marks
+    }
+
+    /// The first entry known, then the first of each later term, as far as they are applied.
+    pub fn applied_terms(&self) -> impl Iterator<Item = EntryId> + Clone {
+        let starts = self.earlier_terms.iter().copied().chain([self.last_term]);
+        starts.take_while(|start| start.index <= self.applied)
+    }
+
+    /// Gives a log that begins after its applied entry the `applied_terms` and `marks` that it had.
+    pub fn restore_history(&mut self, mut terms: Vec<EntryId>, marks: Vec<Mark>) {
+        let unapplied = self.earlier_terms.iter().copied().chain([self.last_term]).skip(1);
+        terms.extend(unapplied);
+        self.last_term = terms.pop().expect("the applied entry has a term");
+        (self.earlier_terms, self.marks) = (terms, marks);
+        self.note_last_mark();
+    }
+
+    /// For a log that will carry on in another WAL.
+    pub fn forget_marks(&mut self) {
+        self.marks.clear();
+    }
+
+    fn note_last_mark(&mut self) {
+        self.last_marked = self.marks.last().map_or(BatchNo(0), |mark| mark.batch);
+    }
+
     /// Gets ready to apply the next entry.
     #[inline]
     pub fn prefetch(&self) {
@@ -191,6 +220,7 @@ impl Entries {
                     self.earlier_terms.pop().expect("an applied entry's term is known");
             }
             self.marks.retain(|mark| mark.index < first);
+            self.note_last_mark();
         }
     }
 

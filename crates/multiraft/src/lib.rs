@@ -45,6 +45,7 @@ mod recovery;
 mod refill;
 mod replica;
 mod report;
+mod retention;
 mod salvage;
 mod stoppable;
 mod syncs;

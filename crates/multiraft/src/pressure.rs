@@ -10,6 +10,7 @@
 
 use flotilla_disk::IoClass;
 use flotilla_shard::Debt;
+use flotilla_types::BatchNo;
 
 use crate::Config;
 
@@ -25,6 +26,8 @@ const CHECKPOINTS_OF_WARNING: f64 = 32.0;
 pub struct Storage {
     pub free_bytes: u64,
     pub debt: Debt,
+    /// The first that the WAL still holds.
+    pub oldest_batch: BatchNo,
 }
 
 impl Storage {
@@ -105,7 +108,8 @@ mod tests {
             (0, 0.0, 400, 9000, [0.0, 0.0, 1.0]),
         ];
         for (unflushed, compaction, free_bytes, reusable_bytes, parts) in table {
-            let storage = Storage { free_bytes, debt: Debt { compaction, reusable_bytes } };
+            let debt = Debt { compaction, reusable_bytes };
+            let storage = Storage { free_bytes, debt, oldest_batch: BatchNo(1) };
             let pressure = Pressure::of(unflushed, storage, &config);
             assert_eq!([pressure.checkpoints, pressure.compaction, pressure.space], parts);
             assert_eq!(pressure.level(), parts.into_iter().fold(0.0, f64::max));

@@ -212,7 +212,7 @@ impl LaneReplay {
             while !input.is_empty() {
                 let (shard, serial, record) = Record::decode(&mut input)?;
                 if saved_as_of.get(&shard).is_none_or(|&as_of| batch > as_of) {
-                    let log = LogSpan { oldest: from, checkpoint: from, current: batch };
+                    let log = LogSpan { oldest: BatchNo(0), checkpoint: from, current: batch };
                     self.replay_record(shard, serial, record, log)?;
                 }
             }

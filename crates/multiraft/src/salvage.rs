@@ -134,11 +134,12 @@ impl Salvage {
     /// As of before the first batch of the new WAL.
     fn into_records(mut self) -> Vec<(u64, Option<Vec<u8>>)> {
         self.testimony.forget_own_boots();
-        let encode = |(shard, (saved, _)): (&ShardId, &(Saved, bool))| {
+        let encode = |(shard, (saved, _)): (&ShardId, &mut (Saved, bool))| {
+            saved.image.iter_mut().for_each(|image| image.entries.forget_marks());
             let image = saved.image.as_ref().map(|image| image.as_ref());
             (shard.0.into(), Some(Saved::encode(saved.serial, BatchNo(0), image)))
         };
-        let replicas = self.replicas.shards.iter().map(encode);
+        let replicas = self.replicas.shards.iter_mut().map(encode);
         replicas.chain([(TESTIMONY_KEY, Some(self.testimony.encode()))]).collect()
     }
 }

@@ -21,7 +21,8 @@ impl Sim {
             }
             _ => None,
         });
-        Storage { free_bytes: self.free_bytes(node), debt: debt.unwrap_or_default() }
+        let oldest_batch = self.oldest_batch(node).unwrap_or_default();
+        Storage { free_bytes: self.free_bytes(node), debt: debt.unwrap_or_default(), oldest_batch }
     }
 
     pub(crate) fn free_bytes(&self, node: NodeId) -> u64 {

@@ -65,6 +65,7 @@ pub fn recover(
         spares: survey.spares.into(),
         synced: BatchNo(end.tail.header.first.0 - 1),
         needed: from,
+        replayed_from: from,
         ..Shelf::default()
     };
     Ok(Recovered { shelf, tail: end.tail })

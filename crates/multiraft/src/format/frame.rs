@@ -5,7 +5,7 @@
 //!              [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
 //! flags        from the lowest bit: 8 flags, yielded lots: 4 bits, commit time: 32 bits,
-//!              storage pressure: 8 bits
+//!              storage pressure: 8 bits, lacks leaders: 1 bit
 //! ```
 //!
 //! Every live frame is also a beat. Bulk frames hold multi-appends and snapshots.
@@ -54,6 +54,8 @@ pub struct Beat {
     pub pace: Pace,
     /// Storage pressure, in hundredths.
     pub pressure: u8,
+    /// Some replica of the sender knows no leader.
+    pub lacks_leaders: bool,
     pub map_version: u64,
 }
 
@@ -113,7 +115,8 @@ impl LiveHeader {
             pack(flags)
                 | u64::from(yielded_lots) << 8
                 | u64::from(commit_micros) << 12
-                | u64::from(beat.pressure) << 44,
+                | u64::from(beat.pressure) << 44
+                | u64::from(beat.lacks_leaders) << 52,
             beat.health.pack(),
             beat.wall.0,
             beat.load,
@@ -147,6 +150,7 @@ impl LiveHeader {
                 commit_micros: (flags >> 12) as u32,
             },
             pressure: (flags >> 44) as u8,
+            lacks_leaders: flags >> 52 & 1 == 1,
             map_version: input.varint()?,
         };
         let settled = Number(input.varint()?);
@@ -236,6 +240,7 @@ mod tests {
                 health,
                 wall: WallTime(1 << 40),
                 load: 5,
+                lacks_leaders: true,
                 map_version: 6,
                 ..Beat::default()
             },

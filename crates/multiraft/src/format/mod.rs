@@ -6,6 +6,7 @@
 
 pub mod describe;
 pub mod frame;
+mod history;
 pub mod message;
 pub mod multi_append;
 pub mod record;

@@ -2,13 +2,13 @@
 //!
 //! ```text
 //! record   shard, the replica's serial, tag: u8, then
-//!   0 start      saved replica
+//!   0 start      image
 //!   1 vote       term, node, serial            (0, 0 for no vote)
 //!   2 entries    first index, commit, entries  (they replace any from that index on)
 //!   3 removed
 //!
-//! saved    serial, as_of, then nothing for a removed replica, or
-//!          slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
+//! saved    serial, as_of, then nothing for a removed replica, or image, [history]
+//! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
 //! ```
@@ -22,7 +22,7 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, Life, NodeId, ShardId, TokenRange};
 
 use super::run::Run;
-use super::{LANES, counter, sections};
+use super::{LANES, counter, history, sections};
 use crate::entries::{Entries, EntryId};
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
@@ -197,11 +197,12 @@ impl Image {
 
 impl Saved {
     pub fn encode(serial: u32, as_of: BatchNo, image: Option<ImageRef>) -> Vec<u8> {
-        let mut out = Vec::with_capacity(96);
+        let mut out = Vec::with_capacity(128);
         out.varint(serial.into());
         out.varint(as_of.0);
         if let Some(image) = image {
             image.encode(&mut out);
+            history::encode(image.entries, &mut out);
         }
         out
     }
@@ -209,7 +210,10 @@ impl Saved {
     pub fn decode(bytes: &[u8]) -> Result<Saved, Malformed> {
         let input = &mut Decoder(bytes);
         let (serial, as_of) = (input.varint32()?, BatchNo(input.varint()?));
-        let image = (!input.is_empty()).then(|| Image::decode(input)).transpose()?;
+        let mut image = (!input.is_empty()).then(|| Image::decode(input)).transpose()?;
+        if let Some(image) = &mut image {
+            history::decode(input, &mut image.entries)?;
+        }
         Ok(Saved { serial, as_of, image })
     }
 }

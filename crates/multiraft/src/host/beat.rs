@@ -4,10 +4,11 @@ use std::hash::BuildHasher;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
-use flotilla_types::{Moment, ShardId};
+use flotilla_types::{Moment, NodeId, ShardId};
 
 use super::Host;
 use crate::format::lane_of;
+use crate::health::Health;
 use crate::pressure::of_majority;
 use crate::quota::Quota;
 use crate::replica::Event;
@@ -41,12 +42,28 @@ impl Host {
         }
         let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
         self.vitals.routine_tick = Duration::from_secs(seconds);
+        self.vitals.lacks_leaders = counters.leaderless > 0;
+        if self.may_neighbour_be_behind() {
+            self.retention.hold();
+        }
         self.shed_permit.renew(now);
         self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
         self.begin_scrubs();
         self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
         self.refill.on_beat(now, random, &mut self.stoppable);
+    }
+
+    /// Where a replica knows no leader, nobody has found out yet what it lacks.
+    fn may_neighbour_be_behind(&self) -> bool {
+        let may_be_behind = |&node: &NodeId| {
+            self.peers.up(node).is_none_or(|peer| {
+                let Health { catching_up, congested, disk_stalled, disk_critical, .. } =
+                    peer.beat.health;
+                peer.beat.lacks_leaders || catching_up || congested || disk_stalled || disk_critical
+            })
+        };
+        self.vitals.lacks_leaders || self.is_feeding() || self.neighbours.iter().any(may_be_behind)
     }
 
     /// Shards take turns by the wall clock, so the cluster scrubs about one at a time, and no

@@ -19,7 +19,7 @@ use crate::membership::Membership;
 use crate::multi_append::MultiAppends;
 use crate::replica::Event;
 use crate::throttle::Verdict;
-use crate::{Channel, Done, Input, Operation, ReadFailure, Request, StopReason};
+use crate::{Channel, Done, Input, Operation, ReadFailure, Release, Request, StopReason};
 
 impl Host {
     /// Queues `input` for the next [`Self::turn`].
@@ -226,14 +226,13 @@ impl Host {
             return;
         }
         self.counters.checkpoints += 1;
-        let is_behind = |&node: &NodeId| {
-            let health = self.peers.up(node).map(|peer| peer.beat.health);
-            health.is_none_or(|it| {
-                it.catching_up || it.congested || it.disk_stalled || it.disk_critical
-            })
-        };
-        let keep_log = self.is_feeding() || self.neighbours.iter().any(is_behind);
-        self.release = Some(self.checkpointer.on_written(now, &mut self.lanes, keep_log));
+        let needed = self.checkpointer.on_written(now, &mut self.lanes);
+        self.retention.on_checkpoint(
+            needed,
+            self.vitals.awake.now(),
+            2 * self.config.suspect_after,
+        );
+        self.release = Some(Release { needed, wanted: self.retention.wanted() });
     }
 
     /// Does nothing for a shard that the map lacks.

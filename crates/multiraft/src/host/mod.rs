@@ -25,6 +25,7 @@ use self::gate::Healing;
 use self::vitals::Vitals;
 use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::Checkpointer;
+use crate::entries::LogSpan;
 use crate::env::{Env, Review};
 use crate::lane::Lane;
 use crate::links::Link;
@@ -32,6 +33,7 @@ use crate::multi_append::{Batching, MultiAppends};
 use crate::peers::Peers;
 use crate::refill::Refill;
 use crate::report::Counters;
+use crate::retention::Retention;
 use crate::stoppable::StoppableCheck;
 use crate::syncs::Syncs;
 use crate::throttle::Throttle;
@@ -59,6 +61,7 @@ pub struct Host {
     checkpointer: Checkpointer,
     syncs: Syncs,
     view: Arc<dyn View>,
+    retention: Retention,
     release: Option<Release>,
     vitals: Vitals,
     /// Every replica must look at its surroundings again.
@@ -127,6 +130,7 @@ impl Host {
             checkpointer,
             syncs,
             view,
+            retention: Retention::default(),
             release: None,
             needs_review: false,
             review: Review::default(),
@@ -251,7 +255,11 @@ impl Host {
             peers: &self.peers,
             map: self.map.as_deref(),
             view: &self.view,
-            log: self.checkpointer.log_span(self.syncs.issued.next()),
+            log: LogSpan {
+                oldest: self.retention.wanted().max(self.vitals.storage.oldest_batch),
+                checkpoint: self.checkpointer.began(),
+                current: self.syncs.issued.next(),
+            },
             synced: self.syncs.synced,
             suspicion: self.suspicion,
             awaits_witnesses: !self.gate.check.is_open(),

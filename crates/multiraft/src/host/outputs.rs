@@ -132,6 +132,7 @@ impl Host {
             quota: self.vitals.quota,
             pace: self.vitals.stopwatch.pace,
             pressure: (self.vitals.slowing_pressure() * 100.0) as u8,
+            lacks_leaders: self.vitals.lacks_leaders,
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
         };
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);

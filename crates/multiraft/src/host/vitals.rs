@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_placement::NodeState;
 use flotilla_shard::Debt;
-use flotilla_types::{Moment, Now};
+use flotilla_types::{BatchNo, Moment, Now};
 
 use super::Host;
 use super::traffic::Traffic;
@@ -37,6 +37,8 @@ pub struct Vitals {
     pub stalls: Stalls,
     backlog: Backlog,
     pub storage: Storage,
+    /// As of the last beat.
+    pub lacks_leaders: bool,
     pub pressure: Pressure,
     /// What a majority is under, at the last beat.
     pub majority_pressure: f64,
@@ -59,7 +61,12 @@ impl Vitals {
             disk_slow_until: Moment(0),
             stalls: Stalls::default(),
             backlog: Backlog { owed: Duration::ZERO, noted_at: now.moment },
-            storage: Storage { free_bytes: u64::MAX, debt: Debt::default() },
+            storage: Storage {
+                free_bytes: u64::MAX,
+                debt: Debt::default(),
+                oldest_batch: BatchNo(0),
+            },
+            lacks_leaders: true,
             pressure: Pressure::default(),
             majority_pressure: 0.0,
             told_to_retire: false,

@@ -116,7 +116,8 @@ impl LogThread {
         match self.disk.free_bytes() {
             Ok(free_bytes) => {
                 self.metrics.disk_free_bytes.set(free_bytes as i64);
-                self.host.input(Input::Storage(Storage { free_bytes, debt: self.engine.debt() }));
+                let (debt, oldest_batch) = (self.engine.debt(), self.wal.reader().oldest());
+                self.host.input(Input::Storage(Storage { free_bytes, debt, oldest_batch }));
             }
             Err(error) => tracing::debug!(%error, "cannot measure free space"),
         }

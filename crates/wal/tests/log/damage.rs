@@ -117,6 +117,16 @@ fn damage_to_released_segments_does_not_prevent_a_restart() {
 }
 
 #[test]
+fn a_damaged_batch_that_was_released_before_the_start_is_merely_gone() {
+    let (disk, paths) = healthy_log(false);
+    let (path, offset) = locate(&disk, &paths, 4);
+    disk.flip_bit(&path, offset * 8);
+    let (wal, _) = open(&disk, SMALL, 8).unwrap();
+    let read = wal.reader().read(wal.reader().oldest(), usize::MAX);
+    assert!(matches!(read, Err(flotilla_wal::ReadError::Gone { oldest: BatchNo(8) })), "{read:?}");
+}
+
+#[test]
 fn a_reader_reports_damage_instead_of_skipping_it() {
     let (disk, paths) = healthy_log(false);
     let (wal, _) = open(&disk, SMALL, 1).unwrap();

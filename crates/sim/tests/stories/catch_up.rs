@@ -1,0 +1,130 @@
+//! A follower catches up from the WAL while that holds what it lacks, whoever leads and whoever restarted.
+
+use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
+use flotilla_types::NodeId;
+
+use crate::{ROOM, append, append_many, cast, tell};
+
+/// Checkpoints come often, almost nothing is cached, and the WAL never reaches its cap.
+fn roomy_log(shards: u32) -> Shape {
+    let mut shape = Shape::plain(3, shards);
+    (shape.config.checkpoint_interval, shape.log.cap_bytes) = (ms(100), 64 << 20);
+    shape.config.entry_cache_bytes = 1 << 10;
+    shape
+}
+
+fn write_through_checkpoints(sim: &mut Sim, node: NodeId, count: u64) {
+    let until = sim.checkpoints(node) + count;
+    while sim.checkpoints(node) < until {
+        append_many(sim, ROOM, 5);
+        sim.run_for(ms(50));
+    }
+}
+
+fn restart(sim: &mut Sim, node: NodeId) {
+    let crash = sim.inject(Fault::Kill(node));
+    sim.heal(&crash);
+}
+
+fn settle_without_snapshots(sim: &mut Sim) {
+    sim.heal_all();
+    sim.wait_until_settled();
+    assert_eq!(sim.coverage().count(Rare::SnapshotInstalled), 0);
+}
+
+#[test]
+fn a_follower_catches_up_from_the_log_though_both_others_restart_while_it_is_away() {
+    tell(roomy_log(2), |sim| {
+        let [leader, other, absent] = cast(sim, ROOM);
+        sim.inject(Fault::Kill(absent));
+        for node in [leader, other, leader] {
+            write_through_checkpoints(sim, node, 10);
+            restart(sim, node);
+        }
+        write_through_checkpoints(sim, leader, 10);
+        settle_without_snapshots(sim);
+    });
+}
+
+#[test]
+fn a_follower_that_missed_one_write_is_sent_only_that_after_the_whole_cluster_has_restarted() {
+    tell(roomy_log(2), |sim| {
+        let [.., absent] = cast(sim, ROOM);
+        append_many(sim, ROOM, 100);
+        sim.inject(Fault::Kill(absent));
+        append(sim, ROOM, "x");
+        sim.run_for(secs(5));
+        sim.cut_power_everywhere();
+        settle_without_snapshots(sim);
+        assert!(sim.host(absent).unwrap().counters().catch_up_bytes_received < 2000);
+    });
+}
+
+#[test]
+fn entries_that_were_replaced_before_a_restart_are_not_sent_from_the_log_after_it() {
+    tell(roomy_log(2), |sim| {
+        let [deposed, absent, other] = cast(sim, ROOM);
+        append(sim, ROOM, "first");
+        let cut = sim.inject(sim.isolation(deposed));
+        for _ in 0..20 {
+            let doomed = sim.new_append(ROOM, "never committed");
+            sim.send_to(deposed, doomed);
+        }
+        sim.run_for(secs(3));
+        sim.inject(Fault::Reset(deposed, absent));
+        sim.inject(Fault::Reset(deposed, other));
+        let absence = sim.inject(Fault::Kill(absent));
+        sim.heal(&cut);
+        write_through_checkpoints(sim, deposed, 10);
+
+        // Only the node whose WAL holds both is left to feed the follower.
+        sim.inject(Fault::Kill(other));
+        restart(sim, deposed);
+        sim.heal(&absence);
+        append(sim, ROOM, "last");
+        settle_without_snapshots(sim);
+        assert!(!sim.read_log(ROOM).iter().any(|record| record == "never committed"));
+    });
+}
+
+#[test]
+fn the_log_is_kept_for_a_follower_whose_silence_has_yet_to_be_noticed() {
+    tell(roomy_log(2), |sim| {
+        let [leader, _, absent] = cast(sim, ROOM);
+        write_through_checkpoints(sim, leader, 30);
+        sim.inject(Fault::PowerLoss(absent));
+        write_through_checkpoints(sim, leader, 30);
+        settle_without_snapshots(sim);
+    });
+}
+
+#[test]
+fn the_log_is_kept_for_a_follower_that_is_back_but_cannot_reach_its_leader() {
+    tell(roomy_log(6), |sim| {
+        let [leader, other, absent] = cast(sim, ROOM);
+        sim.start_load();
+        let absence = sim.inject(Fault::Kill(absent));
+        write_through_checkpoints(sim, other, 30);
+        // The next leader sees it up, and sees nobody feed it.
+        sim.inject(Fault::partition(&[leader], &[absent]));
+        sim.heal(&absence);
+        write_through_checkpoints(sim, other, 40);
+        sim.inject(Fault::Kill(leader));
+        append(sim, ROOM, "without the old leader");
+        settle_without_snapshots(sim);
+    });
+}
+
+#[test]
+fn the_log_is_let_go_of_once_every_neighbour_is_well() {
+    tell(roomy_log(2), |sim| {
+        let [leader, _, absent] = cast(sim, ROOM);
+        sim.inject(Fault::Kill(absent));
+        write_through_checkpoints(sim, leader, 30);
+        restart(sim, leader);
+        settle_without_snapshots(sim);
+        let kept = sim.oldest_batch(leader);
+        write_through_checkpoints(sim, leader, 50);
+        assert!(sim.oldest_batch(leader) > kept);
+    });
+}
