@@ -23,6 +23,16 @@ impl Sim {
         self.shape.client_loss = 0.0;
         self.learn_outcomes();
         self.wait_until_settled();
+        // Before the probe, since new requests could free one that is stuck, and again for its own.
+        self.expect_rest();
+        self.expect_fast_path();
+        self.expect_rest();
+        self.read_every_replica();
+        order::check(&self.history, MAX_AGE);
+    }
+
+    /// The cluster falls quiet without an election, and owes nobody anything.
+    fn expect_rest(&mut self) {
         self.expect_no_election(Sim::wait_until_quiet);
         self.wait_until_settled();
 
@@ -37,11 +47,6 @@ impl Sim {
             assert!(owed.is_none(), "node {} never replied to {owed:?}", machine.id);
             machine.process.iter().for_each(|process| process.front_end.check_idle(machine.id));
         }
-        // Only now, since new requests could free one that is stuck.
-        self.expect_fast_path();
-        self.wait_until_settled();
-        self.read_every_replica();
-        order::check(&self.history, MAX_AGE);
     }
 
     /// Retries each write that may have run and would have left no signature.
