@@ -44,7 +44,12 @@ impl Sim {
             true => self.is_behind(node),
             false => self.is_behind(voter) || self.now() < self.machines[voter].seems_behind_until,
         };
-        report.is_some_and(|it| may_refuse(it.voters.into_iter().map(seems_behind)))
+        // Clocks that were behind only one after another are no excuse.
+        let together = self.are_behind(self.nodes()) || self.now() < self.behind_together_until;
+        report.is_some_and(|it| {
+            (together || it.voters == [self.machines[node].id])
+                && may_refuse(it.voters.into_iter().map(seems_behind))
+        })
     }
 
     pub(crate) fn are_behind(&self, nodes: impl IntoIterator<Item = NodeId>) -> bool {
@@ -57,6 +62,9 @@ impl Sim {
 
     /// Call before any clock is stepped.
     pub(crate) fn note_clocks(&mut self) {
+        if self.are_behind(self.nodes()) {
+            self.behind_together_until = self.now() + secs(5);
+        }
         for node in self.nodes() {
             if self.is_behind(node) {
                 self.machines[node].seems_behind_until = self.now() + secs(5);

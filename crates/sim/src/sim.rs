@@ -56,6 +56,8 @@ pub struct Sim {
     pub(crate) faults: Vec<Fault>,
     /// When something last failed or came back. The 5 s promise runs from here.
     pub(crate) disturbed_at: Moment,
+    /// Until then, nodes may go by readings from when several clocks were far behind at once.
+    pub(crate) behind_together_until: Moment,
     /// Whether the cluster has been at rest at least once.
     pub(crate) has_settled: bool,
     pub(crate) history: History,
@@ -95,6 +97,7 @@ impl Sim {
             followers: Vec::new(),
             faults: Vec::new(),
             disturbed_at: Moment(0),
+            behind_together_until: Moment(0),
             has_settled: false,
             history: History::default(),
             groups: Groups::default(),
