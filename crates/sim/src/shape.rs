@@ -139,7 +139,7 @@ impl Shape {
         config.checkpoint_interval = dice.pick(&[secs(1), secs(5), secs(30)]);
         config.review_stride = dice.pick(&[1, 32]);
         // Splits even the smallest turns into parts, in half the runs.
-        config.steps_per_thread = if config.review_stride == 1 { 1 } else { 500 };
+        config.steps_per_thread = dice.pick(&[1, 500]);
         config.batch_delay = dice.chance(0.4).then(|| dice.span(us(100), ms(20)));
         config.shard_backlog_bytes = dice.pick(&[2, 16, 2048]) * KIB;
         config.catch_up_bytes_per_s = dice.pick(&[None, Some(512 << 10), Some(64 << 20)]);
@@ -165,7 +165,7 @@ impl Shape {
             job_time: dice.span(us(100), ms(60)),
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
-            cpu_share: if shards.is_multiple_of(2) { 0.9 } else { 0.0 },
+            cpu_share: dice.pick(&[0.0, 0.9]),
             map_delay: dice.span(ms(1), secs(2)),
             clock_skew: dice.span(ms(1), (config.request_id_window / 8).min(secs(10))),
             wild_clock: (nodes >= 3).then(|| NodeId(dice.within(1..=nodes.into()) as u32)),
