@@ -66,6 +66,22 @@ fn one_rule_expires_any_number_of_logs_and_a_busy_shard_needs_no_command_for_it(
 }
 
 #[test]
+fn a_thousand_logs_with_ages_of_their_own_all_give_their_space_back() {
+    let mut replica = Replica::in_memory();
+    let mut write = replica.new_write(replica.now, set_max_age(Some(MINUTE)));
+    for number in 0..1000 {
+        let log = Bytes::from(number.to_string());
+        write.mutations.push(Mutation::SetMaxAge { log: log.clone(), max_age: Some(MINUTE) });
+        write.mutations.push(Mutation::Append { log, record: vec![0; 1000].into() });
+    }
+    replica.send(&write).unwrap();
+    replica.wait(MINUTE * 2);
+    replica.checkpoint();
+    let bytes = replica.engine.stored_bytes();
+    assert!(bytes < 100_000, "{bytes} bytes, where only each log's age and end should stay");
+}
+
+#[test]
 fn a_reader_is_told_of_expired_records_only_if_it_missed_one() {
     let mut replica = Replica::in_memory();
     set_rule(&mut replica, Some(MINUTE));

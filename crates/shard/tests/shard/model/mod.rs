@@ -215,6 +215,7 @@ impl<'a> World<'a> {
             self.propose(Command::tick()).0.unwrap();
         }
         let due = self.twin.shard.chores_due();
+        assert_eq!(self.subject.chores_due(), due, "a restart or a snapshot moved the next tick");
         assert!(due.is_none_or(|due| due > self.now), "chores never end");
         if let Some(expiry) = self.reference.data.next_expiry() {
             let latest = expiry.max(self.now) + Duration::from_secs(2);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_shard::*;
-use flotilla_types::{Answer, Error, Query, TokenRange};
+use flotilla_types::{Answer, Error, Query, ShardTime, TokenRange};
 
 use super::steps::Disturbance;
 use crate::batches::run_together;
@@ -76,6 +76,10 @@ impl<'a> Subject<'a> {
     ) {
         assert_eq!(finish(read(&self.shard, &self.view)).unwrap(), answer, "{asked:?}");
         self.lookups.push((read(&self.shard, &self.view), answer));
+    }
+
+    pub fn chores_due(&self) -> Option<ShardTime> {
+        self.shard.chores_due()
     }
 
     pub fn digest(&mut self) -> u128 {
