@@ -3,14 +3,20 @@ package check
 // The model: what one room would do if it ran alone, one operation at a time.
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"strconv"
 
+	"flotilla/faults/client"
 	"flotilla/faults/history"
 )
 
-const fullPage = 1000
+// A page ends after this many items, or with the one that takes it past this many bytes.
+const (
+	pageItems = 1000
+	pageBytes = 1 << 20
+)
 
 // A state is a room's contents. It is never changed once a step has returned it.
 type state struct {
@@ -52,11 +58,15 @@ func (s *state) take(step *step) (bool, *state) {
 	}
 }
 
-func pageSize(request *history.Request) int {
-	if request.Limit == 0 {
-		return fullPage
+// fill says how many of count items go in a page, and whether that leaves no room for another.
+func fill(request *history.Request, count int, bytesOf func(place int) int) (size int, full bool) {
+	limit := cmp.Or(request.Limit, pageItems)
+	for bytes := 0; size < count && !full; {
+		bytes += bytesOf(size)
+		size++
+		full = size == limit || bytes > pageBytes
 	}
-	return request.Limit
+	return size, full
 }
 
 func (s *state) explainsKeys(request *history.Request, page *history.Attempt) bool {
@@ -67,12 +77,14 @@ func (s *state) explainsKeys(request *history.Request, page *history.Attempt) bo
 		}
 	}
 	slices.Sort(names)
-	size := min(len(names), pageSize(request))
+	size, full := fill(request, len(names), func(place int) int {
+		return len(names[place]) + client.Size(s.keys[names[place]].Value)
+	})
 	shown, rest := names[:size], names[size:]
 	if len(rest) > 0 && (!page.More || page.Next > rest[0]) {
 		return false
 	}
-	if page.More && (size < pageSize(request) || page.Next <= shown[size-1]) {
+	if page.More && (!full || page.Next <= shown[size-1]) {
 		return false
 	}
 	return slices.EqualFunc(shown, page.Items, func(name string, got history.Item) bool {
@@ -88,8 +100,13 @@ func (l logState) explains(request *history.Request, page *history.Attempt) bool
 			inRange = append(inRange, record)
 		}
 	}
-	size := min(len(inRange), pageSize(request))
-	want, full := inRange[len(inRange)-size:], size == pageSize(request)
+	size, full := fill(request, len(inRange), func(place int) int {
+		if !request.Forward {
+			place = len(inRange) - 1 - place
+		}
+		return client.Size(inRange[place].Value)
+	})
+	want := inRange[len(inRange)-size:]
 	if request.Forward {
 		want = inRange[:size]
 	}
