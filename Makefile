@@ -62,6 +62,7 @@ test-faults: faults-tool
 	go -C faults test ./...
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only clone-across-a-cut'
+	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only unsynced-majority'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool
