@@ -62,7 +62,8 @@ and none and 36 to 42 MB after, three runs each.
 
 Two other ways were weighed and not built. Rebuilding the marks by reading the kept WAL would add up to 2 GiB to each restart. Saving only the oldest
 mark, as the design study had it, fails because that is the first to be recycled. All the marks take about 3 bytes each: three or so
-as a rule, and at most 48 while a neighbour is away, beside some 3 KiB of data for each replica in a full checkpoint (projected). The host now hears
+as a rule, and at most 48 while a neighbour is away, beside some 3 KiB of data for each replica in a full checkpoint (projected). Saving them took
+0.04% of a node's CPU, with 40,000 shards at 49,000 writes/s (measured once, with `perf`). The host now hears
 where the WAL begins, so that marks go when the cap takes their batches.
 
 The price is disk. The WAL is also kept during elections, and often while leadership returns to a node. A start checks only the WAL that it replays, so
