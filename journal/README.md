@@ -33,6 +33,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Wrong clocks](clocks.md) | Data ages by monotonic time alone, and a step of the wall clock is believed only after an hour | A majority's wall time `d949b89`; a floor of limited speed, or an operator's reset: on paper |
 | [The work of one command](bounded-fetches.md) | A batch may find 16 MiB, and reads it in short fetches | Fewer guards, or versions stored apart: on paper |
 | [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
+| [The speed of snapshots](snapshot-speed.md) | Snapshots are read in batches and written in commits of their own, and give way only to clients | One chunk for each turn `3f84f4d^`; whole checkpoints `fab90d7^`; always giving way to syncs `18dc234^` |
 | [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
 | [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
 | | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |

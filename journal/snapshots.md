@@ -26,3 +26,5 @@ while half a checkpoint's worth of chunks is waiting.
 
 It costs a wait of up to 400 ms for the next checkpoint, and the snapshot's bytes go through the
 engine's merges like any others. [docs/resilience.md](../docs/resilience.md) has the measurements.
+
+Snapshots have since been given commits of their own, by the same way into the engine: see [their speed](snapshot-speed.md).
