@@ -14,6 +14,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | A turn uses three quarters of the cores, and a checkpoint's saves follow the load | A thread on every core `6d2af4d^`; 1,024 saves in each turn `1b4e5bf^` |
 | [Replication by node pair](multi-append.md) | Lists of whole appends, each acknowledged by one number, with no state shared between nodes | A turn of Raft for each shard `d949b89`; shards that are "in sync": on paper |
 | | A node rests between turns as its cores fill, and forks all of a big turn | Always at once `8cca101^`; forking only to apply `35d19b1^` |
+| [Ten minutes on separate machines](sustained.md) | None yet: what keeps the sustained rate from its target | |
 | [Threads and batching](threads-and-batching.md) | Work gathers only while many requests are in flight | A fixed timer `a1cf217` |
 | | A beat wakes nobody | Waking for each `fd5348c` |
 | | The host's thread takes back lanes that no other has begun | Waiting for every thread `3209801` |

@@ -40,8 +40,8 @@ At 120,000 writes/s on three virtual machines of two cores, from `perf` on one n
 | The WAL's thread, nearly all in the kernel | 3.0 | 1.0 |
 
 The last three rows are mostly paid for each turn, and shrink as the rate rises. Nearly half of the first is waiting for memory: a write and its
-read reach a replica eleven times, and each finds it cold. A row of 32 bytes in an array, as the prototype had, would save perhaps 1.5 µs (*projected*).
-The shard's buffer, which is most of the lines, is the same in both.
+read reach a replica nine times, and each finds it cold. A replica takes 904 bytes, and by our count the nine fetch about 220 cache lines. A row of 32 bytes in an array, as the prototype had, would save 2 to 3 µs (*projected*).
+That is the next design to try.
 
 | Tried | Result |
 |---|---|
@@ -84,3 +84,6 @@ Parsing, admission and encoding replies are still on one thread. A loop for each
 With a node away for 60 s at 100,000 writes/s, the others stayed on the fast path and fed it 1.6 GB in multi-appends in 41-48 s, with no snapshot. But it then took
 13,000 shards back in three seconds with an empty cache, was judged slow, gave most of them away again, and refused 176,000 requests. Leadership now returns at a limited rate of
 *load*, which took 25 s and refused nothing (`9963a11`). A limit on the count of shards would have made an idle cluster wait too.
+
+`d949b89` was once seen to burn 1.3 cores on nodes that were cut off. We could not reproduce that. One of three machines, cut off under load, used 0.01 cores in both
+builds. A node that had lost both peers, while clients went on sending it 60,000 requests a second and retrying them, used 0.3 to 0.5 in both.
