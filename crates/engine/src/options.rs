@@ -21,6 +21,9 @@ pub struct Options {
     pub partition_bytes: RangeInclusive<u64>,
     /// How often garbage is looked for in each partition, and spare space is given back.
     pub survey_interval: Duration,
+    /// Compactions leave this much of the file system free for others, and garbage is collected
+    /// eagerly once there is only a few times as much room.
+    pub spared_disk_bytes: u64,
 }
 
 impl Default for Options {
@@ -33,6 +36,7 @@ impl Default for Options {
             file_bytes: 256 << 20,
             partition_bytes: 8 << 20..=1 << 30,
             survey_interval: Duration::from_secs(15),
+            spared_disk_bytes: 0,
         }
     }
 }

@@ -39,7 +39,9 @@ pub fn open(
         EngineKind::Runs => {
             // One long compaction must not hold up all the short ones.
             let threads = (process::cores() / 4).clamp(2, 4);
-            let options = RunsOptions { threads, scheduler, ..RunsOptions::new(cache_bytes) };
+            let mut options = RunsOptions { threads, scheduler, ..RunsOptions::new(cache_bytes) };
+            // More than the quarter of the reserve below which the node is left behind.
+            options.store.spared_disk_bytes = config.host().disk_reserve_bytes.min(1 << 30) / 8 * 3;
             Arc::new(RunsEngine::open(disk.clone(), ENGINE, options)?)
         }
     })

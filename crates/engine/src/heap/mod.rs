@@ -23,6 +23,7 @@ use crate::{Error, Options, Result};
 /// An address is a file's number, followed by this many bits of offset.
 const OFFSET_BITS: u32 = 36;
 const PAGE: u64 = PAGE_BYTES as u64;
+const TIGHT_IN_SPARED: u64 = 7;
 const SUFFIX: &str = ".heap";
 
 #[derive(Debug)]
@@ -31,6 +32,7 @@ pub(crate) struct Heap {
     dir: String,
     file_bytes: u64,
     segment_bytes: u64,
+    spared_disk_bytes: u64,
     /// Held while a file is made, grown, shrunk or deleted. Taken before the other locks.
     resizing: Mutex<()>,
     /// Held for the whole of a sync, so that nobody takes another's unfinished sync for their own.
@@ -47,8 +49,11 @@ pub(crate) struct Heap {
 pub(crate) enum Purpose {
     /// Must leave half of the reserve.
     Checkpoint,
-    /// Compactions and manifests free what they replace, so they may use all of it.
+    /// A manifest frees what it replaces, so it may use all of it.
     Replacement,
+    /// So may a compaction. But an old snapshot can put off that freeing for any time, so for a
+    /// compaction the file system is full while it still has the bytes that are to be spared.
+    Compaction,
 }
 
 #[derive(Debug)]
@@ -97,6 +102,7 @@ impl Heap {
             dir: dir.into(),
             file_bytes: options.file_bytes.next_multiple_of(PAGE),
             segment_bytes: (options.segment_bytes as u64).next_multiple_of(PAGE),
+            spared_disk_bytes: options.spared_disk_bytes,
             resizing: Mutex::default(),
             syncing: Mutex::new(Ok(())),
             files: Mutex::default(),
@@ -119,6 +125,17 @@ impl Heap {
     pub fn bytes(&self) -> (u64, u64) {
         let space = self.space.lock();
         (space.used_bytes, space.spare_bytes)
+    }
+
+    /// Whether room is so short that garbage should not wait until it is cheap to collect.
+    pub fn is_tight(&self) -> bool {
+        self.free_bytes().saturating_add(self.bytes().1) < TIGHT_IN_SPARED * self.spared_disk_bytes
+    }
+
+    /// Of the file system. It is not asked if nothing is to be spared.
+    fn free_bytes(&self) -> u64 {
+        let answer = (self.spared_disk_bytes > 0).then(|| self.disk.free_bytes().ok());
+        answer.flatten().unwrap_or(u64::MAX)
     }
 
     /// Says, at a start, that an extent is in use. If its file is missing or short, reads will fail.
@@ -202,7 +219,9 @@ impl Heap {
             if let Some(extent) = reuse(2) {
                 return Ok(extent);
             }
-            match self.grow(len) {
+            let must_spare =
+                purpose == Purpose::Compaction && self.free_bytes() < self.spared_disk_bytes;
+            match if must_spare { Err(Error::Full) } else { self.grow(len) } {
                 Ok(()) => {}
                 Err(Error::Full) => return reuse(at_least).ok_or(Error::Full),
                 Err(error) => return Err(error),

@@ -40,7 +40,7 @@ impl Compaction {
     pub fn new(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
         let family = *shared.context.family_of(start).expect("a partition has a family");
         // First, so that it dates its output no later than what it knows of garbage.
-        let mut writer = shared.context.run_writer(family, Purpose::Replacement);
+        let mut writer = shared.context.run_writer(family, Purpose::Compaction);
         let version = shared.version();
         let partition = &version.partitions[version.position(start)];
         // What other runs have overwritten stays in its output, so that does not count for a purge.

@@ -17,6 +17,8 @@ use crate::version::Version;
 
 /// Tiers that are this far overdue come before garbage and purges.
 const OVERDUE: f64 = 1.5;
+/// On a tight disk, surveys and shrinking come this many times as often.
+const TIGHT_HASTE: u32 = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Planner {
@@ -34,6 +36,7 @@ pub(crate) struct Planner {
     fitted: Weak<Version>,
     /// When a job last found the disk full.
     full_at: Option<Duration>,
+    is_tight: bool,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -70,6 +73,7 @@ pub(super) struct Outcome {
 impl Planner {
     pub fn next_job(&mut self, shared: &Arc<Shared>, now: Duration) -> Option<Job> {
         self.now = self.now.max(now);
+        self.is_tight = shared.context.storage.heap.is_tight();
         while self.reshape(shared) {}
         let version = shared.version();
         self.sum_garbage(shared, &version);
@@ -124,6 +128,10 @@ impl Planner {
 
     fn status(&mut self, start: &Key) -> &mut Status {
         self.statuses.entry(start.clone()).or_default()
+    }
+
+    fn survey_interval(&self, shared: &Shared) -> Duration {
+        shared.context.options.survey_interval / if self.is_tight { TIGHT_HASTE } else { 1 }
     }
 
     fn has_met_full_disk(&self, within: Duration) -> bool {
@@ -210,7 +218,7 @@ impl Planner {
         {
             return Some(Task::Wipe(epoch));
         }
-        if self.now < self.shrunk_at + interval {
+        if self.now < self.shrunk_at + self.survey_interval(shared) {
             return None;
         }
         self.shrunk_at = self.now;
@@ -292,10 +300,11 @@ impl Planner {
         version: &Version,
         free: &[&Arc<Partition>],
     ) -> Option<(Claim, Task)> {
-        let (options, now) = (&shared.context.options, self.now);
+        let (interval, now) = (self.survey_interval(shared), self.now);
         let bytes: u64 = version.partitions.iter().map(|partition| partition.bytes()).sum();
         let garbage_bytes = shared.signals.garbage_bytes.load(Relaxed);
-        let least_share = policy::least_share(garbage_bytes as f64 / bytes.max(1) as f64);
+        let garbage = if self.is_tight { 1.0 } else { garbage_bytes as f64 / bytes.max(1) as f64 };
+        let least_share = policy::least_share(garbage);
         let candidates =
             free.iter().filter(|partition| partition.bytes() >= least_surveyed(shared));
         let candidates =
@@ -303,17 +312,17 @@ impl Planner {
         // Without a commit nothing can have become garbage.
         let is_stale = |status: &Status| {
             self.next_survey_at <= now
-                && status.surveyed.is_none_or(|(at, of)| {
-                    of < version.checkpoint && at + options.survey_interval <= now
-                })
+                && status
+                    .surveyed
+                    .is_none_or(|(at, of)| of < version.checkpoint && at + interval <= now)
         };
         let stalest = candidates.clone().filter(|it| is_stale(it.1)).min_by_key(|it| it.1.surveyed);
         let richest = candidates.filter(|(_, status)| status.best_share >= least_share);
         let richest = richest.max_by(|a, b| a.1.best_share.total_cmp(&b.1.best_share));
         let (partition, is_routine) = (stalest.or(richest)?.0, stalest.is_some());
         if is_routine {
-            let gap = options.survey_interval / version.partitions.len() as u32;
-            let earliest = now.saturating_sub(options.survey_interval / 8);
+            let gap = interval / version.partitions.len() as u32;
+            let earliest = now.saturating_sub(interval / 8);
             self.next_survey_at = self.next_survey_at.max(earliest) + gap;
         }
         self.status(&partition.keys.start).surveyed = Some((now, version.checkpoint));
