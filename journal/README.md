@@ -24,6 +24,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
 | [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
+| [The choice of engine](engine-choice.md) | An engine of our own, which held 1.33 times the rate or more | RocksDB with direct I/O `03fa121` |
+| [Storage pressure](storage-pressure.md) | One scheduler that yields to the WAL, and one pressure that slows writers before it stops them | A pace for each kind of work, and abrupt refusals `4069cac^` |
 | [The row cache](row-cache.md) | A row for each room, in front of the engine, in memory that it borrows; cold reads are retried in batches | A row for each key `d949b89`; the whole room at its first miss `afb5c8a`; threads: still `io_uring = false` |
 | [Compaction](compaction.md) | Range partitions that split without I/O, in tiers by size, with a fan-in of 24 for records | Other fan-ins: `fill --fan-in`. Fixed cohorts: on paper |
 | | Garbage is found by sampling, and the bar for collecting it falls gradually | One threshold `dd91e6e`. Counting at each commit: on paper |
