@@ -1,9 +1,8 @@
 # docker build --tag flotilla .        deploy/README.md says how to run it.
 FROM rust:1.95-bookworm AS build
-RUN apt-get update && apt-get install --yes --no-install-recommends libclang-dev
 WORKDIR /src
 COPY . .
-# The caches spare later builds from compiling RocksDB again.
+# The caches spare later builds from compiling the dependencies again.
 RUN --mount=type=cache,target=/usr/local/cargo/registry --mount=type=cache,target=/src/target \
     cargo build --release --locked --package flotilla && cp target/release/flotilla /flotilla
 

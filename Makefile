@@ -1,4 +1,4 @@
-# Everything builds with --release, because RocksDB compiles once for each Cargo profile.
+# Everything builds with --release, because the simulator and the cluster tests are too slow without it.
 export PATH := $(or $(CARGO_HOME),$(HOME)/.cargo)/bin:$(PATH)
 CARGO_FLAGS := --release --locked
 
@@ -15,6 +15,7 @@ test: tools
 	cargo fmt --all --check
 	faults/planted/check.sh
 	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
+	cargo check $(CARGO_FLAGS) --manifest-path fuzz/Cargo.toml --target-dir target --all-targets
 	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi

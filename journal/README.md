@@ -22,7 +22,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Merge stalls](merge-stalls.md) | Background reads, writes and deletions go in small steps, and merges rest during checkpoints | Direct I/O, one thread and other paces `6cdc2f7` |
 | [The shared log](shared-log.md) | Our own log of opaque batches, in recycled files, with buffered writes | `raft-engine`, appending and direct I/O: all still in [the benchmark](../benchmarks/wal-vs-raft-engine) |
 | [Checkpoints](checkpoints.md) | A checkpoint, spread over many turns, frees the log every 128 MiB | Rewriting entries forward, or one stop for all: on paper |
-| [The state engine](state-engine.md) | Buffers enter RocksDB as sorted files, and we choose the merges | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
+| [The state engine](state-engine.md) | Buffers entered RocksDB as sorted files, and we chose the merges. [Since replaced](engine-choice.md) | The memtable, levelled and universal compaction, a key for each request id `2b215ad` |
 | | A cache of rows answers reads on the host's thread | Blocks alone, and other tunings `4f487c4`, `341d498` |
 | [The choice of engine](engine-choice.md) | An engine of our own, which held 1.33 times the rate or more | RocksDB with direct I/O `03fa121` |
 | [Storage pressure](storage-pressure.md) | One scheduler that yields to the WAL, and one pressure that slows writers before it stops them | A pace for each kind of work, and abrupt refusals `4069cac^` |

@@ -1,5 +1,8 @@
 # The state engine: buffers, sorted files and tiers
 
+This entry is about RocksDB, which [an engine of our own has since replaced](engine-choice.md). The commit `efec1dc` holds both, with the
+last version of the RocksDB engine (`03fa121`), and chooses it by `engine = "rocksdb"`. Run the commands below there.
+
 Every write is applied on three replicas and read on one, so a design costs 3 × write + 1 × read. That sum chose
 between the options below. There were two rounds. The [second](#the-second-round-reads-from-a-cold-disk) capped the
 memory, and overturned the first one's verdict on caching.

@@ -17,11 +17,6 @@ fail() {
   exit 1
 }
 
-have_libclang() {
-  [[ -n ${LIBCLANG_PATH:-} ]] || compgen -G '/usr/lib/llvm-*/lib/libclang.so' >/dev/null ||
-    compgen -G '/usr/lib*/libclang.so*' >/dev/null
-}
-
 have_faketime() { compgen -G '/usr/lib/*/faketime' >/dev/null; }
 
 have_rust() {
@@ -53,8 +48,7 @@ install_rust() {
 }
 
 packages=()
-have c++ || packages+=(g++)
-have_libclang || packages+=(libclang-dev)
+have cc || packages+=(gcc libc6-dev)
 have rsync || packages+=(rsync) # Tests restore directories with it.
 have_rust || have rustup || have curl || packages+=(curl ca-certificates)
 [[ ${1:-} != browser ]] || have "${CHROMIUM:-chromium}" || packages+=(chromium fonts-inter)

@@ -5,7 +5,7 @@
 
 #![no_main]
 
-// By path, since the rest of the node would bring RocksDB with it.
+// By path, since the node keeps these modules private.
 #[path = "../../crates/node/src/link/frame.rs"]
 mod frame;
 #[allow(dead_code, reason = "the rest of the node uses it")]

@@ -11,7 +11,6 @@ use flotilla_disk::RealDisk;
 use flotilla_witness::{Place, Safeguards};
 use serde::Deserialize;
 
-use crate::engine::EngineKind;
 use crate::{link, machine};
 
 const LEAST_MEMORY: ByteSize = ByteSize::mib(128);
@@ -36,7 +35,6 @@ pub enum ConfigError {
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
     pub(crate) memory: ByteSize,
-    pub(crate) engine: EngineKind,
     log_cap: ByteSize,
     log_segment: Option<ByteSize>,
     checkpoint_bytes: Option<ByteSize>,
@@ -68,7 +66,6 @@ impl Default for Config {
         let host = flotilla_multiraft::Config::default();
         Config {
             memory: usual_memory(machine::memory_bytes(), machine::cgroup_memory_bytes()),
-            engine: EngineKind::default(),
             log_cap: ByteSize::gib(2),
             log_segment: None,
             checkpoint_bytes: None,
@@ -212,7 +209,6 @@ impl Config {
         3 * self.memory_share(16)
     }
 
-    /// For an engine that can read in batches.
     pub(crate) fn read_method(&self) -> ReadMethod {
         if self.io_uring { ReadMethod::best() } else { ReadMethod::Plain }
     }

@@ -35,6 +35,11 @@ pub enum DataDirError {
     #[error("it is in use by another process. Give each node a directory of its own")]
     InUse,
     #[error(
+        "its {ENGINE}/ was written by RocksDB, which this version cannot read. It was left untouched: \
+         run the version of Flotilla that wrote it"
+    )]
+    RocksDb,
+    #[error(
         "it cannot be trusted, and a cluster of under three nodes has no majority to refill it. \
          It was left untouched: restore a backup"
     )]
@@ -81,6 +86,7 @@ impl DataDir {
             TryLockError::WouldBlock => DataDirError::InUse,
             TryLockError::Error(error) => error.into(),
         })?;
+        check_format(&disk)?;
         if path.join(ENGINE_CONDEMNED).try_exists()? {
             condemn(&disk, Doubt::Engine)?;
         }
@@ -115,6 +121,17 @@ impl DataDir {
         }
         Ok(())
     }
+}
+
+/// Another version's files would look damaged or empty to this one, which would then replace them.
+fn check_format(disk: &RealDisk) -> Result<(), DataDirError> {
+    flotilla_witness::check_format(disk)?;
+    let names = match disk.list(ENGINE) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+        listed => listed?,
+    };
+    let is_rocksdbs = |name: &String| name == "CURRENT" || name.ends_with(".sst");
+    if names.iter().any(is_rocksdbs) { Err(DataDirError::RocksDb) } else { Ok(()) }
 }
 
 /// Ends the directory's life, so that the next start begins another.

@@ -115,7 +115,7 @@ impl Exporter {
         let engine = self.engine.get().map(|engine| engine.stats()).unwrap_or_default();
         out.gauge("flotilla_engine_bytes", "Size of the state engine on disk", engine.disk_bytes)?;
         out.gauge("flotilla_engine_sorted_runs", "Places that a read may have to look", engine.sorted_runs)?;
-        out.gauge("flotilla_engine_merging_bytes", "What the merges under way are rewriting", engine.compaction_debt_bytes)?;
+        out.gauge("flotilla_engine_merging_bytes", "What the compactions that are due or under way have to rewrite", engine.compaction_debt_bytes)?;
         out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's filters, indexes and blocks", engine.cache_bytes)?;
         let rows = self.rows.get().map(RowCache::stats).unwrap_or_default();
         out.gauge("flotilla_row_cache_bytes", "Memory that holds rows", rows.bytes)?;

@@ -1,6 +1,6 @@
 //! The CPU and disk that one replica of every shard spends on the chat workload, without Raft.
 //!
-//! `cargo run --release -p flotilla-shard --features rocks --example chat -- --shards 40000`
+//! `cargo run --release -p flotilla-shard --example chat -- --shards 40000`
 //!
 //! As in a node, one thread applies and reads, one commits checkpoints, and others run lookups.
 //! It leads a third of the shards, and only those are read.
@@ -14,8 +14,9 @@ use std::{fs, thread};
 use anyhow::Result;
 use bytes::Bytes;
 use clap::Parser;
+use flotilla_disk::RealDisk;
 use flotilla_shard::{
-    Applied, Checkpoint, Command, Engine, Lookup, Read, RocksEngine, RocksOptions, Shard, Slot,
+    Applied, Checkpoint, Command, Engine, Lookup, Read, RunsEngine, RunsOptions, Shard, Slot,
     Stamp, View,
 };
 use flotilla_types::{LogRange, Mutation, Query, RequestId, TokenMap, WallTime, Write};
@@ -55,8 +56,8 @@ struct Args {
 fn main() -> Result<()> {
     let args = Args::parse();
     let directory = tempfile::tempdir()?;
-    let options = RocksOptions { cache_bytes: args.cache_mib << 20, ..RocksOptions::default() };
-    let engine = &RocksEngine::open(&directory, options)?;
+    let disk = Arc::new(RealDisk::new(directory.path())?);
+    let engine = &RunsEngine::open(disk, "state", RunsOptions::new(args.cache_mib << 20))?;
     let named = |name: &str| thread::Builder::new().name(name.into());
     let started = Instant::now();
     let (lookups, lookup_queue) = crossbeam_channel::bounded(16);

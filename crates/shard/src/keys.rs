@@ -3,7 +3,6 @@
 //! ```text
 //! P = slot u32 │ token u32 │ partition blob
 //!
-//! Engine   0
 //! Host     1 │ number u64
 //! Headers  2 │ slot │ first token                 a replica's header
 //!          2 │ slot │ first token │ 1             its maximum ages
@@ -68,29 +67,9 @@ pub(crate) enum Space {
     Records,
 }
 
-/// Keys with like lifetimes, which an engine may keep apart. Each class is one range of keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Class {
-    /// With the host's records. Most are rewritten by every checkpoint.
-    Headers,
-    /// Written once, seldom read, and garbage after a window.
-    Ids,
-    /// With the marks. Overwritten.
-    Items,
-    /// Written once, and garbage from the oldest on.
-    Records,
-}
-
-impl Class {
-    #[inline]
-    pub fn of(key: &[u8]) -> Class {
-        match Space::of(key) {
-            None | Some(Space::Host | Space::Headers) => Class::Headers,
-            Some(Space::Ids) => Class::Ids,
-            Some(Space::Marks | Space::Items) => Class::Items,
-            Some(Space::Records) => Class::Records,
-        }
-    }
+/// Whether it is the key of a mark, an item or a pack of records.
+pub fn is_partition_key(key: &[u8]) -> bool {
+    matches!(Space::of(key), Some(Space::Marks | Space::Items | Space::Records))
 }
 
 /// What a key of a partition stands for.

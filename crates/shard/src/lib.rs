@@ -45,13 +45,10 @@ pub use cache::{CacheStats, RowCache, Rows};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;
-#[cfg(feature = "rocks")]
-pub use engine::rocks::{RocksEngine, RocksOptions};
 pub use engine::runs::{RunsEngine, RunsOptions};
 pub use engine::{Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor};
 pub use fetch::{Fetch, Fetched};
-pub use garbage::ids_kept_from;
-pub use keys::{Class, Slot, SlotRange};
+pub use keys::{Slot, SlotRange, is_partition_key};
 pub use read::{Lookup, Read};
 pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use shard::Shard;

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use flotilla_disk::{Disk, SimDisk};
 use flotilla_engine::Job;
 use flotilla_shard::{
-    Checkpoint, Class, Damage, Direction, Engine, EngineError, RunsEngine, RunsOptions, Slot, View,
-    Visitor,
+    Checkpoint, Damage, Direction, Engine, EngineError, RunsEngine, RunsOptions, Slot, View,
+    Visitor, is_partition_key,
 };
 use flotilla_types::{Moment, NodeId};
 use smallvec::SmallVec;
@@ -133,9 +133,7 @@ impl SimView {
     fn check_readable(&self, key: &[u8]) -> Result<(), EngineError> {
         let is_in = |slot: Slot| Damage::between(key, key, String::new()).touches(slot.into());
         match self.spoiled.lock().unwrap().iter().find(|(slot, _)| is_in(**slot)) {
-            Some((_, error)) if matches!(Class::of(key), Class::Items | Class::Records) => {
-                Err(error.clone())
-            }
+            Some((_, error)) if is_partition_key(key) => Err(error.clone()),
             _ => Ok(()),
         }
     }

@@ -171,6 +171,14 @@ impl Custody {
     }
 }
 
+/// Fails if the directory says that it has another format. It changes nothing.
+pub fn check_format(disk: &dyn Disk) -> Result<(), CustodyError> {
+    match Identity::read(disk, &[]) {
+        Ok(_) | Err(CustodyError::Nameless) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
 impl Identity {
     fn read(disk: &dyn Disk, data: &[&str]) -> Result<Option<Identity>, CustodyError> {
         let names = disk.list("")?;

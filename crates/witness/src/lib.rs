@@ -27,7 +27,7 @@ mod testimony;
 mod tripwires;
 
 pub use boots::{BootId, Boots, Stamp};
-pub use custody::{Custody, CustodyError, Safeguards, Suspicion, condemn};
+pub use custody::{Custody, CustodyError, Safeguards, Suspicion, check_format, condemn};
 pub use gate::Gate;
 pub use message::{LiveFrame, Message};
 pub use rejoin::{StrictRejoin, Voters};

@@ -106,6 +106,23 @@ async fn a_directory_of_an_earlier_format_is_refused_and_left_untouched() {
 }
 
 #[tokio::test]
+async fn a_directory_whose_state_is_rocksdbs_is_refused_and_left_untouched() {
+    let cluster = Cluster::stopped(1, "");
+    let directory = cluster.data_dir(0);
+    copy(&format!("{FIXTURES}/node"), &directory);
+    fs::remove_dir_all(directory.join("state")).unwrap();
+    copy(&format!("{OLD_FIXTURES}2/node/state"), &directory);
+    // Each of these would otherwise begin a new life.
+    for harm in ["true", "touch node-0/state/CONDEMNED", "rm node-0/identity node-0/state/CURRENT"]
+    {
+        cluster.shell(harm).await;
+        let before = survey(&directory);
+        cluster.try_node(0, 0).await.fails(1, "state/ was written by RocksDB");
+        assert!(before == survey(&directory), "the directory was touched");
+    }
+}
+
+#[tokio::test]
 async fn a_backup_of_an_earlier_format_is_refused_and_left_untouched() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;

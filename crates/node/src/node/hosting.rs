@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use flotilla_control::Membership;
-use flotilla_disk::ReadMethod;
 use flotilla_multiraft::{Host, Identity, Input, Recovery};
 use flotilla_shard::Engine;
 use flotilla_wal::Wal;
@@ -99,11 +98,7 @@ impl Node {
             metrics: self.metrics.clone(),
         });
         let log = self.log.get_or_init(|| log).clone();
-        let method = if engine.view().batches_reads() {
-            self.config.read_method()
-        } else {
-            ReadMethod::Plain
-        };
+        let method = self.config.read_method();
         tracing::info!(?method, "cold reads");
         let readers = Readers::new(method, &self.host, &self.metrics);
         Workers::new(log, readers, reader, engine, self.scheduler.clone(), self.host.clone())

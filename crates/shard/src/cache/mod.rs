@@ -188,10 +188,6 @@ impl View for CachedView {
         self.view.scan_batched(range, direction, batch, visit)
     }
 
-    fn batches_reads(&self) -> bool {
-        self.view.batches_reads()
-    }
-
     fn may_contain(&self, key: &[u8]) -> bool {
         self.view.may_contain(key)
     }

@@ -2,8 +2,6 @@
 
 mod damage;
 pub(crate) mod memory;
-#[cfg(feature = "rocks")]
-pub(crate) mod rocks;
 pub(crate) mod runs;
 
 use std::cmp::Ordering;
@@ -88,11 +86,6 @@ pub trait View: Send + Sync + Debug {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError>;
-
-    /// Whether the next two use their batch, and so never wait for the disk.
-    fn batches_reads(&self) -> bool {
-        false
-    }
 
     /// Notes in `batch` the blocks that it lacks, and then fails with [`EngineError::WouldBlock`].
     fn get_batched(&self, key: &[u8], _: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {

@@ -11,14 +11,11 @@ mod tests;
 
 use std::sync::Arc;
 
-use flotilla_types::WallTime;
-
 pub(crate) use self::sieve::{Sieve, Verdict};
 use crate::checkpoint::Store;
-use crate::header::Header;
-use crate::keys::{self, Space};
+use crate::keys::Space;
 use crate::pack::Joiner;
-use crate::{Direction, EngineError, View};
+use crate::{EngineError, View};
 
 /// A [`Sieve`] that also joins each log's packs. So the runs must be neighbours in age: none that
 /// was left out may have been written between two of them.
@@ -61,17 +58,4 @@ impl Compaction {
     pub fn finish(mut self, out: &mut Store) -> Result<(), EngineError> {
         self.joiner.flush(out)
     }
-}
-
-/// Every request id in `view` that is dated before this is garbage. It reads all the headers.
-pub fn ids_kept_from(view: &dyn View) -> Result<WallTime, EngineError> {
-    let mut oldest = WallTime::END;
-    view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, stored| {
-        if keys::is_header(key) {
-            let (header, _) = Header::decode_stored(stored)?;
-            oldest = header.ids.remembered().first().map_or(oldest, |it| it.start.min(oldest));
-        }
-        Ok(true)
-    })?;
-    Ok(oldest)
 }

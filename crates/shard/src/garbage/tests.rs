@@ -8,8 +8,10 @@ use bytes::Bytes;
 use flotilla_types::{Mutation, RequestId, Write};
 
 use super::*;
-use crate::keys::{Key, Kind, Parts};
-use crate::{Applied, Checkpoint, Command, Engine, MemEngine, Shard, Slot, Stamp, Visitor, pack};
+use crate::keys::{self, Key, Kind, Parts};
+use crate::{
+    Applied, Checkpoint, Command, Direction, Engine, MemEngine, Shard, Slot, Stamp, Visitor, pack,
+};
 
 #[derive(Clone, Debug, Default)]
 struct Run(BTreeMap<Key, Option<Vec<u8>>>);

@@ -27,15 +27,6 @@ fn runs_agree_with_the_engine_in_memory() {
     });
 }
 
-#[cfg(feature = "rocks")]
-#[test]
-fn runs_agree_with_rocksdb() {
-    compare(|| {
-        let directory = tempfile::tempdir().unwrap();
-        Box::new(move || Arc::new(crate::replica::open_rocks(directory.path()).unwrap()))
-    });
-}
-
 /// Opens the same engine each time.
 type Opener = Box<dyn Fn() -> Arc<dyn Engine>>;
 

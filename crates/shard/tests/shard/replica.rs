@@ -47,11 +47,6 @@ pub fn open_on_disk(path: &std::path::Path) -> Result<RunsEngine, EngineError> {
     RunsEngine::open(Arc::new(flotilla_disk::RealDisk::new(path).unwrap()), "state", options)
 }
 
-#[cfg(feature = "rocks")]
-pub fn open_rocks(path: &std::path::Path) -> Result<RocksEngine, EngineError> {
-    RocksEngine::open(path, RocksOptions { cache_bytes: 1 << 20, ..Default::default() })
-}
-
 impl<E: Engine> Replica<E> {
     /// Resumes the engine's shard, if it has one.
     pub fn new(engine: E) -> Self {

@@ -91,7 +91,6 @@ fn a_pack_of_ids_stays_until_every_replica_of_its_slot_has_forgotten_them() {
         replica.apply(&Command::tick().stamp(stamp(late, START + late))).unwrap();
         replica.checkpoint();
         assert_eq!(ids_bytes(&replica.engine), left);
-        assert_eq!(ids_kept_from(&*replica.view).unwrap() > START, left == 0);
     }
 }
 

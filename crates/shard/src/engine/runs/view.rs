@@ -33,10 +33,6 @@ impl View for RunsView {
         self.0.scan(scan_of(range, direction), None, visit)
     }
 
-    fn batches_reads(&self) -> bool {
-        true
-    }
-
     fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
         Ok(self.0.get(key, Some(batch))?)
     }

@@ -45,17 +45,6 @@ proptest! {
     }
 }
 
-#[cfg(feature = "rocks")]
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(ProptestConfig::default().cases / 8))]
-
-    #[test]
-    fn a_shard_on_rocksdb_behaves_like_the_reference(steps in history()) {
-        let directory = tempfile::tempdir().unwrap();
-        World::new(&crate::replica::open_rocks(directory.path()).unwrap()).run(steps);
-    }
-}
-
 struct World<'a> {
     reference: Reference,
     subject: Subject<'a>,
