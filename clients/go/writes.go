@@ -165,7 +165,7 @@ func (c *Client) Trim(ctx context.Context, partition, log string, before uint64)
 	return err
 }
 
-// SetMaxAge has a log's records trimmed some time after they reach an age. 0 keeps them.
+// SetMaxAge has a log's records expire at an age. With 0 the log falls back on the cluster's rules.
 func (c *Client) SetMaxAge(ctx context.Context, partition, log string, age time.Duration) error {
 	_, err := c.writeOne(ctx, partition, SetMaxAge(log, age))
 	return err

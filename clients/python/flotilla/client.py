@@ -106,7 +106,7 @@ class Client:
         self.write(partition, Batch().trim(log, before))
 
     def set_max_age(self, partition: Data, log: Data, age: timedelta):
-        """Has a log's records trimmed some time after they reach an age. Zero keeps them."""
+        """Has a log's records expire at an age. With zero the log falls back on the cluster's rules."""
         self.write(partition, Batch().set_max_age(log, age))
 
     def get(self, partition: Data, key: Data) -> Item | None:

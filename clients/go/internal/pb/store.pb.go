@@ -1077,7 +1077,7 @@ func (x *TrimRequest) GetBefore() uint64 {
 	return 0
 }
 
-// Has the leader trim records some time after they reach this age. 0 keeps them.
+// Records expire when they reach this age. With 0 the log falls back on the rules for its name or partition.
 type SetMaxAgeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Partition     []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
