@@ -62,28 +62,34 @@ fn a_follower_that_missed_one_write_is_sent_only_that_after_the_whole_cluster_ha
 
 #[test]
 fn entries_that_were_replaced_before_a_restart_are_not_sent_from_the_log_after_it() {
-    tell(roomy_log(2), |sim| {
-        let [deposed, absent, other] = cast(sim, ROOM);
+    // No checkpoint comes between the entry and its replacement, so a scan meets both.
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(1 << 20);
+    shape.config.entry_cache_bytes = 0;
+    tell(shape, |sim| {
+        let [deposed, b, c] = cast(sim, ROOM);
         append(sim, ROOM, "first");
         let cut = sim.inject(sim.isolation(deposed));
-        for _ in 0..20 {
-            let doomed = sim.new_append(ROOM, "never committed");
-            sim.send_to(deposed, doomed);
+        let doomed = sim.new_append(ROOM, "never committed");
+        sim.send_to(deposed, doomed);
+        // The voter goes before it hears from the winner, so its log ends where the two part.
+        while sim.leader(ROOM).is_none_or(|leader| leader == deposed) {
+            sim.run_to_change(secs(5), |host| host.shard_report(ROOM).map(|it| it.leader));
         }
-        sim.run_for(secs(3));
-        sim.inject(Fault::Reset(deposed, absent));
-        sim.inject(Fault::Reset(deposed, other));
-        let absence = sim.inject(Fault::Kill(absent));
+        let (winner, voter) = if sim.leader(ROOM) == Some(b) { (b, c) } else { (c, b) };
+        let absence = sim.inject(Fault::Kill(voter));
         sim.heal(&cut);
-        write_through_checkpoints(sim, deposed, 10);
+        append(sim, ROOM, "in its place");
+        let checkpoints = sim.checkpoints(deposed);
+        assert!(sim.run_until(secs(1), secs(60), |sim| sim.checkpoints(deposed) > checkpoints));
+        sim.run_for(secs(1));
 
-        // Only the node whose WAL holds both is left to feed the follower.
-        sim.inject(Fault::Kill(other));
+        // Only the node whose WAL holds both is left to feed the voter.
+        sim.inject(Fault::Kill(winner));
         restart(sim, deposed);
         sim.heal(&absence);
         append(sim, ROOM, "last");
         settle_without_snapshots(sim);
-        assert!(!sim.read_log(ROOM).iter().any(|record| record == "never committed"));
+        assert_eq!(sim.read_log(ROOM), ["first", "in its place", "last"]);
     });
 }
 
