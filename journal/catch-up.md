@@ -56,6 +56,9 @@ Stories in the simulator found four causes.
 | One more checkpoint's worth was kept for a node whose silence was not yet noticed, and checkpoints can come sooner than that | All must have been well for twice `suspect_after`, on every beat |
 | A node that is up but has no leader for some shard looked well, so a later leader had let go of what it lacked | Its beat says so |
 
+One snapshot in a later fault run led to a fifth, by reading. Raft answers a message of an earlier term with index 0. If its sender had become
+leader again, it took that for the end of the follower's log. A unit test shows this. That it caused that snapshot is a guess.
+
 The principle is that any replica may come to lead, so keeping the WAL cannot depend on what a node leads or has noticed so far.
 Safety rests where it did: an entry goes only if the leader's log has its term at its index, and the terms are now saved with the log that they describe.
 

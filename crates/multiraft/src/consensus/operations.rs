@@ -28,7 +28,8 @@ impl Consensus {
         };
         let (from, rejected) = (message.from, matches!(message.body, Body::Rejected { .. }));
         let agrees_through = match message.body {
-            Body::Appended { index, .. } => Some(index),
+            // Index 0 only tells the sender of a late message what the term is now.
+            Body::Appended { index, .. } if index > LogIndex::ZERO => Some(index),
             Body::Pong { .. } => Some(last),
             _ => None,
         };

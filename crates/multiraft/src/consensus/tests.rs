@@ -165,3 +165,27 @@ fn a_follower_takes_the_fast_path_only_in_its_own_term() {
     replica.step(Message { from, to, term: Term(3), body });
     assert_eq!([2, 3, 4].map(|term| replica.follows(from, Term(term))), [false, true, false]);
 }
+
+/// Raft answers an append of an earlier term with index 0, in the present one. Streaming from there
+/// would start before anything that the WAL holds, and so with a snapshot.
+#[test]
+fn an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log() {
+    let (mut leader, voter) = new_leader();
+    let to = leader.vote().candidate.unwrap();
+    let from = leader.followers().iter().map(|it| it.id).find(|&id| id != voter).unwrap();
+    let membership = Membership::founding((1..=3).map(|node| (NodeId(node), Life(0))));
+    let (vote, start) = (
+        Vote { term: Term(2), candidate: Some(to) },
+        EntryId { term: Term(1), index: LogIndex(1) },
+    );
+    let mut follower = Consensus::new(from, vote, start.index, &membership, Entries::new(start));
+    let body = Body::Ping { commit: LogIndex::ZERO, replicated: LogIndex::ZERO };
+    follower.step(Message { from: to, to: from, term: Term(1), body });
+    let mut answers = Vec::new();
+    follower.take_messages(LogIndex::ZERO, |answer, _| answers.push(answer.clone()));
+    assert!(matches!(answers[..], [Message { body: Body::Appended { .. }, .. }]));
+
+    answers.into_iter().for_each(|answer| leader.step(answer));
+    let Progress { next, streaming, .. } = leader.follower(from);
+    assert_eq!((next, streaming), (LogIndex(2), false));
+}
