@@ -41,7 +41,7 @@ def parse_options():
     option("--memory-mib", int, 1024, "each node's `memory` setting, in the case of that name")
     option("--cap-mib", int, None, "each node's cgroup limit in a sustained case (default: mostly 2560)")
     option("--shards", int, None, "in a sustained case (default: mostly 40000)")
-    option("--fill-gb", float, None, "the data of `trim`, `fill` or a YCSB mix (default: 5, 40, 10.7)")
+    option("--fill-gb", float, None, "the data of `aged`, `trim`, `fill` or a YCSB mix (default: 10.7, 5, 40, 10.7)")
     parser.add_argument("--set", dest="settings", action="append", default=[], metavar="KEY=VALUE",
                         help="a line of the nodes' configuration, in a sustained case")
     parser.add_argument("--no-backup", action="store_true", help="skip the backup that measures live data")

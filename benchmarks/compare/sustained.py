@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import shutil
 import subprocess
 import sys
@@ -95,13 +94,13 @@ def append(cluster, rooms, size, total_bytes, mb_per_s):
 def aged(options):
     """Every room has all its cursors, and some twenty records that arrived far apart."""
     cap_mib, record_bytes, room_bytes = options.cap_mib or 1024, 200, 20 * 200 + 16 * 32
-    rooms = 10 * (cap_mib << 20) // room_bytes
+    rooms = int(options.fill_gb * 1e9 if options.fill_gb else 10 * (cap_mib << 20)) // room_bytes
     # What the nodes need for their replicas would otherwise leave so low a cap no cache at all.
     with capped(options, shards=4000, cap_mib=cap_mib) as cluster:
-        text = re.sub(r"count = 10_000_000", f"count = {rooms}", CHAT) + "\n[preload]\nsize = 32\n"
+        text = CHAT.replace("count = 10_000_000", f"count = {rooms}") + "\n[preload]\nsize = 32\n"
         chat = workload_file(cluster, "chat-aged", text)
         cluster.bench(chat, 0, 0, 1, limit_s=HOUR)
-        append(cluster, rooms, record_bytes, rooms * 20 * record_bytes, 7 * cluster.cores_per_node * cluster.size)
+        append(cluster, rooms, record_bytes, rooms * 20 * record_bytes, 4 * cluster.cores_per_node * cluster.size)
         seconds = options.duration or TEN_MINUTES
         return measure(cluster, chat, rate_of(cluster, 17_500), seconds, "--skip-preload")[0] | {"rooms": rooms}
 
