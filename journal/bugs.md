@@ -125,7 +125,7 @@
 | A start trusted a root whose sync had failed. A power loss in the next commit could then leave an older checkpoint, or none | By reading, and a failure at every operation | `sweeps::a_failure_of_any_operation_and_a_power_loss_after_the_restart_lose_nothing` |
 | A purge ended with a deleted value still on disk, if the value and its deletion had been compacted apart meanwhile | By reading | `space::a_purge_is_not_done_by_compacting_a_value_and_its_deletion_apart` |
 | After a restart on a full disk the engine took holes for spare space, and could not even commit a drop | By reading | `space::a_drop_makes_room_on_a_full_disk_even_after_a_restart` |
-| The engine deleted a file that had been cut short while runs still named it, and then panicked | The engine's random histories with damage, seed 84 | `SEED_RANGE=84..85`, `model::with_damage_everywhere_every_read_is_right_or_names_its_keys` |
+| The engine deleted a file that had been cut short while runs still named it, and then panicked | The engine's random histories with damage | None of its own. `model::with_damage_everywhere_every_read_is_right_or_names_its_keys` needed 84 seeds to meet it |
 | A compaction changed the newest view in place. A snapshot that resumed after a pack missed the records that had since been joined into it, so a refilled replica or a backup silently lacked them | The differential test against RocksDB, once in 2,000 rounds | `runs::a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks` |
 | After a restart of its leader, or a change of leader, a follower that had been away for seconds was sent snapshots, though the WAL was far under its cap | An independent check, with real processes | The stories in `catch_up` |
 | A node that led a shard again took the answer to a message of its earlier term to mean that the follower's log was empty, and sent it a snapshot | By reading, after one needless snapshot in a fault run | `an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log` |

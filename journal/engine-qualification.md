@@ -29,15 +29,20 @@ Of fourteen planted bugs, five escaped at first. The tests scanned everything, w
 
 ## Counts
 
-With no failure, after the last of those fixes:
+No failure since the last of those fixes. The engine went on changing, so the last column is what ran on `d3a5440`, when RocksDB was removed.
 
-| Test | Count |
-|---|---|
-| A power loss, a failure, a full disk, a lost write and a misdirected write, each at every operation | 8,304 operations, in 8 histories |
-| A flipped bit in every byte | 96,652 bytes, in 8 stores |
-| Against RocksDB, and against the engine in memory | 158 histories of 100,000 writes |
-| Simulator | 3,850 seeds, with 836,000 compactions |
-| Fuzzers | `engine` 6,019 executions, `blocks` 84,267 |
+| Test | In all | On `d3a5440` |
+|---|---:|---:|
+| Operations, at each of which five faults were tried: power loss, failure, full disk, lost write, misdirected write | 24,646 | 3,372 |
+| Bytes in which a bit was flipped | 302,043 | 41,907 |
+| Random histories of 400 steps | 1,050 | 150 |
+| Histories of 100,000 writes, about half against RocksDB and half against the engine in memory | 332 | 16 |
+| Against RocksDB at a node's sizes: 3.2 million writes, 500 MB | 1 | 0 |
+| Simulator seeds | 11,350 | 1,500 |
+| Executions of the fuzzers `engine` and `blocks` | 13,527 and 191,928 | 0 |
+
+Three further simulator seeds never ended. That was the simulator's fault: damage that was reported at every checkpoint kept restarting its 5 s.
+They pass now. The `engine` fuzzer is slow, and deserves hours.
 
 ## Still open
 
