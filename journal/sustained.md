@@ -28,6 +28,18 @@ virtual machines whose nodes had two cores and 2.5 GiB each, 40,000 shards, and 
 
 Checkpoints and compaction stayed level.
 
+## At a lower rate
+
+Two more runs of `chat`, at 90,000 writes/s and `83dee06`, on other such machines with 11% of their cores taken. No request failed and there was no election, but **neither held**.
+The second had the allocator tidy and sweep as often as before `77acf07`, to see whether that commit pins memory. It adds 75 MB at most.
+
+| | As built | Tidying often |
+|---|---|---|
+| Windows over 25 ms, of 60; the median window; the worst | 24; 22 ms; 118 ms | 33; 28 ms; 74 ms |
+| µs a write: the second minute, and the last | 33.6, 39.3 | 37.9, 41.1 |
+| Disk bytes for a user byte | 4.9 | 4.5 |
+| MB of rows, and of the rest, at the end | 520, 1,170 | 600, 1,100 |
+
 ## Tried on the host, with no gain that could be told from noise
 
 At 190,000 writes/s for 20 s, twice each: forking at 150 steps a thread in place of 500; a period of 2 ms, which saved 0.4 µs in the WAL and cost 4 ms of the median; and
