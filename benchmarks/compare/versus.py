@@ -24,7 +24,7 @@ ROOT = Path(__file__).resolve().parents[2]
 WORK = ROOT / "target/compare"
 ENGINE_THREADS = "read|fetch|scan|checkpoint|background|compaction|merge|janitor|rocksdb.*"
 SAMPLE_EVERY_S = 0.5
-CATCH_UP_LIMIT_S = 300
+SECOND_FAULT_AFTER_S = 2
 LATENCIES = "write_p50_ms", "write_p99_ms", "read_p50_ms", "read_p99_ms"
 
 
@@ -57,9 +57,10 @@ def parse_options():
     option("--cores", cores, None, "such as 8-23: the nodes get the first (default: all)")
     option("--cores-per-node", int, 2, "whole cores, not shared")
     option("--load-cores", int, 8, "at most this many more go to the generator")
-    option("--fault", str, None, "kill the last node, or also empty it", choices=["kill", "empty"])
+    option("--fault", str, None, "see the README", choices=["kill", "empty", "second", "pause", "alone"])
     option("--fault-at", int, 10, "seconds into the measured time")
-    option("--fault-for", int, 60, "the seconds until it is restarted")
+    option("--fault-for", int, 60, "the seconds until the node is back")
+    option("--catch-up-limit", int, 300, "the most seconds to wait for it to catch up")
     option("--config", path, None, "a configuration file for the nodes")
     option("--bench-flags", str.split, [], "more for the generator, as --bench-flags='--linger 0s'")
     option("--engine-threads", re.compile, ENGINE_THREADS, "their names")
@@ -141,10 +142,37 @@ def start_bench(cluster, options, *flags, **popen):
 
 
 def inject_fault(cluster, options, start):
-    """Returns the seconds from the restart until nothing was under-replicated, or infinity."""
+    """Returns what the fault adds to the figures."""
+    sleep_until(start + options.fault_at)
+    if options.fault == "alone":
+        before = read_stat(stat := Path(f"/proc/{cluster.pids[-1]}/stat"))[1]
+        with paused(cluster.pids[:-1]):
+            time.sleep(options.fault_for)
+            return {"alone_cores": (read_stat(stat)[1] - before) / options.fault_for}
+    if options.fault == "pause":
+        with paused(cluster.pids[-1:]):
+            time.sleep(options.fault_for)
+    else:
+        kill_and_restart(cluster, options)
+    if options.fault == "second":
+        time.sleep(SECOND_FAULT_AFTER_S)
+        os.kill(cluster.pids[0], signal.SIGKILL)
+        return {}
+    return {"whole_s": seconds_until_whole(cluster, options.catch_up_limit)}
+
+
+@contextlib.contextmanager
+def paused(pids):
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        yield
+
+
+def kill_and_restart(cluster, options):
     node = cluster.nodes[-1]
     cores = ",".join(map(str, os.sched_getaffinity(node["pid"])))
-    sleep_until(start + options.fault_at)
     os.kill(node["pid"], signal.SIGKILL)
     killed = time.time()
     while Path(f"/proc/{node['pid']}").exists():
@@ -155,13 +183,15 @@ def inject_fault(cluster, options, start):
     process = subprocess.Popen(["taskset", "-c", cores, *node["argv"]], stderr=options.log)
     cluster.callback(process.wait)
     cluster.callback(process.kill)
-    cluster.pids[-1], restarted = process.pid, time.time()
+    cluster.pids[-1] = process.pid
 
-    # Three times in a row, since the status lags behind the nodes.
-    whole = []
+
+def seconds_until_whole(cluster, limit_s):
+    """Until nothing is under-replicated three times in a row, since the status lags behind the nodes."""
+    whole, restarted = [], time.time()
     while len(whole) < 3:
         time.sleep(0.5)
-        if process.poll() is not None or time.time() > restarted + CATCH_UP_LIMIT_S:
+        if time.time() > restarted + limit_s:
             return float("inf")
         status = cluster.status()
         is_whole = status.get("under_replicated") == 0 and all(n["up"] for n in status["nodes"])
@@ -187,7 +217,7 @@ def measure(binary, options, kept):
             bench, start = start_bench(cluster, options, *flags, stdout=output)
         sleep_until(start)
         with CpuMeter(cluster.pids, start + options.duration) as cpu:
-            fault = {"whole_s": inject_fault(cluster, options, start)} if options.fault else {}
+            fault = inject_fault(cluster, options, start) if options.fault else {}
         print(bench.communicate(timeout=300)[1], end="", file=sys.stderr)
     return json.loads(kept.read_text()), cpu, fault
 
@@ -201,6 +231,7 @@ def run(binary, options):
     windows = report["windows"]
     figures = {key: report[key] for key in ("writes_per_s", *LATENCIES)} | {
         "worst_window_ms": max(max(each["write_p99_ms"], each["read_p99_ms"]) for each in windows),
+        "longest_stall_ms": report["longest_stall_ms"],
         "errors": report["errors"],
         "wrong_answers": report["wrong_answers"],
         "cpu_us": cpu.total * us_per_write,
@@ -211,14 +242,14 @@ def run(binary, options):
     print(f"  {'held' if report['holds'] else 'NOT HELD'}: {listed(figures)}")
     by_thread = {name: s * us_per_write for name, s in cpu.by_name.most_common() if s}
     print(f"  us by thread: {listed(by_thread)}")
-    if fault:
+    if "whole_s" in fault:
         back = options.fault_at + options.fault_for
         late = ", after the load had ended" * (back + fault["whole_s"] > options.duration)
-        print(f"  killed at {options.fault_at} s, restarted at {back} s,"
+        print(f"  away at {options.fault_at} s, back at {back} s,"
               f" nothing under-replicated at {back + fault['whole_s']:.1f} s{late}")
-        for window in windows:
-            shown = {key: window[key] for key in ("writes_per_s", *LATENCIES, "errors")}
-            print(f"  {window['start_s']:>5} s: {listed(shown)}")
+    for window in windows if options.fault else ():
+        shown = {key: window[key] for key in ("writes_per_s", *LATENCIES, "errors")}
+        print(f"  {window['start_s']:>5} s: {listed(shown)}")
     for kind, count in (report["errors_by_kind"] | report["wrong_answers_by_kind"]).items():
         print(f"  {count} times: {kind}")
     print(f"  report: {kept}")
