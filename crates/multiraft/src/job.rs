@@ -40,7 +40,9 @@ pub enum JobKind {
     /// Short, and a shard is waiting for it.
     Fetch,
     Checkpoint,
-    Background,
+    CatchUp,
+    /// It can wait, and must not keep a catch-up waiting.
+    Scrub,
 }
 
 /// The node cannot carry on after any of these.
@@ -99,7 +101,8 @@ impl Job {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
-            Work::Digest(..) | Work::CatchUp { .. } => JobKind::Background,
+            Work::CatchUp { .. } => JobKind::CatchUp,
+            Work::Digest(..) => JobKind::Scrub,
         }
     }
 

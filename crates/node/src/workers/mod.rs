@@ -30,7 +30,7 @@ pub struct Workers {
     pub log: Log,
     pub scheduler: Arc<IoScheduler>,
     readers: Readers,
-    jobs: [(JobKind, Pool<Job>); 2],
+    jobs: [(JobKind, Pool<Job>); 3],
 }
 
 impl Workers {
@@ -65,7 +65,8 @@ impl Workers {
             readers,
             jobs: [
                 (JobKind::Checkpoint, jobs(CHECKPOINTS)),
-                (JobKind::Background, jobs(BACKGROUND)),
+                (JobKind::CatchUp, jobs(BACKGROUND)),
+                (JobKind::Scrub, jobs(BACKGROUND)),
             ],
             scheduler,
         }
