@@ -129,3 +129,4 @@
 | A compaction changed the newest view in place. A snapshot that resumed after a pack missed the records that had since been joined into it, so a refilled replica or a backup silently lacked them | The differential test against RocksDB, once in 2,000 rounds | `runs::a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks` |
 | After a restart of its leader, or a change of leader, a follower that had been away for seconds was sent snapshots, though the WAL was far under its cap | An independent check, with real processes | The stories in `catch_up` |
 | A node that led a shard again took the answer to a message of its earlier term to mean that the follower's log was empty, and sent it a snapshot | By reading, after one needless snapshot in a fault run | `an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log` |
+| Scrubs held all the background threads on a slow drive, so a refill stood still for 30 s and took over a minute. With threads of their own the same refill took 32 s, not 80 | The fault runs, seed 8843701 of `old-blocks`, with 400 shards, small checkpoints and a second load | None |
