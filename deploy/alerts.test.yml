@@ -44,3 +44,13 @@ tests:
         exp_samples:
           - { labels: '{alertname="FlotillaClockWrong", instance="alone"}', value: 1 }
           - { labels: '{alertname="FlotillaClockWrong", instance="together"}', value: 1 }
+
+  - name: a node that keeps refusing raises an alarm that names the limit
+    interval: 30s
+    input_series:
+      - { series: 'flotilla_refusals_total{job="flotilla", instance="a", limit="storage"}', values: 0+100x20 }
+      - { series: 'flotilla_refusals_total{job="flotilla", instance="a", limit="requests"}', values: 0x4 900x15 }
+    promql_expr_test:
+      - expr: max by (alertname, limit) (max_over_time(ALERTS{alertstate="firing"}[10m]))
+        eval_time: 10m
+        exp_samples: [{ labels: '{alertname="FlotillaOverloaded", limit="storage"}', value: 1 }]

@@ -109,11 +109,11 @@ groups:
           summary: "The write p99 of {{ $labels.instance }} is {{ $value | humanizeDuration }}."
 
       - alert: FlotillaOverloaded
-        expr: rate(flotilla_overloaded_total{job="flotilla"}[1m]) > 0
+        expr: rate(flotilla_refusals_total{job="flotilla"}[1m]) > 0
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second."
+          summary: "{{ $labels.instance }} refuses {{ $value | humanize }} requests a second at its `{{ $labels.limit }}` limit."
 
       - alert: FlotillaLeadershipUnstable
         expr: sum(increase(flotilla_elections_total{job="flotilla"}[5m])) > 0

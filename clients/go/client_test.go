@@ -135,7 +135,11 @@ func TestFollowersThatAFullNodeKeepsRefusingAreTold(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	client := cluster.connect(flotilla.Options{Timeout: 3 * time.Second})
-	refused(t, <-followRooms(ctx, client, 2000), flotilla.ErrOverloaded)
+	err := <-followRooms(ctx, client, 2000)
+	refused(t, err, flotilla.ErrOverloaded)
+	if overloaded := new(flotilla.OverloadedError); !errors.As(err, &overloaded) || overloaded.Limit != "connections" {
+		t.Fatalf("got %v, want the limit on connections", err)
+	}
 	check(t, ctx.Err())
 }
 

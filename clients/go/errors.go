@@ -55,6 +55,14 @@ func (e *GuardError) Error() string {
 }
 func (e *GuardError) Unwrap() error { return ErrGuardFailed }
 
+// OverloadedError gives the details of [ErrOverloaded].
+type OverloadedError struct {
+	Limit string // What was full, as named in docs/api.md: "requests", say.
+}
+
+func (e *OverloadedError) Error() string { return fmt.Sprintf("overloaded, at the limit %q", e.Limit) }
+func (e *OverloadedError) Unwrap() error { return ErrOverloaded }
+
 // finalReasons are those that no retry can change.
 var finalReasons = map[pb.Error_Reason]error{
 	pb.Error_GUARD_FAILED:       ErrGuardFailed,
@@ -86,7 +94,7 @@ func toError(failure *pb.Error) error {
 	case failure.Reason == pb.Error_GUARD_FAILED:
 		return &GuardError{Guard: int(failure.Guard), Version: failure.Version}
 	case failure.Reason == pb.Error_OVERLOADED:
-		return ErrOverloaded
+		return &OverloadedError{Limit: strings.ToLower(strings.TrimPrefix(failure.Limit.String(), "LIMIT_"))}
 	case err == nil && detail == "":
 		err, detail = ErrUnavailable, strings.ToLower(failure.Reason.String())
 	case err == nil:

@@ -109,7 +109,7 @@ const (
 	// Worth retrying, with the same request id.
 	Error_NOT_LEADER      Error_Reason = 1 // UNAVAILABLE. Try `leader`, or else another replica.
 	Error_NO_QUORUM       Error_Reason = 2 // UNAVAILABLE. Try another replica.
-	Error_OVERLOADED      Error_Reason = 3 // RESOURCE_EXHAUSTED. Pause first.
+	Error_OVERLOADED      Error_Reason = 3 // RESOURCE_EXHAUSTED. Pause first. `limit` says what was full.
 	Error_DEADLINE_PASSED Error_Reason = 4 // DEADLINE_EXCEEDED
 	Error_INTERRUPTED     Error_Reason = 5 // UNAVAILABLE. The outcome is unknown.
 	// Final, and recorded under the request id.
@@ -188,6 +188,83 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21, 1}
+}
+
+// More may be added.
+type Error_Limit int32
+
+const (
+	Error_LIMIT_UNKNOWN     Error_Limit = 0
+	Error_LIMIT_REQUESTS    Error_Limit = 1  // The node's requests in flight, or this connection's share of them.
+	Error_LIMIT_CONNECTIONS Error_Limit = 2  // Its memory for connections, calls and followers.
+	Error_LIMIT_BUFFERS     Error_Limit = 3  // Its memory for messages that are half sent, or not yet read.
+	Error_LIMIT_SHARD       Error_Limit = 4  // One shard's queue. Other shards are served.
+	Error_LIMIT_COPYSET     Error_Limit = 5  // What waits for this shard's slow replicas. Shards on other nodes are served.
+	Error_LIMIT_COLD_READS  Error_Limit = 6  // Reads that wait for the disk. Writes are served.
+	Error_LIMIT_LARGE_READS Error_Limit = 7  // Large ones, and scans. Writes and short reads are served.
+	Error_LIMIT_STORAGE     Error_Limit = 8  // Checkpoints or compaction are behind. Reads are served.
+	Error_LIMIT_EXPORTS     Error_Limit = 9  // Exports that run at once.
+	Error_LIMIT_DIRECTORY   Error_Limit = 10 // Changes that wait for the directory.
+	Error_LIMIT_CLIENT      Error_Limit = 11 // A client's own queue. No node sends it.
+)
+
+// Enum value maps for Error_Limit.
+var (
+	Error_Limit_name = map[int32]string{
+		0:  "LIMIT_UNKNOWN",
+		1:  "LIMIT_REQUESTS",
+		2:  "LIMIT_CONNECTIONS",
+		3:  "LIMIT_BUFFERS",
+		4:  "LIMIT_SHARD",
+		5:  "LIMIT_COPYSET",
+		6:  "LIMIT_COLD_READS",
+		7:  "LIMIT_LARGE_READS",
+		8:  "LIMIT_STORAGE",
+		9:  "LIMIT_EXPORTS",
+		10: "LIMIT_DIRECTORY",
+		11: "LIMIT_CLIENT",
+	}
+	Error_Limit_value = map[string]int32{
+		"LIMIT_UNKNOWN":     0,
+		"LIMIT_REQUESTS":    1,
+		"LIMIT_CONNECTIONS": 2,
+		"LIMIT_BUFFERS":     3,
+		"LIMIT_SHARD":       4,
+		"LIMIT_COPYSET":     5,
+		"LIMIT_COLD_READS":  6,
+		"LIMIT_LARGE_READS": 7,
+		"LIMIT_STORAGE":     8,
+		"LIMIT_EXPORTS":     9,
+		"LIMIT_DIRECTORY":   10,
+		"LIMIT_CLIENT":      11,
+	}
+)
+
+func (x Error_Limit) Enum() *Error_Limit {
+	p := new(Error_Limit)
+	*p = x
+	return p
+}
+
+func (x Error_Limit) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Error_Limit) Descriptor() protoreflect.EnumDescriptor {
+	return file_flotilla_v1_store_proto_enumTypes[2].Descriptor()
+}
+
+func (Error_Limit) Type() protoreflect.EnumType {
+	return &file_flotilla_v1_store_proto_enumTypes[2]
+}
+
+func (x Error_Limit) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Error_Limit.Descriptor instead.
+func (Error_Limit) EnumDescriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21, 2}
 }
 
 type GetRequest struct {
@@ -1694,6 +1771,7 @@ func (x *Effect) GetCounter() int64 {
 //	flotilla-outcome: NOT_APPLIED
 //	flotilla-reason:  NOT_LEADER
 //	flotilla-leader:  7                  (if known)
+//	flotilla-limit:   requests           (if overloaded)
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Error_Outcome          `protobuf:"varint,1,opt,name=outcome,proto3,enum=flotilla.v1.Error_Outcome" json:"outcome,omitempty"`
@@ -1703,8 +1781,10 @@ type Error struct {
 	// NOT_LEADER: the node believed to lead the shard, or 0.
 	Leader uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
 	// GUARD_FAILED: the first guard that failed, counted from 0, and its key's version (0 if absent).
-	Guard         uint32 `protobuf:"varint,5,opt,name=guard,proto3" json:"guard,omitempty"`
-	Version       uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	Guard   uint32 `protobuf:"varint,5,opt,name=guard,proto3" json:"guard,omitempty"`
+	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+	// OVERLOADED: what was full.
+	Limit         Error_Limit `protobuf:"varint,7,opt,name=limit,proto3,enum=flotilla.v1.Error_Limit" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1779,6 +1859,13 @@ func (x *Error) GetVersion() uint64 {
 		return x.Version
 	}
 	return 0
+}
+
+func (x *Error) GetLimit() Error_Limit {
+	if x != nil {
+		return x.Limit
+	}
+	return Error_LIMIT_UNKNOWN
 }
 
 // A message without calls is a ping, and is answered at once by a message without replies.
@@ -2598,14 +2685,15 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\acounter\x18\x02 \x01(\x12H\x00R\acounter\x88\x01\x01B\n" +
 	"\n" +
-	"\b_counter\"\x9b\x04\n" +
+	"\b_counter\"\xc4\x06\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12\x16\n" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05guard\x18\x05 \x01(\rR\x05guard\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"/\n" +
+	"\aversion\x18\x06 \x01(\x04R\aversion\x12.\n" +
+	"\x05limit\x18\a \x01(\x0e2\x18.flotilla.v1.Error.LimitR\x05limit\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vNOT_APPLIED\x10\x01\"\x95\x02\n" +
@@ -2628,7 +2716,21 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x12EXPIRED_REQUEST_ID\x10\f\x12\x13\n" +
 	"\x0fUNAUTHENTICATED\x10\r\x12\n" +
 	"\n" +
-	"\x06DENIED\x10\x0e\"W\n" +
+	"\x06DENIED\x10\x0e\"\xf6\x01\n" +
+	"\x05Limit\x12\x11\n" +
+	"\rLIMIT_UNKNOWN\x10\x00\x12\x12\n" +
+	"\x0eLIMIT_REQUESTS\x10\x01\x12\x15\n" +
+	"\x11LIMIT_CONNECTIONS\x10\x02\x12\x11\n" +
+	"\rLIMIT_BUFFERS\x10\x03\x12\x0f\n" +
+	"\vLIMIT_SHARD\x10\x04\x12\x11\n" +
+	"\rLIMIT_COPYSET\x10\x05\x12\x14\n" +
+	"\x10LIMIT_COLD_READS\x10\x06\x12\x15\n" +
+	"\x11LIMIT_LARGE_READS\x10\a\x12\x11\n" +
+	"\rLIMIT_STORAGE\x10\b\x12\x11\n" +
+	"\rLIMIT_EXPORTS\x10\t\x12\x13\n" +
+	"\x0fLIMIT_DIRECTORY\x10\n" +
+	"\x12\x10\n" +
+	"\fLIMIT_CLIENT\x10\v\"W\n" +
 	"\rStreamRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12'\n" +
@@ -2703,99 +2805,101 @@ func file_flotilla_v1_store_proto_rawDescGZIP() []byte {
 	return file_flotilla_v1_store_proto_rawDescData
 }
 
-var file_flotilla_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_flotilla_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_flotilla_v1_store_proto_goTypes = []any{
 	(Error_Outcome)(0),       // 0: flotilla.v1.Error.Outcome
 	(Error_Reason)(0),        // 1: flotilla.v1.Error.Reason
-	(*GetRequest)(nil),       // 2: flotilla.v1.GetRequest
-	(*GetReply)(nil),         // 3: flotilla.v1.GetReply
-	(*ScanRequest)(nil),      // 4: flotilla.v1.ScanRequest
-	(*ScanReply)(nil),        // 5: flotilla.v1.ScanReply
-	(*Item)(nil),             // 6: flotilla.v1.Item
-	(*PutRequest)(nil),       // 7: flotilla.v1.PutRequest
-	(*DeleteRequest)(nil),    // 8: flotilla.v1.DeleteRequest
-	(*IncrementRequest)(nil), // 9: flotilla.v1.IncrementRequest
-	(*AppendRequest)(nil),    // 10: flotilla.v1.AppendRequest
-	(*ReadRequest)(nil),      // 11: flotilla.v1.ReadRequest
-	(*ReadReply)(nil),        // 12: flotilla.v1.ReadReply
-	(*Record)(nil),           // 13: flotilla.v1.Record
-	(*TrimRequest)(nil),      // 14: flotilla.v1.TrimRequest
-	(*SetMaxAgeRequest)(nil), // 15: flotilla.v1.SetMaxAgeRequest
-	(*FollowRequest)(nil),    // 16: flotilla.v1.FollowRequest
-	(*FollowReply)(nil),      // 17: flotilla.v1.FollowReply
-	(*BatchRequest)(nil),     // 18: flotilla.v1.BatchRequest
-	(*Guard)(nil),            // 19: flotilla.v1.Guard
-	(*Mutation)(nil),         // 20: flotilla.v1.Mutation
-	(*WriteReply)(nil),       // 21: flotilla.v1.WriteReply
-	(*Effect)(nil),           // 22: flotilla.v1.Effect
-	(*Error)(nil),            // 23: flotilla.v1.Error
-	(*StreamRequest)(nil),    // 24: flotilla.v1.StreamRequest
-	(*Call)(nil),             // 25: flotilla.v1.Call
-	(*StreamReply)(nil),      // 26: flotilla.v1.StreamReply
-	(*Reply)(nil),            // 27: flotilla.v1.Reply
-	(*RoutesRequest)(nil),    // 28: flotilla.v1.RoutesRequest
-	(*RoutesReply)(nil),      // 29: flotilla.v1.RoutesReply
-	(*NodeAddress)(nil),      // 30: flotilla.v1.NodeAddress
+	(Error_Limit)(0),         // 2: flotilla.v1.Error.Limit
+	(*GetRequest)(nil),       // 3: flotilla.v1.GetRequest
+	(*GetReply)(nil),         // 4: flotilla.v1.GetReply
+	(*ScanRequest)(nil),      // 5: flotilla.v1.ScanRequest
+	(*ScanReply)(nil),        // 6: flotilla.v1.ScanReply
+	(*Item)(nil),             // 7: flotilla.v1.Item
+	(*PutRequest)(nil),       // 8: flotilla.v1.PutRequest
+	(*DeleteRequest)(nil),    // 9: flotilla.v1.DeleteRequest
+	(*IncrementRequest)(nil), // 10: flotilla.v1.IncrementRequest
+	(*AppendRequest)(nil),    // 11: flotilla.v1.AppendRequest
+	(*ReadRequest)(nil),      // 12: flotilla.v1.ReadRequest
+	(*ReadReply)(nil),        // 13: flotilla.v1.ReadReply
+	(*Record)(nil),           // 14: flotilla.v1.Record
+	(*TrimRequest)(nil),      // 15: flotilla.v1.TrimRequest
+	(*SetMaxAgeRequest)(nil), // 16: flotilla.v1.SetMaxAgeRequest
+	(*FollowRequest)(nil),    // 17: flotilla.v1.FollowRequest
+	(*FollowReply)(nil),      // 18: flotilla.v1.FollowReply
+	(*BatchRequest)(nil),     // 19: flotilla.v1.BatchRequest
+	(*Guard)(nil),            // 20: flotilla.v1.Guard
+	(*Mutation)(nil),         // 21: flotilla.v1.Mutation
+	(*WriteReply)(nil),       // 22: flotilla.v1.WriteReply
+	(*Effect)(nil),           // 23: flotilla.v1.Effect
+	(*Error)(nil),            // 24: flotilla.v1.Error
+	(*StreamRequest)(nil),    // 25: flotilla.v1.StreamRequest
+	(*Call)(nil),             // 26: flotilla.v1.Call
+	(*StreamReply)(nil),      // 27: flotilla.v1.StreamReply
+	(*Reply)(nil),            // 28: flotilla.v1.Reply
+	(*RoutesRequest)(nil),    // 29: flotilla.v1.RoutesRequest
+	(*RoutesReply)(nil),      // 30: flotilla.v1.RoutesReply
+	(*NodeAddress)(nil),      // 31: flotilla.v1.NodeAddress
 }
 var file_flotilla_v1_store_proto_depIdxs = []int32{
-	6,  // 0: flotilla.v1.ScanReply.items:type_name -> flotilla.v1.Item
-	13, // 1: flotilla.v1.ReadReply.records:type_name -> flotilla.v1.Record
-	13, // 2: flotilla.v1.FollowReply.records:type_name -> flotilla.v1.Record
-	19, // 3: flotilla.v1.BatchRequest.guards:type_name -> flotilla.v1.Guard
-	20, // 4: flotilla.v1.BatchRequest.mutations:type_name -> flotilla.v1.Mutation
-	22, // 5: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
+	7,  // 0: flotilla.v1.ScanReply.items:type_name -> flotilla.v1.Item
+	14, // 1: flotilla.v1.ReadReply.records:type_name -> flotilla.v1.Record
+	14, // 2: flotilla.v1.FollowReply.records:type_name -> flotilla.v1.Record
+	20, // 3: flotilla.v1.BatchRequest.guards:type_name -> flotilla.v1.Guard
+	21, // 4: flotilla.v1.BatchRequest.mutations:type_name -> flotilla.v1.Mutation
+	23, // 5: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
 	0,  // 6: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
 	1,  // 7: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
-	25, // 8: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
-	2,  // 9: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
-	4,  // 10: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
-	7,  // 11: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
-	8,  // 12: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
-	9,  // 13: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
-	10, // 14: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
-	11, // 15: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
-	14, // 16: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
-	15, // 17: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
-	18, // 18: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
-	27, // 19: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
-	21, // 20: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
-	3,  // 21: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
-	5,  // 22: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
-	12, // 23: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
-	23, // 24: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
-	30, // 25: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
-	2,  // 26: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
-	4,  // 27: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
-	7,  // 28: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
-	8,  // 29: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
-	9,  // 30: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
-	10, // 31: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
-	11, // 32: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
-	14, // 33: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
-	15, // 34: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
-	18, // 35: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
-	16, // 36: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
-	24, // 37: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
-	28, // 38: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
-	3,  // 39: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
-	5,  // 40: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
-	21, // 41: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
-	21, // 42: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
-	21, // 43: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
-	21, // 44: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
-	12, // 45: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
-	21, // 46: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
-	21, // 47: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
-	21, // 48: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
-	17, // 49: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
-	26, // 50: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
-	29, // 51: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
-	39, // [39:52] is the sub-list for method output_type
-	26, // [26:39] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	2,  // 8: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
+	26, // 9: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
+	3,  // 10: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
+	5,  // 11: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
+	8,  // 12: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
+	9,  // 13: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
+	10, // 14: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
+	11, // 15: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
+	12, // 16: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
+	15, // 17: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
+	16, // 18: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
+	19, // 19: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
+	28, // 20: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
+	22, // 21: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
+	4,  // 22: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
+	6,  // 23: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
+	13, // 24: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
+	24, // 25: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
+	31, // 26: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
+	3,  // 27: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
+	5,  // 28: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
+	8,  // 29: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
+	9,  // 30: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
+	10, // 31: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
+	11, // 32: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
+	12, // 33: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
+	15, // 34: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
+	16, // 35: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
+	19, // 36: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
+	17, // 37: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
+	25, // 38: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
+	29, // 39: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
+	4,  // 40: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
+	6,  // 41: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
+	22, // 42: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
+	22, // 43: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
+	22, // 44: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
+	22, // 45: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
+	13, // 46: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
+	22, // 47: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
+	22, // 48: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
+	22, // 49: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
+	18, // 50: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
+	27, // 51: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
+	30, // 52: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
+	40, // [40:53] is the sub-list for method output_type
+	27, // [27:40] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_store_proto_init() }
@@ -2845,7 +2949,7 @@ func file_flotilla_v1_store_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_store_proto_rawDesc), len(file_flotilla_v1_store_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -3,9 +3,9 @@
 from .batch import ABSENT, Batch
 from .client import Client, Effect, Item, Page, Record, Trimmed
 from .connection import new_request_id
-from .errors import Error, GuardFailed, OutcomeUnknown
+from .errors import Error, GuardFailed, OutcomeUnknown, Overloaded
 
 __all__ = [
     "ABSENT", "Batch", "Client", "Effect", "Error", "GuardFailed", "Item", "OutcomeUnknown",
-    "Page", "Record", "Trimmed", "new_request_id",
+    "Overloaded", "Page", "Record", "Trimmed", "new_request_id",
 ]

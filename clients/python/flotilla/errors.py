@@ -34,6 +34,14 @@ class GuardFailed(Error):
         self.guard, self.version = guard, version
 
 
+class Overloaded(Error):
+    """`limit` is what was full, as named in docs/api.md: "requests", say."""
+
+    def __init__(self, limit: str):
+        super().__init__("OVERLOADED", f"at the limit `{limit}`")
+        self.limit = limit
+
+
 class OutcomeUnknown(Error):
     """The write may have taken effect, or may yet. To find out, repeat it with `request_id`."""
 
@@ -56,4 +64,7 @@ def exception_for(failure: pb.Error, unknown_write: bytes | None = None) -> Erro
         return OutcomeUnknown(reason, UUID(bytes=unknown_write))
     if failure.reason == pb.Error.GUARD_FAILED:
         return GuardFailed(failure.guard, failure.version)
+    if failure.reason == pb.Error.OVERLOADED:
+        limit = failure.limit if failure.limit in pb.Error.Limit.values() else pb.Error.LIMIT_UNKNOWN
+        return Overloaded(pb.Error.Limit.Name(limit).removeprefix("LIMIT_").lower())
     return Error(reason, failure.message)

@@ -153,7 +153,7 @@ class ClientTest(unittest.TestCase):
                 followers.append(client.follow("room", "messages", heartbeats=True))
                 next(followers[-1])
 
-        self.assert_refused("OVERLOADED", fill)
+        self.assertEqual(self.assert_refused("OVERLOADED", fill).limit, "connections")
 
     def test_a_secured_cluster_serves_only_what_the_credentials_allow(self):
         cluster = self.start("--secure")

@@ -258,7 +258,12 @@ mod tests {
         for planned in (0..3500).map(|write| write * SECOND / 100) {
             match latency(planned) {
                 Some(latency) => stats.on_success(Kind::Write, Some(0), planned, planned + latency),
-                None => stats.on_failure(Kind::Write, &Error::Overloaded, planned, planned),
+                None => stats.on_failure(
+                    Kind::Write,
+                    &Error::Overloaded(flotilla_types::Limit::Requests),
+                    planned,
+                    planned,
+                ),
             }
         }
         let conditions = Conditions {

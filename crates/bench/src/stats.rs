@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::mem::{Discriminant, discriminant};
 use std::time::Duration;
 
-use flotilla_types::Error;
+use flotilla_types::{Error, Limit};
 use hdrhistogram::Histogram;
 
 use crate::judge::Wrong;
+
+/// Refusals at different limits are counted apart.
+type ErrorKind = (Discriminant<Error>, Option<Limit>);
 
 /// In microseconds, to within 1%.
 #[derive(Clone)]
@@ -109,7 +112,7 @@ pub struct Stats {
     pub seconds: Vec<Stretch>,
     pub warmup_errors: u64,
     /// The first of each kind, and how many there were.
-    errors: Vec<(Discriminant<Error>, String, u64)>,
+    errors: Vec<(ErrorKind, String, u64)>,
     pub wrong: BTreeMap<Wrong, u64>,
     pub reads_answered: u64,
     pub reads_found: u64,
@@ -147,7 +150,8 @@ impl Stats {
             Some(second) => second.errors += 1,
             None => return self.warmup_errors += u64::from(planned < self.warmup),
         }
-        self.count_errors(discriminant(error), || error.to_string(), 1);
+        let limit = if let Error::Overloaded(limit) = error { Some(*limit) } else { None };
+        self.count_errors((discriminant(error), limit), || error.to_string(), 1);
     }
 
     pub fn on_wrong(&mut self, wrong: Wrong, count: u64) {
@@ -192,12 +196,7 @@ impl Stats {
         }
     }
 
-    fn count_errors(
-        &mut self,
-        kind: Discriminant<Error>,
-        text: impl FnOnce() -> String,
-        count: u64,
-    ) {
+    fn count_errors(&mut self, kind: ErrorKind, text: impl FnOnce() -> String, count: u64) {
         match self.errors.iter_mut().find(|(known, ..)| *known == kind) {
             Some((.., total)) => *total += count,
             None => self.errors.push((kind, text(), count)),

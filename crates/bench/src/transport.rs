@@ -5,7 +5,7 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{call, reply};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_security::Channel;
-use flotilla_types::{Error, NodeId};
+use flotilla_types::{Error, Limit, NodeId};
 use foldhash::HashMap;
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -156,7 +156,7 @@ impl<T: Send + 'static> Unary<T> {
         let stub = self.stubs.get(&node).filter(|_| self.calls.len() < MOST_UNARY_CALLS).cloned();
         self.calls.spawn(async move {
             let Some(stub) = stub else {
-                return Completion { token, result: Err(Error::Overloaded) };
+                return Completion { token, result: Err(Error::Overloaded(Limit::Client)) };
             };
             let result = match call(stub, request.into()).await {
                 Ok(reply) => Response::try_from(reply),

@@ -1,7 +1,7 @@
 //! The calls that have been submitted and have not finished.
 
 use bytes::Bytes;
-use flotilla_types::{Error, NodeId, ShardId, Token};
+use flotilla_types::{Error, Limit, NodeId, ShardId, Token};
 use slab::Slab;
 use tokio::time::Instant;
 
@@ -21,7 +21,7 @@ pub enum Place {
     /// Waiting for its shard's leader to be found.
     Held,
     /// Pausing after `Overloaded`.
-    BackingOff,
+    BackingOff(Limit),
 }
 
 pub struct Call<T> {

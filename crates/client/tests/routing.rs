@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed};
-use flotilla_types::Token;
+use flotilla_types::{Limit, Token};
 use futures::future::join_all;
 use tokio::time::timeout;
 
@@ -59,7 +59,7 @@ async fn after_an_unknown_attempt_only_the_outcome_ends_the_doubt() {
     let guard_failed = Error::GuardFailed { guard: 0, version: None };
     let cases = [
         (Error::NoQuorum, Error::Interrupted),
-        (Error::Overloaded, Error::Interrupted),
+        (Error::Overloaded(Limit::Requests), Error::Interrupted),
         (Error::DiskFull, Error::Interrupted),
         (Error::ExpiredRequestId, Error::ExpiredRequestId),
         (guard_failed.clone(), guard_failed),
@@ -84,10 +84,9 @@ async fn a_write_that_is_unanswered_at_its_deadline_is_unknown() {
 #[tokio::test]
 async fn a_final_refusal_is_reported_as_not_applied() {
     let cluster = Cluster::start();
-    cluster
-        .state()
-        .script
-        .extend([Error::NoQuorum, Error::Overloaded, Error::DiskFull].map(Step::Fail));
+    cluster.state().script.extend(
+        [Error::NoQuorum, Error::Overloaded(Limit::Requests), Error::DiskFull].map(Step::Fail),
+    );
     assert_eq!(append(&cluster.client(PATIENT).await).await, Err(Error::DiskFull));
 }
 
@@ -127,7 +126,7 @@ async fn a_leader_that_only_the_client_cannot_reach_is_reached_through_a_followe
 #[tokio::test]
 async fn overload_is_not_multiplied_by_retries() {
     let cluster = Cluster::start();
-    cluster.state().refusal = Some(Error::Overloaded);
+    cluster.state().refusal = Some(Error::Overloaded(Limit::Requests));
     let results = append_many(&cluster.client(HASTY).await, 5000).await;
     assert!(results.iter().all(Result::is_err));
     assert!(cluster.state().calls.len() < 5500);
@@ -239,6 +238,7 @@ async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancell
         cluster.state().on_follow = None;
         assert!(matches!(next().await, Ok(Followed::Record(record)) if record.position == 10));
     };
-    let refused = (Step::Fail(Error::Overloaded), Error::Overloaded);
+    let refused =
+        (Step::Fail(Error::Overloaded(Limit::Requests)), Error::Overloaded(Limit::Requests));
     join_all([refused, (Step::Ignore, Error::DeadlinePassed)].map(run)).await;
 }

@@ -57,9 +57,11 @@ function drawHeader() {
   const { cluster, shards, leaderless, under_replicated, moving, directory_leader } = state.status;
   const down = state.trend.at(-1).nodes_down;
   const ailing = state.status.nodes.filter((node) => node.disk_full || node.disk_stalled || node.disk_damaged).length;
+  const refusing = [...nodes.values()].filter((node) => limitsOf(node).length).length;
   const troubles = [
     down && `${counted(down, "node")} down`,
     ailing && `${counted(ailing, "disk")} full or stalled`,
+    refusing && `${counted(refusing, "node")} overloaded`,
     !leaderless && under_replicated && `${counted(under_replicated, "shard")} under-replicated`,
     directory_leader == null && "the directory has no leader",
   ].filter(Boolean);
@@ -105,12 +107,15 @@ function drawNodes() {
 
 const countUp = (members) => `${members.filter((node) => node.up).length} of ${members.length} up`;
 
+const limitsOf = (node) => Object.keys(node.rates?.refusals_per_s ?? {});
+
 function condition(node) {
   if (!node.up) return ["bad", node.state === "active" ? "down" : `${node.state}, down`];
   if (node.disk_damaged) return ["warn", "disk damaged"];
   if (node.stopped_replicas) return ["warn", "replicas stopped"];
   if (node.disk_stalled) return ["warn", "disk stalled"];
   if (node.disk_full) return ["warn", "disk full"];
+  if (limitsOf(node).length) return ["warn", `overloaded: ${limitsOf(node).join(", ")}`];
   if (node.catch_up) return ["warn", "catching up"];
   return node.state === "active" ? ["good", "up"] : ["third", node.state];
 }

@@ -1,5 +1,7 @@
 //! From two readings of a node's totals to what it did in between.
 
+use std::collections::BTreeMap;
+
 use flotilla_proto::internal::v1::Activity;
 use flotilla_proto::latency::{BUCKETS, quantile};
 use serde::Serialize;
@@ -10,6 +12,8 @@ pub struct Rates {
     pub writes: Flow,
     pub reads: Flow,
     pub cores: f32,
+    /// By the name of each limit that was reached.
+    pub refusals_per_s: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Default, Serialize)]
@@ -31,7 +35,12 @@ impl Rates {
             let per_s = counts.iter().sum::<u64>() as f64 * 1e6 / micros as f64;
             Some(Flow::new(per_s.round() as u64, counts))
         };
+        let refusals = after.refusals.iter().filter_map(|(limit, count)| {
+            let new = count.saturating_sub(before.refusals.get(limit).copied().unwrap_or(0));
+            (new > 0).then(|| (limit.clone(), (new as f64 * 1e6 / micros as f64).ceil() as u64))
+        });
         Some(Rates {
+            refusals_per_s: refusals.collect(),
             writes: flow(&before.writes, &after.writes)?,
             reads: flow(&before.reads, &after.reads)?,
             cores: after.cpu_micros.checked_sub(before.cpu_micros)? as f32 / micros as f32,
@@ -71,6 +80,16 @@ mod tests {
         let slow = Rates::between(&start, &activity(3, [0, 0, 0, 0, 0, 0, 0, 0, 100])).unwrap();
         let total = Flow::total([&quick.writes, &slow.writes].into_iter());
         assert_eq!((total.per_s, total.p50_ms, total.p99_ms), (1000, Some(0.07), Some(1.88)));
+    }
+
+    #[test]
+    fn only_the_limits_that_are_still_being_reached_are_shown() {
+        let [before, after] = [(1, 10), (3, 30)].map(|(seconds, count)| Activity {
+            refusals: [("shard".into(), 5), ("storage".into(), count)].into(),
+            ..activity(seconds, [0; 9])
+        });
+        let rates = Rates::between(&before, &after).unwrap();
+        assert_eq!(rates.refusals_per_s, [("storage".into(), 10)].into());
     }
 
     #[test]

@@ -13,7 +13,7 @@ use std::time::Duration;
 use flotilla_placement::{ClusterMap, Delta, Planner};
 use flotilla_proto::metadata::pinned;
 use flotilla_security::Dialer;
-use flotilla_types::{Error, NodeId, ShardId};
+use flotilla_types::{Error, Limit, NodeId, ShardId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::{Mutex, mpsc, oneshot};
@@ -110,7 +110,10 @@ pub(crate) async fn accept<L: LocalNode>(node: &Shared<L>, change: Kind) -> Resu
     let (reply, verdict) = oneshot::channel();
     let moves = policy::may_move_replicas(&node.member().map, &change);
     let queue = if moves { &node.inbox.moves } else { &node.inbox.others };
-    queue.sender.try_send((change, reply)).map_err(|_| unavailable(Error::Overloaded))?;
+    queue
+        .sender
+        .try_send((change, reply))
+        .map_err(|_| unavailable(Error::Overloaded(Limit::Directory)))?;
     verdict.await.map_err(|_| unavailable(Error::Interrupted))?
 }
 

@@ -12,6 +12,7 @@ use flotilla_types::NodeId;
 use tracing::{error, info, warn};
 
 use crate::host::Status;
+use crate::refusals::Refusals;
 
 /// An episode is over after this long without a sign of it, so what flaps is one episode.
 const CALM: Duration = Duration::from_secs(2);
@@ -42,24 +43,23 @@ pub struct Chronicle {
 #[derive(Clone, Copy, Default)]
 struct Totals {
     host: Counters,
-    overloaded: u64,
+    refusals: Refusals,
 }
 
 impl Chronicle {
-    /// `overloaded` is the number of requests that admission has refused so far.
-    pub fn observe(&mut self, now: Instant, status: &Status, overloaded: u64) {
+    pub fn observe(&mut self, now: Instant, status: &Status, refusals: Refusals) {
         self.call_the_roll(now, status);
         self.watch_leadership(now, &status.counters);
         self.watch_catch_up(now, status);
         self.watch_disk(now, status);
         self.watch_damage(now, status);
         self.watch_pace(now, status.condition.yielded_lots);
-        self.watch_admission(now, overloaded);
+        self.watch_admission(now, refusals);
         self.watch_duplicates(now, status.condition.duplicate);
         if status.counters.scrub_mismatches > self.before.host.scrub_mismatches {
             error!("a scrub found that a shard's replicas differ");
         }
-        self.before = Totals { host: status.counters, overloaded };
+        self.before = Totals { host: status.counters, refusals };
     }
 
     fn call_the_roll(&mut self, now: Instant, status: &Status) {
@@ -175,14 +175,17 @@ impl Chronicle {
         }
     }
 
-    fn watch_admission(&mut self, now: Instant, overloaded: u64) {
-        match self.overload.step(now, overloaded > self.before.overloaded, &self.before) {
-            Some(Turn::Began) => warn!("overloaded: refusing some requests"),
+    fn watch_admission(&mut self, now: Instant, refusals: Refusals) {
+        let new = refusals.since(self.before.refusals);
+        match self.overload.step(now, new.total() > 0, &self.before) {
+            Some(Turn::Began) => warn!(limits = %new, "overloaded: refusing some requests"),
             Some(Turn::Lasting(from)) => {
-                warn!(refused = overloaded - from.overloaded, "still overloaded")
+                let all = refusals.since(from.refusals);
+                warn!(refused = all.total(), limits = %all, "still overloaded")
             }
             Some(Turn::Ended(from, seconds)) => {
-                info!(seconds, refused = overloaded - from.overloaded, "no longer overloaded")
+                let all = refusals.since(from.refusals);
+                info!(seconds, refused = all.total(), limits = %all, "no longer overloaded")
             }
             None => {}
         }
@@ -248,7 +251,11 @@ mod tests {
             let mut status = Status::default();
             for tenth in 0..seconds * 10 {
                 script(tenth, &mut status);
-                chronicle.observe(start + Duration::from_millis(100) * tenth, &status, 0);
+                chronicle.observe(
+                    start + Duration::from_millis(100) * tenth,
+                    &status,
+                    Refusals::default(),
+                );
             }
         });
         let mut text = String::new();

@@ -35,6 +35,7 @@ mod occupancy;
 mod process;
 mod ration;
 mod rebirth;
+mod refusals;
 mod runtime;
 mod security;
 mod transit;

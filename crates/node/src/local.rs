@@ -13,6 +13,7 @@ use flotilla_shard::{Command, Engine};
 use flotilla_types::{Answer, Epoch, Error, Query, ShardId, Write, Written};
 
 use crate::host::{Call, HostHandle, Mailbox};
+use crate::refusals::Refusals;
 use crate::{clock, process};
 
 pub struct Local(pub Arc<HostHandle>, pub Storage);
@@ -98,6 +99,9 @@ impl LocalNode for Local {
             writes: self.0.latencies.writes.counts(),
             reads: self.0.latencies.reads.counts(),
             resident_bytes: process::resident_bytes().unwrap_or(0),
+            refusals: (Refusals::so_far().by_limit().filter(|&(_, count)| count > 0))
+                .map(|(limit, count)| (limit.name().into(), count))
+                .collect(),
         }
     }
 }

@@ -12,6 +12,7 @@ use flotilla_shard::{Engine, RowCache};
 use flotilla_types::WallTime;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
@@ -21,6 +22,7 @@ use tokio::runtime::Handle;
 use crate::host::HostHandle;
 use crate::occupancy::Occupancy;
 use crate::process;
+use crate::refusals::Refusals;
 
 /// What the node's own threads count. The host keeps its own counters.
 pub struct Metrics {
@@ -29,7 +31,6 @@ pub struct Metrics {
     pub fsyncs: Counter,
     pub log_written_bytes: Counter,
     pub frames_dropped: Counter,
-    pub overloaded: Counter,
     pub follows_refused: Counter,
     pub forwarded: Counter,
     pub lookups: PoolMetrics,
@@ -56,7 +57,6 @@ impl Default for Metrics {
             fsyncs: Counter::default(),
             log_written_bytes: Counter::default(),
             frames_dropped: Counter::default(),
-            overloaded: Counter::default(),
             follows_refused: Counter::default(),
             forwarded: Counter::default(),
             lookups: PoolMetrics::default(),
@@ -98,7 +98,7 @@ impl Exporter {
 
     #[rustfmt::skip]
     fn encode_node(&self, out: &mut Page) -> fmt::Result {
-        let (own, load) = (&self.metrics, self.admission.in_flight());
+        let (own, load, refusals) = (&self.metrics, self.admission.in_flight(), Refusals::so_far());
         out.add("flotilla_write_seconds", "Time that a write spent in its leader", &self.host.latencies.writes)?;
         out.add("flotilla_read_seconds", "Time that a read spent in its leader", &self.host.latencies.reads)?;
         out.add("flotilla_turn_seconds", "Time that a turn of the host took", &own.turn_seconds)?;
@@ -106,7 +106,8 @@ impl Exporter {
         out.add("flotilla_fsyncs", "Syncs of the shared log", &own.fsyncs)?;
         out.add("flotilla_log_written_bytes", "Bytes appended to the shared log", &own.log_written_bytes)?;
         out.add("flotilla_frames_dropped", "Frames that found no link or a full queue", &own.frames_dropped)?;
-        out.add("flotilla_overloaded", "Requests refused by admission control", &own.overloaded)?;
+        out.counter("flotilla_overloaded", "Requests refused as overloaded, at any limit", refusals.total())?;
+        out.refusals("flotilla_refusals", "The same, by the limit that was reached", refusals)?;
         out.add("flotilla_follows_refused", "Follows refused or ended because a node was overloaded", &own.follows_refused)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
@@ -219,6 +220,13 @@ impl Page<'_> {
 
     fn counter(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {
         self.add(name, help, &ConstCounter::new(value))
+    }
+
+    fn refusals(&mut self, name: &str, help: &str, refusals: Refusals) -> fmt::Result {
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        refusals.by_limit().try_for_each(|(limit, count)| {
+            ConstCounter::new(count).encode(family.encode_family(&[("limit", limit.name())])?)
+        })
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: u64) -> fmt::Result {

@@ -18,12 +18,14 @@ use axum::BoxError;
 use bytes::Bytes;
 use flotilla_proto::{MAX_MESSAGE_BYTES, status_from_error};
 use flotilla_security::{Pass, Role};
-use flotilla_types::Error;
+use flotilla_types::Limit;
 use hyper::body::{Body, Frame};
 use hyper::{HeaderMap, Response};
 use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
+
+use crate::refusals::refuse;
 
 /// A call may have one message smaller than this in transit without its being counted.
 pub const FREE_BYTES: usize = 8 << 10;
@@ -198,7 +200,7 @@ impl Claim {
 
     fn grow(&mut self, bytes: usize) -> Result<(), Status> {
         if bytes > self.room() {
-            return Err(status_from_error(Error::Overloaded));
+            return Err(status_from_error(refuse(Limit::Buffers)));
         }
         self.resize(self.bytes + bytes);
         Ok(())

@@ -7,12 +7,13 @@
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use flotilla_types::Error;
+use flotilla_types::{Error, Limit};
 use tokio_util::sync::CancellationToken;
 
 use crate::guests::Guest;
 use crate::metrics::Metrics;
 use crate::occupancy::{Occupancy, Occupant, Place};
+use crate::refusals::refuse;
 
 /// HTTP/2 keeps room for the most calls that a connection has had at once, even refused ones. So a
 /// guest is asked to reconnect after this many without credentials, and hung up on at twice that.
@@ -98,15 +99,14 @@ impl Usher {
             _ => self.enter(Occupant::Call),
         };
         if place.is_none() {
-            self.metrics.overloaded.inc();
             self.metrics.follows_refused.inc_by(is_follow.into());
         }
-        place.ok_or(Error::Overloaded)
+        place.ok_or_else(|| refuse(Limit::Connections))
     }
 
     /// For a call that needs no credentials, or whose credentials cover no data.
     pub fn admit_stranger(&self) -> Result<Place, Error> {
-        self.enter(Occupant::HealthCheck).ok_or(Error::Overloaded)
+        self.enter(Occupant::HealthCheck).ok_or_else(|| refuse(Limit::Connections))
     }
 
     fn enter(&self, call: Occupant) -> Option<Place> {

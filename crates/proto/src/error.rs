@@ -1,6 +1,6 @@
 //! Errors, as replies on the stream and as gRPC statuses.
 
-use flotilla_types::{Error, NodeId};
+use flotilla_types::{Error, Limit, NodeId};
 use prost::Message;
 use tonic::metadata::MetadataValue;
 use tonic::{Code, Status};
@@ -30,7 +30,10 @@ impl From<Error> for v1::Error {
             }
             Error::NoSuchRecord => Reason::Invalid,
             Error::NoQuorum => Reason::NoQuorum,
-            Error::Overloaded => Reason::Overloaded,
+            Error::Overloaded(limit) => {
+                wire.limit = limit as i32;
+                Reason::Overloaded
+            }
             Error::DiskFull => Reason::DiskFull,
             Error::DeadlinePassed => Reason::DeadlinePassed,
             Error::FutureRequestId => Reason::FutureRequestId,
@@ -58,7 +61,7 @@ impl From<v1::Error> for Error {
             },
             Reason::Invalid => Error::Invalid(wire.message),
             Reason::NoQuorum => Error::NoQuorum,
-            Reason::Overloaded => Error::Overloaded,
+            Reason::Overloaded => Error::Overloaded(Limit::ALL[wire.limit() as usize]),
             Reason::DiskFull => Error::DiskFull,
             Reason::DeadlinePassed => Error::DeadlinePassed,
             Reason::FutureRequestId => Error::FutureRequestId,
@@ -80,8 +83,11 @@ impl From<v1::Error> for Error {
 /// The status of a call that failed with `error`.
 pub fn status_from_error(error: Error) -> Status {
     let mut status = Status::new(code(&error), error.to_string());
-    let wire = v1::Error::from(error);
     let trailers = status.metadata_mut();
+    if let Error::Overloaded(limit) = error {
+        trailers.insert(metadata::LIMIT, MetadataValue::from_static(limit.name()));
+    }
+    let wire = v1::Error::from(error);
     trailers.insert(metadata::OUTCOME, MetadataValue::from_static(wire.outcome().as_str_name()));
     trailers.insert(metadata::REASON, MetadataValue::from_static(wire.reason().as_str_name()));
     if wire.leader != 0 {
@@ -101,7 +107,7 @@ pub fn error_from_status(status: &Status) -> Option<Error> {
 fn code(error: &Error) -> Code {
     match error {
         Error::NotLeader { .. } | Error::NoQuorum | Error::Interrupted => Code::Unavailable,
-        Error::Overloaded | Error::DiskFull => Code::ResourceExhausted,
+        Error::Overloaded(_) | Error::DiskFull => Code::ResourceExhausted,
         Error::DeadlinePassed => Code::DeadlineExceeded,
         Error::Invalid(_) | Error::NoSuchRecord | Error::FutureRequestId => Code::InvalidArgument,
         Error::GuardFailed { .. } | Error::NotACounter => Code::FailedPrecondition,
@@ -117,13 +123,24 @@ mod tests {
     use super::*;
 
     #[test]
+    fn each_limit_has_the_same_name_on_the_wire_and_a_newer_one_is_unknown() {
+        for limit in Limit::ALL {
+            let name = v1::Error::from(Error::Overloaded(limit)).limit().as_str_name();
+            assert_eq!(name, format!("LIMIT_{}", limit.name().to_uppercase()));
+        }
+        let known = v1::Error::from(Error::Overloaded(Limit::Shard));
+        let newer = v1::Error { limit: Limit::ALL.len() as i32, ..known };
+        assert_eq!(Error::from(newer), Error::Overloaded(Limit::Unknown));
+    }
+
+    #[test]
     fn every_error_survives_a_status_and_names_its_outcome() {
         use Error::*;
         for error in [
             NotLeader { leader: Some(NodeId(7)) },
             NotLeader { leader: None },
             NoQuorum,
-            Overloaded,
+            Overloaded(Limit::Copyset),
             DiskFull,
             DeadlinePassed,
             FutureRequestId,

@@ -9,6 +9,7 @@ pub const NO_FORWARD: &str = "flotilla-no-forward";
 pub const OUTCOME: &str = "flotilla-outcome";
 pub const REASON: &str = "flotilla-reason";
 pub const LEADER: &str = "flotilla-leader";
+pub const LIMIT: &str = "flotilla-limit";
 pub const ERROR: &str = "flotilla-error-bin";
 
 /// Makes a call that only nodes of `cluster` will accept.

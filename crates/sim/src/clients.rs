@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_shard::Command;
-use flotilla_types::{Answer, Effects, Error, Moment, NodeId, Query, ShardId, limits};
+use flotilla_types::{Answer, Effects, Error, Limit, Moment, NodeId, Query, ShardId, limits};
 
 use crate::check::{ReadRecord, Tick, WriteNo, is_decision};
 use crate::coverage::Rare;
@@ -250,7 +250,7 @@ impl Sim {
         } else {
             self.coverage.hit(Rare::NotAdmitted);
             let ended = self.history.tick(self.now());
-            self.on_reply(node, ticket, Reply::Failed(Error::Overloaded), ended);
+            self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(Limit::Requests)), ended);
         }
     }
 
@@ -324,7 +324,7 @@ impl Sim {
             }
             Error::Interrupted => Rare::Interrupted,
             Error::NoQuorum => Rare::NoQuorum,
-            Error::Overloaded => Rare::Overloaded,
+            Error::Overloaded(_) => Rare::Overloaded,
             Error::DiskFull => Rare::DiskFull,
             Error::DeadlinePassed => Rare::DeadlinePassed,
             Error::NotLeader { .. } => return,

@@ -1,6 +1,6 @@
 //! Why a request did not succeed.
 
-use crate::NodeId;
+use crate::{Limit, NodeId};
 
 /// Each error says that this attempt was not applied, or that its outcome is unknown.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -9,8 +9,8 @@ pub enum Error {
     NotLeader { leader: Option<NodeId> },
     #[error("not applied: no majority of the shard's replicas can be reached")]
     NoQuorum,
-    #[error("not applied: the node or shard is overloaded; retry after a pause")]
-    Overloaded,
+    #[error("not applied: overloaded, at the {0}; retry after a pause")]
+    Overloaded(Limit),
     #[error("not applied: the disk is nearly full; delete or trim data, or add space")]
     DiskFull,
     #[error("not applied: the deadline passed before the request could run")]
@@ -47,6 +47,6 @@ impl Error {
     /// Whether the same request, sent again soon or elsewhere, may get a different answer.
     pub fn is_retryable(&self) -> bool {
         use Error::*;
-        matches!(self, NotLeader { .. } | NoQuorum | Overloaded | DeadlinePassed | Interrupted)
+        matches!(self, NotLeader { .. } | NoQuorum | Overloaded(_) | DeadlinePassed | Interrupted)
     }
 }

@@ -6,7 +6,7 @@ use flotilla_client::{Client, Followed, Options};
 use flotilla_proto::error_from_status;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
-use flotilla_types::{Error, RequestId};
+use flotilla_types::{Error, Limit, RequestId};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustix::process::Signal;
@@ -79,9 +79,10 @@ async fn a_follower_that_a_full_node_keeps_refusing_is_told_and_counted() {
         let (mut follower, errors) = (client.follow("lobby", "messages", 0), errors.clone());
         crowd.spawn(async move { while errors.send(follower.next().await).is_ok() {} });
     }
-    let refused = async { while told.recv().await != Some(Err(Error::Overloaded)) {} };
+    let refused =
+        async { while told.recv().await != Some(Err(Error::Overloaded(Limit::Connections))) {} };
     timeout(PATIENCE, refused).await.expect("no follower is told");
-    cluster.run("follow lobby messages --timeout 2s").await.fails(1, "overloaded");
+    cluster.run("follow lobby messages --timeout 2s").await.fails(1, "limit `connections`");
     drop(crowd);
 
     for metric in ["flotilla_follows_refused_total", "flotilla_overloaded_total"] {
@@ -112,7 +113,7 @@ async fn a_follower_whose_past_cannot_be_read_gets_an_error_and_no_sign_of_life(
 
     let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
     let refusal = replies.message().await.unwrap_err();
-    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded));
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
     assert_eq!(cluster.metric(leader, "flotilla_follows_refused_total").await, 1);
 }
 

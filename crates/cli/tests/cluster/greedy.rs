@@ -8,7 +8,7 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
-use flotilla_types::{Error, Mutation, TokenMap, Write};
+use flotilla_types::{Error, Limit, Mutation, TokenMap, Write};
 use futures::future::{join_all, try_join_all};
 use rustix::process::Signal;
 use tokio::net::TcpStream;
@@ -218,7 +218,7 @@ async fn answers_that_a_client_leaves_unread_do_not_pile_up() {
     // Each has been sent the first bytes of its record, or turned away.
     let last = followers.last_mut().unwrap().as_mut().unwrap().get_mut();
     if let Err(status) = last.message().await {
-        assert_eq!(error_from_status(&status), Some(Error::Overloaded));
+        assert_eq!(error_from_status(&status), Some(Error::Overloaded(Limit::Buffers)));
     }
     assert_unharmed(&cluster, node).await;
     let value = cluster.client().await.get("lobby", "large").await.unwrap().unwrap().value;
@@ -254,7 +254,7 @@ async fn followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on
             }
         }
     };
-    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded));
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
     assert!(followers.len() > 5000);
     assert_unharmed(&cluster, node).await;
 
@@ -275,7 +275,7 @@ async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks(
             Err(status) => break status,
         }
     };
-    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded));
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
     let mut lingering = Vec::new();
     for addr in [cluster.addr(0), cluster.http(0)].iter().cycle().take(300) {
         lingering.push(TcpStream::connect(addr).await.unwrap());

@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use flotilla_proto::v1::{self, StreamReply};
 use flotilla_proto::{Request, Response};
-use flotilla_types::{Error, NodeId, ShardId, Token};
+use flotilla_types::{Error, Limit, NodeId, ShardId, Token};
 use foldhash::HashMap;
 use prost::Message;
 use tokio::sync::mpsc;
@@ -119,9 +119,11 @@ impl<T> Pipeline<T> {
         let full = self.calls.len() >= self.options.max_pending_calls
             || self.calls.bytes() >= self.options.max_pending_bytes
             || self.nodes.is_leader_swamped(shard, now);
-        if let Err(error) =
-            request.validate().and(if full { Err(Error::Overloaded) } else { Ok(()) })
-        {
+        if let Err(error) = request.validate().and(if full {
+            Err(Error::Overloaded(Limit::Client))
+        } else {
+            Ok(())
+        }) {
             self.finished.push(Completion { token, result: Err(error) });
             return;
         }
@@ -245,7 +247,7 @@ impl<T> Pipeline<T> {
         call.failures += 1;
         call.in_doubt |= call.is_write && error.is_outcome_unknown();
         let (shard, failures) = (call.shard, call.failures);
-        if error == Error::Overloaded {
+        if matches!(error, Error::Overloaded(limit) if limit.is_node_wide()) {
             self.nodes.on_overloaded(node, now);
         }
         match error {
@@ -261,13 +263,13 @@ impl<T> Pipeline<T> {
                 }
             }
             // A write in doubt is worth more than the load that it adds.
-            Error::Overloaded if call.in_doubt || self.budget.try_spend() => {
-                call.place = Place::BackingOff;
+            Error::Overloaded(limit) if call.in_doubt || self.budget.try_spend() => {
+                call.place = Place::BackingOff(limit);
                 let pause = backoff(failures, MIN_OVERLOAD_PAUSE, MAX_OVERLOAD_PAUSE);
                 self.timers.push(Reverse((now + pause, Timer::Retry(tag))));
                 self.end_search(shard, node, now);
             }
-            error if error.is_retryable() && error != Error::Overloaded => {
+            error if error.is_retryable() && !matches!(error, Error::Overloaded(_)) => {
                 self.hold(tag, node, now)
             }
             error => {
@@ -342,7 +344,7 @@ impl<T> Pipeline<T> {
                     continue;
                 }
                 Place::Held => Error::NoQuorum,
-                Place::BackingOff => Error::Overloaded,
+                Place::BackingOff(limit) => Error::Overloaded(limit),
                 Place::Queued(_) | Place::Sent(..) => Error::DeadlinePassed,
             };
             self.finish(tag, Err(error));

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Shard, SlotRange, View};
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{Epoch, Error, Life, NodeId, Now, ShardId};
+use flotilla_types::{Epoch, Error, Life, Limit, NodeId, Now, ShardId};
 
 use super::{Host, Session};
 use crate::format::frame::LiveHeader;
@@ -92,7 +92,7 @@ impl Host {
         match verdict {
             Verdict::Pass(request) => self.multi_appends.sender.queue(request),
             Verdict::Refuse(Request { shard, ticket, .. }) => {
-                self.lanes[lane_of(shard)].out.fail(ticket, Error::Overloaded)
+                self.lanes[lane_of(shard)].out.fail(ticket, Error::Overloaded(Limit::Storage))
             }
         }
     }

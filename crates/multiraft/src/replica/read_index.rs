@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use flotilla_types::{Error, Moment, Query};
+use flotilla_types::{Error, Limit, Moment, Query};
 use smallvec::SmallVec;
 
 use crate::Ticket;
@@ -48,7 +48,7 @@ impl ReadIndex {
 
     pub fn push(&mut self, read: ClientRead) -> Result<(), Error> {
         if self.pending.len() >= MAX_PENDING {
-            return Err(Error::Overloaded);
+            return Err(Error::Overloaded(Limit::Shard));
         }
         self.pending.push_back(PendingRead { read, round: self.round + 1, index: LogIndex::MAX });
         Ok(())
@@ -188,6 +188,6 @@ mod tests {
     fn a_flood_of_reads_is_refused() {
         let mut reads = ReadIndex::default();
         (0..MAX_PENDING).for_each(|_| reads.push(read(10)).unwrap());
-        assert_eq!(reads.push(read(10)), Err(Error::Overloaded));
+        assert_eq!(reads.push(read(10)), Err(Error::Overloaded(Limit::Shard)));
     }
 }

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, ShardId};
+use flotilla_types::{Error, Limit, Moment, ShardId};
 use smallvec::SmallVec;
 
 use super::Replica;
@@ -53,7 +53,7 @@ impl Waiting {
 
     pub fn push(&mut self, request: Request, now: Moment, out: &mut Outbox) {
         if self.queue.len() >= MAX_WAITING || self.bytes >= MAX_WAITING_BYTES {
-            return out.fail(request.ticket, Error::Overloaded);
+            return out.fail(request.ticket, Error::Overloaded(Limit::Shard));
         }
         self.bytes += command_bytes(&request);
         self.queue.push_back((request, now));
@@ -185,7 +185,7 @@ impl Replica {
         let error = if deadline <= env.now {
             Error::DeadlinePassed
         } else if env.backlogged {
-            Error::Overloaded
+            Error::Overloaded(Limit::Storage)
         } else if needs_room && !self.has_disk_room(env) {
             self.judged_by_majority(Error::DiskFull, env)
         } else if wall.is_from_the_future(&command) {

@@ -12,7 +12,7 @@ use flotilla_proto::{self as proto, status_from_error};
 use flotilla_shard::{
     Command, EngineError, MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, SnapshotReader,
 };
-use flotilla_types::{Epoch, Error, Query, ShardId, TokenRange, limits};
+use flotilla_types::{Epoch, Error, Limit, Query, ShardId, TokenRange, limits};
 use futures::stream::{self, BoxStream, StreamExt};
 use tokio::sync::{Semaphore, mpsc};
 use tonic::{Request, Response, Status};
@@ -20,6 +20,7 @@ use tonic::{Request, Response, Status};
 use super::{Context, Front};
 use crate::failure;
 use crate::host::Call;
+use crate::refusals::refuse;
 
 const CHUNK_BYTES: usize = 256 << 10;
 // A chunk's last entry holds at most a value and two names.
@@ -92,7 +93,7 @@ impl Backup for BackupService {
         request: Request<ExportRequest>,
     ) -> Result<Response<Self::ExportStream>, Status> {
         let permit = self.exports.clone().try_acquire_owned();
-        let permit = permit.map_err(|_| status_from_error(Error::Overloaded))?;
+        let permit = permit.map_err(|_| status_from_error(refuse(Limit::Exports)))?;
         let reader = self.snapshot(&request).await.map_err(status_from_error)?;
         let map = self.front.membership().map_err(status_from_error)?.map;
         let (sender, mut replies) = mpsc::channel(1);

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use flotilla_control::Membership;
 use flotilla_multiraft::Operation;
 use flotilla_proto::{Request, Response, error_from_status, status_from_error, v1};
-use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
+use flotilla_types::{Answer, Error, Limit, LogPage, LogRange, Query, Record, ShardId};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use prost::Message;
 use tokio::sync::watch;
@@ -26,6 +26,7 @@ use super::{Context, DEFAULT_TIMEOUT, Front};
 use crate::clock;
 use crate::host::{Call, authorise};
 use crate::occupancy::Occupant;
+use crate::refusals::refuse;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -125,7 +126,7 @@ impl Front {
         wanted: v1::FollowRequest,
     ) -> Result<Replies, Status> {
         let place = self.occupancy.enter(Occupant::Relay);
-        let place = place.ok_or_else(|| status_from_error(self.overloaded()))?;
+        let place = place.ok_or_else(|| status_from_error(refuse(Limit::Connections)))?;
         let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
         let explain =
             |status| status_from_error(error_from_status(&status).unwrap_or(GO_ELSEWHERE));
@@ -190,7 +191,7 @@ impl Follower {
         let give_up_at = clock::moment() + SIGN_OF_LIFE;
         let page = loop {
             match self.read_page().await {
-                Err(Error::Overloaded) if clock::moment() < give_up_at => sleep(PAUSE).await,
+                Err(Error::Overloaded(_)) if clock::moment() < give_up_at => sleep(PAUSE).await,
                 page => break page?,
             }
         };

@@ -204,6 +204,8 @@ impl Forwarder {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_types::Limit;
+
     use super::*;
 
     fn search() -> Search {
@@ -217,16 +219,23 @@ mod tests {
         assert_eq!(search.node, NodeId(7));
         let asked = [(); 3].map(|()| search.next(&Error::NoQuorum).map(|_| search.node.0));
         assert_eq!(asked, [Some(2), Some(3), Some(1)]);
-        assert_eq!(search.next(&Error::Overloaded), None);
-        assert_eq!(search.verdict(Error::Overloaded), Error::Overloaded);
+        assert_eq!(search.next(&Error::Overloaded(Limit::Requests)), None);
+        assert_eq!(
+            search.verdict(Error::Overloaded(Limit::Requests)),
+            Error::Overloaded(Limit::Requests)
+        );
     }
 
     #[test]
     fn a_later_refusal_does_not_hide_an_unknown_outcome() {
         let mut search = search();
         search.next(&Error::Interrupted);
-        for refusal in [Error::NoQuorum, Error::Overloaded, Error::DiskFull, Error::DeadlinePassed]
-        {
+        for refusal in [
+            Error::NoQuorum,
+            Error::Overloaded(Limit::Requests),
+            Error::DiskFull,
+            Error::DeadlinePassed,
+        ] {
             assert_eq!(search.verdict(refusal), Error::Interrupted);
         }
         assert_eq!(search.verdict(Error::NotACounter), Error::NotACounter);

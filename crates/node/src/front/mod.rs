@@ -132,11 +132,6 @@ impl Front {
         };
         Ok((context, membership))
     }
-
-    fn overloaded(&self) -> Error {
-        self.metrics.overloaded.inc();
-        Error::Overloaded
-    }
 }
 
 /// gRPC's format: up to eight digits and a letter for the unit.

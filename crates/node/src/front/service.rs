@@ -77,7 +77,7 @@ async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<B
     let wanted = proto::decode(wanted)?;
     let replies = front.follow(&context, &membership, wanted).await.map_err(status_from_error);
     let count_refusal = move |status: &Status| {
-        if error_from_status(status) == Some(Error::Overloaded) {
+        if matches!(error_from_status(status), Some(Error::Overloaded(_))) {
             front.metrics.follows_refused.inc();
         }
     };

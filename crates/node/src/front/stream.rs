@@ -48,7 +48,7 @@ impl Front {
         let exchange = Exchange {
             front: self.clone(),
             mailbox: Arc::new(Mailbox::for_stream(share.clone(), &allowance)),
-            client: Arc::new(Client { share, pass, metrics: self.metrics.clone() }),
+            client: Arc::new(Client { share, pass }),
             requests,
             closing: Box::pin(self.closing.child_token().cancelled_owned()),
             host_runs: false,

@@ -118,6 +118,8 @@ impl Tails {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_types::Limit;
+
     use super::*;
 
     fn appended(position: u64) -> Reply {
@@ -143,7 +145,7 @@ mod tests {
     #[test]
     fn no_record_is_offered_from_beyond_a_gap() {
         let mut tail = Tail::default();
-        [appended(10), Reply::Failed(Error::Overloaded), appended(30)]
+        [appended(10), Reply::Failed(Error::Overloaded(Limit::Buffers)), appended(30)]
             .into_iter()
             .for_each(|reply| tail.note(reply, TAIL_BYTES));
         assert_eq!(positions(&tail, 0), Some(vec![10]));

@@ -5,13 +5,14 @@ use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Share};
 use flotilla_proto::v1::call;
 use flotilla_proto::{Request, Response};
-use flotilla_types::{Answer, Error};
+use flotilla_types::{Answer, Error, Limit};
 use prost::Message;
 use tonic::Status;
 
 use super::forward::Hop;
 use super::{Context, Front};
 use crate::host::{Call, Mailbox, authorise};
+use crate::refusals::refuse;
 
 impl Front {
     pub(super) async fn unary(
@@ -37,7 +38,7 @@ impl Front {
     pub(super) async fn call_host(&self, context: &Context, call: Call) -> Result<Response, Error> {
         self.host.check_running()?;
         if !context.share.gate().admit(call.operation.cost()) {
-            return Err(self.overloaded());
+            return Err(refuse(Limit::Requests));
         }
         match self
             .host
@@ -89,7 +90,7 @@ impl Front {
     fn hold<'a>(&self, share: &'a Share, bytes: usize) -> Result<Held<'a>, Status> {
         let cost = OVERHEAD_BYTES + bytes;
         if !share.gate().admit(cost) {
-            return Err(flotilla_proto::status_from_error(self.overloaded()));
+            return Err(flotilla_proto::status_from_error(refuse(Limit::Requests)));
         }
         Ok(Held { share, cost })
     }

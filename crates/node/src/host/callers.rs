@@ -8,12 +8,13 @@ use std::time::Instant;
 
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES};
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
-use flotilla_types::ShardId;
+use flotilla_types::{Error, ShardId};
 use foldhash::HashMap;
 
 use super::handle::HostHandle;
 use super::mailbox::Mailbox;
 use super::submission::{Call, Submission};
+use crate::refusals;
 
 /// The low bits of `Ticket::caller` are the cost, and the rest the entry's number.
 const COST_BITS: u32 = 23;
@@ -86,6 +87,9 @@ impl Callers {
 
     /// Keeps a reply for the next `deliver`.
     pub fn reply(&mut self, ticket: Ticket, reply: Reply) {
+        if let Reply::Failed(Error::Overloaded(limit)) = reply {
+            refusals::count(limit, 1);
+        }
         let number = ticket.caller >> COST_BITS;
         // It is missing if it was a watch that has just been abandoned.
         let Some(entry) = self.entries.get_mut(&number) else { return };

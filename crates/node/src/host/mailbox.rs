@@ -10,11 +10,12 @@ use std::sync::Arc;
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Share};
 use flotilla_proto::v1;
-use flotilla_types::{Answer, Error, Item, Record};
+use flotilla_types::{Answer, Item, Limit, Record};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::encoded_replies::EncodedReplies;
+use crate::refusals::refuse;
 use crate::transit::{Allowance, Claim, FREE_BYTES};
 
 /// While this much waits uncollected, data is turned away.
@@ -76,7 +77,7 @@ impl Mailbox {
             let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
             let is_full = held > MAILBOX_BYTES || held + bytes > most_bytes;
             if is_full && matches!(reply, Reply::Answer(_) | Reply::Appended(_)) {
-                (reply, bytes) = (Reply::Failed(Error::Overloaded), OVERHEAD_BYTES);
+                (reply, bytes) = (Reply::Failed(refuse(Limit::Buffers)), OVERHEAD_BYTES);
             }
             waiting.push(tag, reply, bytes);
         }
@@ -177,7 +178,7 @@ fn size_of_reply(reply: &Reply) -> usize {
 #[cfg(test)]
 mod tests {
     use flotilla_multiraft::admission::Admission;
-    use flotilla_types::{NodeId, ShardId, Written};
+    use flotilla_types::{Error, NodeId, ShardId, Written};
     use prost::Message;
 
     use super::*;
@@ -242,7 +243,7 @@ mod tests {
             replies.iter().filter(|(_, reply)| matches!(reply, Reply::Answer(_))).count(),
             8
         );
-        assert!(matches!(replies[98], (98, Reply::Failed(Error::Overloaded))));
+        assert!(matches!(replies[98], (98, Reply::Failed(Error::Overloaded(Limit::Buffers)))));
         assert!(matches!(replies[99], (99, Reply::Written(_))));
     }
 }

@@ -30,6 +30,7 @@ use crate::failure::Failure;
 use crate::link::Links;
 use crate::metrics::Metrics;
 use crate::process::CpuMeter;
+use crate::refusals::Refusals;
 use crate::workers::{Crew, Workers};
 use crate::{clock, failure};
 
@@ -145,7 +146,7 @@ impl HostThread {
         for (class, urgency) in status.condition.urgencies() {
             self.workers.scheduler.set_urgency(class, urgency);
         }
-        self.chronicle.observe(began, &status, self.metrics.overloaded.get());
+        self.chronicle.observe(began, &status, Refusals::so_far());
         self.handle.publish(status);
         callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));
     }

@@ -7,10 +7,10 @@ use flotilla_multiraft::admission::{Gate, Load, OVERHEAD_BYTES, Reservation, Sha
 use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_security::{Pass, Role};
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, ShardId, TokenMap};
+use flotilla_types::{Error, Limit, Moment, ShardId, TokenMap};
 
 use super::mailbox::Mailbox;
-use crate::metrics::Metrics;
+use crate::refusals::refuse;
 
 /// At least one call.
 pub struct Submission {
@@ -82,7 +82,6 @@ pub struct Client {
     pub share: Arc<Share>,
     /// `None` on a node that is not secured.
     pub pass: Option<Arc<Pass>>,
-    pub metrics: Arc<Metrics>,
 }
 
 impl Client {
@@ -95,10 +94,7 @@ impl Client {
         gate: &mut Gate,
     ) -> Result<Call, Refusal> {
         let tag = call.tag;
-        let overloaded = || {
-            self.metrics.overloaded.inc();
-            (tag, Error::Overloaded)
-        };
+        let overloaded = || (tag, refuse(Limit::Requests));
         if gate.is_full() {
             return Err(overloaded());
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_types::{
-    Answer, Effect, Error, Item, LogPage, LogRange, Moment, Mutation, NodeId, Query, Record,
+    Answer, Effect, Error, Item, Limit, LogPage, LogRange, Moment, Mutation, NodeId, Query, Record,
     RequestId, ShardId, Write, Written,
 };
 
@@ -106,7 +106,7 @@ fn an_untrue_refusal_is_caught() {
     judge(|history| {
         let (began, ended) = (history.writes[1].attempts[0], history.tick(Moment(0)));
         history.writes[1].outcome = None;
-        history.failed(WriteNo(1), &Error::Overloaded, began, ended);
+        history.failed(WriteNo(1), &Error::Overloaded(Limit::Requests), began, ended);
     });
 }
 

@@ -103,7 +103,7 @@ async fn insist(client: &Client, write: Write) -> Written {
     let deadline = Instant::now() + PATIENCE;
     loop {
         match client.write(write.clone()).await {
-            Err(Error::Overloaded) if Instant::now() < deadline => {
+            Err(Error::Overloaded(_)) if Instant::now() < deadline => {
                 sleep(Duration::from_millis(20)).await
             }
             outcome => return outcome.unwrap(),
