@@ -113,7 +113,7 @@ async fn a_follower_whose_past_cannot_be_read_gets_an_error_and_no_sign_of_life(
 
     let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
     let refusal = replies.message().await.unwrap_err();
-    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
+    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Requests)));
     assert_eq!(cluster.metric(leader, "flotilla_follows_refused_total").await, 1);
 }
 
