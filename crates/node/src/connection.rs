@@ -1,20 +1,17 @@
 //! One client's HTTP/2 connection. No call starts until it has shown its credentials and found room.
 
-use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
+use flotilla_http2::{Incoming, Limits};
 use flotilla_multiraft::admission::Share;
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
-use hyper::body::Incoming;
-use hyper::server::conn::http2;
-use hyper::service::{Service, service_fn};
+use hyper::service::Service;
 use hyper::{Request, Response};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
 use tonic::service::Routes;
 use tonic::transport::server::TcpConnectInfo;
@@ -39,38 +36,31 @@ pub struct Connection {
 
 impl Connection {
     pub async fn serve(self, stream: Stream) -> io::Result<()> {
-        let lapsed = async { Some(self.caller.as_ref()?.lapsed().await) };
+        let this = Arc::new(self);
+        // A task of its own, so that a call wakes none of the futures that may end the connection.
+        let serving = AbortOnDropHandle::new(tokio::spawn(this.clone().serve_calls(stream)));
+        let lapsed = async { Some(this.caller.as_ref()?.lapsed().await) };
         tokio::select! {
-            ended = self.serve_calls(stream) => ended.map_err(io::Error::other),
+            ended = serving => ended?,
             Some(why) = lapsed => Err(why),
         }
     }
 
-    async fn serve_calls(&self, stream: Stream) -> hyper::Result<()> {
-        let service = service_fn(|request| self.call(request));
-        let connection = http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .auto_date_header(false)
-            .keep_alive_interval(Duration::from_secs(60))
-            .initial_connection_window_size(4 << 20)
-            .initial_stream_window_size(2 << 20)
-            .max_frame_size(256 << 10)
-            .max_concurrent_streams(self.usher.stream_limit())
-            .max_pending_accept_reset_streams(8192)
-            .max_send_buf_size(128 << 10)
-            .serve_connection(TokioIo::new(Rationed::new(stream, self.usher.clone())), service);
-        let mut connection = std::pin::pin!(connection);
-        if let Some(ended) = self.usher.closing.run_until_cancelled(connection.as_mut()).await {
-            return ended;
-        }
-        connection.as_mut().graceful_shutdown();
-        connection.await
+    async fn serve_calls(self: Arc<Self>, stream: Stream) -> io::Result<()> {
+        let limits = Limits {
+            calls: self.usher.stream_limit(),
+            call_window_bytes: 2 << 20,
+            connection_window_bytes: 4 << 20,
+        };
+        let (socket, closing) = (Rationed::new(stream, self.usher.clone()), &self.usher.closing);
+        flotilla_http2::serve(socket, limits, |request| self.call(request), closing.cancelled())
+            .await
     }
 
     fn call(
         &self,
         mut request: Request<Incoming>,
-    ) -> impl Future<Output = Result<Response<Leaving<Option<Place>>>, Infallible>> + use<> {
+    ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Place>>>> + use<> {
         let admitted = self.admit(&mut request);
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let (path, allowance) = (request.uri().path(), self.allowances.of(pass.as_ref()));
@@ -86,11 +76,12 @@ impl Connection {
         async move {
             let (response, place) = match call {
                 Ok((response, place)) => {
-                    (response.await?.map(|body| Body::new(Revocable { body, pass })), Some(place))
+                    let Ok(response) = response.await;
+                    (response, Some(place))
                 }
                 Err(error) => (status_from_error(error).into_http::<Body>(), None),
             };
-            Ok(allowance.send(response, cargo, place))
+            allowance.send(response.map(|body| Revocable { body, pass }), cargo, place)
         }
     }
 

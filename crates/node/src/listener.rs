@@ -133,8 +133,7 @@ impl Listener {
                     addresses,
                     caller,
                 };
-                let serving = Box::pin(client.serve(stream));
-                self.clients.track_future(serving).await?;
+                self.clients.track_future(client.serve(stream)).await?;
                 Ok(None)
             }
             Arrival::Node(stream) => Ok(Some(stream)),

@@ -29,8 +29,6 @@ use crate::refusals::refuse;
 
 /// A call may have one message smaller than this in transit without its being counted.
 pub const FREE_BYTES: usize = 8 << 10;
-/// What HTTP/2 takes to queue a message, however short.
-const QUEUED_BYTES: usize = 512;
 /// A gRPC message follows a flag and its length.
 pub const PREFIX_BYTES: usize = 5;
 /// For a request to arrive, or on the batched stream for one message. The largest batch needs 0.6 Mbit/s.
@@ -123,13 +121,13 @@ impl Allowance {
     }
 
     /// `held` is kept until the answer has ended.
-    pub fn send<H>(
+    pub fn send<B, H>(
         self: Arc<Self>,
-        answer: Response<tonic::body::Body>,
+        answer: Response<B>,
         cargo: Cargo,
         held: H,
-    ) -> Response<Leaving<H>> {
-        answer.map(|body| Leaving { body, cargo, allowance: self, free: None, _held: held })
+    ) -> Response<Leaving<B, H>> {
+        answer.map(|body| Leaving { body, cargo, allowance: self, _held: held })
     }
 
     /// Counts `bytes`, whether or not they fit.
@@ -289,13 +287,11 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Unpin> Body for Arriving<B> 
     }
 }
 
-/// An answer's body, whose messages are claimed until the socket has taken them.
-pub struct Leaving<H> {
-    body: tonic::body::Body,
+/// An answer's body, whose messages are claimed until HTTP/2 has sent them, which it does one at a time.
+pub struct Leaving<B, H> {
+    body: B,
     cargo: Cargo,
     allowance: Arc<Allowance>,
-    /// The last message that was not counted. It has left once nobody else holds it.
-    free: Option<Bytes>,
     _held: H,
 }
 
@@ -310,17 +306,15 @@ impl AsRef<[u8]> for Claimed {
     }
 }
 
-impl<H> Leaving<H> {
+impl<B, H> Leaving<B, H> {
     /// A frame of data holds whole messages, so the call can end in its place.
     fn weigh(&mut self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, Status> {
-        let Some(data) = frame.data_ref().cloned() else { return Ok(frame) };
-        if data.len() < FREE_BYTES && self.free.as_ref().is_none_or(Bytes::is_unique) {
-            self.free = Some(data);
+        let Some(data) = frame.data_ref().filter(|data| data.len() >= FREE_BYTES).cloned() else {
             return Ok(frame);
-        }
+        };
         let claim = match self.cargo {
-            Cargo::Answers => self.allowance.claim(QUEUED_BYTES + data.len()),
-            Cargo::Replies => Ok(self.allowance.count(QUEUED_BYTES + data.len())),
+            Cargo::Answers => self.allowance.claim(data.len()),
+            Cargo::Replies => Ok(self.allowance.count(data.len())),
         };
         match claim {
             Ok(_claim) => Ok(Frame::data(Bytes::from_owner(Claimed { data, _claim }))),
@@ -332,7 +326,7 @@ impl<H> Leaving<H> {
     }
 }
 
-impl<H: Unpin> Body for Leaving<H> {
+impl<B: Body<Data = Bytes, Error = Status> + Unpin, H: Unpin> Body for Leaving<B, H> {
     type Data = Bytes;
     type Error = Status;
 

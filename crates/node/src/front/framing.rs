@@ -8,6 +8,7 @@
 //! ```
 
 use std::convert::Infallible;
+use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, BodyDataStream};
 use axum::response::Response;
@@ -41,23 +42,26 @@ impl Messages {
         Messages { body, unread: Bytes::new(), length: None, gathered: Vec::new() }
     }
 
-    /// Cancelling it loses nothing.
     pub async fn next(&mut self) -> Result<Option<Bytes>, Status> {
-        loop {
+        std::future::poll_fn(|context| self.poll_next(context)).await
+    }
+
+    pub fn poll_next(&mut self, context: &mut Context) -> Poll<Result<Option<Bytes>, Status>> {
+        Poll::Ready(loop {
             match (self.take(self.length.unwrap_or(PREFIX_BYTES)), self.length) {
                 (Some(prefix), None) => self.length = Some(length_in(prefix)?),
                 (Some(message), Some(_)) => {
                     self.length = None;
-                    return Ok(Some(message));
+                    break Ok(Some(message));
                 }
-                (None, _) => match self.body.next().await {
+                (None, _) => match ready!(self.body.poll_next_unpin(context)) {
                     Some(Ok(piece)) => self.unread = piece,
-                    Some(Err(error)) => return Err(Status::from_error(error.into_inner())),
-                    None if self.length.is_none() && self.gathered.is_empty() => return Ok(None),
-                    None => return Err(Status::internal("the request ends inside a message")),
+                    Some(Err(error)) => break Err(Status::from_error(error.into_inner())),
+                    None if self.length.is_none() && self.gathered.is_empty() => break Ok(None),
+                    None => break Err(Status::internal("the request ends inside a message")),
                 },
             }
-        }
+        })
     }
 
     /// The next `count` bytes, if they have all arrived.

@@ -23,6 +23,7 @@ use tonic_health::server::HealthReporter;
 use super::Front;
 use super::backup::BackupService;
 use super::framing::{Messages, encode, respond};
+use super::stream::Exchange;
 
 type Outcome<T> = Result<Response<T>, Status>;
 type Replies<T> = BoxStream<'static, Result<T, Status>>;
@@ -85,7 +86,7 @@ async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<B
     Ok(replies.map_ok(|reply| encode(&reply)).boxed())
 }
 
-fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
+fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Exchange, Status> {
     let call = Request::from_http(call);
     let (context, _) = front.context(&call).map_err(status_from_error)?;
     Ok(front.stream(context, Messages::new(call.into_inner())))

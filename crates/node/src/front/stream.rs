@@ -9,12 +9,13 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_proto::{PlainMessage, v1};
 use flotilla_types::{Error, TokenMap};
-use futures::stream::{BoxStream, StreamExt};
+use futures::Stream;
 use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::Status;
 
@@ -27,7 +28,8 @@ use crate::host::{Calls, Client, Mailbox, Submission};
 /// Calls can be two bytes long, and their refusals must fit in a message too.
 const CALLS_PER_MESSAGE: usize = 100_000;
 
-struct Exchange {
+/// Its items are messages of replies. It ends once no more calls will be taken and all are answered.
+pub struct Exchange {
     front: Arc<Front>,
     client: Arc<Client>,
     mailbox: Arc<Mailbox>,
@@ -44,8 +46,8 @@ impl Front {
         self: &Arc<Self>,
         Context { share, allowance, pass, .. }: Context,
         requests: Messages,
-    ) -> BoxStream<'static, Result<Bytes, Status>> {
-        let exchange = Exchange {
+    ) -> Exchange {
+        Exchange {
             front: self.clone(),
             mailbox: Arc::new(Mailbox::for_stream(share.clone(), &allowance)),
             client: Arc::new(Client { share, pass }),
@@ -54,33 +56,48 @@ impl Front {
             host_runs: false,
             taking_requests: true,
             unanswered: 0,
-        };
-        futures::stream::try_unfold(Box::new(exchange), |mut exchange| async {
-            let Some(replies) = exchange.next_replies().await? else { return Ok(None) };
-            Ok(Some((replies.finish(exchange.front.routes_version()), exchange)))
-        })
-        .boxed()
+        }
+    }
+}
+
+impl Stream for Exchange {
+    type Item = Result<Bytes, Status>;
+
+    fn poll_next(
+        mut self: Pin<&mut Self>,
+        context: &mut task::Context,
+    ) -> Poll<Option<Self::Item>> {
+        let replies = ready!(self.poll_replies(context))?;
+        Poll::Ready(replies.map(|replies| Ok(replies.finish(self.front.routes_version()))))
     }
 }
 
 impl Exchange {
-    /// `None` once no more calls will be taken and all are answered.
-    async fn next_replies(&mut self) -> Result<Option<EncodedReplies>, Status> {
+    fn poll_replies(
+        &mut self,
+        context: &mut task::Context,
+    ) -> Poll<Result<Option<EncodedReplies>, Status>> {
         loop {
-            tokio::select! {
-                biased;
-                replies = self.mailbox.collect_encoded(), if self.unanswered > 0 => {
-                    self.unanswered -= replies.count();
-                    return Ok(Some(replies));
+            if self.unanswered > 0
+                && let Poll::Ready(replies) = self.mailbox.poll_encoded(context)
+            {
+                self.unanswered -= replies.count();
+                return Poll::Ready(Ok(Some(replies)));
+            }
+            if !self.taking_requests {
+                return if self.unanswered > 0 { Poll::Pending } else { Poll::Ready(Ok(None)) };
+            }
+            match self.requests.poll_next(context)? {
+                Poll::Ready(Some(message)) => {
+                    if let Some(replies) = self.on_message(message)? {
+                        return Poll::Ready(Ok(Some(replies)));
+                    }
                 }
-                message = self.requests.next(), if self.taking_requests => match message? {
-                    None => self.taking_requests = false,
-                    Some(message) => if let Some(replies) = self.on_message(message)? {
-                        return Ok(Some(replies));
-                    },
-                },
-                () = &mut self.closing, if self.taking_requests => self.taking_requests = false,
-                else => return Ok(None),
+                Poll::Ready(None) => self.taking_requests = false,
+                Poll::Pending => {
+                    ready!(self.closing.as_mut().poll(context));
+                    self.taking_requests = false;
+                }
             }
         }
     }

@@ -4,6 +4,7 @@
 //! carries the request's cost, so that admission can be repaid without looking the request up.
 
 use std::sync::Arc;
+use std::task::Waker;
 use std::time::Instant;
 
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES};
@@ -111,7 +112,7 @@ impl Callers {
 
     /// Wakes nobody until all is delivered, so that each client's replies leave together.
     pub fn deliver(&mut self, handle: &HostHandle) {
-        let (now, mut to_notify) = (Instant::now(), Vec::new());
+        let (now, mut to_wake) = (Instant::now(), Vec::new());
         for number in self.touched.drain(..) {
             let Some(Entry { mailbox, submitted, unanswered, replies, finished, .. }) =
                 self.entries.get_mut(&number)
@@ -119,14 +120,12 @@ impl Callers {
                 continue;
             };
             handle.latencies.record(replies, now - *submitted);
-            if mailbox.deliver(std::mem::take(replies), std::mem::take(finished)) {
-                to_notify.push(mailbox.clone());
-            }
+            to_wake.extend(mailbox.deliver(std::mem::take(replies), std::mem::take(finished)));
             if *unanswered == 0 {
                 self.entries.remove(&number);
             }
         }
-        to_notify.iter().for_each(|mailbox| mailbox.notify());
+        to_wake.into_iter().for_each(Waker::wake);
         handle.front_pause.end();
     }
 

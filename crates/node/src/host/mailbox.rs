@@ -5,14 +5,15 @@
 //! is left to the front end.
 
 use std::collections::VecDeque;
+use std::future::poll_fn;
 use std::sync::Arc;
+use std::task::{Context, Poll, Waker, ready};
 
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Share};
 use flotilla_proto::v1;
 use flotilla_types::{Answer, Item, Limit, Record};
 use parking_lot::Mutex;
-use tokio::sync::Notify;
 
 use crate::encoded_replies::EncodedReplies;
 use crate::refusals::refuse;
@@ -32,7 +33,6 @@ pub struct Mailbox {
     /// Where the client's requests were admitted, unless they are exempt.
     share: Option<Arc<Share>>,
     waiting: Mutex<Waiting>,
-    arrived: Notify,
 }
 
 #[derive(Default)]
@@ -44,13 +44,15 @@ struct Waiting {
     encoded: Option<EncodedReplies>,
     /// For all that waits, since the front end or the client may be slow to collect it.
     claim: Option<Claim>,
+    /// Only while the mailbox is empty.
+    collector: Option<Waker>,
 }
 
 impl Mailbox {
     /// It is also full as soon as its connection has no more room in transit.
     pub fn for_call(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
         let waiting = Mutex::new(Waiting { claim: Some(allowance.count(0)), ..Waiting::default() });
-        Mailbox { share: Some(share), waiting, arrived: Notify::new() }
+        Mailbox { share: Some(share), waiting }
     }
 
     pub fn for_stream(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
@@ -59,13 +61,12 @@ impl Mailbox {
         mailbox
     }
 
-    /// `finished` is what the requests were charged. Returns whether the mailbox was empty, in which
-    /// case [`Self::notify`] must follow.
+    /// `finished` is what the requests were charged. Returns whom to wake.
     pub(super) fn deliver(
         &self,
         replies: impl IntoIterator<Item = (u64, Reply)>,
         finished: Load,
-    ) -> bool {
+    ) -> Option<Waker> {
         if let Some(share) = &self.share {
             share.release(finished);
         }
@@ -82,33 +83,29 @@ impl Mailbox {
             waiting.push(tag, reply, bytes);
         }
         waiting.update_claim();
-        before == 0
-    }
-
-    pub(super) fn notify(&self) {
-        self.arrived.notify_one();
+        waiting.collector.take()
     }
 
     /// Waits for at least one reply to calls that did not come on a stream. Cancelling it loses none.
     pub async fn collect(&self) -> Vec<(u64, Reply)> {
-        self.take().await.1
+        poll_fn(|context| self.poll_take(context)).await.1
     }
 
     /// The same for a stream.
-    pub async fn collect_encoded(&self) -> EncodedReplies {
-        let (mut encoded, rest) = self.take().await;
+    pub fn poll_encoded(&self, context: &mut Context) -> Poll<EncodedReplies> {
+        let (mut encoded, rest) = ready!(self.poll_take(context));
         encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
         rest.into_iter().for_each(|(tag, reply)| encoded.push(&to_wire(tag, reply)));
-        encoded
+        Poll::Ready(encoded)
     }
 
-    async fn take(&self) -> (EncodedReplies, Vec<(u64, Reply)>) {
-        loop {
-            if let Some(taken) = self.waiting.lock().take() {
-                return taken;
-            }
-            self.arrived.notified().await;
+    fn poll_take(&self, context: &mut Context) -> Poll<(EncodedReplies, Vec<(u64, Reply)>)> {
+        let mut waiting = self.waiting.lock();
+        if let Some(taken) = waiting.take() {
+            return Poll::Ready(taken);
         }
+        waiting.collector.get_or_insert_with(|| Waker::noop().clone()).clone_from(context.waker());
+        Poll::Pending
     }
 }
 
@@ -207,12 +204,13 @@ mod tests {
             let value = vec![7; tag as usize * 40].into();
             (tag, Reply::Answer(Answer::Item(Some(Item { key: "".into(), value, version: 1 }))))
         };
-        assert!(mailbox.deliver((0..200).map(answer), Load::default()));
-        assert!(!mailbox.deliver((200..400).map(answer), Load::default()));
+        assert!(mailbox.poll_encoded(&mut Context::from_waker(Waker::noop())).is_pending());
+        assert!(mailbox.deliver((0..200).map(answer), Load::default()).is_some());
+        assert!(mailbox.deliver((200..400).map(answer), Load::default()).is_none());
 
         let mut replies = Vec::new();
         while replies.len() < 400 {
-            let message = mailbox.collect_encoded().await.finish(0);
+            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.finish(0);
             assert!(message.len() < 2 * COLLECTION_BYTES);
             replies.extend(v1::StreamReply::decode(&message[PREFIX_BYTES..]).unwrap().replies);
         }

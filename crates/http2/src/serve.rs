@@ -1,0 +1,150 @@
+//! The task of one connection: it reads, runs the calls that are due, and writes.
+
+use std::io::{self, ErrorKind};
+use std::mem::MaybeUninit;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake, Waker, ready};
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::time::{Instant, Sleep, sleep};
+
+use crate::agenda::{CONNECTION, Slot};
+use crate::frame::Splitter;
+use crate::session::Session;
+use crate::{Limits, Service};
+
+const READ_BYTES: usize = 64 << 10;
+/// After this many reads or writes, the thread's other connections get their turn.
+const ROUNDS_PER_POLL: usize = 8;
+const TICK: Duration = Duration::from_secs(20);
+/// A client is pinged at this tick since it was last heard, and hung up on at the next.
+const PING_AT_TICK: u32 = 4;
+
+/// Serves calls until the client leaves. Once `closing` is ready, it asks the client to, and returns
+/// when the calls that were begun have ended.
+pub async fn serve(
+    socket: impl AsyncRead + AsyncWrite + Unpin,
+    limits: Limits,
+    service: impl Service,
+    closing: impl Future<Output = ()>,
+) -> io::Result<()> {
+    let session = Session::new(limits, service);
+    let slot = Slot::new(CONNECTION, session.agenda.clone());
+    slot.wake_by_ref();
+    let mut connection = Connection {
+        socket,
+        splitter: Splitter::default(),
+        session,
+        is_flushed: true,
+        silent_ticks: 0,
+        slot,
+        tick: pin!(sleep(TICK)),
+        closing: Some(pin!(closing)),
+    };
+    std::future::poll_fn(|context| connection.poll(context)).await
+}
+
+struct Connection<'a, T, S: Service, C> {
+    socket: T,
+    splitter: Splitter,
+    session: Session<S>,
+    /// TLS may hold back what it was given.
+    is_flushed: bool,
+    silent_ticks: u32,
+    /// Wakes for `tick` and `closing`, so that a call pays for polling neither.
+    slot: Arc<Slot>,
+    tick: Pin<&'a mut Sleep>,
+    closing: Option<Pin<&'a mut C>>,
+}
+
+impl<T, S, C> Connection<'_, T, S, C>
+where
+    T: AsyncRead + AsyncWrite + Unpin,
+    S: Service,
+    C: Future<Output = ()>,
+{
+    fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        for _ in 0..ROUNDS_PER_POLL {
+            let was_flooded = self.session.out.is_flooded();
+            let read = if was_flooded { Poll::Pending } else { self.poll_read(context)? };
+            if read == Poll::Ready(0) {
+                return Poll::Ready(Ok(()));
+            }
+            if self.session.collect_woken() {
+                self.tend()?;
+            }
+            self.session.run_calls();
+            let is_blocked = self.poll_write(context)?.is_pending();
+            if !is_blocked && self.session.is_finished() {
+                return Pin::new(&mut self.socket).poll_shutdown(context);
+            }
+
+            let can_read = (read.is_ready() || was_flooded) && !self.session.out.is_flooded();
+            let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
+            if !can_read && !can_run && self.session.agenda.prepare_to_sleep(context.waker()) {
+                return Poll::Pending;
+            }
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    }
+
+    fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
+        let mut buffer = ReadBuf::uninit(&mut buffer);
+        ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        self.silent_ticks = 0;
+        let fed = self.splitter.feed(buffer.filled(), |frame| self.session.on_frame(frame));
+        if let Err(violation) = fed {
+            self.session.fail(violation.0);
+            // It is told why only if that takes no waiting.
+            _ = self.poll_write(context);
+            return Poll::Ready(Err(io::Error::new(ErrorKind::InvalidData, violation)));
+        }
+        Poll::Ready(Ok(buffer.filled().len()))
+    }
+
+    fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
+        let (out, mut written) = (&mut self.session.out, 0);
+        while let unsent @ [_, ..] = &out.bytes()[written..] {
+            match Pin::new(&mut self.socket).poll_write(context, unsent)? {
+                Poll::Ready(0) => return Poll::Ready(Err(ErrorKind::WriteZero.into())),
+                Poll::Ready(bytes) => written += bytes,
+                Poll::Pending => break,
+            }
+        }
+        if written > 0 {
+            out.consume(written);
+            self.is_flushed = false;
+        }
+        if !out.bytes().is_empty() {
+            return Poll::Pending;
+        }
+        if !self.is_flushed {
+            ready!(Pin::new(&mut self.socket).poll_flush(context))?;
+            self.is_flushed = true;
+        }
+        Poll::Ready(Ok(()))
+    }
+
+    fn tend(&mut self) -> io::Result<()> {
+        self.slot.begin_poll();
+        let waker = Waker::from(self.slot.clone());
+        let context = &mut Context::from_waker(&waker);
+        if self.closing.take_if(|closing| closing.as_mut().poll(context).is_ready()).is_some() {
+            self.session.close();
+        }
+        while self.tick.as_mut().poll(context).is_ready() {
+            self.tick.as_mut().reset(Instant::now() + TICK);
+            self.silent_ticks += 1;
+            match self.silent_ticks {
+                ..PING_AT_TICK => {}
+                PING_AT_TICK => self.session.out.ping(&[0; 8]),
+                _ => return Err(io::Error::new(ErrorKind::TimedOut, "the client is silent")),
+            }
+        }
+        Ok(())
+    }
+}

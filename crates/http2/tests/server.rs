@@ -1,0 +1,219 @@
+//! The server, against `h2`'s client and against frames that no library would send.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_http2::{Incoming, Limits, Reset, serve};
+use futures::future::join_all;
+use h2::client::SendRequest;
+use http::{Request, Response};
+use http_body_util::{BodyExt, Empty, Full, combinators::BoxBody};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::sync::Notify;
+use tokio::task::JoinHandle;
+use tokio::time::{Instant, sleep, timeout};
+
+const LIMITS: Limits =
+    Limits { calls: 100, call_window_bytes: 70_000, connection_window_bytes: 200_000 };
+const LONG_BYTES: usize = 1 << 20;
+
+async fn answer(request: Request<Incoming>) -> Response<BoxBody<Bytes, Reset>> {
+    let whole = |bytes: Bytes| Full::new(bytes).map_err(|never| match never {}).boxed();
+    let (parts, body) = request.into_parts();
+    let mut response = Response::new(match parts.uri.path() {
+        "/echo" => body.boxed(),
+        "/elsewhere" => whole(tokio::spawn(body.collect()).await.unwrap().unwrap().to_bytes()),
+        "/long" => whole(vec![7; LONG_BYTES].into()),
+        "/never" => std::future::pending().await,
+        _ => Empty::new().map_err(|never| match never {}).boxed(),
+    });
+    *response.headers_mut() = parts.headers;
+    response
+}
+
+struct Server {
+    task: JoinHandle<std::io::Result<()>>,
+    closing: Arc<Notify>,
+}
+
+/// The socket holds `socket_bytes` each way.
+fn start(socket_bytes: usize) -> (DuplexStream, Server) {
+    let ((client, socket), closing) = (tokio::io::duplex(socket_bytes), Arc::new(Notify::new()));
+    let task = tokio::spawn(serve(socket, LIMITS, answer, closing.clone().notified_owned()));
+    (client, Server { task, closing })
+}
+
+async fn connect(socket_bytes: usize, window_bytes: u32) -> (SendRequest<Bytes>, Server) {
+    let (socket, server) = start(socket_bytes);
+    let mut builder = h2::client::Builder::new();
+    builder.initial_window_size(window_bytes).initial_max_send_streams(1).header_table_size(0);
+    let (client, connection) = builder.handshake(socket).await.unwrap();
+    tokio::spawn(connection);
+    (client, server)
+}
+
+fn request(path: &str) -> Request<()> {
+    Request::post(format!("http://node{path}")).body(()).unwrap()
+}
+
+async fn call(client: &SendRequest<Bytes>, path: &str, body: Vec<u8>) -> Vec<u8> {
+    let mut client = client.clone().ready().await.unwrap();
+    let (response, mut sending) = client.send_request(request(path), false).unwrap();
+    _ = sending.send_data(body.into(), true);
+    let (mut body, mut bytes) = (response.await.unwrap().into_body(), Vec::new());
+    while let Some(piece) = body.data().await.transpose().unwrap() {
+        body.flow_control().release_capacity(piece.len()).unwrap();
+        bytes.extend(piece);
+    }
+    bytes
+}
+
+// With the clock paused, a deadlock meets the server's keep-alive or this limit at once.
+async fn promptly<T>(future: impl Future<Output = T>) -> T {
+    timeout(Duration::from_secs(1), future).await.expect("it is stuck")
+}
+
+#[tokio::test(start_paused = true)]
+async fn bodies_pass_whole_through_any_windows_and_sockets() {
+    for (socket_bytes, window_bytes) in [(97, 1 << 20), (1 << 20, 4000), (1 << 20, 1 << 20)] {
+        let (client, _server) = connect(socket_bytes, window_bytes).await;
+        let echo = async |number: usize| {
+            let sent = Vec::from_iter((0..number.pow(3) % 300_007).map(|at| (at * number) as u8));
+            let path = ["/echo", "/elsewhere"][number % 2];
+            assert!(call(&client, path, sent.clone()).await == sent);
+        };
+        promptly(join_all((0..150).map(echo))).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn what_is_never_read_goes_back_to_the_connections_window() {
+    let (mut client, _server) = connect(1 << 20, 65_535).await;
+    for _ in 0..20 {
+        promptly(call(&client, "/empty", vec![0; 100_000])).await;
+        let (_, mut cancelled) = client.send_request(request("/never"), false).unwrap();
+        cancelled.send_data(vec![0; 60_000].into(), false).unwrap();
+        sleep(Duration::from_millis(1)).await;
+        cancelled.send_reset(h2::Reason::CANCEL);
+    }
+    assert_eq!(promptly(call(&client, "/echo", vec![0; LONG_BYTES])).await.len(), LONG_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_is_not_read_holds_up_no_other() {
+    let (mut client, _server) = connect(1 << 20, 10_000).await;
+    let _unread = client.send_request(request("/long"), true).unwrap().0.await.unwrap();
+    assert_eq!(promptly(call(&client, "/long", Vec::new())).await.len(), LONG_BYTES);
+}
+
+#[tokio::test(start_paused = true)]
+async fn headers_arrive_as_they_were_sent_and_too_many_fail_only_their_call() {
+    let (mut client, _server) = connect(1 << 20, 65_535).await;
+    for length in (0..400).chain([15_000, 40_000, 3]) {
+        let byte = |_| [rand::random_range(b'!'..=b'~'), rand::random_range(128..=255)][length % 2];
+        let value = Vec::from_iter((0..length).map(byte));
+        let mut request = request("/empty");
+        request.headers_mut().insert("trace", value[..].try_into().unwrap());
+        request.headers_mut().insert("user-agent", (length % 50).into());
+        let headers = request.headers().clone();
+        match client.send_request(request, true).unwrap().0.await {
+            Ok(response) => assert!(response.headers() == &headers && length < 40_000),
+            Err(error) => assert!(error.is_reset() && length == 40_000, "{error} at {length}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_closing_server_finishes_even_a_call_that_crosses_its_notice() {
+    let (mut client, server) = connect(1 << 20, 65_535).await;
+    call(&client, "/empty", Vec::new()).await;
+    server.closing.notify_one();
+    let (response, mut sending) = client.send_request(request("/echo"), false).unwrap();
+    let mut body = response.await.unwrap().into_body();
+    sleep(Duration::from_secs(1)).await;
+    assert!(client.send_request(request("/echo"), true).is_err() && !server.task.is_finished());
+
+    sending.send_data("ahoy".into(), true).unwrap();
+    assert_eq!(body.data().await.unwrap().unwrap(), "ahoy");
+    promptly(server.task).await.unwrap().unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_client_that_answers_no_ping_is_hung_up_on() {
+    let (client, _server) = connect(1 << 20, 65_535).await;
+    let ((_silent, server), began) = (start(1 << 20), Instant::now());
+    server.task.await.unwrap().unwrap_err();
+    assert!((80..=100).contains(&began.elapsed().as_secs()));
+    sleep(Duration::from_secs(1000)).await;
+    assert_eq!(call(&client, "/echo", vec![7]).await, [7]);
+}
+
+const OPENING: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
+
+fn frame(kind: u8, flags: u8, stream: u32, payload: &[u8]) -> Vec<u8> {
+    let length = (payload.len() as u32).to_be_bytes();
+    [&length[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+}
+
+fn begin(stream: u32, path: &str) -> Vec<u8> {
+    frame(1, 4, stream, &[b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes()].concat())
+}
+
+/// All that the server says to `frames`.
+async fn hear(frames: &[Vec<u8>]) -> Vec<u8> {
+    let ((mut socket, _server), mut heard) = (start(1 << 20), Vec::new());
+    socket.write_all(&[OPENING, &frames.concat()].concat()).await.unwrap();
+    _ = timeout(Duration::from_secs(1), socket.read_to_end(&mut heard)).await;
+    heard
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_breaks_a_rule_is_told_which() {
+    let (never, widest) = (begin(1, "/never"), 0x7fff_ffff_u32.to_be_bytes());
+    let cases = [
+        (vec![frame(0, 0, 1, b"data before its call")], 1),
+        (vec![begin(2, "/never")], 1),
+        (vec![begin(3, "/never"), never.clone()], 1),
+        (vec![frame(1, 0, 1, b"\x83"), frame(6, 0, 0, &[0; 8])], 1),
+        (vec![never.clone(), frame(0, 8, 1, &[9, 0])], 1),
+        (vec![never.clone(), frame(0, 0, 1, &[0; 70_001])], 3),
+        (vec![frame(8, 0, 0, &widest)], 3),
+        (vec![never.clone(), frame(8, 0, 1, &widest)], 3),
+        (vec![never.clone(), frame(0, 1, 1, &[]), frame(0, 0, 1, &[0])], 5),
+        (vec![frame(6, 0, 0, &[0; 7])], 6),
+        (vec![frame(0, 0, 1, &[0; 300_000])], 6),
+        (vec![frame(1, 4, 1, b"\xff\x01")], 9),
+        (vec![frame(1, 0, 1, &[]), frame(9, 0, 1, &[0x90; 1000]).repeat(70)], 11),
+    ];
+    for (number, (frames, code)) in cases.into_iter().enumerate() {
+        let heard = hear(&frames).await;
+        let go_away = &heard[heard.len() - 17..];
+        assert_eq!((go_away[3], go_away[16]), (7, code), "case {number}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn padding_priorities_continuations_and_unknown_frames_are_understood() {
+    let frames = [
+        frame(1, 0x28, 1, b"\x02\0\0\0\0\x10\x83\x86\x04\x05/e\0\0"),
+        frame(9, 4, 1, b"cho"),
+        frame(2, 0, 5, &[0; 5]),
+        frame(77, 0, 1, b"from the future"),
+        frame(0, 8, 1, b"\x03ahoy\0\0\0"),
+    ];
+    assert!(hear(&frames).await.ends_with(&frame(0, 0, 1, b"ahoy")));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_beyond_the_limit_is_refused() {
+    let calls = Vec::from_iter((0..=LIMITS.calls).map(|number| begin(2 * number + 1, "/never")));
+    assert!(hear(&calls).await.ends_with(&frame(3, 0, 2 * LIMITS.calls + 1, &[0, 0, 0, 7])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_pings_and_never_reads_is_not_read_either() {
+    let (mut socket, _server) = start(1000);
+    let flood = [OPENING, &frame(6, 0, 0, &[0; 8]).repeat(20_000)].concat();
+    assert!(timeout(Duration::from_secs(1), socket.write_all(&flood)).await.is_err());
+}
