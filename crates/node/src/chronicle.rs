@@ -12,7 +12,7 @@ use flotilla_types::NodeId;
 use tracing::{error, info, warn};
 
 use crate::host::Status;
-use crate::refusals::Refusals;
+use crate::limits::refusals::Refusals;
 
 /// An episode is over after this long without a sign of it, so what flaps is one episode.
 const CALM: Duration = Duration::from_secs(2);

@@ -214,12 +214,12 @@ impl Config {
     }
 
     /// Of messages on their way from or to clients. The largest always fits.
-    pub(crate) fn transit_bytes(&self) -> usize {
+    pub(crate) fn buffer_bytes(&self) -> usize {
         self.memory_share(16).max(32 << 20)
     }
 
     /// Of clients' open connections, calls and followers.
-    pub(crate) fn occupancy_bytes(&self) -> usize {
+    pub(crate) fn connection_bytes(&self) -> usize {
         3 * self.memory_share(16)
     }
 
@@ -277,8 +277,8 @@ mod tests {
             config.engine_cache_bytes(),
             host.row_cache_bytes / 8,
             3 * host.checkpoint_bytes,
-            config.occupancy_bytes(),
-            config.transit_bytes(),
+            config.connection_bytes(),
+            config.buffer_bytes(),
             config.request_bytes(),
             host.entry_cache_bytes,
             config.tail_bytes(),

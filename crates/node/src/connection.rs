@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use flotilla_http2::{Incoming, Limits};
-use flotilla_multiraft::admission::Share;
+use flotilla_multiraft::admission::{Account, Permit};
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
@@ -16,19 +16,18 @@ use tonic::body::Body;
 use tonic::service::Routes;
 use tonic::transport::server::TcpConnectInfo;
 
-use crate::occupancy::Place;
-use crate::ration::Rationed;
+use crate::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
+use crate::limits::read_limit::ReadLimited;
+use crate::limits::slot::ConnectionSlot;
 use crate::security::{Caller, Revocable};
-use crate::transit::{Allowances, Cargo, Leaving};
-use crate::usher::Usher;
 
 const STREAM: &str = "/flotilla.v1.Store/Stream";
 
 pub struct Connection {
     pub routes: TowerToHyperService<Routes>,
-    pub usher: Arc<Usher>,
-    pub share: Arc<Share>,
-    pub allowances: Allowances,
+    pub slot: Arc<ConnectionSlot>,
+    pub account: Arc<Account>,
+    pub buffers: ConnectionBuffers,
     pub addresses: TcpConnectInfo,
     /// If the node is secured.
     pub caller: Option<Caller>,
@@ -48,11 +47,11 @@ impl Connection {
 
     async fn serve_calls(self: Arc<Self>, stream: Stream) -> io::Result<()> {
         let limits = Limits {
-            calls: self.usher.stream_limit(),
+            calls: self.slot.stream_limit(),
             call_window_bytes: 2 << 20,
             connection_window_bytes: 4 << 20,
         };
-        let (socket, closing) = (Rationed::new(stream, self.usher.clone()), &self.usher.closing);
+        let (socket, closing) = (ReadLimited::new(stream, self.slot.clone()), &self.slot.closing);
         flotilla_http2::serve(socket, limits, |request| self.call(request), closing.cancelled())
             .await
     }
@@ -60,48 +59,48 @@ impl Connection {
     fn call(
         &self,
         mut request: Request<Incoming>,
-    ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Place>>>> + use<> {
+    ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
         let admitted = self.admit(&mut request);
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
-        let (path, allowance) = (request.uri().path(), self.allowances.of(pass.as_ref()));
-        let (cargo, is_stream) = (Cargo::of(path, pass.as_deref()), path == STREAM);
-        let call = admitted.map(|(_, place)| {
-            request.extensions_mut().insert(self.share.clone());
-            request.extensions_mut().insert(allowance.clone());
+        let (path, buffers) = (request.uri().path(), self.buffers.of(pass.as_ref()));
+        let (sheddable, is_stream) = (Sheddable::of(path, pass.as_deref()), path == STREAM);
+        let call = admitted.map(|(_, permit)| {
+            request.extensions_mut().insert(self.account.clone());
+            request.extensions_mut().insert(buffers.clone());
             request.extensions_mut().insert(self.addresses.clone());
             let guard =
-                |body| Revocable { body: allowance.receive(body, is_stream), pass: pass.clone() };
-            (self.routes.call(request.map(guard)), place)
+                |body| Revocable { body: buffers.receive(body, is_stream), pass: pass.clone() };
+            (self.routes.call(request.map(guard)), permit)
         });
         async move {
-            let (response, place) = match call {
-                Ok((response, place)) => {
+            let (response, permit) = match call {
+                Ok((response, permit)) => {
                     let Ok(response) = response.await;
-                    (response, Some(place))
+                    (response, Some(permit))
                 }
                 Err(error) => (status_from_error(error).into_http::<Body>(), None),
             };
-            allowance.send(response.map(|body| Revocable { body, pass }), cargo, place)
+            buffers.send(response.map(|body| Revocable { body, pass }), sheddable, permit)
         }
     }
 
-    fn admit(&self, request: &mut Request<Incoming>) -> Result<(Option<Arc<Pass>>, Place), Error> {
+    fn admit(&self, request: &mut Request<Incoming>) -> Result<(Option<Arc<Pass>>, Permit), Error> {
         let need = Need::of_grpc(request.uri().path());
         let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit(need, request));
-        let is_stranger = match &pass {
+        let is_unauthenticated = match &pass {
             Ok(Some(pass)) => !pass.covers_data(Role::Read),
             Ok(None) => need == Need::Nothing,
             Err(_) => true,
         };
-        if !is_stranger {
-            return Ok((pass?, self.usher.admit(request.uri().path())?));
+        if !is_unauthenticated {
+            return Ok((pass?, self.slot.admit(request.uri().path())?));
         }
-        self.usher.note_stranger();
+        self.slot.note_unauthenticated();
         // Its call can be kept open, and its headers would take more than it is charged.
         let headers = std::mem::take(request.headers_mut());
         if let Some(pin) = headers.get(metadata::CLUSTER_ID) {
             request.headers_mut().insert(metadata::CLUSTER_ID, pin.clone());
         }
-        Ok((pass?, self.usher.admit_stranger()?))
+        Ok((pass?, self.slot.admit_unauthenticated()?))
     }
 }

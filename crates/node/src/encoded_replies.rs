@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use flotilla_proto::v1;
+use flotilla_types::Error;
 use prost::Message;
+use prost::encoding::{encode_varint, uint64};
 
-use crate::transit::PREFIX_BYTES;
+use crate::limits::buffers::PREFIX_BYTES;
 
 /// The key of `StreamReply::replies`: field 1, with a length.
 const REPLIES_KEY: u8 = 1 << 3 | 2;
@@ -38,6 +40,19 @@ impl EncodedReplies {
         self.count += 1;
     }
 
+    /// The same error for each of `tags`. It is encoded only once.
+    pub fn push_all(&mut self, tags: impl Iterator<Item = u64>, error: Error) {
+        let result = v1::Reply::new(0, error).encode_to_vec();
+        for tag in tags {
+            let buffer = self.buffer();
+            buffer.push(REPLIES_KEY);
+            encode_varint((uint64::encoded_len(1, &tag) + result.len()) as u64, buffer);
+            uint64::encode(1, &tag, buffer);
+            buffer.extend_from_slice(&result);
+            self.count += 1;
+        }
+    }
+
     /// The whole gRPC message, with its prefix.
     pub fn finish(mut self, routes_version: u64) -> Bytes {
         let buffer = self.buffer();
@@ -58,9 +73,15 @@ impl EncodedReplies {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::Error;
-
     use super::*;
+
+    #[test]
+    fn one_error_for_many_calls_reads_as_a_reply_to_each() {
+        let (tags, mut encoded) = ([0, 1, 300, u64::MAX], EncodedReplies::default());
+        encoded.push_all(tags.into_iter(), Error::NoQuorum);
+        let message = v1::StreamReply::decode(&encoded.finish(0)[PREFIX_BYTES..]).unwrap();
+        assert_eq!(message.replies, tags.map(|tag| v1::Reply::new(tag, Error::NoQuorum)));
+    }
 
     #[test]
     fn it_is_what_prost_makes_of_the_whole_message() {

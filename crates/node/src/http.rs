@@ -17,8 +17,8 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::registry::Registry;
 
 use crate::front::Front;
-use crate::guests::Guests;
 use crate::host::HostHandle;
+use crate::limits::provisional::ProvisionalPool;
 use crate::listener::Door;
 use crate::local::Local;
 use crate::security;
@@ -45,12 +45,12 @@ pub fn router(
         .route("/stoppable", get(move || stoppable(host)))
 }
 
-/// Every connection here is a guest, since none needs to last.
+/// Every connection here is provisional, since none needs to last.
 pub async fn serve(mut door: Door, router: Router, security: Option<Arc<Security>>) {
-    let guests = Arc::new(Guests::default());
+    let pool = Arc::new(ProvisionalPool::default());
     loop {
         let (socket, _) = door.accept().await;
-        let (guest, router, security) = (guests.welcome(0), router.clone(), security.clone());
+        let (provisional, router, security) = (pool.add(0), router.clone(), security.clone());
         let visit = async move {
             match security {
                 Some(security) => _ = security::serve_http(socket, router, security).await,
@@ -60,7 +60,7 @@ pub async fn serve(mut door: Door, router: Router, security: Option<Arc<Security
                 }
             }
         };
-        tokio::spawn(async move { guest.stay(visit).await });
+        tokio::spawn(async move { provisional.run(visit).await });
     }
 }
 

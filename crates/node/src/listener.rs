@@ -1,7 +1,7 @@
 //! The `--listen` port, which serves both gRPC and links from other nodes.
 //!
-//! Every connection begins as a guest, whom a newer one may push out. That leaves time enough for
-//! a link to show what it is, for a health check, or for a client to earn a place with a call.
+//! Every connection is provisional at first, so a newer one may evict it. That leaves time enough for
+//! a link to show what it is, for a health check, or for a client to earn room of its own with a call.
 
 use std::io;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::serve::Listener as _;
-use flotilla_multiraft::admission::{Admission, Share};
+use flotilla_multiraft::admission::Admission;
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
 use hyper_util::service::TowerToHyperService;
 use rand::seq::IndexedRandom;
@@ -22,13 +22,13 @@ use tonic::service::Routes;
 use tonic::transport::server::Connected;
 
 use crate::connection::Connection;
+use crate::limits::buffers::{BufferBudget, ConnectionBuffers};
+use crate::limits::connections::ConnectionBudget;
+use crate::limits::slot::ConnectionSlot;
 use crate::link::{self, Connector, HandshakeError};
 use crate::metrics::Metrics;
-use crate::occupancy::Occupancy;
 use crate::process;
 use crate::security::Caller;
-use crate::transit::{Allowances, Transit};
-use crate::usher::Usher;
 
 /// How long a new connection may take to show what it is.
 pub const OPENING: Duration = Duration::from_secs(10);
@@ -75,8 +75,8 @@ pub struct Listener {
     pub threads: Vec<Handle>,
     pub routes: Routes,
     pub admission: Arc<Admission>,
-    pub transit: Arc<Transit>,
-    pub occupancy: Arc<Occupancy>,
+    pub buffers: Arc<BufferBudget>,
+    pub connections: Arc<ConnectionBudget>,
     pub metrics: Arc<Metrics>,
     /// Empty until the host runs. Other nodes are hung up on meanwhile, and dial again.
     pub connector: Arc<OnceLock<Arc<Connector>>>,
@@ -110,10 +110,13 @@ impl Listener {
 
     async fn serve(&self, stream: TcpStream) -> Result<(), HandshakeError> {
         stream.set_nodelay(true)?;
-        let usher =
-            Arc::new(Usher::new(self.occupancy.clone(), self.metrics.clone(), &self.closing));
-        let link = usher.guest.stay(self.receive(stream, &usher)).await.transpose()?.flatten();
-        drop(usher);
+        let slot = Arc::new(ConnectionSlot::new(
+            self.connections.clone(),
+            self.metrics.clone(),
+            &self.closing,
+        ));
+        let link = slot.provisional.run(self.receive(stream, &slot)).await.transpose()?.flatten();
+        drop(slot);
         match (link, self.connector.get()) {
             (Some(link), Some(connector)) => connector.accept(link).await,
             _ => Ok(()),
@@ -121,15 +124,19 @@ impl Listener {
     }
 
     /// Serves a client until it leaves, or returns a link.
-    async fn receive(&self, stream: TcpStream, usher: &Arc<Usher>) -> io::Result<Option<Stream>> {
+    async fn receive(
+        &self,
+        stream: TcpStream,
+        slot: &Arc<ConnectionSlot>,
+    ) -> io::Result<Option<Stream>> {
         let addresses = stream.connect_info();
         match timeout(OPENING, self.sort(stream)).await?? {
             Arrival::Client(stream, caller) => {
                 let client = Connection {
                     routes: TowerToHyperService::new(self.routes.clone()),
-                    usher: usher.clone(),
-                    share: Arc::new(Share::new(self.admission.clone())),
-                    allowances: Allowances::new(self.transit.clone()),
+                    slot: slot.clone(),
+                    account: self.admission.open_account(),
+                    buffers: ConnectionBuffers::new(self.buffers.clone()),
                     addresses,
                     caller,
                 };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use flotilla_control::LocalNode;
 use flotilla_disk::Disk;
+use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
     HighWater, Host, Input, Operation, PeerReport, Reply, Report, ShardReport,
 };
@@ -13,7 +14,7 @@ use flotilla_shard::{Command, Engine};
 use flotilla_types::{Answer, Epoch, Error, Query, ShardId, Write, Written};
 
 use crate::host::{Call, HostHandle, Mailbox};
-use crate::refusals::Refusals;
+use crate::limits::refusals::Refusals;
 use crate::{clock, process};
 
 pub struct Local(pub Arc<HostHandle>, pub Storage);
@@ -34,7 +35,7 @@ impl Local {
     ) -> Result<Reply, Error> {
         self.0.check_running()?;
         let call = Call { tag: 0, shard, operation };
-        self.0.call(call, clock::moment() + timeout, Mailbox::default()).await
+        self.0.call(call, Admitted::default(), clock::moment() + timeout, Mailbox::default()).await
     }
 }
 

@@ -20,9 +20,9 @@ use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
 use crate::host::HostHandle;
-use crate::occupancy::Occupancy;
+use crate::limits::connections::ConnectionBudget;
+use crate::limits::refusals::Refusals;
 use crate::process;
-use crate::refusals::Refusals;
 
 /// What the node's own threads count. The host keeps its own counters.
 pub struct Metrics {
@@ -74,7 +74,7 @@ pub struct Exporter {
     pub host: Arc<HostHandle>,
     pub rows: Arc<OnceLock<RowCache>>,
     pub admission: Arc<Admission>,
-    pub occupancy: Arc<Occupancy>,
+    pub connections: Arc<ConnectionBudget>,
     pub engine: Arc<OnceLock<Arc<dyn Engine>>>,
 }
 
@@ -127,9 +127,9 @@ impl Exporter {
         out.add("flotilla_lookup_batches", "Times that they waited for the disk together", &own.lookups.submissions)?;
         out.add("flotilla_fetches", "Times that a write waited for what memory did not know", &own.fetches.tasks)?;
         out.add("flotilla_fetch_disk_reads", "Reads of the disk that they made in batches", &own.fetches.disk_reads)?;
-        out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered", load.requests as u64)?;
+        out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered, but for those that wait for slow copysets or the disk", load.requests as u64)?;
         out.gauge("flotilla_request_bytes_in_flight", "Bytes charged for those requests", load.bytes as u64)?;
-        out.gauge("flotilla_connection_bytes", "Bytes charged for open connections, calls and followers", self.occupancy.bytes() as u64)?;
+        out.gauge("flotilla_connection_bytes", "Bytes charged for open connections, calls and followers", self.connections.bytes() as u64)?;
         out.gauge("process_resident_memory_bytes", "Resident memory", process::resident_bytes().unwrap_or(0))?;
         out.add("process_cpu_seconds", "User and system time", &ConstCounter::new(process::cpu_seconds()))
     }

@@ -60,6 +60,26 @@ impl PlainMessage {
         self.bytes.len()
     }
 
+    /// Keeps only the first `count` calls, and returns the tags of the others.
+    pub fn split_off(&mut self, count: usize) -> impl Iterator<Item = u64> + use<> {
+        let (mut input, mut tags, mut calls) = (&self.bytes[..], Vec::new(), 0);
+        let mut kept_bytes = 0;
+        while let Some(next) = field(&mut input) {
+            let (2, Blob(mut call)) = next else { continue };
+            calls += 1;
+            if calls <= count {
+                kept_bytes = self.bytes.len() - input.len();
+                continue;
+            }
+            let fields = std::iter::from_fn(|| field(&mut call));
+            tags.push(fields.fold(0, |tag, it| if let (1, Varint(tag)) = it { tag } else { tag }));
+        }
+        // A copy, since it is no longer charged for the rest.
+        self.bytes = Bytes::copy_from_slice(&self.bytes[..kept_bytes]);
+        self.call_count -= tags.len();
+        tags.into_iter()
+    }
+
     /// Their names and values are slices of the message.
     pub fn calls(&self) -> impl Iterator<Item = v1::Call> {
         let mut input = &self.bytes[..];
@@ -215,9 +235,12 @@ mod tests {
 
     /// Returns whether it is plain.
     fn compare(message: &[u8]) -> bool {
-        let Some(plain) = PlainMessage::check(message) else { return false };
+        let Some(mut plain) = PlainMessage::check(message) else { return false };
         let calls: Vec<_> = plain.calls().collect();
         assert_eq!(calls.len(), plain.call_count());
+        let (kept, rest) = calls.split_at(calls.len() / 2);
+        assert!(plain.split_off(kept.len()).eq(rest.iter().map(|call| call.tag)));
+        assert!(plain.calls().eq(kept.iter().cloned()) && plain.call_count() == kept.len());
         let parsed = v1::StreamRequest { timeout_ms: plain.timeout_ms(), calls };
         assert_eq!(v1::StreamRequest::decode(message), Ok(parsed), "{message:?}");
         true

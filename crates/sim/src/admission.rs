@@ -6,8 +6,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_multiraft::admission::{Admission, Load, OVERHEAD_BYTES, Share};
-use flotilla_types::NodeId;
+use flotilla_multiraft::admission::{
+    Account, Admission, Admitted, Charge, Ledger, Load, OVERHEAD_BYTES,
+};
+use flotilla_multiraft::{Operation, Reply};
+use flotilla_placement::ClusterMap;
+use flotilla_types::{Limit, NodeId, ShardId};
 
 use crate::clients::Asker;
 use crate::shape::Shape;
@@ -17,55 +21,88 @@ const FOLLOWERS: u64 = 0;
 
 pub(crate) struct FrontEnd {
     admission: Arc<Admission>,
+    ledger: Ledger,
     /// By client.
-    shares: BTreeMap<u64, Share>,
-    /// The client and cost of each request that is admitted and unanswered, by its ticket's tag.
-    charged: BTreeMap<u64, (u64, usize)>,
+    accounts: BTreeMap<u64, Arc<Account>>,
+    /// Each request that is admitted and unanswered, by its ticket's tag.
+    charged: BTreeMap<u64, Charged>,
+    /// What they hold in the host, by a count of our own.
+    bytes: usize,
     byte_limit: usize,
 }
 
+struct Charged {
+    admitted: Admitted,
+    charge: Charge,
+    bytes: usize,
+}
+
 impl FrontEnd {
-    pub fn new(shape: &Shape) -> FrontEnd {
-        let Load { requests, bytes } = shape.admission_limits;
-        let admission = Arc::new(Admission::with_limits(requests, bytes));
-        FrontEnd { admission, shares: BTreeMap::new(), charged: BTreeMap::new(), byte_limit: bytes }
-    }
-
-    pub fn admit(&mut self, asker: Asker, tag: u64, cost: usize) -> bool {
-        let client = match asker {
-            Asker::Call { client, .. } => client,
-            Asker::Follower { .. } => FOLLOWERS,
-            Asker::Nobody => return true,
-        };
-        let share = self.shares.entry(client).or_insert_with(|| Share::new(self.admission.clone()));
-        // As for a stream's message, room is reserved by a guess, which may be too high or too low.
-        let is_admitted = match share.reserve(Load::one(2 * OVERHEAD_BYTES)) {
-            Some(reservation) => share.redeem(reservation).admit(cost),
-            None => share.gate().admit(cost),
-        };
-        self.charged.extend(is_admitted.then_some((tag, (client, cost))));
-        let bytes: usize = self.charged.values().map(|(_, cost)| cost).sum();
-        assert!(bytes <= self.byte_limit, "admission let in {bytes} bytes, which is too much");
-        is_admitted
-    }
-
-    pub fn on_reply(&mut self, tag: u64) {
-        if let Some((client, cost)) = self.charged.remove(&tag) {
-            self.shares[&client].release(Load::one(cost));
+    pub fn new(shape: &Shape, node: NodeId) -> FrontEnd {
+        let admission = Arc::new(Admission::new(shape.admission_limits));
+        FrontEnd {
+            ledger: Ledger::new(admission.clone(), node),
+            admission,
+            accounts: BTreeMap::new(),
+            charged: BTreeMap::new(),
+            bytes: 0,
+            byte_limit: shape.admission_limits.bytes,
         }
     }
 
-    pub fn adapt(&self, elapsed: Duration) {
-        self.admission.adapt(elapsed);
+    pub fn admit(
+        &mut self,
+        asker: Asker,
+        tag: u64,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> Result<(), Limit> {
+        let client = match asker {
+            Asker::Call { client, .. } => client,
+            Asker::Follower { .. } => FOLLOWERS,
+            Asker::Nobody => return Ok(()),
+        };
+        let account = self.accounts.entry(client).or_insert_with(|| self.admission.open_account());
+        // As for a stream's message, room is reserved by a guess, which may be too high or too low.
+        let mut admitted = account.admit(Load::one(2 * OVERHEAD_BYTES))?;
+        let charge = self.ledger.enter(&mut admitted, shard, operation)?;
+        admitted.settle();
+        let bytes = operation.cost().bytes;
+        self.charged.insert(tag, Charged { admitted, charge, bytes });
+        self.bytes += bytes;
+        assert!(
+            self.bytes <= self.byte_limit,
+            "admission let in {} bytes, which is too much",
+            self.bytes
+        );
+        Ok(())
+    }
+
+    pub fn look_up(&mut self, tag: u64) -> Result<(), Limit> {
+        if let Some(Charged { admitted, charge, bytes }) = self.charged.get_mut(&tag) {
+            *charge = self.ledger.look_up(admitted, *charge)?;
+            admitted.settle();
+            self.bytes -= std::mem::take(bytes);
+        }
+        Ok(())
+    }
+
+    pub fn on_reply(&mut self, tag: u64, reply: &Reply) {
+        if let Some(Charged { mut admitted, charge, bytes }) = self.charged.remove(&tag) {
+            self.ledger.finish(&mut admitted, charge, reply);
+            self.bytes -= bytes;
+        }
+    }
+
+    pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
+        self.ledger.adapt(elapsed, map);
     }
 
     /// Once the node is quiet, each client has as much room as one that has never called.
     pub fn check_idle(&self, node: NodeId) {
-        let room = |share: &Share| share.gate().room();
-        let whole = room(&Share::new(self.admission.clone()));
-        let held = self.admission.in_flight();
+        let (whole, held) = (self.admission.open_account().room(), self.admission.in_flight());
         assert!(
-            held == Load::default() && self.shares.values().all(|share| room(share) == whole),
+            self.ledger.is_clear() && self.accounts.values().all(|account| account.room() == whole),
             "node {node} never gave back the room that it admitted: it holds {held:?}"
         );
     }

@@ -79,6 +79,7 @@ pub(crate) struct Clients {
     hints: BTreeMap<(u64, ShardId), NodeId>,
     /// The call that a story waits for, and its latest reply.
     awaited: (u64, Option<Reply>),
+    refusals: BTreeMap<Limit, usize>,
 }
 
 impl Clients {
@@ -119,6 +120,26 @@ impl Sim {
     pub fn ask(&mut self, node: NodeId, query: Query) {
         let (shard, ask) = (self.shard_of(query.partition()), Ask::Read(query));
         self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout: secs(5) });
+    }
+
+    /// Like [`Self::send_to`], but on the connection of `client`, and so subject to admission.
+    pub fn send_as(&mut self, client: u64, node: NodeId, write: WriteNo) {
+        self.send_once(client, node, self.shard_of_write(write), Ask::Write(write));
+    }
+
+    /// The same for a read.
+    pub fn ask_as(&mut self, client: u64, node: NodeId, query: Query) {
+        self.send_once(client, node, self.shard_of(query.partition()), Ask::Read(query));
+    }
+
+    fn send_once(&mut self, client: u64, node: NodeId, shard: ShardId, ask: Ask) {
+        let asker = Asker::Call { client, call: self.clients.next_serial(), attempt: 1 };
+        self.send_attempt(node, Attempt { asker, shard, ask, timeout: secs(5) });
+    }
+
+    /// How many requests all nodes have refused at `limit`.
+    pub fn refusals(&self, limit: Limit) -> usize {
+        self.clients.refusals.get(&limit).copied().unwrap_or(0)
     }
 
     /// Whether some host has acknowledged `write`, heard or not.
@@ -243,15 +264,14 @@ impl Sim {
         );
         let deadline = self.host_clocks(node).moment + attempt.timeout;
         let (process, shard) = (self.machines[node].running(), attempt.shard);
-        let is_admitted = process.front_end.admit(attempt.asker, ticket.tag, operation.cost());
+        let admitted = process.front_end.admit(attempt.asker, ticket.tag, shard, &operation);
         process.pending.insert(ticket.tag, (attempt, began));
-        if is_admitted {
-            self.give(node, Input::Request(Request { ticket, shard, deadline, operation }));
-        } else {
+        if let Err(limit) = admitted {
             self.coverage.hit(Rare::NotAdmitted);
             let ended = self.history.tick(self.now());
-            self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(Limit::Requests)), ended);
+            return self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(limit)), ended);
         }
+        self.give(node, Input::Request(Request { ticket, shard, deadline, operation }));
     }
 
     /// Records a host's reply, and sends it on.
@@ -260,8 +280,11 @@ impl Sim {
         if ticket.caller == WATCHER {
             return self.on_watch_reply(ticket.tag, reply);
         }
+        if let Reply::Failed(Error::Overloaded(limit)) = reply {
+            *self.clients.refusals.entry(limit).or_default() += 1;
+        }
         let process = self.machines[node].running();
-        process.front_end.on_reply(ticket.tag);
+        process.front_end.on_reply(ticket.tag, &reply);
         let Some((attempt, began)) = process.pending.remove(&ticket.tag) else {
             panic!("node {node} replied twice to one request: {reply:?}");
         };

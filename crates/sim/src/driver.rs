@@ -167,6 +167,10 @@ impl Sim {
         for (ticket, shard, lookup) in out.lookups {
             self.coverage.hit(Rare::ColdRead);
             let confirmed = self.history.tick(self.now());
+            if let Err(limit) = self.machines[node].running().front_end.look_up(ticket.tag) {
+                self.on_reply(node, ticket, Reply::Failed(Error::Overloaded(limit)), confirmed);
+                continue;
+            }
             let longest = self.slow_read_time(node).unwrap_or(self.shape.job_time);
             let delay = self.dice.span(us(10), longest);
             self.plan(node, delay, ProcessEvent::Lookup { ticket, shard, lookup, confirmed });
@@ -211,7 +215,7 @@ impl Sim {
         if process.retire_by.is_some_and(|limit| now >= limit || process.counters.leaders == 0) {
             return self.end(node, Ending::Exit);
         }
-        process.front_end.adapt(HOUSEKEEPING_INTERVAL);
+        process.front_end.adapt(HOUSEKEEPING_INTERVAL, process.host.map());
         if (now - process.started).subsec_millis() < 100 {
             self.give(node, Input::CpuUsed { share: self.shape.cpu_share });
             self.give(node, Input::Storage(storage));

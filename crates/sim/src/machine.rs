@@ -254,8 +254,8 @@ impl Sim {
         data.last_handed_out = wal.last();
         data.pledges = recovered;
         self.machines[node].process = Some(Process {
+            front_end: FrontEnd::new(&self.shape, host.node()),
             host,
-            front_end: FrontEnd::new(&self.shape),
             log: LogWriter::new(wal, stamps),
             engine,
             custody,

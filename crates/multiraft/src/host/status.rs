@@ -1,8 +1,9 @@
 //! What the host can be asked.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
-use flotilla_placement::NodeState;
+use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::{Read, RowCache, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
@@ -20,6 +21,15 @@ impl Host {
     /// The nodes to keep links to: those that share a group with this one, or are meant to.
     pub fn neighbours(&self) -> Vec<NodeId> {
         self.neighbours.clone()
+    }
+
+    pub fn node(&self) -> NodeId {
+        self.me.node
+    }
+
+    /// The newest that it has been given.
+    pub fn map(&self) -> Option<&Arc<ClusterMap>> {
+        self.map.as_ref()
     }
 
     pub fn counters(&self) -> Counters {

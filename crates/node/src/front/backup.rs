@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_multiraft::Operation;
+use flotilla_multiraft::admission::{Budget, Load};
 use flotilla_proto::v1::backup_server::Backup;
 use flotilla_proto::v1::import_request::Step;
 use flotilla_proto::v1::{ExportReply, ExportRequest, ImportReply, ImportRequest};
@@ -14,13 +15,13 @@ use flotilla_shard::{
 };
 use flotilla_types::{Epoch, Error, Limit, Query, ShardId, TokenRange, limits};
 use futures::stream::{self, BoxStream, StreamExt};
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tonic::{Request, Response, Status};
 
 use super::{Context, Front};
 use crate::failure;
 use crate::host::Call;
-use crate::refusals::refuse;
+use crate::limits::refusals::refuse;
 
 const CHUNK_BYTES: usize = 256 << 10;
 // A chunk's last entry holds at most a value and two names.
@@ -32,12 +33,12 @@ const PATIENCE: Duration = Duration::from_secs(600);
 
 pub(super) struct BackupService {
     front: Arc<Front>,
-    exports: Arc<Semaphore>,
+    exports: Arc<Budget>,
 }
 
 impl BackupService {
     pub fn new(front: Arc<Front>) -> BackupService {
-        BackupService { front, exports: Arc::new(Semaphore::new(MAX_EXPORTS)) }
+        BackupService { front, exports: Budget::new(Limit::Exports, Load::requests(MAX_EXPORTS)) }
     }
 
     fn context<T>(&self, request: &Request<T>, shard: ShardId) -> Result<Context, Error> {
@@ -92,8 +93,8 @@ impl Backup for BackupService {
         &self,
         request: Request<ExportRequest>,
     ) -> Result<Response<Self::ExportStream>, Status> {
-        let permit = self.exports.clone().try_acquire_owned();
-        let permit = permit.map_err(|_| status_from_error(refuse(Limit::Exports)))?;
+        let permit = self.exports.acquire(Load::requests(1));
+        let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
         let reader = self.snapshot(&request).await.map_err(status_from_error)?;
         let map = self.front.membership().map_err(status_from_error)?.map;
         let (sender, mut replies) = mpsc::channel(1);

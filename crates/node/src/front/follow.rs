@@ -13,7 +13,7 @@ use bytes::Bytes;
 use flotilla_control::Membership;
 use flotilla_multiraft::Operation;
 use flotilla_proto::{Request, Response, error_from_status, status_from_error, v1};
-use flotilla_types::{Answer, Error, Limit, LogPage, LogRange, Query, Record, ShardId};
+use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use prost::Message;
 use tokio::sync::watch;
@@ -25,8 +25,8 @@ use super::tail::Tail;
 use super::{Context, DEFAULT_TIMEOUT, Front};
 use crate::clock;
 use crate::host::{Call, authorise};
-use crate::occupancy::Occupant;
-use crate::refusals::refuse;
+use crate::limits::connections::Class;
+use crate::limits::refusals::refuse;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -125,14 +125,14 @@ impl Front {
         mut hop: Hop,
         wanted: v1::FollowRequest,
     ) -> Result<Replies, Status> {
-        let place = self.occupancy.enter(Occupant::Relay);
-        let place = place.ok_or_else(|| status_from_error(refuse(Limit::Connections)))?;
+        let permit = self.connections.acquire(Class::RELAY);
+        let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
         let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
         let explain =
             |status| status_from_error(error_from_status(&status).unwrap_or(GO_ELSEWHERE));
         let mut swollen = false;
         let goes_on = move |reply: &v1::FollowReply| {
-            let (_held, bytes) = (&place, reply.encoded_len());
+            let (_held, bytes) = (&permit, reply.encoded_len());
             swollen |= bytes > RELAY_BUFFER_BYTES;
             std::future::ready(Ok(bytes > 0 || !swollen))
         };
@@ -170,7 +170,7 @@ impl Resuming {
     }
 
     async fn resume(&mut self) -> Result<(), Error> {
-        // Gives up its place before it asks for another.
+        // Gives up its permit before it asks for another.
         self.replies = futures::stream::empty().boxed();
         sleep(PAUSE).await;
         self.context.deadline = clock::moment() + DEFAULT_TIMEOUT;

@@ -23,7 +23,7 @@ use prost::Message;
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
-use crate::transit::PREFIX_BYTES;
+use crate::limits::buffers::PREFIX_BYTES;
 
 /// The messages of a request.
 pub struct Messages {

@@ -17,7 +17,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use flotilla_control::{Control, Membership};
-use flotilla_multiraft::admission::Share;
+use flotilla_multiraft::admission::Account;
 use flotilla_proto::metadata;
 use flotilla_security::{Dialer, Pass};
 use flotilla_types::{Error, Moment};
@@ -28,10 +28,10 @@ pub use self::service::services;
 use self::{forward::Forwarder, tail::Tails};
 use crate::clock;
 use crate::host::HostHandle;
+use crate::limits::buffers::Buffers;
+use crate::limits::connections::ConnectionBudget;
 use crate::local::Local;
 use crate::metrics::Metrics;
-use crate::occupancy::Occupancy;
-use crate::transit::Allowance;
 
 /// For calls that name none.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -45,7 +45,7 @@ pub struct Front {
     /// For followers, which would otherwise use up the streams of the other connection.
     relay: Forwarder,
     tails: Arc<Tails>,
-    occupancy: Arc<Occupancy>,
+    connections: Arc<ConnectionBudget>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
     pub closing: CancellationToken,
@@ -54,8 +54,8 @@ pub struct Front {
 /// What a call's connection and headers say.
 #[derive(Clone)]
 struct Context {
-    share: Arc<Share>,
-    allowance: Arc<Allowance>,
+    account: Arc<Account>,
+    buffers: Buffers,
     deadline: Moment,
     may_forward: bool,
     /// `None` on a node that is not secured. On one that is, no call gets here without a pass.
@@ -68,12 +68,12 @@ impl Front {
         control: Control<Local>,
         metrics: Arc<Metrics>,
         dialer: Dialer,
-        occupancy: Arc<Occupancy>,
+        connections: Arc<ConnectionBudget>,
         tail_bytes: usize,
     ) -> Front {
         Front {
             tails: Arc::new(Tails::new(host.clone(), tail_bytes)),
-            occupancy,
+            connections,
             host,
             membership: control.membership(),
             control,
@@ -124,8 +124,8 @@ impl Front {
         // Giving up a little early leaves time to tell the caller whether its write was applied.
         let timeout = timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
         let context = Context {
-            share: request.extensions().get().cloned().expect("each connection has a share"),
-            allowance: request.extensions().get().cloned().expect("and an allowance"),
+            account: request.extensions().get().cloned().expect("each connection has an account"),
+            buffers: request.extensions().get().cloned().expect("and buffers"),
             deadline: clock::moment() + timeout,
             may_forward: !headers.contains_key(metadata::NO_FORWARD),
             pass: request.extensions().get().cloned(),

@@ -1,7 +1,7 @@
 //! The batched stream. A message of calls becomes one submission to the host, and the replies of
 //! a turn come back as one buffer, with no task, timer or lock for each call.
 //!
-//! A plain message that has room goes to the host as its bytes. Any other is decoded and admitted
+//! As much of a plain message as has room goes to the host as its bytes. Any other is decoded
 //! here, so that neither a hostile message nor an overload costs the host's thread anything extra.
 //!
 //! Requests are read only while replies are being sent, so a client that stops reading stops
@@ -13,7 +13,9 @@ use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_multiraft::admission::{Account, Admitted, Load, OVERHEAD_BYTES};
 use flotilla_proto::{PlainMessage, v1};
+use flotilla_security::Pass;
 use flotilla_types::{Error, TokenMap};
 use futures::Stream;
 use tokio_util::sync::WaitForCancellationFutureOwned;
@@ -23,7 +25,8 @@ use super::framing::Messages;
 use super::{Context, DEFAULT_TIMEOUT, Front};
 use crate::clock;
 use crate::encoded_replies::EncodedReplies;
-use crate::host::{Calls, Client, Mailbox, Submission};
+use crate::host::{Call, Calls, Mailbox, Submission};
+use crate::limits::refusals::{self, refuse};
 
 /// Calls can be two bytes long, and their refusals must fit in a message too.
 const CALLS_PER_MESSAGE: usize = 100_000;
@@ -31,7 +34,9 @@ const CALLS_PER_MESSAGE: usize = 100_000;
 /// Its items are messages of replies. It ends once no more calls will be taken and all are answered.
 pub struct Exchange {
     front: Arc<Front>,
-    client: Arc<Client>,
+    account: Arc<Account>,
+    /// `None` on a node that is not secured.
+    pass: Option<Arc<Pass>>,
     mailbox: Arc<Mailbox>,
     requests: Messages,
     /// Of a token of its own, since each poll takes the token's lock.
@@ -44,13 +49,14 @@ pub struct Exchange {
 impl Front {
     pub(super) fn stream(
         self: &Arc<Self>,
-        Context { share, allowance, pass, .. }: Context,
+        Context { account, buffers, pass, .. }: Context,
         requests: Messages,
     ) -> Exchange {
         Exchange {
             front: self.clone(),
-            mailbox: Arc::new(Mailbox::for_stream(share.clone(), &allowance)),
-            client: Arc::new(Client { share, pass }),
+            mailbox: Arc::new(Mailbox::for_stream(&buffers)),
+            account,
+            pass,
             requests,
             closing: Box::pin(self.closing.child_token().cancelled_owned()),
             host_runs: false,
@@ -104,54 +110,86 @@ impl Exchange {
 
     /// Returns what is to be said at once: refusals, or the empty answer to a ping.
     fn on_message(&mut self, message: Bytes) -> Result<Option<EncodedReplies>, Status> {
-        if self.submit_plain(&message).is_some() {
-            return Ok(None);
-        }
-        let message: v1::StreamRequest = flotilla_proto::decode(message)?;
-        if message.calls.len() > CALLS_PER_MESSAGE {
-            return Err(Status::invalid_argument("a message holds too many calls"));
-        }
-        let is_ping = message.calls.is_empty();
-        let refusals = self.submit_decoded(message);
+        let tokens = self.tokens();
+        let mut refusals = EncodedReplies::default();
+        let is_ping = match (PlainMessage::check(&message), &tokens) {
+            (Some(message), Ok(tokens)) => {
+                let is_ping = message.call_count() == 0;
+                self.submit_plain(message, tokens, &mut refusals);
+                is_ping
+            }
+            _ => {
+                let message: v1::StreamRequest = flotilla_proto::decode(message)?;
+                if message.calls.len() > CALLS_PER_MESSAGE {
+                    return Err(Status::invalid_argument("a message holds too many calls"));
+                }
+                let is_ping = message.calls.is_empty();
+                self.submit_decoded(message, tokens, &mut refusals);
+                is_ping
+            }
+        };
         Ok((is_ping || refusals.count() > 0).then_some(refusals))
     }
 
-    fn submit_plain(&mut self, message: &[u8]) -> Option<()> {
-        let tokens = self.tokens().ok()?;
-        let message = PlainMessage::check(message).filter(|message| message.call_count() > 0)?;
-        let (count, timeout_ms) = (message.call_count(), message.timeout_ms());
-        self.submit(Calls::plain(message, &self.client, tokens)?, count, timeout_ms);
-        Some(())
+    /// Of the calls that do not fit, only the tags are read.
+    fn submit_plain(
+        &mut self,
+        mut message: PlainMessage,
+        tokens: &TokenMap,
+        refusals: &mut EncodedReplies,
+    ) {
+        while let count @ 1.. = message.call_count() {
+            let bytes = message.byte_count() + count * OVERHEAD_BYTES;
+            match self.account.admit(Load { requests: count, bytes }) {
+                Ok(admitted) => {
+                    let (timeout_ms, pass) = (message.timeout_ms(), self.pass.clone());
+                    let calls = Calls::Plain { message, pass, tokens: tokens.clone() };
+                    return self.submit(calls, admitted, count, timeout_ms);
+                }
+                Err(limit) => {
+                    let room = self.account.room();
+                    let fitting = room.requests.min(room.bytes * count / bytes).min(count - 1);
+                    refusals::count(limit, count - fitting);
+                    refusals.push_all(message.split_off(fitting), Error::Overloaded(limit));
+                }
+            }
+        }
     }
 
-    /// Returns the replies to the calls that never reach the host.
-    fn submit_decoded(&mut self, message: v1::StreamRequest) -> EncodedReplies {
-        let tokens = self.tokens();
-        let (mut calls, mut refusals) = (Vec::new(), EncodedReplies::default());
-        let mut gate = self.client.share.gate();
+    fn submit_decoded(
+        &mut self,
+        message: v1::StreamRequest,
+        tokens: Result<TokenMap, Error>,
+        refusals: &mut EncodedReplies,
+    ) {
+        let mut admitted = self.account.admit(Load::default()).expect("nothing always fits");
+        let mut admit = |call: v1::Call| {
+            let tag = call.tag;
+            self.account.check(Load::one(OVERHEAD_BYTES)).map_err(|limit| (tag, refuse(limit)))?;
+            let tokens = tokens.as_ref().map_err(|error| (tag, error.clone()))?;
+            let call = Call::check(call, self.pass.as_deref(), tokens)?;
+            admitted.add(call.operation.cost()).map(|()| call).map_err(|limit| (tag, refuse(limit)))
+        };
+        let mut calls = Vec::new();
         for call in message.calls {
-            let tokens = tokens.as_ref().map_err(|error| (call.tag, error.clone()));
-            match tokens.and_then(|tokens| self.client.admit(call, tokens, &mut gate)) {
+            match admit(call) {
                 Ok(call) => calls.push(call),
                 Err((tag, error)) => refusals.push(&v1::Reply::new(tag, error)),
             }
         }
-        // The calls must be charged before the host can repay them.
-        drop(gate);
         if let count @ 1.. = calls.len() {
-            self.submit(Calls::Admitted(calls), count, message.timeout_ms);
+            self.submit(Calls::Checked(calls), admitted, count, message.timeout_ms);
         }
-        refusals
     }
 
-    fn submit(&mut self, calls: Calls, count: usize, timeout_ms: u32) {
+    fn submit(&mut self, calls: Calls, admitted: Admitted, count: usize, timeout_ms: u32) {
         let timeout = match timeout_ms {
             0 => DEFAULT_TIMEOUT,
             milliseconds => Duration::from_millis(milliseconds.into()),
         };
         self.unanswered += count;
         let (deadline, reply_to) = (clock::moment() + timeout, self.mailbox.clone());
-        self.front.host.submit(Submission { calls, deadline, reply_to });
+        self.front.host.submit(Submission { calls, admitted, deadline, reply_to });
     }
 
     /// Looked up for each message, since a stream outlasts many maps.

@@ -5,12 +5,11 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
-use flotilla_multiraft::admission::OVERHEAD_BYTES;
+use flotilla_multiraft::admission::{Admitted, Budget, Load, OVERHEAD_BYTES, Permit};
 use flotilla_multiraft::{Operation, Reply};
-use flotilla_types::{Error, Moment, Record, ShardId};
+use flotilla_types::{Error, Limit, Moment, Record, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -38,6 +37,12 @@ impl Tail {
         (self.forgotten < Some(position)).then(|| self.records.range(start..).cloned().collect())
     }
 
+    fn extend(&mut self, replies: Vec<(u64, Reply)>, permit: &mut Permit) {
+        let most_bytes = if permit.room().bytes > 0 { TAIL_BYTES } else { LEAST_TAIL_BYTES };
+        replies.into_iter().for_each(|(_, reply)| self.note(reply, most_bytes));
+        permit.resize(Load::bytes(self.bytes));
+    }
+
     fn note(&mut self, reply: Reply, most_bytes: usize) {
         match reply {
             _ if self.ended.is_some() => {}
@@ -62,13 +67,13 @@ type Name = (Bytes, Bytes);
 pub struct Tails {
     host: Arc<HostHandle>,
     by_name: Mutex<HashMap<Name, watch::Sender<Tail>>>,
-    budget_bytes: usize,
-    bytes: AtomicUsize,
+    budget: Arc<Budget>,
 }
 
 impl Tails {
     pub fn new(host: Arc<HostHandle>, budget_bytes: usize) -> Tails {
-        Tails { host, by_name: Mutex::default(), budget_bytes, bytes: AtomicUsize::new(0) }
+        let budget = Budget::new(Limit::Buffers, Load::bytes(budget_bytes));
+        Tails { host, by_name: Mutex::default(), budget }
     }
 
     pub fn subscribe(self: &Arc<Self>, shard: ShardId, name: Name) -> watch::Receiver<Tail> {
@@ -85,13 +90,13 @@ impl Tails {
     /// Runs until the watch fails or the last follower leaves. Being a task of its own, it spares
     /// the host thread the waking of every follower.
     async fn feed(self: Arc<Self>, shard: ShardId, name: Name, tail: watch::Sender<Tail>) {
-        let mailbox = Arc::new(Mailbox::default());
+        let (mailbox, mut permit) = (Arc::new(Mailbox::default()), self.budget.permit());
         let operation = Operation::Watch { partition: name.0.clone(), log: name.1.clone() };
         let call = Call { tag: 0, shard, operation };
-        self.host.submit(Submission::of(call, Moment::NEVER, mailbox.clone()));
+        self.host.submit(Submission::of(call, Admitted::default(), Moment::NEVER, mailbox.clone()));
         loop {
             tokio::select! {
-                replies = mailbox.collect() => tail.send_modify(|tail| self.extend(tail, replies)),
+                replies = mailbox.collect() => tail.send_modify(|tail| tail.extend(replies, &mut permit)),
                 () = tail.closed() => {}
             }
             let ended = tail.borrow().ended.is_some();
@@ -104,22 +109,11 @@ impl Tails {
                 }
             }
         }
-        self.bytes.fetch_sub(tail.borrow().bytes, Relaxed);
-    }
-
-    fn extend(&self, tail: &mut Tail, replies: Vec<(u64, Reply)>) {
-        let has_room = self.bytes.load(Relaxed) < self.budget_bytes;
-        let most_bytes = if has_room { TAIL_BYTES } else { LEAST_TAIL_BYTES };
-        let before = tail.bytes;
-        replies.into_iter().for_each(|(_, reply)| tail.note(reply, most_bytes));
-        self.bytes.fetch_add(tail.bytes.wrapping_sub(before), Relaxed);
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::Limit;
-
     use super::*;
 
     fn appended(position: u64) -> Reply {

@@ -1,13 +1,13 @@
 //! The host thread's record of who is waiting for which replies.
 //!
 //! There is one entry for each submission, not for each request. A ticket names the entry and
-//! carries the request's cost, so that admission can be repaid without looking the request up.
+//! carries the request's charge, so that admission can be repaid without looking the request up.
 
 use std::sync::Arc;
 use std::task::Waker;
 use std::time::Instant;
 
-use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES};
+use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_types::{Error, ShardId};
 use foldhash::HashMap;
@@ -15,17 +15,19 @@ use foldhash::HashMap;
 use super::handle::HostHandle;
 use super::mailbox::Mailbox;
 use super::submission::{Call, Submission};
-use crate::refusals;
+use crate::limits::refusals::{self, refuse};
 
-/// The low bits of `Ticket::caller` are the cost, and the rest the entry's number.
-const COST_BITS: u32 = 23;
-
-pub fn cost_of(ticket: Ticket) -> usize {
-    (ticket.caller % (1 << COST_BITS)) as usize
+/// The low bits of `Ticket::caller` are the charge, and the rest the entry's number.
+fn ticket_for(number: u64, charge: Charge, tag: u64) -> Ticket {
+    Ticket { caller: number << Charge::BITS | charge.to_bits(), tag }
 }
 
-#[derive(Default)]
+pub fn charge_of(ticket: Ticket) -> Charge {
+    Charge::from_bits(ticket.caller)
+}
+
 pub struct Callers {
+    pub ledger: Ledger,
     entries: HashMap<u64, Entry>,
     last_number: u64,
     /// The entries with replies that are not yet delivered.
@@ -34,22 +36,19 @@ pub struct Callers {
 
 struct Entry {
     mailbox: Arc<Mailbox>,
+    admitted: Admitted,
     submitted: Instant,
     unanswered: usize,
     /// A watch is submitted alone.
     watch: Option<(ShardId, Ticket)>,
     replies: Vec<(u64, Reply)>,
-    finished: Load,
-}
-
-impl Entry {
-    fn new(mailbox: Arc<Mailbox>, submitted: Instant) -> Entry {
-        let (replies, finished) = Default::default();
-        Entry { mailbox, submitted, unanswered: 0, watch: None, replies, finished }
-    }
 }
 
 impl Callers {
+    pub fn new(ledger: Ledger) -> Callers {
+        Callers { ledger, entries: HashMap::default(), last_number: 0, touched: Vec::new() }
+    }
+
     /// Gives each admitted call a ticket, and passes it to `host`. Returns what they all cost.
     pub fn enter(
         &mut self,
@@ -57,33 +56,64 @@ impl Callers {
         submitted: Instant,
         mut host: impl FnMut(Input),
     ) -> usize {
-        let Submission { calls, deadline, reply_to: mailbox } = submission;
-        let number = (self.last_number + 1) % (1 << (64 - COST_BITS));
-        let (mut entry, mut total_cost) = (Entry::new(mailbox, submitted), 0);
-        calls.for_each(|call| match call {
-            Ok(call) => {
-                let cost = call.operation.cost();
-                assert!(cost < 1 << COST_BITS, "a request is within the published limits");
-                let Call { tag, shard, operation } = call;
-                let ticket = Ticket { caller: number << COST_BITS | cost as u64, tag };
-                if matches!(operation, Operation::Watch { .. }) {
-                    entry.watch = Some((shard, ticket));
+        let Submission { calls, admitted, deadline, reply_to: mailbox } = submission;
+        let number = self.next_number();
+        let (watch, replies, mut total_bytes) = (None, Vec::new(), 0);
+        let mut entry = Entry { mailbox, admitted, submitted, unanswered: 0, watch, replies };
+        calls.for_each(|call| {
+            let charged = call.and_then(|call| {
+                match self.ledger.enter(&mut entry.admitted, call.shard, &call.operation) {
+                    Ok(charge) => Ok((call, charge)),
+                    Err(limit) => Err((call.tag, refuse(limit))),
                 }
-                entry.unanswered += 1;
-                total_cost += cost;
-                host(Input::Request(Request { ticket, shard, deadline, operation }));
-            }
-            Err((tag, error)) => {
-                entry.replies.push((tag, Reply::Failed(error)));
-                total_cost += OVERHEAD_BYTES;
+            });
+            match charged {
+                Ok((Call { tag, shard, operation }, charge)) => {
+                    let ticket = ticket_for(number, charge, tag);
+                    if matches!(operation, Operation::Watch { .. }) {
+                        entry.watch = Some((shard, ticket));
+                    }
+                    entry.unanswered += 1;
+                    total_bytes += operation.cost().bytes;
+                    host(Input::Request(Request { ticket, shard, deadline, operation }));
+                }
+                Err((tag, error)) => {
+                    entry.replies.push((tag, Reply::Failed(error)));
+                    total_bytes += OVERHEAD_BYTES;
+                }
             }
         });
+        entry.admitted.settle();
         if !entry.replies.is_empty() {
             self.touched.push(number);
         }
         self.entries.insert(number, entry);
-        self.last_number = number;
-        total_cost
+        total_bytes
+    }
+
+    /// A watch can outlast a whole round of numbers.
+    fn next_number(&mut self) -> u64 {
+        loop {
+            self.last_number = (self.last_number + 1) % (1 << (64 - Charge::BITS));
+            if !self.entries.contains_key(&self.last_number) {
+                return self.last_number;
+            }
+        }
+    }
+
+    /// Charges a read for the disk, and gives it a new ticket. Returns false if it is refused instead.
+    pub fn look_up(&mut self, ticket: &mut Ticket) -> bool {
+        let number = ticket.caller >> Charge::BITS;
+        let entry = self.entries.get_mut(&number).expect("it is unanswered");
+        let charge = self.ledger.look_up(&mut entry.admitted, charge_of(*ticket));
+        match charge {
+            Ok(charge) => {
+                entry.admitted.settle();
+                *ticket = ticket_for(number, charge, ticket.tag);
+            }
+            Err(limit) => self.reply(*ticket, Reply::Failed(Error::Overloaded(limit))),
+        }
+        charge.is_ok()
     }
 
     /// Keeps a reply for the next `deliver`.
@@ -91,7 +121,7 @@ impl Callers {
         if let Reply::Failed(Error::Overloaded(limit)) = reply {
             refusals::count(limit, 1);
         }
-        let number = ticket.caller >> COST_BITS;
+        let number = ticket.caller >> Charge::BITS;
         // It is missing if it was a watch that has just been abandoned.
         let Some(entry) = self.entries.get_mut(&number) else { return };
         if entry.replies.is_empty() {
@@ -100,7 +130,7 @@ impl Callers {
         }
         if !matches!(reply, Reply::Watching | Reply::Appended(_)) {
             entry.unanswered -= 1;
-            entry.finished += Load::one(cost_of(ticket));
+            self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
         }
         entry.replies.push((ticket.tag, reply));
     }
@@ -114,13 +144,14 @@ impl Callers {
     pub fn deliver(&mut self, handle: &HostHandle) {
         let (now, mut to_wake) = (Instant::now(), Vec::new());
         for number in self.touched.drain(..) {
-            let Some(Entry { mailbox, submitted, unanswered, replies, finished, .. }) =
+            let Some(Entry { mailbox, submitted, unanswered, replies, admitted, .. }) =
                 self.entries.get_mut(&number)
             else {
                 continue;
             };
             handle.latencies.record(replies, now - *submitted);
-            to_wake.extend(mailbox.deliver(std::mem::take(replies), std::mem::take(finished)));
+            admitted.settle();
+            to_wake.extend(mailbox.deliver(std::mem::take(replies)));
             if *unanswered == 0 {
                 self.entries.remove(&number);
             }

@@ -8,6 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
     Condition, Counters, Host, Input, Operation, PeerReport, Reply, Report, Ticket,
 };
@@ -139,6 +140,7 @@ impl HostHandle {
     pub async fn call(
         &self,
         call: Call,
+        admitted: Admitted,
         deadline: Moment,
         mailbox: Mailbox,
     ) -> Result<Reply, Error> {
@@ -147,7 +149,7 @@ impl HostHandle {
             _ => Error::DeadlinePassed,
         };
         let mailbox = Arc::new(mailbox);
-        self.submit(Submission::of(call, deadline, mailbox.clone()));
+        self.submit(Submission::of(call, admitted, deadline, mailbox.clone()));
         let replies = tokio::time::timeout(clock::until(deadline), mailbox.collect()).await;
         match replies.or(Err(late))?.remove(0) {
             (_, Reply::Failed(error)) => Err(error),

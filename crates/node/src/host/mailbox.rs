@@ -6,18 +6,17 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
-use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 
 use flotilla_multiraft::Reply;
-use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Share};
+use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Permit};
 use flotilla_proto::v1;
 use flotilla_types::{Answer, Item, Limit, Record};
 use parking_lot::Mutex;
 
 use crate::encoded_replies::EncodedReplies;
-use crate::refusals::refuse;
-use crate::transit::{Allowance, Claim, FREE_BYTES};
+use crate::limits::buffers::{Buffers, FREE_BYTES};
+use crate::limits::refusals::refuse;
 
 /// While this much waits uncollected, data is turned away.
 const MAILBOX_BYTES: usize = 8 << 20;
@@ -30,8 +29,6 @@ const SHORT_REPLY_BYTES: usize = 8 << 10;
 /// become `Overloaded`. The outcome of a write is always kept.
 #[derive(Default)]
 pub struct Mailbox {
-    /// Where the client's requests were admitted, unless they are exempt.
-    share: Option<Arc<Share>>,
     waiting: Mutex<Waiting>,
 }
 
@@ -43,36 +40,29 @@ struct Waiting {
     /// Only for a stream.
     encoded: Option<EncodedReplies>,
     /// For all that waits, since the front end or the client may be slow to collect it.
-    claim: Option<Claim>,
+    permit: Option<Permit>,
     /// Only while the mailbox is empty.
     collector: Option<Waker>,
 }
 
 impl Mailbox {
-    /// It is also full as soon as its connection has no more room in transit.
-    pub fn for_call(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
-        let waiting = Mutex::new(Waiting { claim: Some(allowance.count(0)), ..Waiting::default() });
-        Mailbox { share: Some(share), waiting }
+    /// It is also full as soon as its connection has no more room for buffers.
+    pub fn for_call(buffers: &Buffers) -> Mailbox {
+        let waiting = Mutex::new(Waiting { permit: Some(buffers.permit()), ..Waiting::default() });
+        Mailbox { waiting }
     }
 
-    pub fn for_stream(share: Arc<Share>, allowance: &Arc<Allowance>) -> Mailbox {
-        let mut mailbox = Mailbox::for_call(share, allowance);
+    pub fn for_stream(buffers: &Buffers) -> Mailbox {
+        let mut mailbox = Mailbox::for_call(buffers);
         mailbox.waiting.get_mut().encoded = Some(EncodedReplies::default());
         mailbox
     }
 
-    /// `finished` is what the requests were charged. Returns whom to wake.
-    pub(super) fn deliver(
-        &self,
-        replies: impl IntoIterator<Item = (u64, Reply)>,
-        finished: Load,
-    ) -> Option<Waker> {
-        if let Some(share) = &self.share {
-            share.release(finished);
-        }
+    /// Returns whom to wake.
+    pub(super) fn deliver(&self, replies: impl IntoIterator<Item = (u64, Reply)>) -> Option<Waker> {
         let mut waiting = self.waiting.lock();
         let before = waiting.bytes();
-        let room = waiting.claim.as_ref().map_or(usize::MAX, Claim::room);
+        let room = waiting.permit.as_ref().map_or(usize::MAX, |permit| permit.room().bytes);
         let most_bytes = before.saturating_add(room).max(FREE_BYTES);
         for (tag, mut reply) in replies {
             let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
@@ -82,7 +72,7 @@ impl Mailbox {
             }
             waiting.push(tag, reply, bytes);
         }
-        waiting.update_claim();
+        waiting.update_permit();
         waiting.collector.take()
     }
 
@@ -138,13 +128,13 @@ impl Waiting {
         if self.replies.is_empty() {
             self.replies = VecDeque::new();
         }
-        self.update_claim();
+        self.update_permit();
         Some((encoded.unwrap_or_default(), replies))
     }
 
-    fn update_claim(&mut self) {
+    fn update_permit(&mut self) {
         let bytes = self.bytes();
-        self.claim.iter_mut().for_each(|claim| claim.resize(bytes));
+        self.permit.iter_mut().for_each(|permit| permit.resize(Load::bytes(bytes)));
     }
 }
 
@@ -174,39 +164,37 @@ fn size_of_reply(reply: &Reply) -> usize {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_multiraft::admission::Admission;
+    use std::sync::Arc;
+
     use flotilla_types::{Error, NodeId, ShardId, Written};
     use prost::Message;
 
     use super::*;
-    use crate::transit::{Allowances, PREFIX_BYTES, Transit};
+    use crate::limits::buffers::{BufferBudget, ConnectionBuffers, PREFIX_BYTES};
 
     #[test]
     fn answers_to_plain_calls_count_while_the_front_end_has_yet_to_collect_them() {
-        let allowance = Allowances::new(Arc::new(Transit::new(8 << 20))).of(None);
-        let share = Arc::new(Share::new(Arc::new(Admission::new(0))));
+        let buffers = ConnectionBuffers::new(Arc::new(BufferBudget::new(8 << 20))).of(None);
         let item = Item { key: "".into(), value: vec![0; 1 << 20].into(), version: 1 };
-        let mailboxes: Vec<_> =
-            (0..100).map(|_| Mailbox::for_call(share.clone(), &allowance)).collect();
+        let mailboxes: Vec<_> = (0..100).map(|_| Mailbox::for_call(&buffers)).collect();
         for mailbox in &mailboxes {
             let answer = Reply::Answer(Answer::Item(Some(item.clone())));
-            mailbox.deliver([(0, answer)], Load::default());
+            mailbox.deliver([(0, answer)]);
         }
         assert!(mailboxes.iter().map(|it| it.waiting.lock().bytes()).sum::<usize>() < 8 << 20);
     }
 
     #[tokio::test]
     async fn a_stream_gets_each_reply_once_whichever_thread_encodes_it_and_then_holds_nothing() {
-        let allowance = Allowances::new(Arc::new(Transit::new(64 << 20))).of(None);
-        let share = Arc::new(Share::new(Arc::new(Admission::new(0))));
-        let (mailbox, room) = (Mailbox::for_stream(share, &allowance), allowance.count(0).room());
+        let buffers = ConnectionBuffers::new(Arc::new(BufferBudget::new(64 << 20))).of(None);
+        let (mailbox, room) = (Mailbox::for_stream(&buffers), buffers.permit().room());
         let answer = |tag| {
             let value = vec![7; tag as usize * 40].into();
             (tag, Reply::Answer(Answer::Item(Some(Item { key: "".into(), value, version: 1 }))))
         };
         assert!(mailbox.poll_encoded(&mut Context::from_waker(Waker::noop())).is_pending());
-        assert!(mailbox.deliver((0..200).map(answer), Load::default()).is_some());
-        assert!(mailbox.deliver((200..400).map(answer), Load::default()).is_none());
+        assert!(mailbox.deliver((0..200).map(answer)).is_some());
+        assert!(mailbox.deliver((200..400).map(answer)).is_none());
 
         let mut replies = Vec::new();
         while replies.len() < 400 {
@@ -217,7 +205,7 @@ mod tests {
         replies.sort_by_key(|reply| reply.tag);
         let wanted = (0..400).map(answer).map(|(tag, reply)| to_wire(tag, reply));
         assert!(replies.into_iter().eq(wanted));
-        assert_eq!(allowance.count(0).room(), room);
+        assert_eq!(buffers.permit().room(), room);
     }
 
     #[tokio::test]
@@ -231,7 +219,7 @@ mod tests {
             leader: NodeId(1),
         };
         let mailbox = Mailbox::default();
-        mailbox.deliver(answers.chain([(99, Reply::Written(written))]), Load::default());
+        mailbox.deliver(answers.chain([(99, Reply::Written(written))]));
 
         let mut replies = Vec::new();
         while replies.len() < 100 {

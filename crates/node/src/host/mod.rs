@@ -15,7 +15,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::admission::{Admission, SCAN_COST};
+use flotilla_multiraft::admission::{Admission, Ledger};
 use flotilla_multiraft::{Host, Input, MalformedCommand, Output};
 use flotilla_types::{Moment, Now};
 use mio::{Events, Poll};
@@ -24,13 +24,13 @@ pub use self::alarm::Alarm;
 use self::callers::Callers;
 pub use self::handle::{HostHandle, Message, Status};
 pub use self::mailbox::Mailbox;
-pub use self::submission::{Call, Calls, Client, Submission, authorise};
+pub use self::submission::{Call, Calls, Submission, authorise};
 use crate::chronicle::Chronicle;
 use crate::failure::Failure;
+use crate::limits::refusals::Refusals;
 use crate::link::Links;
 use crate::metrics::Metrics;
 use crate::process::CpuMeter;
-use crate::refusals::Refusals;
 use crate::workers::{Crew, Workers};
 use crate::{clock, failure};
 
@@ -58,7 +58,7 @@ pub struct HostThread {
 impl HostThread {
     pub fn run(mut self) -> ! {
         let mut events = Events::with_capacity(256);
-        let mut callers = Callers::default();
+        let mut callers = Callers::new(Ledger::new(self.admission.clone(), self.host.node()));
         let mut messages = Vec::new();
         let mut out = Output::default();
         let mut last_upkeep = Instant::now();
@@ -140,7 +140,7 @@ impl HostThread {
 
     fn do_upkeep(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
-        self.admission.adapt(elapsed);
+        callers.ledger.adapt(elapsed, self.host.map());
         self.host.handle(now, Input::CpuUsed { share: self.cpu.share_of(elapsed) });
         let status = Status::of(&self.host);
         for (class, urgency) in status.condition.urgencies() {
@@ -176,8 +176,9 @@ impl HostThread {
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
 
-        let is_scan = |(ticket, ..): &mut (_, _, _)| callers::cost_of(*ticket) >= SCAN_COST;
-        self.workers.scan(out.lookups.extract_if(.., is_scan));
+        out.lookups.retain_mut(|(ticket, ..)| callers.look_up(ticket));
+        let is_large = |(ticket, ..): &mut (_, _, _)| callers::charge_of(*ticket).is_large_read();
+        self.workers.scan(out.lookups.extract_if(.., is_large));
         self.workers.look_up(out.lookups.drain(..));
         self.workers.run(&mut out.jobs);
         if std::mem::take(&mut out.neighbours_changed) {

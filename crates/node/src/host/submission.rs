@@ -3,36 +3,40 @@
 use std::sync::Arc;
 
 use flotilla_multiraft::Operation;
-use flotilla_multiraft::admission::{Gate, Load, OVERHEAD_BYTES, Reservation, Share};
+use flotilla_multiraft::admission::Admitted;
 use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_security::{Pass, Role};
 use flotilla_shard::Command;
-use flotilla_types::{Error, Limit, Moment, ShardId, TokenMap};
+use flotilla_types::{Error, Moment, ShardId, TokenMap};
 
 use super::mailbox::Mailbox;
-use crate::refusals::refuse;
 
 /// At least one call.
 pub struct Submission {
     pub calls: Calls,
+    pub admitted: Admitted,
     pub deadline: Moment,
     pub reply_to: Arc<Mailbox>,
 }
 
 impl Submission {
-    pub fn of(call: Call, deadline: Moment, reply_to: Arc<Mailbox>) -> Submission {
-        Submission { calls: Calls::Admitted(vec![call]), deadline, reply_to }
+    pub fn of(
+        call: Call,
+        admitted: Admitted,
+        deadline: Moment,
+        reply_to: Arc<Mailbox>,
+    ) -> Submission {
+        Submission { calls: Calls::Checked(vec![call]), admitted, deadline, reply_to }
     }
 }
 
 pub enum Calls {
-    Admitted(Vec<Call>),
+    Checked(Vec<Call>),
     /// To be parsed on the host's thread, which then makes and frees all of their objects itself.
     Plain {
         message: PlainMessage,
-        client: Arc<Client>,
+        pass: Option<Arc<Pass>>,
         tokens: TokenMap,
-        reservation: Reservation,
     },
 }
 
@@ -40,20 +44,11 @@ pub enum Calls {
 pub type Refusal = (u64, Error);
 
 impl Calls {
-    /// `None` unless `client` has room for the whole message.
-    pub fn plain(message: PlainMessage, client: &Arc<Client>, tokens: TokenMap) -> Option<Calls> {
-        let requests = message.call_count();
-        let bytes = message.byte_count() + requests * OVERHEAD_BYTES;
-        let reservation = client.share.reserve(Load { requests, bytes })?;
-        Some(Calls::Plain { message, client: client.clone(), tokens, reservation })
-    }
-
     pub(super) fn for_each(self, mut take: impl FnMut(Result<Call, Refusal>)) {
         match self {
-            Calls::Admitted(calls) => calls.into_iter().map(Ok).for_each(take),
-            Calls::Plain { message, client, tokens, reservation } => {
-                let mut gate = client.share.redeem(reservation);
-                message.calls().for_each(|call| take(client.admit(call, &tokens, &mut gate)));
+            Calls::Checked(calls) => calls.into_iter().map(Ok).for_each(take),
+            Calls::Plain { message, pass, tokens } => {
+                message.calls().for_each(|call| take(Call::check(call, pass.as_deref(), &tokens)));
             }
         }
     }
@@ -75,33 +70,14 @@ impl Call {
         };
         Call { tag, shard, operation }
     }
-}
 
-/// The sender of a stream's calls.
-pub struct Client {
-    pub share: Arc<Share>,
-    /// `None` on a node that is not secured.
-    pub pass: Option<Arc<Pass>>,
-}
-
-impl Client {
     /// Every call on a stream comes through here, whichever parser read it. The request that is
     /// authorised is the very value that becomes the call, so no other partition can be used.
-    pub fn admit(
-        &self,
-        call: v1::Call,
-        tokens: &TokenMap,
-        gate: &mut Gate,
-    ) -> Result<Call, Refusal> {
+    pub fn check(call: v1::Call, pass: Option<&Pass>, tokens: &TokenMap) -> Result<Call, Refusal> {
         let tag = call.tag;
-        let overloaded = || (tag, refuse(Limit::Requests));
-        if gate.is_full() {
-            return Err(overloaded());
-        }
         let request = Request::try_from(call).map_err(|error| (tag, error))?;
-        authorise(self.pass.as_deref(), &request).map_err(|error| (tag, error))?;
-        let call = Call::new(tag, request, tokens);
-        if gate.admit(call.operation.cost()) { Ok(call) } else { Err(overloaded()) }
+        authorise(pass, &request).map_err(|error| (tag, error))?;
+        Ok(Call::new(tag, request, tokens))
     }
 }
 

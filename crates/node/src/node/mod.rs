@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use flotilla_control::{Control, Membership, Settings};
 use flotilla_disk::IoScheduler;
-use flotilla_multiraft::admission::Admission;
+use flotilla_multiraft::admission::{Admission, LEAST_REQUEST_LIMIT, Load};
 use flotilla_multiraft::{Host, Input};
 use flotilla_security::{Dialer, Security};
 use flotilla_shard::{Engine, RowCache};
@@ -28,13 +28,13 @@ use crate::data_dir::DataDir;
 use crate::failure::{self, Failure};
 use crate::front::{self, Front};
 use crate::host::HostHandle;
+use crate::limits::buffers::BufferBudget;
+use crate::limits::connections::ConnectionBudget;
 use crate::link::Connector;
 use crate::listener::Listener;
 use crate::local::{Local, Storage};
 use crate::metrics::{Exporter, Metrics};
-use crate::occupancy::Occupancy;
 use crate::runtime::{self, Pause};
-use crate::transit::Transit;
 use crate::workers::Log;
 use crate::{Config, allocator, http, process, rebirth, security};
 
@@ -69,7 +69,7 @@ struct Node {
     membership: watch::Receiver<Option<Membership>>,
     host: Arc<HostHandle>,
     admission: Arc<Admission>,
-    occupancy: Arc<Occupancy>,
+    connections: Arc<ConnectionBudget>,
     metrics: Arc<Metrics>,
     connector: Arc<OnceLock<Arc<Connector>>>,
     engine: Arc<OnceLock<Arc<dyn Engine>>>,
@@ -127,8 +127,11 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let storage = Storage { disk: disk.clone(), engine: Arc::clone(&engine), reserve_bytes };
     let control = Control::open(settings, data_dir.life, disk, Local(host.clone(), storage))?;
     let node = Arc::new(Node {
-        admission: Arc::new(Admission::new(config.request_bytes())),
-        occupancy: Arc::new(Occupancy::new(config.occupancy_bytes())),
+        admission: Arc::new(Admission::new(Load {
+            requests: LEAST_REQUEST_LIMIT,
+            bytes: config.request_bytes(),
+        })),
+        connections: Arc::new(ConnectionBudget::new(config.connection_bytes())),
         membership: control.membership(),
         metrics: Arc::default(),
         connector: Arc::default(),
@@ -172,7 +175,7 @@ impl Node {
             control.clone(),
             self.metrics.clone(),
             self.dialer.clone(),
-            self.occupancy.clone(),
+            self.connections.clone(),
             self.config.tail_bytes(),
         ));
         let clients = TaskTracker::new();
@@ -180,8 +183,8 @@ impl Node {
             threads,
             routes: control.add_services(front::services(front.clone())).prepare(),
             admission: self.admission.clone(),
-            transit: Arc::new(Transit::new(self.config.transit_bytes())),
-            occupancy: self.occupancy.clone(),
+            buffers: Arc::new(BufferBudget::new(self.config.buffer_bytes())),
+            connections: self.connections.clone(),
             metrics: self.metrics.clone(),
             connector: self.connector.clone(),
             closing: front.closing.clone(),
@@ -206,7 +209,7 @@ impl Node {
             metrics: self.metrics.clone(),
             host: self.host.clone(),
             admission: self.admission.clone(),
-            occupancy: self.occupancy.clone(),
+            connections: self.connections.clone(),
             engine: self.engine.clone(),
             rows: self.rows.clone(),
         }

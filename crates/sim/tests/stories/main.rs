@@ -13,6 +13,7 @@ mod fast_path;
 mod known_stalls;
 mod max_ages;
 mod membership;
+mod overload;
 mod recover;
 mod regressions;
 mod requests;

@@ -1,7 +1,7 @@
 //! Limits what is read from a connection that has shown no credentials.
 //!
 //! HTTP/2 decodes all that has arrived before it shows us the first call, and one byte can stand
-//! for a header that takes a hundred. So what a stranger costs is bounded only by what is read.
+//! for a header that takes a hundred. So what such a connection costs is bounded only by what is read.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -13,32 +13,32 @@ use flotilla_security::Stream;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Sleep, sleep};
 
-use crate::usher::Usher;
+use crate::limits::slot::ConnectionSlot;
 
-/// How long a connection lasts once its ration is spent, so that its calls can be answered.
+/// How long a connection lasts once it has reached the limit, so that its calls can be answered.
 const GRACE: Duration = Duration::from_secs(1);
 
-pub struct Rationed {
+pub struct ReadLimited {
     stream: Stream,
-    usher: Arc<Usher>,
+    slot: Arc<ConnectionSlot>,
     grace: Option<Pin<Box<Sleep>>>,
 }
 
-impl Rationed {
-    pub fn new(stream: Stream, usher: Arc<Usher>) -> Rationed {
-        Rationed { stream, usher, grace: None }
+impl ReadLimited {
+    pub fn new(stream: Stream, slot: Arc<ConnectionSlot>) -> ReadLimited {
+        ReadLimited { stream, slot, grace: None }
     }
 }
 
-impl AsyncRead for Rationed {
+impl AsyncRead for ReadLimited {
     fn poll_read(
         mut self: Pin<&mut Self>,
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        match self.usher.ration() {
+        match self.slot.read_limit() {
             None => Pin::new(&mut self.stream).poll_read(context, buffer),
-            // HTTP/2 now starts the calls that it has, one of which may end the rationing. It
+            // HTTP/2 now starts the calls that it has, one of which may lift the limit. It
             // reads again after each.
             Some(0) => {
                 let grace = self.grace.get_or_insert_with(|| Box::pin(sleep(GRACE)));
@@ -51,14 +51,14 @@ impl AsyncRead for Rationed {
                 ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
                 let bytes = part.filled().len();
                 buffer.advance(bytes);
-                self.usher.note_read(bytes);
+                self.slot.note_read(bytes);
                 Poll::Ready(Ok(()))
             }
         }
     }
 }
 
-impl AsyncWrite for Rationed {
+impl AsyncWrite for ReadLimited {
     fn poll_write(
         mut self: Pin<&mut Self>,
         context: &mut Context,

@@ -10,12 +10,12 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use axum::BoxError;
 use bytes::Bytes;
+use flotilla_multiraft::admission::{Budget, Load, Permit};
 use flotilla_proto::{MAX_MESSAGE_BYTES, status_from_error};
 use flotilla_security::{Pass, Role};
 use flotilla_types::Limit;
@@ -25,7 +25,7 @@ use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
-use crate::refusals::refuse;
+use super::refusals::refuse;
 
 /// A call may have one message smaller than this in transit without its being counted.
 pub const FREE_BYTES: usize = 8 << 10;
@@ -34,87 +34,76 @@ pub const PREFIX_BYTES: usize = 5;
 /// For a request to arrive, or on the batched stream for one message. The largest batch needs 0.6 Mbit/s.
 const ARRIVAL_LIMIT: Duration = Duration::from_secs(60);
 
-/// What a node has in transit.
-pub struct Transit {
-    node: Arc<Allowance>,
+/// A node's, with a share for each credential.
+pub struct BufferBudget {
+    node: Buffers,
     credentials: ByPass,
 }
 
-impl Transit {
-    pub fn new(limit_bytes: usize) -> Transit {
-        Transit { node: Allowance::new(Bound::Bytes(limit_bytes)), credentials: ByPass::default() }
+impl BufferBudget {
+    pub fn new(bytes: usize) -> BufferBudget {
+        let node = Buffers(Budget::new(Limit::Buffers, Load::bytes(bytes)));
+        BufferBudget { node, credentials: ByPass::default() }
     }
 }
 
-/// One connection's allowances.
-pub struct Allowances {
-    transit: Arc<Transit>,
-    without_pass: Arc<Allowance>,
+/// One connection's shares.
+pub struct ConnectionBuffers {
+    budget: Arc<BufferBudget>,
+    without_pass: Buffers,
     by_pass: ByPass,
 }
 
-impl Allowances {
-    pub fn new(transit: Arc<Transit>) -> Allowances {
-        Allowances { without_pass: transit.node.part(), transit, by_pass: ByPass::default() }
+impl ConnectionBuffers {
+    pub fn new(budget: Arc<BufferBudget>) -> ConnectionBuffers {
+        ConnectionBuffers { without_pass: budget.node.share(), budget, by_pass: ByPass::default() }
     }
 
-    pub fn of(&self, pass: Option<&Arc<Pass>>) -> Arc<Allowance> {
+    pub fn of(&self, pass: Option<&Arc<Pass>>) -> Buffers {
         let Some(pass) = pass else { return self.without_pass.clone() };
-        let Transit { node, credentials } = &*self.transit;
-        self.by_pass.get_or_make(pass, || credentials.get_or_make(pass, || node.part()).part())
+        let BufferBudget { node, credentials } = &*self.budget;
+        self.by_pass.get_or_make(pass, || credentials.get_or_make(pass, || node.share()).share())
     }
 }
 
 #[derive(Default)]
-struct ByPass(Mutex<Vec<(Arc<Pass>, Arc<Allowance>)>>);
+struct ByPass(Mutex<Vec<(Arc<Pass>, Buffers)>>);
 
 impl ByPass {
-    fn get_or_make(
-        &self,
-        pass: &Arc<Pass>,
-        make: impl FnOnce() -> Arc<Allowance>,
-    ) -> Arc<Allowance> {
+    fn get_or_make(&self, pass: &Arc<Pass>, make: impl FnOnce() -> Buffers) -> Buffers {
         let mut all = self.0.lock();
-        if let Some((_, allowance)) = all.iter().find(|(known, _)| Arc::ptr_eq(known, pass)) {
-            return allowance.clone();
+        if let Some((_, buffers)) = all.iter().find(|(known, _)| Arc::ptr_eq(known, pass)) {
+            return buffers.clone();
         }
         all.retain(|(known, _)| !known.is_revoked());
-        let allowance = make();
-        all.push((pass.clone(), allowance.clone()));
-        allowance
+        let buffers = make();
+        all.push((pass.clone(), buffers.clone()));
+        buffers
     }
 }
 
-/// The bytes that a node, a credential or a connection holds.
-pub struct Allowance {
-    bound: Bound,
-    bytes: AtomicUsize,
-}
+/// The budget that a call's messages are charged to.
+#[derive(Clone)]
+pub struct Buffers(Arc<Budget>);
 
-enum Bound {
-    Bytes(usize),
-    /// A part may hold no more than its whole still has room for, which leaves room for other parts.
-    PartOf(Arc<Allowance>),
-}
-
-impl Allowance {
-    fn new(bound: Bound) -> Arc<Allowance> {
-        Arc::new(Allowance { bound, bytes: AtomicUsize::new(0) })
+impl Buffers {
+    fn share(&self) -> Buffers {
+        Buffers(self.0.share(1))
     }
 
-    fn part(self: &Arc<Self>) -> Arc<Allowance> {
-        Allowance::new(Bound::PartOf(self.clone()))
+    pub fn permit(&self) -> Permit {
+        self.0.permit()
     }
 
     /// `is_stream` says that each message is a request of its own.
-    pub fn receive<B>(self: &Arc<Self>, body: B, is_stream: bool) -> Arriving<B> {
+    pub fn receive<B>(&self, body: B, is_stream: bool) -> Arriving<B> {
         Arriving {
             body,
             is_stream,
             prefix: [0; PREFIX_BYTES],
             prefix_filled: 0,
             missing: 0,
-            claim: self.count(0),
+            permit: self.permit(),
             time_limit: ARRIVAL_LIMIT,
             deadline: None,
         }
@@ -122,96 +111,39 @@ impl Allowance {
 
     /// `held` is kept until the answer has ended.
     pub fn send<B, H>(
-        self: Arc<Self>,
+        self,
         answer: Response<B>,
-        cargo: Cargo,
+        sheddable: Sheddable,
         held: H,
     ) -> Response<Leaving<B, H>> {
-        answer.map(|body| Leaving { body, cargo, allowance: self, _held: held })
-    }
-
-    /// Counts `bytes`, whether or not they fit.
-    pub fn count(self: &Arc<Self>, bytes: usize) -> Claim {
-        let mut claim = Claim { allowance: self.clone(), bytes: 0 };
-        claim.resize(bytes);
-        claim
-    }
-
-    fn claim(self: &Arc<Self>, bytes: usize) -> Result<Claim, Status> {
-        let mut claim = self.count(0);
-        claim.grow(bytes).map(|()| claim)
-    }
-
-    fn room(&self) -> usize {
-        let limit = match &self.bound {
-            Bound::Bytes(limit) => *limit,
-            Bound::PartOf(whole) => whole.room(),
-        };
-        limit.saturating_sub(self.bytes.load(Relaxed))
-    }
-
-    /// `growth` wraps around to shrink it.
-    fn add(&self, growth: usize) {
-        self.bytes.fetch_add(growth, Relaxed);
-        if let Bound::PartOf(whole) = &self.bound {
-            whole.add(growth);
-        }
+        answer.map(|body| Leaving { body, sheddable, buffers: self, _held: held })
     }
 }
 
-/// What a call may send.
+/// Whether a call's messages may be replaced by a refusal.
 #[derive(Clone, Copy)]
-pub enum Cargo {
-    /// Only answers, any of which may be replaced by a refusal.
-    Answers,
-    /// The outcomes of writes too, so it must go. A stream's mailbox turns further answers away instead.
-    Replies,
+pub enum Sheddable {
+    /// They are only answers.
+    Yes,
+    /// They hold the outcomes of writes too. A stream's mailbox turns further answers away instead.
+    No,
 }
 
-impl Cargo {
-    pub fn of(path: &str, pass: Option<&Pass>) -> Cargo {
+impl Sheddable {
+    pub fn of(path: &str, pass: Option<&Pass>) -> Sheddable {
         match path.strip_prefix("/flotilla.v1.Store/") {
-            Some("Get" | "Scan" | "Read" | "Follow") => Cargo::Answers,
-            _ if pass.is_some_and(|pass| !pass.covers_data(Role::Write)) => Cargo::Answers,
-            _ => Cargo::Replies,
+            Some("Get" | "Scan" | "Read" | "Follow") => Sheddable::Yes,
+            _ if pass.is_some_and(|pass| !pass.covers_data(Role::Write)) => Sheddable::Yes,
+            _ => Sheddable::No,
         }
     }
 }
 
-pub struct Claim {
-    allowance: Arc<Allowance>,
-    bytes: usize,
+fn refusal(limit: Limit) -> Status {
+    status_from_error(refuse(limit))
 }
 
-impl Claim {
-    /// How much it could grow and still fit.
-    pub fn room(&self) -> usize {
-        self.allowance.room()
-    }
-
-    pub fn resize(&mut self, bytes: usize) {
-        let growth = bytes.wrapping_sub(std::mem::replace(&mut self.bytes, bytes));
-        if growth != 0 {
-            self.allowance.add(growth);
-        }
-    }
-
-    fn grow(&mut self, bytes: usize) -> Result<(), Status> {
-        if bytes > self.room() {
-            return Err(status_from_error(refuse(Limit::Buffers)));
-        }
-        self.resize(self.bytes + bytes);
-        Ok(())
-    }
-}
-
-impl Drop for Claim {
-    fn drop(&mut self) {
-        self.resize(0);
-    }
-}
-
-/// A request's body. A message is claimed from its prefix, since the decoder then makes room for
+/// A request's body. A message is charged from its prefix, since the decoder then makes room for
 /// it, until the request is whole: the decoder keeps a unary call's message until the body ends.
 pub struct Arriving<B> {
     body: B,
@@ -220,7 +152,7 @@ pub struct Arriving<B> {
     prefix_filled: usize,
     /// Of the message under way.
     missing: usize,
-    claim: Claim,
+    permit: Permit,
     time_limit: Duration,
     /// Set when the request first has to be waited for, which most never do.
     deadline: Option<Pin<Box<Sleep>>>,
@@ -234,7 +166,7 @@ impl<B> Arriving<B> {
                 self.missing -= taken;
                 bytes = &bytes[taken..];
                 if self.missing == 0 && self.is_stream {
-                    self.claim.resize(0);
+                    self.permit.resize(Load::default());
                     self.deadline = None;
                 }
                 continue;
@@ -247,7 +179,7 @@ impl<B> Arriving<B> {
                 self.missing = u32::from_be_bytes(length) as usize;
                 // The decoder refuses a longer one at once, and says why.
                 if (FREE_BYTES..=MAX_MESSAGE_BYTES).contains(&self.missing) {
-                    self.claim.grow(self.missing)?;
+                    self.permit.grow(Load::bytes(self.missing)).map_err(refusal)?;
                 }
             }
         }
@@ -287,20 +219,20 @@ impl<B: Body<Data = Bytes, Error: Into<BoxError>> + Unpin> Body for Arriving<B> 
     }
 }
 
-/// An answer's body, whose messages are claimed until HTTP/2 has sent them, which it does one at a time.
+/// An answer's body, whose messages are charged until HTTP/2 has sent them, which it does one at a time.
 pub struct Leaving<B, H> {
     body: B,
-    cargo: Cargo,
-    allowance: Arc<Allowance>,
+    sheddable: Sheddable,
+    buffers: Buffers,
     _held: H,
 }
 
-struct Claimed {
+struct Charged {
     data: Bytes,
-    _claim: Claim,
+    _permit: Permit,
 }
 
-impl AsRef<[u8]> for Claimed {
+impl AsRef<[u8]> for Charged {
     fn as_ref(&self) -> &[u8] {
         &self.data
     }
@@ -312,12 +244,16 @@ impl<B, H> Leaving<B, H> {
         let Some(data) = frame.data_ref().filter(|data| data.len() >= FREE_BYTES).cloned() else {
             return Ok(frame);
         };
-        let claim = match self.cargo {
-            Cargo::Answers => self.allowance.claim(data.len()),
-            Cargo::Replies => Ok(self.allowance.count(data.len())),
+        let (mut permit, load) = (self.buffers.permit(), Load::bytes(data.len()));
+        let room = match self.sheddable {
+            Sheddable::Yes => permit.grow(load).map_err(refusal),
+            Sheddable::No => {
+                permit.resize(load);
+                Ok(())
+            }
         };
-        match claim {
-            Ok(_claim) => Ok(Frame::data(Bytes::from_owner(Claimed { data, _claim }))),
+        match room {
+            Ok(()) => Ok(Frame::data(Bytes::from_owner(Charged { data, _permit: permit }))),
             Err(refusal) => {
                 let mut trailers = HeaderMap::new();
                 refusal.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
@@ -357,11 +293,11 @@ mod tests {
 
     fn call(
         is_stream: bool,
-    ) -> (Arc<Allowance>, UnboundedSender<Vec<u8>>, Arriving<axum::body::Body>) {
-        let (node, (client, pieces)) = (Allowance::new(Bound::Bytes(LIMIT_BYTES)), unbounded());
+    ) -> (Arc<Budget>, UnboundedSender<Vec<u8>>, Arriving<axum::body::Body>) {
+        let (node, (client, pieces)) = (BufferBudget::new(LIMIT_BYTES).node, unbounded());
         let body = axum::body::Body::from_stream(pieces.map(Ok::<_, BoxError>));
-        let body = Arriving { time_limit: TIME_LIMIT, ..node.part().receive(body, is_stream) };
-        (node, client, body)
+        let body = Arriving { time_limit: TIME_LIMIT, ..node.share().receive(body, is_stream) };
+        (node.0, client, body)
     }
 
     fn message() -> Vec<u8> {
@@ -388,10 +324,10 @@ mod tests {
             let (node, client, mut body) = call(is_stream);
             client.unbounded_send(message()).unwrap();
             assert!(matches!(body.frame().now_or_never(), Some(Some(Ok(_)))));
-            assert_eq!(node.room(), LIMIT_BYTES - held_bytes);
+            assert_eq!(node.room().bytes, LIMIT_BYTES - held_bytes);
             assert_eq!(timeout(4 * TIME_LIMIT, body.frame()).await.is_err(), is_stream);
             drop(body);
-            assert_eq!(node.room(), LIMIT_BYTES);
+            assert_eq!(node.room().bytes, LIMIT_BYTES);
         }
     }
 }

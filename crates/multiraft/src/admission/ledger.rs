@@ -1,0 +1,285 @@
+//! Moves each admitted request's charge to the budget of what it waits for, until it is answered.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use flotilla_placement::ClusterMap;
+use flotilla_shard::{Lookup, Task};
+use flotilla_types::{Limit, NodeId, Query, ShardId};
+
+use super::budget::{Budget, Load};
+use super::copysets::Copysets;
+use super::queue_limit::QueueLimit;
+use super::{Admission, Admitted, LARGE_READ_BYTES};
+use crate::{Operation, Reply};
+
+/// A read that may return more than this many items is a scan.
+const SCAN_ITEMS: u32 = 100;
+/// On the disk, a read counts as one more request for each this much that it is expected to return.
+const READ_UNIT_BYTES: usize = 8 << 10;
+/// Expected until a connection has had an answer, so that it cannot begin with gigabytes of reading.
+const UNKNOWN_ANSWER_BYTES: usize = 256 << 10;
+/// The mean is of about this many answers, so one large value among small ones changes little.
+const ANSWERS_AVERAGED: usize = 32;
+
+/// What one request is charged, and to which budget. It is small enough to ride in the ticket.
+///
+/// ```text
+/// | is a scan: 1 bit | payer: 3 | copyset: 8 | amount: 23 |
+/// ```
+#[derive(Clone, Copy, Debug)]
+pub struct Charge {
+    is_scan: bool,
+    payer: Payer,
+    copyset: u8,
+    /// Bytes, or for a read of the disk the requests that it counts as.
+    amount: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Payer {
+    Nobody,
+    Node,
+    Copyset,
+    ColdReads,
+    LargeReads,
+}
+
+impl Charge {
+    pub const BITS: u32 = 35;
+
+    #[inline]
+    pub fn to_bits(self) -> u64 {
+        let Charge { is_scan, payer, copyset, amount } = self;
+        assert!(amount < 1 << 23, "a request is within the published limits");
+        u64::from(is_scan) << 34 | (payer as u64) << 31 | u64::from(copyset) << 23 | amount as u64
+    }
+
+    /// Ignores the higher bits.
+    #[inline]
+    pub fn from_bits(bits: u64) -> Charge {
+        use Payer::*;
+        Charge {
+            is_scan: bits >> 34 & 1 == 1,
+            payer: [Nobody, Node, Copyset, ColdReads, LargeReads][(bits >> 31 & 7) as usize],
+            copyset: (bits >> 23) as u8,
+            amount: bits as usize % (1 << 23),
+        }
+    }
+
+    /// Whether its lookup must be kept off the threads of the short ones.
+    pub fn is_large_read(self) -> bool {
+        self.is_scan || self.payer == Payer::LargeReads
+    }
+}
+
+/// Belongs to the thread that drives the host.
+pub struct Ledger {
+    admission: Arc<Admission>,
+    copysets: Copysets,
+    /// The slow copysets' part of the node's memory for requests.
+    slow_bytes: Arc<Budget>,
+    requests: Queue,
+    reads: [Queue; 2],
+}
+
+#[derive(Clone, Copy)]
+struct Queue {
+    limit: QueueLimit,
+    /// With success, since the last `adapt`.
+    finished: usize,
+}
+
+impl Queue {
+    /// `excused` requests hold room that is not counted against the others.
+    fn adapt(&mut self, budget: &Budget, excused: usize, elapsed: Duration) {
+        let in_flight = budget.used().requests.saturating_sub(excused);
+        let limit = self.limit.adapt(in_flight, std::mem::take(&mut self.finished), elapsed);
+        budget.set_request_capacity(limit + excused);
+    }
+}
+
+impl Ledger {
+    pub fn new(admission: Arc<Admission>, me: NodeId) -> Ledger {
+        let queue = Queue { limit: admission.first_limit, finished: 0 };
+        Ledger {
+            copysets: Copysets::new(me, admission.first_limit),
+            slow_bytes: admission.requests.share(1),
+            requests: queue,
+            reads: [queue; 2],
+            admission,
+        }
+    }
+
+    /// For a request that is about to go to the host. [Settle](Admitted::settle) after the last.
+    #[inline]
+    pub fn enter(
+        &mut self,
+        admitted: &mut Admitted,
+        shard: ShardId,
+        operation: &Operation,
+    ) -> Result<Charge, Limit> {
+        let (cost, place) = (operation.cost(), self.copysets.place_of(shard));
+        let copyset = self.copysets.at(place);
+        let payer = match &mut admitted.payer {
+            None => Payer::Nobody,
+            Some(_) if copyset.is_slow() => {
+                let bytes = Load::bytes(cost.bytes);
+                copyset.budget.check(Load::requests(1))?;
+                self.slow_bytes.take(bytes).or(Err(Limit::Copyset))?;
+                copyset.budget.take(Load::requests(1))?;
+                Payer::Copyset
+            }
+            Some((_, permit)) => {
+                permit.cover(admitted.held + cost)?;
+                admitted.held += cost;
+                copyset.on_node += 1;
+                Payer::Node
+            }
+        };
+        Ok(Charge { is_scan: is_scan(operation), payer, copyset: place, amount: cost.bytes })
+    }
+
+    /// For a read that the host has confirmed, and that needs the disk. Nobody knows its size yet, so
+    /// it is taken to be like the connection's last ones. If it is refused, `charge` stands.
+    pub fn look_up(&mut self, admitted: &mut Admitted, charge: Charge) -> Result<Charge, Limit> {
+        let Some((account, _)) = &admitted.payer else { return Ok(charge) };
+        let mean_bytes = account.answer_bytes[usize::from(charge.is_scan)].load(Relaxed);
+        let is_large = charge.is_scan || mean_bytes >= LARGE_READ_BYTES;
+        let bytes = if mean_bytes == 0 { UNKNOWN_ANSWER_BYTES } else { mean_bytes };
+        // One that could never fit would never correct the mean.
+        let amount = 1 + (bytes / READ_UNIT_BYTES).min(self.admission.least_requests / 4);
+        account.reads[usize::from(is_large)].take(Load::requests(amount))?;
+        self.release(admitted, charge, true);
+        let payer = if is_large { Payer::LargeReads } else { Payer::ColdReads };
+        Ok(Charge { payer, amount, ..charge })
+    }
+
+    /// For a request's last reply. [Settle](Admitted::settle) before the client hears of it.
+    #[inline]
+    pub fn finish(&mut self, admitted: &mut Admitted, charge: Charge, reply: &Reply) {
+        self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
+        if matches!(charge.payer, Payer::ColdReads | Payer::LargeReads)
+            && let (Some((account, _)), Reply::Answer(answer)) = (&admitted.payer, reply)
+        {
+            let mean = &account.answer_bytes[usize::from(charge.is_scan)];
+            let (old, bytes) = (mean.load(Relaxed), Lookup::bytes_of(answer));
+            let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
+            mean.store(if old == 0 { bytes } else { new }.max(1), Relaxed);
+        }
+    }
+
+    #[inline]
+    fn release(&mut self, admitted: &mut Admitted, charge: Charge, has_succeeded: bool) {
+        let (copyset, done) = (self.copysets.at(charge.copyset), usize::from(has_succeeded));
+        match charge.payer {
+            Payer::Nobody => {}
+            Payer::Node => {
+                admitted.held -= Load::one(charge.amount);
+                copyset.on_node -= 1;
+                copyset.finished += done;
+                self.requests.finished += done;
+            }
+            Payer::Copyset => {
+                self.slow_bytes.give_back(Load::bytes(charge.amount));
+                copyset.budget.give_back(Load::requests(1));
+                copyset.finished += done;
+            }
+            Payer::ColdReads | Payer::LargeReads => {
+                let (account, _) = admitted.payer.as_ref().expect("somebody was charged");
+                let kind = usize::from(charge.payer == Payer::LargeReads);
+                account.reads[kind].give_back(Load::requests(charge.amount));
+                self.reads[kind].finished += done * charge.amount;
+            }
+        }
+    }
+
+    /// Fits the limits to what happened in the `elapsed` since the last call, about ten times a second.
+    pub fn adapt(&mut self, elapsed: Duration, map: Option<&Arc<ClusterMap>>) {
+        map.inspect(|map| self.copysets.follow(map));
+        let stuck = self.copysets.adapt(elapsed);
+        self.requests.adapt(&self.admission.requests, stuck, elapsed);
+        for (queue, budget) in self.reads.iter_mut().zip(&self.admission.reads) {
+            queue.adapt(budget, 0, elapsed);
+        }
+    }
+
+    /// Whether every budget has all of its room back.
+    pub fn is_clear(&self) -> bool {
+        let mut budgets = self.admission.reads.iter().chain([&self.admission.requests]);
+        budgets.all(|budget| budget.used() == Load::default()) && self.copysets.in_flight() == 0
+    }
+}
+
+#[inline]
+fn is_scan(operation: &Operation) -> bool {
+    matches!(operation, Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
+        if !(1..=SCAN_ITEMS).contains(limit))
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_types::{Answer, Item};
+
+    use super::super::{Account, OVERHEAD_BYTES};
+    use super::*;
+
+    struct Node {
+        ledger: Ledger,
+        account: Arc<Account>,
+    }
+
+    impl Node {
+        fn new() -> Node {
+            let admission = Arc::new(Admission::new(Load { requests: 1000, bytes: 64 << 20 }));
+            Node { account: admission.open_account(), ledger: Ledger::new(admission, NodeId(1)) }
+        }
+
+        fn cold_read(&mut self, limit: u32) -> Result<(Admitted, Charge), Limit> {
+            let (partition, start) = Default::default();
+            let read = Operation::Read(Query::Scan { partition, start, end: None, limit });
+            let mut admitted = self.account.admit(Load::default())?;
+            let charge = self.ledger.enter(&mut admitted, ShardId(0), &read)?;
+            assert_eq!(self.ledger.admission.in_flight(), Load::one(OVERHEAD_BYTES));
+            let moved = self.ledger.look_up(&mut admitted, Charge::from_bits(charge.to_bits()));
+            moved.inspect_err(|_| self.ledger.release(&mut admitted, charge, false))?;
+            admitted.settle();
+            moved.map(|charge| (admitted, Charge::from_bits(charge.to_bits())))
+        }
+
+        fn answer(&mut self, (mut admitted, charge): (Admitted, Charge), bytes: usize) {
+            let item = Item { key: "".into(), value: vec![0; bytes].into(), version: 1 };
+            self.ledger.finish(&mut admitted, charge, &Reply::Answer(Answer::Item(Some(item))));
+        }
+    }
+
+    #[test]
+    fn cold_reads_are_admitted_by_what_they_cost_and_take_no_room_from_writes() {
+        const MIB: usize = 1 << 20;
+        // The items asked for and the earlier answers; how many more get in, and what stops them.
+        let cases: [(u32, &[usize], usize, Limit); 7] = [
+            (1, &[], 242, Limit::ColdReads),
+            (1, &[100], 8000, Limit::ColdReads),
+            (1, &[32 << 10], 1600, Limit::ColdReads),
+            (1, &[MIB], 62, Limit::LargeReads),
+            (1, &[100, MIB], 1600, Limit::ColdReads),
+            (1, &[100, MIB, MIB, MIB], 666, Limit::LargeReads),
+            (0, &[MIB / 8], 470, Limit::LargeReads),
+        ];
+        for (items, answers, count, limit) in cases {
+            let mut node = Node::new();
+            let room = node.account.room();
+            for &bytes in answers {
+                let read = node.cold_read(items).unwrap();
+                node.answer(read, bytes);
+            }
+            let reads = Vec::from_iter(std::iter::from_fn(|| node.cold_read(items).ok()));
+            let refusal = node.cold_read(items).err();
+            assert_eq!((reads.len(), refusal), (count, Some(limit)), "{answers:?}");
+            assert_eq!(node.account.room(), room);
+            reads.into_iter().for_each(|read| node.answer(read, 0));
+            assert!(node.ledger.is_clear());
+        }
+    }
+}

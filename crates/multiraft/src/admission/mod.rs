@@ -1,0 +1,130 @@
+//! Decides which requests a node takes on. Each is charged to the [`Budget`] of what it waits for,
+//! so a full budget refuses only the requests that would wait for the same thing.
+//!
+//! ```text
+//!            requests ──── its copyset is slow ────► that copyset's
+//! arrives ─► (the node's)                               │
+//!                └──────── a read needs the disk ───────┴─► cold_reads, or large_reads
+//! ```
+//!
+//! The front end admits whole messages through a connection's [`Account`], on any thread. The host's
+//! driver then follows each request in the [`Ledger`]. Nothing here reads a clock, so the simulator
+//! runs it too.
+
+mod budget;
+mod copysets;
+mod ledger;
+mod queue_limit;
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+
+use flotilla_types::Limit;
+
+pub use self::budget::{Budget, Load, Permit};
+pub use self::ledger::{Charge, Ledger};
+use self::queue_limit::QueueLimit;
+use crate::Operation;
+
+/// About what a request, reply, item or record takes beyond its own bytes.
+pub const OVERHEAD_BYTES: usize = 128;
+/// A read that is expected to return this much is large. A scan always is.
+pub const LARGE_READ_BYTES: usize = 64 << 10;
+/// Lets an idle node take a sudden load.
+pub const LEAST_REQUEST_LIMIT: usize = 4096;
+/// A connection alone gets four fifths of each budget.
+const HELD_PER_FREE: usize = 4;
+
+impl Operation {
+    /// What it holds in memory while it waits.
+    #[inline]
+    pub fn cost(&self) -> Load {
+        match self {
+            Operation::Write(command) => Load::one(OVERHEAD_BYTES + command.footprint()),
+            Operation::Read(_) | Operation::Watch { .. } => Load::one(OVERHEAD_BYTES),
+        }
+    }
+}
+
+/// The budgets that a node's connections share.
+pub struct Admission {
+    requests: Arc<Budget>,
+    /// Cold, then large.
+    reads: [Arc<Budget>; 2],
+    /// How each limit on requests begins.
+    first_limit: QueueLimit,
+    least_requests: usize,
+}
+
+impl Admission {
+    /// Takes the least limit on the requests in flight, and the limit on their bytes.
+    pub fn new(Load { requests: least_requests, bytes }: Load) -> Admission {
+        // On its way through, a request is queued in several places, and copied for each follower.
+        let first_limit = QueueLimit::new(least_requests, bytes / (4 * OVERHEAD_BYTES));
+        let requests = first_limit.get();
+        let for_reads = |limit| Budget::new(limit, Load::requests(requests));
+        Admission {
+            requests: Budget::new(Limit::Requests, Load { requests, bytes }),
+            reads: [Limit::ColdReads, Limit::LargeReads].map(for_reads),
+            first_limit,
+            least_requests,
+        }
+    }
+
+    /// What is charged to the node itself.
+    pub fn in_flight(&self) -> Load {
+        self.requests.used()
+    }
+
+    pub fn open_account(&self) -> Arc<Account> {
+        Arc::new(Account {
+            requests: self.requests.share(HELD_PER_FREE),
+            reads: self.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
+            answer_bytes: Default::default(),
+        })
+    }
+}
+
+/// One connection's shares.
+pub struct Account {
+    requests: Arc<Budget>,
+    reads: [Arc<Budget>; 2],
+    /// The recent mean of what the disk has given its short reads, and its scans. 0 until it has.
+    answer_bytes: [AtomicUsize; 2],
+}
+
+impl Account {
+    pub fn room(&self) -> Load {
+        self.requests.room()
+    }
+
+    pub fn check(&self, load: Load) -> Result<(), Limit> {
+        self.requests.check(load)
+    }
+
+    /// `load` may be a guess. The ledger asks for more if it is too low, and gives back the rest.
+    pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
+        let permit = self.requests.acquire(load)?;
+        Ok(Admitted { payer: Some((self.clone(), permit)), held: Load::default() })
+    }
+}
+
+/// Requests that were admitted together. The default is for those that are exempt.
+#[derive(Default)]
+pub struct Admitted {
+    payer: Option<(Arc<Account>, Permit)>,
+    /// By those of them that are charged to the node now. The permit catches up when it is settled.
+    held: Load,
+}
+
+impl Admitted {
+    /// Admits more, before any of them is entered in the ledger.
+    pub fn add(&mut self, load: Load) -> Result<(), Limit> {
+        self.payer.as_mut().map_or(Ok(()), |(_, permit)| permit.grow(load))
+    }
+
+    /// Gives back what is no longer held. It touches shared counters, so do it once for many requests.
+    pub fn settle(&mut self) {
+        self.payer.iter_mut().for_each(|(_, permit)| permit.resize(self.held));
+    }
+}
