@@ -78,7 +78,7 @@ func (x ChangeNodesRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeNodesRequest_Action.Descriptor instead.
 func (ChangeNodesRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6, 0}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type StatusRequest struct {
@@ -277,7 +277,8 @@ type NodeStatus struct {
 	// Its wall clock when it answered, in milliseconds since 1970.
 	ClockMs uint64 `protobuf:"varint,24,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// How far that is ahead of the median of its own and its neighbours', give or take 250 ms.
-	ClockSkewMs   int64 `protobuf:"zigzag64,25,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	ClockSkewMs   int64       `protobuf:"zigzag64,25,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	Leadership    *Leadership `protobuf:"bytes,40,opt,name=leadership,proto3" json:"leadership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +460,75 @@ func (x *NodeStatus) GetClockSkewMs() int64 {
 	return 0
 }
 
+func (x *NodeStatus) GetLeadership() *Leadership {
+	if x != nil {
+		return x.Leadership
+	}
+	return nil
+}
+
+type Leadership struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How much of its share of leadership the node can carry, from 0 to 16, and why that is not all.
+	CapacitySixteenths uint32  `protobuf:"varint,1,opt,name=capacity_sixteenths,json=capacitySixteenths,proto3" json:"capacity_sixteenths,omitempty"`
+	LimitedBy          *string `protobuf:"bytes,2,opt,name=limited_by,json=limitedBy,proto3,oneof" json:"limited_by,omitempty"`
+	// The leaderships that it has given up and the elections that it has won since it started, by reason.
+	Changes       map[string]uint64 `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leadership) Reset() {
+	*x = Leadership{}
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leadership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leadership) ProtoMessage() {}
+
+func (x *Leadership) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
+func (*Leadership) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Leadership) GetCapacitySixteenths() uint32 {
+	if x != nil {
+		return x.CapacitySixteenths
+	}
+	return 0
+}
+
+func (x *Leadership) GetLimitedBy() string {
+	if x != nil && x.LimitedBy != nil {
+		return *x.LimitedBy
+	}
+	return ""
+}
+
+func (x *Leadership) GetChanges() map[string]uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type CatchUp struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardsLeft uint64                 `protobuf:"varint,1,opt,name=shards_left,json=shardsLeft,proto3" json:"shards_left,omitempty"`
@@ -473,7 +543,7 @@ type CatchUp struct {
 
 func (x *CatchUp) Reset() {
 	*x = CatchUp{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -485,7 +555,7 @@ func (x *CatchUp) String() string {
 func (*CatchUp) ProtoMessage() {}
 
 func (x *CatchUp) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[3]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -498,7 +568,7 @@ func (x *CatchUp) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CatchUp.ProtoReflect.Descriptor instead.
 func (*CatchUp) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CatchUp) GetShardsLeft() uint64 {
@@ -538,7 +608,7 @@ type LocateRequest struct {
 
 func (x *LocateRequest) Reset() {
 	*x = LocateRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +620,7 @@ func (x *LocateRequest) String() string {
 func (*LocateRequest) ProtoMessage() {}
 
 func (x *LocateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[4]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +633,7 @@ func (x *LocateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateRequest.ProtoReflect.Descriptor instead.
 func (*LocateRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateRequest) GetPartition() []byte {
@@ -589,7 +659,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +671,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[5]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +684,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Location) GetShard() uint32 {
@@ -663,7 +733,7 @@ type ChangeNodesRequest struct {
 
 func (x *ChangeNodesRequest) Reset() {
 	*x = ChangeNodesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +745,7 @@ func (x *ChangeNodesRequest) String() string {
 func (*ChangeNodesRequest) ProtoMessage() {}
 
 func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[6]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +758,7 @@ func (x *ChangeNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesRequest.ProtoReflect.Descriptor instead.
 func (*ChangeNodesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeNodesRequest) GetAction() ChangeNodesRequest_Action {
@@ -715,7 +785,7 @@ type ChangeNodesReply struct {
 
 func (x *ChangeNodesReply) Reset() {
 	*x = ChangeNodesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +797,7 @@ func (x *ChangeNodesReply) String() string {
 func (*ChangeNodesReply) ProtoMessage() {}
 
 func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[7]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +810,7 @@ func (x *ChangeNodesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeNodesReply.ProtoReflect.Descriptor instead.
 func (*ChangeNodesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeNodesReply) GetMapVersion() uint64 {
@@ -766,7 +836,7 @@ type MaxAgeRule struct {
 
 func (x *MaxAgeRule) Reset() {
 	*x = MaxAgeRule{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -778,7 +848,7 @@ func (x *MaxAgeRule) String() string {
 func (*MaxAgeRule) ProtoMessage() {}
 
 func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[8]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -791,7 +861,7 @@ func (x *MaxAgeRule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgeRule.ProtoReflect.Descriptor instead.
 func (*MaxAgeRule) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MaxAgeRule) GetPrefix() []byte {
@@ -829,7 +899,7 @@ type SetMaxAgesRequest struct {
 
 func (x *SetMaxAgesRequest) Reset() {
 	*x = SetMaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -841,7 +911,7 @@ func (x *SetMaxAgesRequest) String() string {
 func (*SetMaxAgesRequest) ProtoMessage() {}
 
 func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[9]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -854,7 +924,7 @@ func (x *SetMaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SetMaxAgesRequest) GetRules() []*MaxAgeRule {
@@ -881,7 +951,7 @@ type SetMaxAgesReply struct {
 
 func (x *SetMaxAgesReply) Reset() {
 	*x = SetMaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +963,7 @@ func (x *SetMaxAgesReply) String() string {
 func (*SetMaxAgesReply) ProtoMessage() {}
 
 func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[10]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +976,7 @@ func (x *SetMaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgesReply.ProtoReflect.Descriptor instead.
 func (*SetMaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetMaxAgesReply) GetMapVersion() uint64 {
@@ -924,7 +994,7 @@ type MaxAgesRequest struct {
 
 func (x *MaxAgesRequest) Reset() {
 	*x = MaxAgesRequest{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1006,7 @@ func (x *MaxAgesRequest) String() string {
 func (*MaxAgesRequest) ProtoMessage() {}
 
 func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[11]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1019,7 @@ func (x *MaxAgesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesRequest.ProtoReflect.Descriptor instead.
 func (*MaxAgesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type MaxAgesReply struct {
@@ -968,7 +1038,7 @@ type MaxAgesReply struct {
 
 func (x *MaxAgesReply) Reset() {
 	*x = MaxAgesReply{}
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1050,7 @@ func (x *MaxAgesReply) String() string {
 func (*MaxAgesReply) ProtoMessage() {}
 
 func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_admin_proto_msgTypes[12]
+	mi := &file_flotilla_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1063,7 @@ func (x *MaxAgesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaxAgesReply.ProtoReflect.Descriptor instead.
 func (*MaxAgesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_flotilla_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MaxAgesReply) GetVersion() uint64 {
@@ -1045,7 +1115,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\bunplaced\x18\n" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
 	"\acrowded\x18\v \x01(\rR\acrowdedB\x13\n" +
-	"\x11_directory_leader\"\x98\x05\n" +
+	"\x11_directory_leader\"\xd1\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1075,7 +1145,20 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x12 \x01(\x04R\tfreeBytes\x12\x19\n" +
 	"\bclock_ms\x18\x18 \x01(\x04R\aclockMs\x12\"\n" +
-	"\rclock_skew_ms\x18\x19 \x01(\x12R\vclockSkewMs\"\xa2\x01\n" +
+	"\rclock_skew_ms\x18\x19 \x01(\x12R\vclockSkewMs\x127\n" +
+	"\n" +
+	"leadership\x18( \x01(\v2\x17.flotilla.v1.LeadershipR\n" +
+	"leadership\"\xec\x01\n" +
+	"\n" +
+	"Leadership\x12/\n" +
+	"\x13capacity_sixteenths\x18\x01 \x01(\rR\x12capacitySixteenths\x12\"\n" +
+	"\n" +
+	"limited_by\x18\x02 \x01(\tH\x00R\tlimitedBy\x88\x01\x01\x12>\n" +
+	"\achanges\x18\x03 \x03(\v2$.flotilla.v1.Leadership.ChangesEntryR\achanges\x1a:\n" +
+	"\fChangesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01B\r\n" +
+	"\v_limited_by\"\xa2\x01\n" +
 	"\aCatchUp\x12\x1f\n" +
 	"\vshards_left\x18\x01 \x01(\x04R\n" +
 	"shardsLeft\x12\x1d\n" +
@@ -1148,44 +1231,48 @@ func file_flotilla_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_flotilla_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_flotilla_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_flotilla_v1_admin_proto_goTypes = []any{
 	(ChangeNodesRequest_Action)(0), // 0: flotilla.v1.ChangeNodesRequest.Action
 	(*StatusRequest)(nil),          // 1: flotilla.v1.StatusRequest
 	(*ClusterStatus)(nil),          // 2: flotilla.v1.ClusterStatus
 	(*NodeStatus)(nil),             // 3: flotilla.v1.NodeStatus
-	(*CatchUp)(nil),                // 4: flotilla.v1.CatchUp
-	(*LocateRequest)(nil),          // 5: flotilla.v1.LocateRequest
-	(*Location)(nil),               // 6: flotilla.v1.Location
-	(*ChangeNodesRequest)(nil),     // 7: flotilla.v1.ChangeNodesRequest
-	(*ChangeNodesReply)(nil),       // 8: flotilla.v1.ChangeNodesReply
-	(*MaxAgeRule)(nil),             // 9: flotilla.v1.MaxAgeRule
-	(*SetMaxAgesRequest)(nil),      // 10: flotilla.v1.SetMaxAgesRequest
-	(*SetMaxAgesReply)(nil),        // 11: flotilla.v1.SetMaxAgesReply
-	(*MaxAgesRequest)(nil),         // 12: flotilla.v1.MaxAgesRequest
-	(*MaxAgesReply)(nil),           // 13: flotilla.v1.MaxAgesReply
+	(*Leadership)(nil),             // 4: flotilla.v1.Leadership
+	(*CatchUp)(nil),                // 5: flotilla.v1.CatchUp
+	(*LocateRequest)(nil),          // 6: flotilla.v1.LocateRequest
+	(*Location)(nil),               // 7: flotilla.v1.Location
+	(*ChangeNodesRequest)(nil),     // 8: flotilla.v1.ChangeNodesRequest
+	(*ChangeNodesReply)(nil),       // 9: flotilla.v1.ChangeNodesReply
+	(*MaxAgeRule)(nil),             // 10: flotilla.v1.MaxAgeRule
+	(*SetMaxAgesRequest)(nil),      // 11: flotilla.v1.SetMaxAgesRequest
+	(*SetMaxAgesReply)(nil),        // 12: flotilla.v1.SetMaxAgesReply
+	(*MaxAgesRequest)(nil),         // 13: flotilla.v1.MaxAgesRequest
+	(*MaxAgesReply)(nil),           // 14: flotilla.v1.MaxAgesReply
+	nil,                            // 15: flotilla.v1.Leadership.ChangesEntry
 }
 var file_flotilla_v1_admin_proto_depIdxs = []int32{
 	3,  // 0: flotilla.v1.ClusterStatus.nodes:type_name -> flotilla.v1.NodeStatus
-	4,  // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
-	0,  // 2: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
-	9,  // 3: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
-	9,  // 4: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	1,  // 5: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	5,  // 6: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	7,  // 7: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	10, // 8: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	12, // 9: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	2,  // 10: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	6,  // 11: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	8,  // 12: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	11, // 13: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	13, // 14: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	10, // [10:15] is the sub-list for method output_type
-	5,  // [5:10] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5,  // 1: flotilla.v1.NodeStatus.catch_up:type_name -> flotilla.v1.CatchUp
+	4,  // 2: flotilla.v1.NodeStatus.leadership:type_name -> flotilla.v1.Leadership
+	15, // 3: flotilla.v1.Leadership.changes:type_name -> flotilla.v1.Leadership.ChangesEntry
+	0,  // 4: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
+	10, // 5: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
+	10, // 6: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
+	1,  // 7: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	6,  // 8: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	8,  // 9: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	11, // 10: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	13, // 11: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	2,  // 12: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	7,  // 13: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	9,  // 14: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	12, // 15: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	14, // 16: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	12, // [12:17] is the sub-list for method output_type
+	7,  // [7:12] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }
@@ -1195,16 +1282,17 @@ func file_flotilla_v1_admin_proto_init() {
 	}
 	file_flotilla_v1_admin_proto_msgTypes[1].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[3].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[5].OneofWrappers = []any{}
-	file_flotilla_v1_admin_proto_msgTypes[8].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[4].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[6].OneofWrappers = []any{}
 	file_flotilla_v1_admin_proto_msgTypes[9].OneofWrappers = []any{}
+	file_flotilla_v1_admin_proto_msgTypes[10].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_admin_proto_rawDesc), len(file_flotilla_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

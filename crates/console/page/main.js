@@ -18,7 +18,8 @@ const MEASURES = {
 const EVENTS = {
   nodes_down: (ids) => ["bad", `${nameNodes(ids)} stopped answering`],
   nodes_up: (ids) => ["good", `${nameNodes(ids)} came up`],
-  leaders_moved: (count) => ["first", `${counted(count, "shard")} changed leader`],
+  leaders_moved: ([count, reasons]) =>
+    ["first", `${counted(count, "shard")} changed leader${reasons.length ? `: ${reasons.map(spoken).join(", ")}` : ""}`],
   whole: () => ["good", "Every shard is whole again"],
 };
 
@@ -108,6 +109,7 @@ function drawNodes() {
 const countUp = (members) => `${members.filter((node) => node.up).length} of ${members.length} up`;
 
 const limitsOf = (node) => Object.keys(node.rates?.refusals_per_s ?? {});
+const spoken = (reason) => reason.replaceAll("_", " ");
 
 function condition(node) {
   if (!node.up) return ["bad", node.state === "active" ? "down" : `${node.state}, down`];
@@ -117,6 +119,7 @@ function condition(node) {
   if (node.disk_full) return ["warn", "disk full"];
   if (limitsOf(node).length) return ["warn", `overloaded: ${limitsOf(node).join(", ")}`];
   if (node.catch_up) return ["warn", "catching up"];
+  if (node.state === "active" && node.leadership?.limited_by) return ["warn", spoken(node.leadership.limited_by)];
   return node.state === "active" ? ["good", "up"] : ["third", node.state];
 }
 

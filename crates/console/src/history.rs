@@ -1,6 +1,6 @@
 //! What the console remembers from one survey to the next, and the state that it sends the page.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use flotilla_control::{Overview, ShardSummary};
@@ -61,7 +61,8 @@ struct Event {
 enum Happening {
     NodesDown(Vec<u32>),
     NodesUp(Vec<u32>),
-    LeadersMoved(usize),
+    /// How many shards, and the reasons that their nodes have given.
+    LeadersMoved(usize, BTreeSet<String>),
     Whole,
 }
 
@@ -109,17 +110,29 @@ impl History {
 
     fn note(&mut self, now: WallTime, what: Happening, is_within: impl Fn(u32, u64) -> bool) {
         // Leadership moves in waves that span several surveys.
-        if let Happening::LeadersMoved(more) = what
-            && let Some(Event { at_ms, what: Happening::LeadersMoved(shards) }) =
+        if let Happening::LeadersMoved(more, reasons) = &what
+            && let Some(Event { at_ms, what: Happening::LeadersMoved(shards, known) }) =
                 self.events.front_mut()
             && is_within(GAP, *at_ms)
         {
             *shards += more;
+            known.extend(reasons.iter().cloned());
         } else {
             self.events.push_front(Event { at_ms: now.0, what });
             self.events.truncate(EVENTS);
         }
     }
+}
+
+fn new_reasons(last: &ClusterStatus, next: &ClusterStatus) -> BTreeSet<String> {
+    fn counts(status: &ClusterStatus) -> BTreeSet<(u32, &String, u64)> {
+        let nodes =
+            status.nodes.iter().filter_map(|node| Some((node.id, node.leadership.as_ref()?)));
+        let changes =
+            nodes.flat_map(|(id, it)| it.changes.iter().map(move |(why, &count)| (id, why, count)));
+        changes.collect()
+    }
+    counts(next).difference(&counts(last)).map(|&(_, reason, _)| reason.clone()).collect()
 }
 
 fn compare(last: &Overview, next: &Overview) -> impl Iterator<Item = Happening> {
@@ -137,7 +150,8 @@ fn compare(last: &Overview, next: &Overview) -> impl Iterator<Item = Happening> 
     let happenings = [
         turned(false).map(Happening::NodesDown),
         turned(true).map(Happening::NodesUp),
-        (moved > 0).then_some(Happening::LeadersMoved(moved)),
+        (moved > 0)
+            .then(|| Happening::LeadersMoved(moved, new_reasons(&last.status, &next.status))),
         has_healed.then_some(Happening::Whole),
     ];
     happenings.into_iter().flatten()

@@ -165,6 +165,7 @@ impl Survey {
             map_version: report.map_version,
             disk_full: report.disk_full,
             disk_stalled: report.disk_stalled,
+            leadership: report.leadership.clone(),
             disk_damaged: report.disk_damaged,
             stopped_replicas: report.stopped_replicas,
             catch_up: report.catch_up,
@@ -180,6 +181,15 @@ impl Survey {
 
 fn present(map: &ClusterMap) -> impl Iterator<Item = &NodeInfo> {
     map.nodes().iter().filter(|seat| seat.state != NodeState::Removed)
+}
+
+fn leadership(Report { counters, condition, .. }: &Report) -> v1::Leadership {
+    let changes = counters.leader_changes.since(Default::default());
+    v1::Leadership {
+        capacity_sixteenths: condition.capacity.0.into(),
+        limited_by: condition.limited_by.map(|reason| reason.name().into()),
+        changes: changes.map(|(reason, count)| (reason.name().into(), count)).collect(),
+    }
 }
 
 /// This node's answer to a survey.
@@ -205,6 +215,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         clock_skew_ms: condition.clock_skew_ms,
         disk_full: condition.disk_full,
         disk_stalled: condition.disk_stalled,
+        leadership: Some(leadership(&report)),
         disk_damaged: condition.damaged,
         stopped_replicas: counters.stopped as u32,
         catch_up: condition.catch_up.map(|progress| v1::CatchUp {

@@ -71,6 +71,8 @@ pub enum Input {
     /// The share of its cores that the process has used lately, from 0 to 1.
     CpuUsed {
         share: f64,
+        /// The same for the host's own thread and one core.
+        host_share: f64,
     },
     /// Wanted every second or so, and more often while there are writes.
     Storage(Storage),

@@ -43,6 +43,11 @@ pub struct Config {
 }
 
 impl Config {
+    /// Whether a node that has waited this long is well short of a stall.
+    pub(crate) fn is_prompt(&self, wait: Duration) -> bool {
+        wait < self.disk_stall_after / 2
+    }
+
     /// As checkpoints fall behind, a node gives up three things in turn. With this much unflushed,
     /// it stops granting catch-up.
     pub(crate) fn catch_up_yields_bytes(&self) -> usize {

@@ -1,20 +1,18 @@
 //! What a replica may know of its node during one turn.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
 use flotilla_types::{BatchNo, Epoch, Moment, NodeId, ShardId, WallTime};
 
+use crate::balance::{Reason, TransferBudget};
 use crate::entries::LogSpan;
+use crate::format::frame::Beat;
 use crate::health::Health;
 use crate::membership::Member;
-use crate::pace::Pace;
-use crate::peers::Peers;
-use crate::quota::Quota;
-use crate::transfer_budget::TransferBudget;
+use crate::peers::{Peers, Progress};
 use crate::{Config, Identity, Suspicion};
 
 /// The same for all lanes, and fixed for the turn.
@@ -47,12 +45,14 @@ pub struct Env<'a> {
     pub entry_window_bytes: usize,
     /// The time between the ticks of a leader that has nothing but routine work.
     pub routine_tick: Duration,
-    /// Requests that this node serves in a second.
-    pub load: u64,
-    pub quota: Quota,
-    pub pace: Pace,
-    /// Whoever takes this may move its leadership to even out load. One at a time avoids overshoot.
-    pub shed_permit: &'a AtomicBool,
+    /// What this node says of itself.
+    pub beat: Beat,
+    /// Why it should lead nothing at present.
+    pub trouble: Option<Reason>,
+    /// Why its leader capacity was last cut.
+    pub cut_for: Reason,
+    /// How many shards each node would lead, were they spread evenly.
+    pub even_share: f64,
     pub transfer_budget: &'a TransferBudget,
     /// Set for one visit to every replica, after peers, health or the map have changed.
     pub review: Option<&'a Review>,
@@ -71,6 +71,21 @@ impl Env<'_> {
             return (member.life == self.me.life).then_some(self.health);
         }
         self.peers.holding(member).map(|peer| peer.beat.health)
+    }
+
+    /// The same for its last beat.
+    pub fn beat_of(&self, member: &Member) -> Option<&Beat> {
+        if member.id.node == self.me.node {
+            return (member.life == self.me.life).then_some(&self.beat);
+        }
+        self.peers.holding(member).map(|peer| &peer.beat)
+    }
+
+    /// Whether `member` is in reach, and neither its disk nor its link is close to a stall.
+    pub fn is_prompt(&self, member: &Member) -> bool {
+        self.beat_of(member)
+            .is_some_and(|it| self.config.is_prompt(it.wait) && !it.health.disk_stalled)
+            && self.peers.holding(member).is_none_or(|it| it.progress == Progress::Prompt)
     }
 
     /// Whether the member's node, which may be this one, has another disk by now.

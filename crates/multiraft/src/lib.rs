@@ -11,7 +11,7 @@
 //! Groups are never ticked and send no heartbeats, so an idle one costs only memory.
 //!
 //! From the top down: `host` runs turns and owns what is per node (`multi_append`, `peers`, `links`,
-//! `syncs`, `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a
+//! `balance`, `syncs`, `checkpoint`, `catch_up`, `stoppable`); a `lane` owns a sixteenth of the replicas; a
 //! `replica` is one member of one group, which reads an `env` and writes to an `outbox`; `consensus`
 //! is the only module that knows the `raft` crate.
 //! `format` draws every byte that is logged or sent, and
@@ -19,6 +19,7 @@
 
 pub mod admission;
 mod api;
+mod balance;
 mod catch_up;
 mod checkpoint;
 mod config;
@@ -36,11 +37,9 @@ mod membership;
 mod multi_append;
 mod numbers;
 mod outbox;
-mod pace;
 mod peers;
 mod pool;
 mod pressure;
-mod quota;
 mod recovery;
 mod refill;
 mod replica;
@@ -50,13 +49,13 @@ mod salvage;
 mod stoppable;
 mod syncs;
 mod throttle;
-mod transfer_budget;
 mod unsafe_recovery;
 
 pub use api::{
     Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, MalformedCommand, OneCore, Operation,
     Output, Release, Reply, Request, StopReason, Ticket,
 };
+pub use balance::{Capacity, LeaderChanges, Reason};
 pub use config::Config;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;

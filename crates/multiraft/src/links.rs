@@ -36,6 +36,7 @@ pub struct Link {
     /// What the last frame said. A change is news, and goes at once.
     told: Option<(bool, Health)>,
     received: u64,
+    echo: Moment,
     ask_resync: bool,
     owe_resync: bool,
     next_resync_at: Moment,
@@ -51,6 +52,7 @@ impl Link {
             self.resync();
         }
         self.received = header.number;
+        self.echo = header.beat.awake;
         self.owe_resync |= header.resync;
         true
     }
@@ -133,9 +135,18 @@ impl Link {
         self.told = telling;
         let (want, grant) = (self.want.take(), self.grant.take());
         let resync = std::mem::take(&mut self.ask_resync);
-        let mut header = Vec::with_capacity(32);
-        LiveHeader { number: self.sent, hears_you, resync, beat, settled, want, grant }
-            .encode(&mut header);
+        let mut header = Vec::with_capacity(64);
+        LiveHeader {
+            number: self.sent,
+            echo: self.echo,
+            hears_you,
+            resync,
+            beat,
+            settled,
+            want,
+            grant,
+        }
+        .encode(&mut header);
         Some(vec![header.into(), sections.into()])
     }
 }

@@ -35,6 +35,8 @@ pub struct Outbox {
     pub membership_changed: bool,
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,
+    /// A replica waits for a read, and has more left to apply than its leader may.
+    pub has_apply_backlog: bool,
     pub counters: Counters,
     pub spare_entries: Pool<Vec<u8>>,
     pub spare_proposals: Pool<VecDeque<Proposal>>,

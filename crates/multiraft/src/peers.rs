@@ -1,20 +1,31 @@
 //! Liveness, kept for each neighbouring node instead of each group.
 //!
-//! A peer is up while each side hears the other. That only decides when to hold elections: a wrong
-//! guess costs time, never safety.
+//! A peer is up while each side hears the other, and makes *progress* while it echoes our beats in
+//! good time and its disk answers. These only decide when to hold elections: a wrong guess costs
+//! time, never safety.
 
 use std::time::Duration;
 
 use flotilla_types::{Life, Moment, NodeId, WallTime};
 
-use crate::Map;
+use crate::balance::Capacity;
 use crate::format::frame::{Beat, LiveHeader};
 use crate::membership::Member;
-use crate::pace::Pace;
 use crate::report::PeerReport;
+use crate::{Config, Map};
 
 /// How long it takes to read what piled up during a pause or a partition.
 const BACKLOG_TIME: Duration = Duration::from_millis(60);
+/// On an idle link a beat waits to be read, for the next beat back, and for that to be read.
+const IDLE_ECHO_BEATS: u32 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Progress {
+    Prompt,
+    Slow,
+    /// Its followers replace it, if they are prompt themselves.
+    Stalled,
+}
 
 #[derive(Default)]
 pub struct Peers {
@@ -28,7 +39,11 @@ pub struct Peer {
     pub life: Life,
     pub beat: Beat,
     pub up_since: Option<Moment>,
-    /// On the awake clock.
+    pub progress: Progress,
+    /// How much longer than it should a round trip takes.
+    pub lag: Duration,
+    /// When we sent the last frame that it is known to have read. Both are on the awake clock.
+    echoed: Moment,
     heard_at: Moment,
     heard: bool,
     hears_us: bool,
@@ -71,6 +86,9 @@ impl Peers {
             life,
             beat,
             up_since: None,
+            progress: Progress::Prompt,
+            lag: Duration::ZERO,
+            echoed: awake,
             heard_at: awake,
             heard: false,
             hears_us: false,
@@ -103,7 +121,10 @@ impl Peers {
         }
         let was_up = peer.up_since.is_some();
         self.changed |= was_up != header.hears_you || peer.beat.health != header.beat.health;
+        self.changed |=
+            peer.beat.capacity == Capacity::NONE && header.beat.capacity > Capacity::NONE;
         peer.beat = header.beat;
+        peer.echoed = peer.echoed.max(header.echo.min(awake));
         peer.heard_at = awake;
         peer.heard = true;
         peer.hears_us = header.hears_you;
@@ -126,9 +147,31 @@ impl Peers {
         soonest
     }
 
-    /// Of those that are up.
-    pub fn paces(&self) -> impl Iterator<Item = Pace> {
-        self.peers.values().filter(|peer| peer.up_since.is_some()).map(|peer| peer.beat.pace)
+    /// Call at every beat. Returns the lag of the median link, and of two the quicker, which is all
+    /// that a leader needs. One slow link is the peer's trouble, and many are this node's.
+    pub fn judge_progress(&mut self, awake: Moment, config: &Config) -> Duration {
+        let mut lags = Vec::new();
+        for peer in self.peers.values_mut().filter(|peer| peer.up_since.is_some()) {
+            peer.lag = (awake - peer.echoed).saturating_sub(IDLE_ECHO_BEATS * config.beat_interval);
+            // A leader whose disk stalls first has time to transfer its shards.
+            let has_hung =
+                peer.beat.health.disk_stalled && peer.beat.wait >= 2 * config.disk_stall_after;
+            let progress = if has_hung || peer.lag >= config.suspect_after {
+                Progress::Stalled
+            } else if config.is_prompt(peer.beat.wait) && peer.lag < config.suspect_after / 2 {
+                Progress::Prompt
+            } else {
+                Progress::Slow
+            };
+            self.changed |= std::mem::replace(&mut peer.progress, progress) != progress;
+            lags.push(peer.lag);
+        }
+        lags.sort_unstable();
+        lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default()
+    }
+
+    pub fn all_up(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values().filter(|peer| peer.up_since.is_some())
     }
 
     /// Whether any that is up has requests from clients.

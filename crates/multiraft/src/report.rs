@@ -8,6 +8,7 @@ use flotilla_types::{Epoch, Life, NodeId, ShardId, TokenRange};
 use flotilla_witness::Duplicate;
 
 use crate::Pressure;
+use crate::balance::{Capacity, LeaderChanges, Reason};
 use crate::catch_up::Haste;
 use crate::{Membership, StopReason, StoppableVerdict};
 
@@ -17,11 +18,13 @@ macro_rules! counters {
         #[derive(Clone, Copy, Debug, Default)]
         pub struct Counters {
             $($(#[$doc])* pub $name: u64,)*
+            pub leader_changes: LeaderChanges,
         }
 
         impl std::ops::AddAssign<&Counters> for Counters {
             fn add_assign(&mut self, other: &Counters) {
                 $(self.$name += other.$name;)*
+                self.leader_changes += other.leader_changes;
             }
         }
     };
@@ -43,9 +46,9 @@ counters! {
     /// The time from proposal to reply, summed over `writes`.
     commit_micros,
     entries_applied,
-    /// Elections won, other than by a handover.
+    /// Elections won, other than by a leader transfer.
     elections,
-    /// Leaderships received by a handover.
+    /// Leaderships received by a leader transfer.
     transfers,
     frames_sent,
     frames_received,
@@ -119,8 +122,9 @@ pub struct Condition {
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
     pub damaged: bool,
     pub stoppable: StoppableVerdict,
-    /// How many sixteenths of its leadership it has given up for being slow.
-    pub yielded_lots: u8,
+    /// Its leader capacity, and why that is not full.
+    pub capacity: Capacity,
+    pub limited_by: Option<Reason>,
     /// How far its wall clock is ahead of the median of its own and its neighbours'.
     pub clock_skew_ms: i64,
     pub catch_up: Option<CatchUpReport>,

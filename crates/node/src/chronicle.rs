@@ -7,8 +7,9 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use flotilla_multiraft::{Counters, Duplicate};
+use flotilla_multiraft::{Condition, Counters, Duplicate, Reason};
 use flotilla_types::NodeId;
+use tracing::field::display;
 use tracing::{error, info, warn};
 
 use crate::host::Status;
@@ -53,8 +54,8 @@ impl Chronicle {
         self.watch_catch_up(now, status);
         self.watch_disk(now, status);
         self.watch_damage(now, status);
-        self.watch_pace(now, status.condition.yielded_lots);
         self.watch_admission(now, refusals);
+        self.watch_capacity(now, &status.condition);
         self.watch_duplicates(now, status.condition.duplicate);
         if status.counters.scrub_mismatches > self.before.host.scrub_mismatches {
             error!("a scrub found that a shard's replicas differ");
@@ -90,7 +91,11 @@ impl Chronicle {
             let elected = elections - from.host.elections;
             let handed = transfers - from.host.transfers;
             let gave_up = (from.host.leaders + elected + handed).saturating_sub(leaders);
-            info!(elected, handed, gave_up, leaders, "leadership changed");
+            let reasons = host.leader_changes.since(from.host.leader_changes);
+            let reasons: Vec<_> =
+                reasons.map(|(it, count)| format!("{}:{count}", it.name())).collect();
+            let reasons = (!reasons.is_empty()).then(|| display(reasons.join(",")));
+            info!(elected, handed, gave_up, leaders, reasons, "leadership changed");
         }
 
         self.leaderless_since = (leaderless > 0).then(|| self.leaderless_since.unwrap_or(now));
@@ -154,10 +159,13 @@ impl Chronicle {
         }
     }
 
-    fn watch_pace(&mut self, now: Instant, sixteenths: u8) {
-        match self.slow.step(now, sixteenths > 0, &self.before) {
+    fn watch_capacity(&mut self, now: Instant, condition: &Condition) {
+        let reason =
+            condition.limited_by.filter(|it| !matches!(it, Reason::Retiring | Reason::DiskFull));
+        let (capacity, reason) = (condition.capacity.0, reason.map(|it| display(it.name())));
+        match self.slow.step(now, reason.is_some(), &self.before) {
             Some(Turn::Began | Turn::Lasting(_)) => {
-                warn!(sixteenths, "slower than its neighbours: giving leadership away")
+                warn!(capacity, reason, "slower than its neighbours: giving leadership away")
             }
             Some(Turn::Ended(_, seconds)) => info!(seconds, "as quick as its neighbours again"),
             None => {}

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use flotilla_multiraft::admission::Admission;
-use flotilla_multiraft::{Condition, Counters};
+use flotilla_multiraft::{Condition, Counters, LeaderChanges, Reason};
 use flotilla_shard::{Engine, RowCache};
 use flotilla_types::WallTime;
 use prometheus_client::collector::Collector;
@@ -147,8 +147,9 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.counter("flotilla_proposed_bytes", "Bytes proposed as leader", host.proposed_bytes)?;
     out.counter("flotilla_commit_microseconds", "Time from proposal to reply, over all writes", host.commit_micros)?;
     out.counter("flotilla_entries_applied", "Raft entries applied, in any role", host.entries_applied)?;
-    out.counter("flotilla_elections", "Elections won, other than by a handover", host.elections)?;
-    out.counter("flotilla_transfers", "Leaderships received by a handover", host.transfers)?;
+    out.counter("flotilla_elections", "Elections won, other than by a leader transfer", host.elections)?;
+    out.counter("flotilla_transfers", "Leaderships received by a leader transfer", host.transfers)?;
+    out.leader_changes(&host.leader_changes)?;
     out.counter("flotilla_frames_sent", "Frames sent to other nodes", host.frames_sent)?;
     out.counter("flotilla_frames_received", "Frames received from other nodes", host.frames_received)?;
     out.counter("flotilla_bad_frames", "Frames dropped as malformed", host.bad_frames)?;
@@ -181,7 +182,9 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
     out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;
     out.gauge("flotilla_disk_damaged", "1 while the state engine is damaged and the node waits to be refilled", condition.damaged.into())?;
-    out.gauge("flotilla_yielded_sixteenths", "How much of its leadership the node has given up for being slow", condition.yielded_lots.into())?;
+    out.gauge("flotilla_leader_capacity_sixteenths", "How much of its share of leadership the node can carry", condition.capacity.0.into())?;
+    let is_slow = !matches!(condition.limited_by, None | Some(Reason::Retiring | Reason::DiskFull));
+    out.gauge("flotilla_yielded_sixteenths", "How much of its leadership the node has given up for being slow", if is_slow { 16 - u64::from(condition.capacity.0) } else { 0 })?;
     out.add("flotilla_clock_seconds", "This node's wall clock", &ConstGauge::new(WallTime::now().0 as f64 / 1e3))?;
     out.add("flotilla_clock_skew_seconds", "How far that is ahead of its neighbours' median", &ConstGauge::new(condition.clock_skew_ms as f64 / 1e3))?;
     out.gauge("flotilla_catch_up_shards", "Replicas on this node that are catching up", catch_up.shards_left)?;
@@ -226,6 +229,15 @@ impl Page<'_> {
         let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
         refusals.by_limit().try_for_each(|(limit, count)| {
             ConstCounter::new(count).encode(family.encode_family(&[("limit", limit.name())])?)
+        })
+    }
+
+    fn leader_changes(&mut self, changes: &LeaderChanges) -> fmt::Result {
+        let (name, help) = ("flotilla_leader_changes", "Leaderships given up, and elections won");
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Counter)?;
+        Reason::ALL.iter().try_for_each(|&reason| {
+            let count = ConstCounter::new(changes.of(reason));
+            count.encode(family.encode_family(&[("reason", reason.name())])?)
         })
     }
 

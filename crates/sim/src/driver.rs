@@ -217,7 +217,7 @@ impl Sim {
         }
         process.front_end.adapt(HOUSEKEEPING_INTERVAL, process.host.map());
         if (now - process.started).subsec_millis() < 100 {
-            self.give(node, Input::CpuUsed { share: self.shape.cpu_share });
+            self.give(node, Input::CpuUsed { share: self.shape.cpu_share, host_share: 0.0 });
             self.give(node, Input::Storage(storage));
             self.start_background_jobs(node);
         }

@@ -108,6 +108,10 @@ fn notes(node: &NodeStatus) -> String {
         node.disk_full.then(|| "disk nearly full".into()),
         node.disk_stalled.then(|| "disk stalled".into()),
         node.disk_damaged.then(|| "disk damaged".into()),
+        node.leadership.as_ref().and_then(|it| {
+            let reason = it.limited_by.as_ref()?;
+            Some(format!("leader capacity {}/16 ({reason})", it.capacity_sixteenths))
+        }),
         (node.stopped_replicas > 0).then(|| format!("{} replicas stopped", node.stopped_replicas)),
         skew(node.clock_skew_ms).map(|skew| format!("clock {skew} its neighbours'")),
         (node.replicas != node.target_replicas)

@@ -8,6 +8,7 @@ use super::storage::{Storage, stand_in};
 use super::sync::APPEND_BYTES;
 use super::translate::{self, raft_id};
 use super::{Consensus, Standing};
+use crate::balance::{LeaderChanges, Reason};
 use crate::entries::EntryId;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::run::{Entry, EntryKind, Run};
@@ -67,8 +68,17 @@ impl Consensus {
         }
     }
 
+    /// Does the same as [`Self::forget_leader`], for a replica that may lead.
+    pub fn step_down(&mut self, reason: Reason, changes: &mut LeaderChanges) {
+        if self.standing == Standing::Leader {
+            changes.count(reason);
+        }
+        self.with_raft(|raft| raft.become_follower(raft.term, raft::INVALID_ID));
+    }
+
     /// Becomes a follower of no one in the same term, and so willing to hear candidates.
-    pub fn stand_down(&mut self) {
+    pub fn forget_leader(&mut self) {
+        assert_ne!(self.standing, Standing::Leader, "a leader steps down, and says why");
         self.with_raft(|raft| raft.become_follower(raft.term, raft::INVALID_ID));
     }
 

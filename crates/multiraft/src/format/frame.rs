@@ -1,27 +1,29 @@
 //! What nodes say to each other. The link adds a length and a checksum.
 //!
 //! ```text
-//! live frame   number, flags, health, wall clock, load, map version, settled,
-//!              [want], [grant], sections
+//! live frame   number, flags, health, wall clock, awake clock, echo, commit time, wait, load,
+//!              leaders, map version, settled, [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
-//! flags        from the lowest bit: 8 flags, yielded lots: 4 bits, commit time: 32 bits,
-//!              storage pressure: 8 bits, lacks leaders: 1 bit
+//! flags        from the lowest bit: 5 flags, leader capacity: 5 bits, utilisation: 8 bits,
+//!              storage pressure: 8 bits
+//! times        the commit time in microseconds, and the others in milliseconds
 //! ```
 //!
 //! Every live frame is also a beat. Bulk frames hold multi-appends and snapshots.
 
+use std::time::Duration;
+
 use flotilla_placement::MAX_SHARDS;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ShardId, WallTime};
+use flotilla_types::{Moment, ShardId, WallTime};
 
 use super::counter;
 use super::multi_append::Number;
+use crate::balance::Capacity;
 use crate::entries::EntryId;
 use crate::health::Health;
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
-use crate::pace::Pace;
-use crate::quota::Quota;
 
 /// Section tags of a snapshot: its header, any number of chunks, then an empty end.
 pub const SNAPSHOT_BEGIN: u8 = 0x80;
@@ -32,6 +34,8 @@ pub const SNAPSHOT_END: u8 = 0x82;
 pub struct LiveHeader {
     /// Counts from 1 in each session, so that a dropped frame shows.
     pub number: u64,
+    /// The awake clock in the last frame that the sender has read. It times the round trip.
+    pub echo: Moment,
     /// The sender has heard from the receiver lately. It exposes one-way partitions.
     pub hears_you: bool,
     /// The sender may have missed something, and asks to hear about all shared groups again.
@@ -48,10 +52,19 @@ pub struct LiveHeader {
 pub struct Beat {
     pub health: Health,
     pub wall: WallTime,
+    /// The sender's own monotonic clock, for the receiver to echo.
+    pub awake: Moment,
+    pub capacity: Capacity,
+    /// The mean time from proposal to reply, or zero if it has no writes.
+    pub commit: Duration,
+    /// The longest that its disk or its links have kept it waiting of late.
+    pub wait: Duration,
     /// Requests served in a second.
     pub load: u64,
-    pub quota: Quota,
-    pub pace: Pace,
+    /// Not counting the directory.
+    pub leaders: u64,
+    /// Of its processor, in hundredths.
+    pub utilisation: u8,
     /// Storage pressure, in hundredths.
     pub pressure: u8,
     /// Some replica of the sender knows no leader.
@@ -106,20 +119,22 @@ pub struct SnapshotHeader {
 impl LiveHeader {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let LiveHeader { hears_you, resync, beat, .. } = *self;
-        let Quota { too_few, may_shed, may_take, too_many } = beat.quota;
-        let (wants, grants) = (self.want.is_some(), self.grant.is_some());
-        let flags = [hears_you, resync, wants, grants, too_few, may_shed, may_take, too_many];
-        let Pace { commit_micros, yielded_lots } = beat.pace;
+        let flags =
+            [hears_you, resync, self.want.is_some(), self.grant.is_some(), beat.lacks_leaders];
         let fields = [
             self.number,
             pack(flags)
-                | u64::from(yielded_lots) << 8
-                | u64::from(commit_micros) << 12
-                | u64::from(beat.pressure) << 44
-                | u64::from(beat.lacks_leaders) << 52,
+                | u64::from(beat.capacity.0) << 5
+                | u64::from(beat.utilisation) << 10
+                | u64::from(beat.pressure) << 18,
             beat.health.pack(),
             beat.wall.0,
-            beat.load,
+            beat.awake.0 / 1000,
+            self.echo.0 / 1000,
+            beat.commit.as_micros().min(u32::MAX.into()) as u64,
+            beat.wait.as_millis().min(u32::MAX.into()) as u64,
+            beat.load.min(u32::MAX.into()),
+            beat.leaders,
             beat.map_version,
             self.settled.0,
         ];
@@ -138,25 +153,28 @@ impl LiveHeader {
     pub fn decode(input: &mut Decoder) -> Result<LiveHeader, Malformed> {
         let number = counter(input)?;
         let flags = input.varint()?;
-        let [hears_you, resync, wants, grants, too_few, may_shed, may_take, too_many] =
-            unpack(flags);
+        let [hears_you, resync, wants, grants, lacks_leaders] = unpack(flags);
+        let (health, wall) = (Health::unpack(input.varint()?), WallTime(input.varint()?));
+        let mut moment = || input.varint().map(|millis| Moment(millis.saturating_mul(1000)));
+        let (awake, echo) = (moment()?, moment()?);
         let beat = Beat {
-            health: Health::unpack(input.varint()?),
-            wall: WallTime(input.varint()?),
+            health,
+            wall,
+            awake,
+            capacity: Capacity((flags >> 5 & 0x1f) as u8),
+            commit: Duration::from_micros(input.varint32()?.into()),
+            wait: Duration::from_millis(input.varint32()?.into()),
             load: input.varint32()?.into(),
-            quota: Quota { too_few, may_shed, may_take, too_many },
-            pace: Pace {
-                yielded_lots: (flags >> 8 & 0xf) as u8,
-                commit_micros: (flags >> 12) as u32,
-            },
-            pressure: (flags >> 44) as u8,
-            lacks_leaders: flags >> 52 & 1 == 1,
+            leaders: input.varint32()?.into(),
+            utilisation: (flags >> 10) as u8,
+            pressure: (flags >> 18) as u8,
+            lacks_leaders,
             map_version: input.varint()?,
         };
         let settled = Number(input.varint()?);
         let want = wants.then(|| Want::decode(input)).transpose()?;
         let grant = grants.then(|| Grant::decode(input)).transpose()?;
-        Ok(LiveHeader { number, hears_you, resync, beat, settled, want, grant })
+        Ok(LiveHeader { number, echo, hears_you, resync, beat, settled, want, grant })
     }
 }
 
@@ -234,15 +252,22 @@ mod tests {
         let urgency = Urgency::AtRisk;
         let header = LiveHeader {
             number: 300,
+            echo: Moment(2000),
             hears_you: true,
             resync: false,
             beat: Beat {
                 health,
                 wall: WallTime(1 << 40),
+                awake: Moment(3000),
+                capacity: Capacity::FULL,
+                commit: Duration::from_micros(14),
+                wait: Duration::from_millis(15),
                 load: 5,
+                leaders: 16,
+                utilisation: 17,
+                pressure: 18,
                 lacks_leaders: true,
                 map_version: 6,
-                ..Beat::default()
             },
             settled: Number(13),
             want: Some(Want {

@@ -1,20 +1,17 @@
 //! The node's slow housekeeping, which shares the beat's wake-up.
 
 use std::hash::BuildHasher;
-use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use flotilla_placement::NodeState;
 use flotilla_types::{Moment, NodeId, ShardId};
 
 use super::Host;
 use crate::format::lane_of;
 use crate::health::Health;
 use crate::pressure::of_majority;
-use crate::quota::Quota;
 use crate::replica::Event;
 
-/// Between moves of leadership for load, so that each shows in the loads before the next.
-const SHED_INTERVAL: Duration = Duration::from_secs(3);
 /// A tick is a visit, so a node with very many leaders has each tick less often.
 const ROUTINE_TICKS_PER_S: u64 = 1000;
 /// If the wall clock has leapt, any further scrubs that fell due are skipped.
@@ -27,9 +24,7 @@ impl Host {
         let counters = self.counters();
         let is_catching_up = self.intake.is_active() || self.is_feeding();
         self.vitals.traffic.sample(now, counters, is_catching_up);
-        if self.config.yield_when_slow {
-            self.vitals.stopwatch.on_beat(now, counters, self.peers.paces());
-        }
+        self.measure_capacity(counters, awake);
         self.vitals.majority_pressure =
             of_majority(self.vitals.slowing_pressure(), self.peers.pressures());
         let strained = self.vitals.traffic.strained;
@@ -38,7 +33,9 @@ impl Host {
         if let Some(map) = &self.map {
             let directory = self.lanes[lane_of(ShardId::DIRECTORY)].replica(ShardId::DIRECTORY);
             let leads_directory = directory.is_some_and(|it| it.footprint().leads);
-            self.vitals.quota = Quota::of(counters.leaders - u64::from(leads_directory), map);
+            let active = map.nodes().iter().filter(|node| node.state == NodeState::Active).count();
+            self.vitals.leaders = counters.leaders - u64::from(leads_directory);
+            self.vitals.even_share = f64::from(map.shard_count()) / active.max(1) as f64;
         }
         let seconds = (counters.leaders / ROUTINE_TICKS_PER_S).clamp(1, 10);
         self.vitals.routine_tick = Duration::from_secs(seconds);
@@ -46,7 +43,6 @@ impl Host {
         if self.may_neighbour_be_behind() {
             self.retention.hold();
         }
-        self.shed_permit.renew(now);
         self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
         self.begin_scrubs();
         self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
@@ -104,27 +100,6 @@ impl EntryWindow {
     fn widen_if_roomy(&mut self, cached_bytes: usize) {
         if cached_bytes < self.budget_bytes * 3 / 4 {
             self.bytes = (self.bytes * 5 / 4 + 1).min(self.budget_bytes);
-        }
-    }
-}
-
-/// Lets one replica at a time move its leadership to even out load.
-pub struct ShedPermit {
-    pub available: AtomicBool,
-    renew_at: Moment,
-}
-
-impl ShedPermit {
-    pub fn new(now: Moment) -> ShedPermit {
-        ShedPermit { available: AtomicBool::new(false), renew_at: now }
-    }
-
-    /// The interval runs from the last beat at which the permit was still there.
-    fn renew(&mut self, now: Moment) {
-        let available = self.available.get_mut();
-        if *available || self.renew_at <= now {
-            *available = true;
-            self.renew_at = now + SHED_INTERVAL;
         }
     }
 }

@@ -53,7 +53,11 @@ impl Host {
                 self.push(shard, Event::Rescue(high_water, epoch))
             }
             Input::StartAfresh(shard, epoch) => self.start_afresh(shard, epoch),
-            Input::CpuUsed { share } => self.batching.on_cpu_used(share),
+            Input::CpuUsed { share, host_share } => {
+                self.batching.on_cpu_used(share);
+                let utilisation = &mut self.vitals.meter.utilisation;
+                *utilisation += (share.max(host_share) - *utilisation) / 4.0;
+            }
             Input::Storage(storage) => {
                 self.vitals.storage = storage;
                 // An idle node would otherwise keep what compactions have replaced.

@@ -5,6 +5,7 @@
 //! the slow housekeeping, and `status` answers questions between turns.
 
 mod beat;
+mod capacity;
 mod gate;
 mod inputs;
 mod outputs;
@@ -20,9 +21,10 @@ use flotilla_shard::View;
 use flotilla_types::{Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
-use self::beat::{EntryWindow, ShedPermit};
+use self::beat::EntryWindow;
 use self::gate::Healing;
 use self::vitals::Vitals;
+use crate::balance::TransferBudget;
 use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
@@ -37,7 +39,6 @@ use crate::retention::Retention;
 use crate::stoppable::StoppableCheck;
 use crate::syncs::Syncs;
 use crate::throttle::Throttle;
-use crate::transfer_budget::TransferBudget;
 use crate::{Config, Cores, Identity, Map, Output, Release, Request, Suspicion};
 
 pub struct Host {
@@ -69,7 +70,6 @@ pub struct Host {
     /// The one under way, or else the last.
     review: Review,
     entry_window: EntryWindow,
-    shed_permit: ShedPermit,
     transfer_budget: TransferBudget,
     scrubbed_until: WallTime,
     multi_appends: MultiAppends,
@@ -134,7 +134,6 @@ impl Host {
             release: None,
             needs_review: false,
             review: Review::default(),
-            shed_permit: ShedPermit::new(now.moment),
             transfer_budget: TransferBudget::default(),
             scrubbed_until: now.wall,
             multi_appends: MultiAppends::default(),
@@ -270,10 +269,10 @@ impl Host {
             checkpoint_stride: self.checkpointer.stride(&self.config),
             entry_window_bytes: self.entry_window.bytes,
             routine_tick: self.vitals.routine_tick,
-            load: self.vitals.traffic.requests_per_s,
-            quota: self.vitals.quota,
-            pace: self.vitals.stopwatch.pace,
-            shed_permit: &self.shed_permit.available,
+            beat: self.own_beat(),
+            trouble: self.vitals.meter.trouble,
+            cut_for: self.vitals.meter.controller.reason,
+            even_share: self.vitals.even_share,
             transfer_budget: &self.transfer_budget,
             review: None,
         }

@@ -26,6 +26,9 @@ impl Host {
             let fetches = lane.jobs.iter().filter(|job| job.kind() == JobKind::Fetch);
             self.vitals.fetches.begin(fetches.count(), awake);
             out.jobs.append(&mut lane.jobs);
+            if std::mem::take(&mut lane.has_apply_backlog) {
+                self.vitals.fetches.backlog_until = awake + 2 * self.config.disk_stall_after;
+            }
             self.neighbours_are_stale |= std::mem::take(&mut lane.membership_changed);
             if std::mem::take(&mut lane.dropped_messages) {
                 self.sessions.values_mut().for_each(|session| session.link.resync());
@@ -123,18 +126,26 @@ impl Host {
         });
     }
 
-    pub(super) fn send_frames(&mut self, is_beat: bool, fires: bool, out: &mut Output) {
-        let now = self.vitals.now;
-        let beat = Beat {
+    pub(super) fn own_beat(&self) -> Beat {
+        let meter = &self.vitals.meter;
+        Beat {
             health: self.vitals.health,
-            wall: now.wall,
-            load: self.vitals.traffic.requests_per_s.min(u32::MAX.into()),
-            quota: self.vitals.quota,
-            pace: self.vitals.stopwatch.pace,
+            wall: self.vitals.now.wall,
+            awake: self.vitals.awake.now(),
+            capacity: meter.capacity(),
+            commit: meter.commit,
+            wait: meter.wait,
+            load: self.vitals.traffic.requests_per_s,
+            leaders: self.vitals.leaders,
+            utilisation: (meter.utilisation * 100.0) as u8,
             pressure: (self.vitals.slowing_pressure() * 100.0) as u8,
             lacks_leaders: self.vitals.lacks_leaders,
             map_version: self.map.as_ref().map_or(0, |map| map.version()),
-        };
+        }
+    }
+
+    pub(super) fn send_frames(&mut self, is_beat: bool, fires: bool, out: &mut Output) {
+        let (now, beat) = (self.vitals.now, self.own_beat());
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
         let (mut stamp, settled) = (None, self.multi_appends.sender.settled());
         for (&peer, session) in &mut self.sessions {

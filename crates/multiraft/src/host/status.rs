@@ -8,6 +8,7 @@ use flotilla_shard::{Read, RowCache, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
 use super::Host;
+use crate::balance::Capacity;
 use crate::catch_up::{Clients, Haste};
 use crate::format::{LANES, lane_of};
 use crate::lane::Lane;
@@ -48,6 +49,8 @@ impl Host {
     }
 
     pub fn condition(&self) -> Condition {
+        let meter = &self.vitals.meter;
+        let is_cut = meter.controller.capacity < Capacity::FULL;
         Condition {
             pressure: self.vitals.pressure,
             haste: self.haste(),
@@ -55,7 +58,8 @@ impl Host {
             disk_stalled: self.vitals.health.disk_stalled,
             damaged: self.refill != Refill::NotNeeded,
             stoppable: self.stoppable.verdict,
-            yielded_lots: self.vitals.stopwatch.pace.yielded_lots,
+            capacity: meter.capacity(),
+            limited_by: meter.trouble.or(is_cut.then_some(meter.controller.reason)),
             clock_skew_ms: self.peers.clock_skew_ms(self.vitals.now.wall, self.vitals.awake.now()),
             catch_up: self.intake.report(),
             duplicate: self.gate.check.duplicates().next(),

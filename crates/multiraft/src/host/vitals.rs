@@ -7,19 +7,12 @@ use flotilla_shard::Debt;
 use flotilla_types::{BatchNo, Moment, Now};
 
 use super::Host;
+use super::capacity::CapacityMeter;
 use super::traffic::Traffic;
 use crate::checkpoint::Demand;
 use crate::health::Health;
-use crate::pace::Stopwatch;
-use crate::pressure::{Pressure, SLOWED, Storage, THROTTLED};
-use crate::quota::Quota;
+use crate::pressure::{Pressure, Storage};
 use crate::report::Counters;
-
-/// A stall this soon after another belongs to the same spell.
-const SPELL_GAP: Duration = Duration::from_secs(60);
-const LONGEST_PROBATION: Duration = Duration::from_secs(30);
-/// How long a node slows its writers before it lets others lead.
-const BACKLOG_PATIENCE: Duration = Duration::from_secs(2);
 
 pub struct Vitals {
     pub now: Now,
@@ -28,14 +21,11 @@ pub struct Vitals {
     pub buffers_full: bool,
     pub stopped_backlog_full: bool,
     pub traffic: Traffic,
-    pub quota: Quota,
+    pub even_share: f64,
+    pub leaders: u64,
     pub routine_tick: Duration,
-    pub stopwatch: Stopwatch,
+    pub meter: CapacityMeter,
     pub fetches: Fetches,
-    /// On the awake clock.
-    pub disk_slow_until: Moment,
-    pub stalls: Stalls,
-    backlog: Backlog,
     pub storage: Storage,
     /// As of the last beat.
     pub lacks_leaders: bool,
@@ -54,13 +44,11 @@ impl Vitals {
             buffers_full: false,
             stopped_backlog_full: false,
             traffic: Traffic::default(),
-            quota: Quota::default(),
+            even_share: 0.0,
+            leaders: 0,
             routine_tick: Duration::from_secs(1),
-            stopwatch: Stopwatch::default(),
+            meter: CapacityMeter::new(),
             fetches: Fetches::default(),
-            disk_slow_until: Moment(0),
-            stalls: Stalls::default(),
-            backlog: Backlog { owed: Duration::ZERO, noted_at: now.moment },
             storage: Storage {
                 free_bytes: u64::MAX,
                 debt: Debt::default(),
@@ -100,6 +88,7 @@ impl Host {
         let health = self.assess_health(awake, unflushed_bytes);
         let before = std::mem::replace(&mut self.vitals.health, health);
         self.needs_review |= health != before;
+        self.note_trouble(awake);
         if before.congested && !health.congested {
             // We have been dropping entries.
             self.sessions.values_mut().for_each(|session| session.link.resync());
@@ -109,22 +98,8 @@ impl Host {
         self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
     }
 
-    fn assess_health(&mut self, awake: Moment, unflushed_bytes: usize) -> Health {
+    fn assess_health(&self, awake: Moment, unflushed_bytes: usize) -> Health {
         let (config, was) = (&self.config, self.vitals.health);
-        let disk_wait = self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake));
-        if disk_wait >= config.disk_stall_after / 2 {
-            self.vitals.disk_slow_until = awake + config.disk_stall_after / 2;
-        }
-        let disk_stalled = disk_wait >= config.disk_stall_after;
-        if disk_stalled {
-            self.vitals.stalls.note(awake, !was.disk_stalled);
-        }
-        // A stall or a full disk has moved leadership already, and has its own rule for forgiveness.
-        let level = self.vitals.slowing_pressure();
-        let is_slowed = level > SLOWED || was.congested;
-        let owed = self.vitals.backlog.note(awake, is_slowed && !disk_stalled);
-        let owes =
-            |limit: Duration, owed_before: bool| owed >= limit || (owed_before && !owed.is_zero());
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
         let is_below = |bytes: u64, threshold: u64, was_below: bool| {
@@ -138,69 +113,23 @@ impl Host {
                     state,
                     Some(NodeState::Drained | NodeState::Leaving | NodeState::Removed)
                 ),
-            disk_stalled,
-            disk_slow: awake < self.vitals.disk_slow_until,
-            disk_erratic: self.vitals.stalls.is_on_probation(awake),
+            disk_stalled: self.disk_wait(awake) >= config.disk_stall_after,
             disk_low: is_below(storage.usable_bytes(), reserve_bytes, was.disk_low),
             disk_critical: is_below(storage.free_bytes, reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= config.congested_bytes()
                 || self.vitals.pressure.compaction >= 1.0
                 || self.syncs.unsynced_bytes >= config.unsynced_bytes,
-            catching_up: self.intake.is_active(),
-            overwhelmed: owes(BACKLOG_PATIENCE, was.overwhelmed),
-            falling_behind: owes(BACKLOG_PATIENCE / 8, was.falling_behind)
-                || level > if was.falling_behind { THROTTLED / 2.0 } else { THROTTLED },
+            catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,
         }
+    }
+
+    pub(super) fn disk_wait(&self, awake: Moment) -> Duration {
+        self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake))
     }
 
     /// The hard stop. That for want of space is judged shard by shard, by a majority.
     pub(super) fn is_backlogged(&self) -> bool {
         self.vitals.pressure.backlog() >= 1.0 || self.vitals.health.congested
-    }
-}
-
-/// The latest spell of disk stalls, on the awake clock.
-///
-/// One stall, however long, is forgiven at once. After more, the disk must behave for twice as long
-/// as the spell has lasted, or leadership would come home between every two of them.
-#[derive(Default)]
-pub struct Stalls {
-    first_began: Option<Moment>,
-    last_seen: Moment,
-    probation: Duration,
-}
-
-impl Stalls {
-    fn note(&mut self, awake: Moment, is_new: bool) {
-        if is_new {
-            self.first_began.take_if(|_| awake - self.last_seen > SPELL_GAP);
-            let spell = awake - *self.first_began.get_or_insert(awake);
-            self.probation = LONGEST_PROBATION.min(2 * spell);
-        }
-        self.last_seen = awake;
-    }
-
-    fn is_on_probation(&self, awake: Moment) -> bool {
-        awake < self.last_seen + self.probation
-    }
-}
-
-/// The time spent slowing writers, less a quarter of the rest. A disk can be too slow without ever
-/// stalling, and each checkpoint may end the backlog for just a moment.
-struct Backlog {
-    owed: Duration,
-    noted_at: Moment,
-}
-
-impl Backlog {
-    fn note(&mut self, awake: Moment, is_backlogged: bool) -> Duration {
-        let elapsed = awake - std::mem::replace(&mut self.noted_at, awake);
-        self.owed = if is_backlogged {
-            BACKLOG_PATIENCE.min(self.owed + elapsed)
-        } else {
-            self.owed.saturating_sub(elapsed / 4)
-        };
-        self.owed
     }
 }
 
@@ -236,6 +165,8 @@ impl AwakeClock {
 pub struct Fetches {
     open: usize,
     progress_at: Moment,
+    /// Some replica had a long backlog when it last read, and may have until then.
+    pub backlog_until: Moment,
 }
 
 impl Fetches {

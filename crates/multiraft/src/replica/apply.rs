@@ -4,6 +4,8 @@ use flotilla_shard::{Appended, Applied, Fetched, Slot};
 use flotilla_types::{Effects, Error, Written};
 
 use super::Replica;
+use super::requests::MAX_UNAPPLIED;
+use crate::balance::Reason;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
@@ -74,6 +76,7 @@ impl Replica {
                         let later = later.filter(|entry| entry.kind == EntryKind::Command);
                         self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
                         self.fetching = true;
+                        out.has_apply_backlog |= index + MAX_UNAPPLIED < self.consensus.commit();
                         out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
                         break;
                     }
@@ -150,12 +153,11 @@ impl Replica {
         self.removed |= self.membership.has_removed(self.id);
         if self.role.leads() && !self.is_voter() {
             // Raft would carry on leading, and panic at its own removal.
-            self.consensus.stand_down();
-            self.track_leadership(env, out);
+            self.step_down(Reason::Removed, env, out);
         }
         if self.consensus.leader().is_some_and(|leader| self.membership.has_removed(leader)) {
             // The fast path would otherwise go on obeying it.
-            self.consensus.stand_down();
+            self.consensus.forget_leader();
         }
         if self.consensus.leader().is_none() {
             // The new members may be able to elect where the old could not.

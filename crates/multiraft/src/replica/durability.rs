@@ -11,11 +11,12 @@ use smallvec::SmallVec;
 
 use super::Replica;
 use crate::StopReason;
+use crate::balance::Reason;
 use crate::consensus::Consensus;
 use crate::entries::{Entries, EntryId};
 use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
-use crate::format::message::{Body, Message};
+use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
@@ -148,8 +149,7 @@ impl Replica {
 
     /// Answers everyone who waits on this replica, before it is removed or replaced.
     pub fn close(&mut self, env: &Env, out: &mut Outbox) {
-        self.consensus.stand_down();
-        self.track_leadership(env, out);
+        self.step_down(Reason::Removed, env, out);
         self.waiting.fail_all(Error::NotLeader { leader: None }, out);
     }
 
@@ -184,6 +184,13 @@ impl Replica {
 
     pub(super) fn has_synced_all(&self, env: &Env) -> bool {
         self.disk.last_batch <= env.synced
+    }
+
+    /// Whether the disk has this very vote and log, counting changes made during this visit.
+    pub(super) fn is_all_durable(&self, env: &Env) -> bool {
+        self.has_synced_all(env)
+            && self.disk.vote == self.consensus.vote()
+            && self.consensus.unrecorded_bytes() == 0
     }
 
     fn image(&self) -> ImageRef<'_> {
@@ -236,8 +243,11 @@ impl Replica {
                 answered.push(message.to);
             }
             let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
+            // A pre-vote promises nothing.
+            let is_trial =
+                matches!(message.body, Body::Voted { ballot: Ballot::Trial, granted: true, .. });
             let may_go = all_synced || (is_append && vote_synced);
-            let route = if may_go { Route::Now } else { Route::AfterSync };
+            let route = if may_go || is_trial { Route::Now } else { Route::AfterSync };
             out.send_with(route, self.shard, message, entries);
         });
         answered.into_iter().for_each(|leader| self.tell_stopped(leader, env, out));

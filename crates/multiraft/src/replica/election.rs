@@ -1,6 +1,6 @@
 //! Finding a leader.
 //!
-//! A follower has no timer while its leader's node is up. When that node goes quiet, the survivors
+//! A follower has no timer while its leader's node is up. When that node goes quiet or stalls, the others
 //! campaign in the order that the map ranks them, so the usual election has one candidate and a
 //! dead node's groups spread over all its neighbours. Pre-votes keep a replica that is merely out
 //! of touch from disturbing a healthy leader.
@@ -10,12 +10,14 @@ use std::time::Duration;
 use flotilla_types::Moment;
 
 use super::Replica;
+use crate::balance::Reason;
 use crate::consensus::Standing;
 use crate::env::Env;
 use crate::format::message::{Ballot, Body, Message};
 use crate::membership::{Member, ReplicaId};
 use crate::numbers::Term;
 use crate::outbox::Outbox;
+use crate::peers::Progress;
 
 /// Each rank's head start over the next. More than a beat, the most by which two survivors can
 /// differ on when their leader fell silent, plus the time that an election takes.
@@ -23,7 +25,8 @@ const STAGGER: Duration = Duration::from_millis(300);
 /// Doubles with each try. A first pre-vote often comes just before the voter notices the failure.
 const FIRST_RETRY: Duration = Duration::from_millis(40);
 const LONGEST_RETRY: Duration = Duration::from_millis(800);
-/// How long a real election may take, and up to as long again, before another begins.
+/// How long a real election may take, and up to as long again, before another begins. It takes
+/// longer while its majority is waiting for a disk or a link.
 const BALLOT_TIME: Duration = Duration::from_millis(500);
 /// How often a replica that the map no longer wants asks whether it has been removed.
 const ORPHAN_INTERVAL: Duration = Duration::from_secs(3);
@@ -36,6 +39,9 @@ pub struct Election {
     tries: u8,
     /// A real election that this replica voted in may take until then.
     ballot_ends_at: Moment,
+    /// When it last asked for a real vote, or granted one.
+    ballot_began_at: Option<Moment>,
+    pub reason: Reason,
     /// The term that a leader handed over to this replica.
     pub handed_term: Term,
 }
@@ -73,10 +79,9 @@ impl Replica {
                 self.tell(member.id, Body::NotLeading, out);
             }
         }
-        match self.consensus.leader() {
-            Some(leader) if env.peers.up(leader.node).is_some() => return self.become_follower(),
-            Some(_) => self.consensus.stand_down(),
-            None => {}
+        self.give_up_on_leader(env);
+        if self.consensus.leader().is_some() {
+            return self.become_follower();
         }
         self.as_candidate(|this, election| {
             this.ask_if_removed(&mut election.ask_if_removed_at, env, out);
@@ -85,10 +90,33 @@ impl Replica {
         self.track_leadership(env, out);
     }
 
+    /// Forgets a leader that is down, or that makes no progress where the others could.
+    fn give_up_on_leader(&mut self, env: &Env) {
+        let Some(leader) = self.consensus.leader().filter(|&it| it != self.id) else { return };
+        let reason = match env.peers.up(leader.node).map(|peer| peer.progress) {
+            None => Reason::NoLeader,
+            Some(Progress::Stalled) if self.can_elect_without(leader, env) => Reason::NoProgress,
+            Some(_) => return,
+        };
+        self.consensus.forget_leader();
+        self.as_candidate(|_, election| election.reason = reason);
+    }
+
+    /// If all are slow, another leader would be no quicker.
+    pub(super) fn can_elect_without(&self, slow: ReplicaId, env: &Env) -> bool {
+        let is_prompt = |it: &Member| match slow == self.id {
+            // Our own links say nothing of theirs.
+            true => env.beat_of(it).is_some_and(|beat| env.config.is_prompt(beat.wait)),
+            false => env.is_prompt(it),
+        };
+        self.membership.has_quorum(|it| it.id != slow && is_prompt(it))
+    }
+
     fn campaign_when_due(&mut self, election: &mut Election, env: &Env) {
         // Each of these changes only with an event that brings another visit.
         // A congested node could not serve, and each campaign would add to a log that is full.
-        let is_able = !env.health.disk_stalled && !env.health.congested;
+        let is_stalled = env.trouble.is_some_and(Reason::is_stall);
+        let is_able = !(env.health.congested || is_stalled && self.can_elect_without(self.id, env));
         // The gate holds back the votes of others, but a sole voter needs none.
         if !self.may_lead() || !is_able || !self.reaches_quorum(env) || env.awaits_witnesses {
             election.campaign_at = None;
@@ -100,14 +128,27 @@ impl Replica {
         if due > env.now {
             return;
         }
-        if self.consensus.standing() == Standing::Candidate && !self.has_synced_vote(env) {
-            // Our requests have not even left yet.
+        let is_unsent =
+            self.consensus.standing() == Standing::Candidate && !self.has_synced_vote(env);
+        if is_unsent
+            || election.ballot_began_at.is_some_and(|it| self.may_yet_vote(env.now - it, env))
+        {
             return election.await_ballot(self.ballot_end(env));
         }
+        election.ballot_began_at = None;
         self.consensus.campaign();
         let pause = (FIRST_RETRY * (1 << election.tries.min(5))).min(LONGEST_RETRY);
         election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
         election.tries = election.tries.saturating_add(1);
+    }
+
+    /// Whether a ballot that has `lasted` so long needs a voter whose answer may still be on its way.
+    /// A vote waits for the sync under way, and then for its own.
+    fn may_yet_vote(&self, lasted: Duration, env: &Env) -> bool {
+        let lag = |it: &Member| env.peers.holding(it).map_or(Duration::ZERO, |peer| peer.lag);
+        let has_had_time =
+            |it: &Member| env.beat_of(it).is_some_and(|beat| 3 * beat.wait.max(lag(it)) < lasted);
+        !self.membership.has_quorum(has_had_time)
     }
 
     fn may_lead(&self) -> bool {
@@ -127,14 +168,15 @@ impl Replica {
 
     /// Lowest first. A node that would rather not lead goes last but still campaigns, since its log
     /// may be the only one that can win.
-    pub(super) fn precedence(&self, member: &Member, env: &Env) -> impl Ord + use<> {
-        let willing = env.health_of(member).is_some_and(|health| health.is_willing());
-        let place = env.target(self.shard).iter().position(|&node| node == member.id.node);
-        (!willing, place.unwrap_or(usize::MAX), member.id.serial)
+    fn precedence(&self, member: &Member, env: &Env) -> impl Ord + use<> {
+        (self.voter(member, env).precedence(self.shard), member.id.serial)
     }
 
     pub(super) fn await_ballot(&mut self, env: &Env) {
-        self.as_candidate(|this, election| election.await_ballot(this.ballot_end(env)));
+        self.as_candidate(|this, election| {
+            election.ballot_began_at = Some(env.now);
+            election.await_ballot(this.ballot_end(env));
+        });
     }
 
     fn ballot_end(&self, env: &Env) -> Moment {
@@ -147,10 +189,7 @@ impl Replica {
         if self.role.leads() && ballot == Ballot::Trial {
             return self.ping(candidate, out);
         }
-        let is_gone = |leader: ReplicaId| leader != self.id && env.peers.up(leader.node).is_none();
-        if self.consensus.leader().is_some_and(is_gone) {
-            self.consensus.stand_down();
-        }
+        self.give_up_on_leader(env);
         self.consensus.step(message);
         self.track_leadership(env, out);
         if self.consensus.leader().is_some() {
@@ -179,7 +218,7 @@ impl Replica {
             {
                 return;
             }
-            self.consensus.stand_down();
+            self.consensus.forget_leader();
         }
         let not_before = env.now + STAGGER + self.jitter(STAGGER, env);
         self.as_candidate(|_, it| it.campaign_at = it.campaign_at.max(Some(not_before)));
@@ -216,7 +255,7 @@ impl Replica {
 
     pub(super) fn on_not_leading(&mut self, message: &Message) {
         if self.consensus.leader() == Some(message.from) && message.term >= self.consensus.term() {
-            self.consensus.stand_down();
+            self.consensus.forget_leader();
         }
     }
 

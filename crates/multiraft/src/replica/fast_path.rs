@@ -49,7 +49,7 @@ impl Replica {
     /// The other two voters, if this replica may use the fast path as a leader (rule 1).
     #[inline]
     fn fast_path_voters(&self) -> Option<[ReplicaId; 2]> {
-        let is_transferring = self.role.leader()?.handover.is_some();
+        let is_transferring = self.role.leader()?.transfer.is_some();
         let is_steady =
             self.consensus.is_established_leader() && !is_transferring && self.stopped.is_none();
         self.membership.other_two_voters(self.id).filter(|_| is_steady)

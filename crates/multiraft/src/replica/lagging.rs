@@ -148,7 +148,7 @@ impl Replica {
     pub(super) fn on_absent(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
         let id = message.from;
         if self.consensus.leader() == Some(id) {
-            return self.consensus.stand_down();
+            return self.consensus.forget_leader();
         }
         let is_reachable = self
             .membership

@@ -10,10 +10,11 @@ use flotilla_types::{Epoch, Error, Moment, ShardId};
 
 use super::Replica;
 use super::followers::Followers;
-use super::handover::Handover;
 use super::read_index::{ClientRead, ReadIndex};
 use super::requests::Proposal;
+use super::transfer::Transfer;
 use super::watches::Watches;
+use crate::balance::Reason;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::numbers::{LogIndex, Term};
@@ -37,9 +38,9 @@ pub struct Leadership {
     pub has_ready_reads: bool,
     pub watches: Watches,
     pub followers: Followers,
-    pub handover: Option<Handover>,
-    /// A handover that failed is not tried again before this.
-    pub next_handover_at: Moment,
+    pub transfer: Option<Transfer>,
+    /// A transfer that failed is not tried again before this.
+    pub next_transfer_at: Moment,
     /// The members may differ from what the map asks for.
     pub misplaced: bool,
     /// What it proposes from now on is of this epoch, or a later one.
@@ -67,8 +68,8 @@ impl Leadership {
             has_ready_reads: false,
             watches: Watches::default(),
             followers: Followers::default(),
-            handover: None,
-            next_handover_at: now,
+            transfer: None,
+            next_transfer_at: now,
             misplaced: true,
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
@@ -82,7 +83,7 @@ impl Leadership {
     }
 
     pub fn wake_at(&self) -> Moment {
-        self.tick_at.min(self.handover.as_ref().map_or(Moment::NEVER, |it| it.abandon_at))
+        self.tick_at.min(self.transfer.as_ref().map_or(Moment::NEVER, |it| it.abandon_at))
     }
 
     /// Requests a second. A group that has stopped ticking has none.
@@ -94,7 +95,7 @@ impl Leadership {
     #[inline]
     pub fn count_request(&mut self, shard: ShardId, env: &Env) {
         self.requests += 1;
-        let is_routine = self.requests < MANY_REQUESTS && !env.pace.yields(shard);
+        let is_routine = self.requests < MANY_REQUESTS && env.beat.capacity.covers(shard);
         self.tick_by(env.now + if is_routine { env.routine_tick } else { TICK });
     }
 
@@ -109,7 +110,7 @@ impl Replica {
     pub(super) fn wind_up(&mut self, lead: Leadership, env: &Env, out: &mut Outbox) {
         self.as_candidate(|_, election| election.ask_if_removed_at = lead.ask_if_removed_at);
         // Any answer from the successor may have deposed us, and arrive before its request for our vote.
-        if lead.handover.is_some_and(|it| it.told) {
+        if lead.transfer.is_some_and(|it| it.told) {
             self.await_ballot(env);
         }
         // These are in our log, and the next leader may or may not commit them.
@@ -124,17 +125,22 @@ impl Replica {
         self.others().for_each(|member| self.tell(member.id, Body::NotLeading, out));
     }
 
-    /// A leader that cannot reach a majority, or is in its way, stops so that clients look elsewhere.
+    /// A leader that cannot reach a majority stops so that clients look elsewhere.
     pub(super) fn keep_quorum(&mut self, env: &Env, out: &mut Outbox) {
         let Some(lead) = self.role.leader() else { return };
         let is_due = env.review.is_some() || lead.tick_at <= env.now;
-        if is_due && (!self.reaches_quorum(env) || self.should_resign(lead, env)) {
-            self.consensus.stand_down();
-            self.track_leadership(env, out);
+        if is_due && !self.reaches_quorum(env) {
+            self.step_down(Reason::NoQuorum, env, out);
         }
     }
 
-    pub(super) fn lead_on(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+    /// Returns a reason to step down, if there is one.
+    pub(super) fn lead_on(
+        &mut self,
+        lead: &mut Leadership,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Option<Reason> {
         if let Some(review) = env.review {
             self.resync_followers(lead, review, env, out);
             self.count_time_for_returners(lead, review, env);
@@ -143,27 +149,31 @@ impl Replica {
             lead.tick_by(soon);
             lead.misplaced = true;
         }
-        if lead.tick_at <= env.now {
+        let is_tick = lead.tick_at <= env.now;
+        if is_tick {
             self.tick(lead, env, out);
         } else {
             lead.tick_by(env.now + TICK);
         }
         self.tend_followers(lead, env, out);
         self.serve_reads(lead, env, out);
-        self.hand_over(lead, env, out);
-        if lead.handover.is_none() && self.stopped.is_none() {
+        if let Some(reason) = self.choose_leader(lead, is_tick, env) {
+            return Some(reason);
+        }
+        self.continue_transfer(lead, env, out);
+        if lead.transfer.is_none() && self.stopped.is_none() {
             self.follow_epoch(lead, env);
             self.follow_max_ages(lead, env);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
         }
+        None
     }
 
     fn tick(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
         let elapsed = env.now - std::mem::replace(&mut lead.ticked_at, env.now);
-        let load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
+        lead.load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
         let was_busy = std::mem::take(&mut lead.proposed);
-        lead.load = load;
         lead.tick_at = Moment::NEVER;
 
         self.ask_if_removed(&mut lead.ask_if_removed_at, env, out);
@@ -174,7 +184,7 @@ impl Replica {
         let unfinished = [
             self.expire_requests(lead, env, out),
             self.settle_followers(lead, was_busy, env, out),
-            self.balance(lead, load, env),
+            self.may_transfer_later(env),
             lead.misplaced,
             self.stopped.is_some(),
             self.newer_max_ages(env).is_some(),

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | A write | `fast_path`, `requests`, `time`, `durability`, `replication`, `apply` |
 //! | A read | `fast_path`, `read_index`, `reads`, or `watches` for a follow |
-//! | A change of leader | `role`, `election`, `leadership`, `handover` |
+//! | A change of leader | `role`, `election`, `leadership`, `transfer` |
 //! | A replica that is behind, or must move | `followers`, `lagging`, `reconfigure` |
 //! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
 
@@ -17,7 +17,6 @@ mod durability;
 mod election;
 mod fast_path;
 mod followers;
-mod handover;
 mod lagging;
 mod leadership;
 mod max_ages;
@@ -36,6 +35,7 @@ mod stopped;
 #[cfg(test)]
 mod tests;
 mod time;
+mod transfer;
 mod watches;
 
 use std::hash::BuildHasher;
@@ -238,7 +238,10 @@ impl Replica {
         self.apply_committed(env, out);
         self.obey_membership_changes(env, out);
         self.continue_scrub(env, out);
-        if self.as_leader(|this, lead| this.lead_on(lead, env, out)).is_some() {
+        if let Some(Some(reason)) = self.as_leader(|this, lead| this.lead_on(lead, env, out)) {
+            self.step_down(reason, env, out);
+        }
+        if self.role.leads() {
             self.record_changes(env, out);
         } else {
             self.turn_waiting_away(env, out);

@@ -16,6 +16,7 @@
 use flotilla_types::Life;
 
 use super::{Replica, answer_absent};
+use crate::balance::Reason;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::outbox::Outbox;
@@ -58,8 +59,7 @@ impl Replica {
         } else {
             self.fenced = true;
             self.rejoin = None;
-            self.consensus.stand_down();
-            self.track_leadership(env, out);
+            self.step_down(Reason::Removed, env, out);
         }
     }
 

@@ -35,7 +35,25 @@ impl Replica {
             return;
         }
         self.replicated = replicated;
+        self.answer_probe_early(&message, env, out);
         self.consensus.step(message);
+    }
+
+    /// A new leader sends nothing more until its first append is answered, which on a slow disk would
+    /// cost its clients two more syncs. So that is first told how far the logs agree already.
+    fn answer_probe_early(&self, message: &Message, env: &Env, out: &mut Outbox) {
+        if let Body::Append { previous, .. } = message.body
+            && !env.config.is_prompt(env.beat.wait)
+            && self.consensus.leader().is_none()
+            && message.term == self.consensus.term()
+            && previous == self.consensus.last()
+            && self.is_all_durable(env)
+            && self.stopped.is_none()
+            && self.rejoin.is_none()
+        {
+            let body = Body::Appended { index: previous.index, commit: self.consensus.commit() };
+            self.tell(message.from, body, out);
+        }
     }
 
     /// Congestion is judged between turns, so one turn must not overrun a small log by itself.

@@ -25,7 +25,7 @@ const PARK_TIME: Duration = Duration::from_secs(1);
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 8 << 20;
 /// Bounds the work that one hot shard can put into a turn, which every other shard waits for.
-const MAX_UNAPPLIED: u64 = 1024;
+pub const MAX_UNAPPLIED: u64 = 1024;
 
 /// A write in the leader's log whose client awaits the outcome.
 pub struct Proposal {

@@ -6,6 +6,7 @@
 use super::Replica;
 use super::election::Election;
 use super::leadership::Leadership;
+use crate::balance::Reason;
 use crate::consensus::Standing;
 use crate::env::Env;
 use crate::outbox::Outbox;
@@ -77,21 +78,32 @@ impl Replica {
         self.role = Role::Follower;
     }
 
+    pub(super) fn step_down(&mut self, reason: Reason, env: &Env, out: &mut Outbox) {
+        self.consensus.step_down(reason, &mut out.counters.leader_changes);
+        self.track_leadership(env, out);
+    }
+
     /// Begins or ends a leadership, as Raft has. Follows everything that can change Raft's standing.
     pub(super) fn track_leadership(&mut self, env: &Env, out: &mut Outbox) {
         let term = (self.consensus.standing() == Standing::Leader).then(|| self.consensus.term());
         if self.role.leader().map(|lead| lead.term) == term {
             return;
         }
-        let mut was_handed = false;
+        let (mut was_handed, mut reason) = (false, Reason::NoLeader);
         match std::mem::replace(&mut self.role, Role::Follower) {
             Role::Leader(lead) => self.wind_up(*lead, env, out),
-            Role::Candidate(election) => was_handed = term == Some(election.handed_term),
+            Role::Candidate(election) => {
+                (was_handed, reason) = (term == Some(election.handed_term), election.reason)
+            }
             Role::Follower | Role::Lent => {}
         }
         let Some(term) = term else { return };
-        out.counters.transfers += u64::from(was_handed);
-        out.counters.elections += u64::from(!was_handed);
+        if was_handed {
+            out.counters.transfers += 1;
+        } else {
+            out.counters.elections += 1;
+            out.counters.leader_changes.count(reason);
+        }
         let mut lead = Box::new(Leadership::new(term, env.now));
         self.inherit_time(&mut lead, env);
         self.role = Role::Leader(lead);

@@ -12,6 +12,7 @@ use flotilla_types::Moment;
 
 use super::Replica;
 use crate::Job;
+use crate::balance::Reason;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::membership::{Member, ReplicaId};
@@ -169,7 +170,7 @@ impl Replica {
             diverged,
         }));
         match self.role.leader_mut() {
-            Some(_) if replica == self.id => self.consensus.stand_down(),
+            Some(_) if replica == self.id => self.step_down(Reason::Diverged, env, out),
             Some(lead) => lead.misplaced = true,
             None => {}
         }

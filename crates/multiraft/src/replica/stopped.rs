@@ -14,6 +14,7 @@ use super::Replica;
 use super::followers::StoppedFollower;
 use super::leadership::Leadership;
 use crate::StopReason;
+use crate::balance::Reason;
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
@@ -48,8 +49,7 @@ impl Replica {
         }));
         match self.consensus.leader() {
             Some(leader) if leader == self.id => {
-                self.consensus.stand_down();
-                self.track_leadership(env, out);
+                self.step_down(Reason::Stopped, env, out);
             }
             Some(leader) => self.tell_stopped(leader, env, out),
             None => {}

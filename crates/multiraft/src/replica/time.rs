@@ -159,7 +159,7 @@ impl Replica {
 
     /// One that cannot be proposed now is still due later.
     fn propose_tick(&mut self, lead: &mut Leadership, env: &Env) {
-        let is_free = lead.handover.is_none() && self.stopped.is_none() && !env.backlogged;
+        let is_free = lead.transfer.is_none() && self.stopped.is_none() && !env.backlogged;
         let backlog = self.consensus.entries().unapplied_bytes();
         if is_free && backlog < env.config.max_unapplied_bytes() {
             self.propose_commands(lead, [Command::tick()], self.wall_bounds(env), env);

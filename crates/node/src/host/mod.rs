@@ -141,7 +141,8 @@ impl HostThread {
     fn do_upkeep(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
         callers.ledger.adapt(elapsed, self.host.map());
-        self.host.handle(now, Input::CpuUsed { share: self.cpu.share_of(elapsed) });
+        let (share, host_share) = self.cpu.shares_of(elapsed);
+        self.host.handle(now, Input::CpuUsed { share, host_share });
         let status = Status::of(&self.host);
         for (class, urgency) in status.condition.urgencies() {
             self.workers.scheduler.set_urgency(class, urgency);

@@ -14,6 +14,7 @@ mod known_stalls;
 mod max_ages;
 mod membership;
 mod overload;
+mod progress;
 mod recover;
 mod regressions;
 mod requests;

@@ -1,4 +1,4 @@
-//! How fast a node gives leadership back to the nodes that the map prefers.
+//! How fast a node makes the leader transfers that could wait.
 //!
 //! A node that has just caught up has nothing in its read cache. Given its whole share at once, it
 //! is overloaded, sheds half of it again, and refuses writes meanwhile. So what is limited is the

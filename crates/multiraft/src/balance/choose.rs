@@ -1,0 +1,128 @@
+//! The one rule for where a shard's leadership goes.
+//!
+//! The map deals preferred leaders out evenly, so following it balances by count, with no coordination.
+//! A shard is led elsewhere while that node's capacity does not cover it, or if it is hot and that node busy.
+
+use flotilla_types::ShardId;
+
+use super::{Capacity, Reason};
+
+/// Below this many requests a second, a node's load is not worth evening out.
+pub const BUSY_LOAD: u64 = 5000;
+
+/// A shard, as its leader sees it.
+#[derive(Clone, Copy, Debug)]
+pub struct Group {
+    pub shard: ShardId,
+    /// Requests a second.
+    pub load: u64,
+    /// What keeps the leader from serving it at all, or is about to.
+    pub trouble: Option<Reason>,
+    /// Why the leader's capacity was last cut.
+    pub cut_for: Reason,
+    /// The leader has led for a while.
+    pub is_steady: bool,
+    /// Whether the other voters are a majority, counting those that are up, and those that are prompt.
+    pub others_can_commit: bool,
+    pub others_can_elect: bool,
+    /// How many shards each node would lead, were they spread evenly.
+    pub even_share: f64,
+}
+
+/// A voter that has caught up, and what its node says of itself.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Voter {
+    /// In the map's order of preference. `None` if the map does not want it.
+    pub place: Option<usize>,
+    pub capacity: Capacity,
+    /// It is not in trouble, nor close to a stall.
+    pub is_fit: bool,
+    /// Nor is it catching up, or congested.
+    pub is_willing: bool,
+    /// It has been up for a while.
+    pub is_steady: bool,
+    /// The group's move could go on if it led.
+    pub ends_move: bool,
+    pub is_leaving: bool,
+    pub load: u64,
+    pub leaders: u64,
+}
+
+impl Voter {
+    /// Lowest first, in elections too.
+    pub fn precedence(&self, shard: ShardId) -> impl Ord + use<> {
+        (
+            !self.is_fit,
+            !self.capacity.covers(shard),
+            !self.is_willing,
+            self.place.unwrap_or(usize::MAX),
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Choice {
+    Stay,
+    /// To this one of the others.
+    Transfer(usize, Reason),
+    /// No transfer would get through, and the others can elect a leader by themselves.
+    StepDown(Reason),
+}
+
+pub fn choose(group: &Group, me: &Voter, others: &[Voter]) -> Choice {
+    let best = |reason, accepts: &dyn Fn(&Voter) -> bool| {
+        let accepted = others.iter().enumerate().filter(|(_, it)| accepts(it));
+        let (index, _) = accepted.min_by_key(|(_, it)| it.precedence(group.shard))?;
+        Some(Choice::Transfer(index, reason))
+    };
+    // A voter that the map no longer wants would hand it straight back to one that it does.
+    let would_keep_it = |it: &Voter| !it.is_leaving && (it.place.is_some() || me.place.is_none());
+    let step_down = |reason| group.others_can_elect.then_some(Choice::StepDown(reason));
+    let escape = group.trouble.and_then(|reason| match reason {
+        // Even a voter on its way out can serve, and can repair the others.
+        Reason::Stopped => best(reason, &|_| true),
+        Reason::ApplyBacklog => best(reason, &|it| it.is_willing),
+        Reason::LinksStalled => step_down(reason),
+        // The new leader would wait for this disk as often, and for its vote first.
+        Reason::SyncsStalled if !group.others_can_commit => None,
+        Reason::SyncsStalled | Reason::ReadsStalled => {
+            best(reason, &|it| it.is_fit && !it.is_leaving).or(step_down(reason))
+        }
+        _ => best(reason, &|it| it.is_fit && would_keep_it(it)),
+    });
+    if let Some(choice) = escape.or_else(|| best(Reason::Moved, &|it| it.ends_move)) {
+        return choice;
+    }
+    if group.trouble.is_some() || !group.is_steady {
+        return Choice::Stay;
+    }
+
+    let can_take = |it: &Voter| {
+        it.is_willing && it.is_steady && it.capacity.covers(group.shard) && would_keep_it(it)
+    };
+    // A shard that is much of a node's load would take the slowness with it.
+    let must_go = !me.capacity.covers(group.shard) && group.load < BUSY_LOAD.max(me.load / 4);
+    let is_hot = me.load >= BUSY_LOAD && group.load * 50 >= me.load;
+    // Load moves leaders only while each node stays within a tenth of an even share, or one.
+    let is_even = |leaders: u64| {
+        (leaders as f64 - group.even_share).abs() <= (group.even_share / 10.0).max(1.0)
+    };
+    // Each limit for going back is short of its twin for shedding, so a shard stays where it went.
+    let may_return = |it: &Voter| {
+        let load = it.load + group.load;
+        let has_room =
+            load < BUSY_LOAD * 4 / 5 || group.load * 100 < load || load * 100 <= me.load * 115;
+        has_room || (me.leaders > it.leaders && !(is_even(me.leaders) && is_even(it.leaders)))
+    };
+    let is_far_lighter = |it: &Voter| {
+        (it.load + group.load) * 130 < me.load * 100
+            && is_even(it.leaders + 1)
+            && is_even(me.leaders.saturating_sub(1))
+    };
+    best(group.cut_for, &|it| must_go && can_take(it))
+        .or_else(|| {
+            best(Reason::Preferred, &|it| it.place == Some(0) && can_take(it) && may_return(it))
+        })
+        .or_else(|| best(Reason::HotShard, &|it| is_hot && can_take(it) && is_far_lighter(it)))
+        .unwrap_or(Choice::Stay)
+}

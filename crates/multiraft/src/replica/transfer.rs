@@ -1,0 +1,142 @@
+//! Leader transfer: asks [`choose`] who should lead, and carries that out.
+//!
+//! A transfer fails no request. The leader stops proposing, finishes what it has begun, and only
+//! then tells its successor to campaign. Requests that arrive meanwhile wait and are redirected.
+
+use std::time::Duration;
+
+use flotilla_types::Moment;
+use smallvec::SmallVec;
+
+use super::Replica;
+use super::leadership::Leadership;
+use crate::balance::{Capacity, Choice, Group, Reason, Voter, choose};
+use crate::env::Env;
+use crate::format::message::Body;
+use crate::membership::{Member, MemberRole, ReplicaId};
+use crate::outbox::Outbox;
+
+/// And two commits more, on a node that is slow.
+const TRANSFER_TIME: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// A node must have been up, and a leader have led, this long before leadership moves by choice.
+const STEADY_TIME: Duration = Duration::from_secs(2);
+/// How long a new leader may spend on applying what earlier ones committed.
+const APPLY_PATIENCE: Duration = Duration::from_millis(250);
+
+pub struct Transfer {
+    to: ReplicaId,
+    reason: Reason,
+    /// Of the map that `to` was chosen by.
+    map_version: u64,
+    pub told: bool,
+    pub abandon_at: Moment,
+}
+
+impl Replica {
+    /// Returns a reason to step down. Only a tick begins a transfer that could wait.
+    pub(super) fn choose_leader(
+        &self,
+        lead: &mut Leadership,
+        is_tick: bool,
+        env: &Env,
+    ) -> Option<Reason> {
+        if lead.transfer.take_if(|it| it.abandon_at <= env.now).is_some() {
+            lead.next_transfer_at = env.now + RETRY_AFTER;
+        }
+        // A newer map may no longer want the successor.
+        lead.transfer.take_if(|it| !it.told && it.map_version != env.map_version());
+        let trouble = self.trouble(lead, env);
+        if lead.transfer.is_some() || !(is_tick || lead.misplaced || trouble.is_some()) {
+            return None;
+        }
+        let can_succeed = |it: &&Member| it.votes() && self.is_complete(lead, it, env);
+        let (ids, mut others): (SmallVec<[_; 4]>, SmallVec<[_; 4]>) =
+            self.others().filter(can_succeed).map(|it| (it.id, self.voter(it, env))).unzip();
+        if lead.next_transfer_at > env.now {
+            others.clear();
+        }
+        let group = Group {
+            shard: self.shard,
+            load: lead.load(env),
+            trouble,
+            cut_for: env.cut_for,
+            is_steady: is_tick && lead.since + STEADY_TIME <= env.now,
+            others_can_commit: self.membership.has_quorum(|it| it.id != self.id && env.is_up(it)),
+            others_can_elect: self.can_elect_without(self.id, env),
+            even_share: env.even_share,
+        };
+        match choose(&group, &self.voter(self.membership.get(self.id)?, env), &others) {
+            Choice::Stay => {}
+            Choice::StepDown(reason) => return Some(reason),
+            Choice::Transfer(_, Reason::Preferred | Reason::HotShard)
+                if !env.transfer_budget.take(group.load) => {}
+            Choice::Transfer(index, reason) => {
+                let abandon_at = env.now + TRANSFER_TIME + TRANSFER_TIME.min(env.beat.commit) * 2;
+                let (to, map_version) = (ids[index], env.map_version());
+                lead.transfer = Some(Transfer { to, reason, map_version, told: false, abandon_at });
+            }
+        }
+        None
+    }
+
+    fn trouble(&self, lead: &Leadership, env: &Env) -> Option<Reason> {
+        let entries = self.consensus.entries();
+        let is_behind = self.fetching
+            && lead.since + APPLY_PATIENCE <= env.now
+            && entries.id_at(entries.applied().next()).is_some_and(|it| it.term < lead.term);
+        let stopped = self.stopped.as_ref().map(|_| Reason::Stopped);
+        stopped.or(env.trouble).or(is_behind.then_some(Reason::ApplyBacklog))
+    }
+
+    pub(super) fn voter(&self, member: &Member, env: &Env) -> Voter {
+        let Some(beat) = env.beat_of(member) else { return Voter::default() };
+        let place = env.target(self.shard).iter().position(|&node| node == member.id.node);
+        let is_fit = env.is_prompt(member) && !beat.health.retiring && !beat.health.disk_low;
+        let up_since = env.peers.holding(member).and_then(|peer| peer.up_since);
+        // By another map the successor may be the one in the way, or take us for its own successor.
+        let is_wanted = place.is_some() && beat.map_version == env.map_version();
+        let is_leaving = member.role == MemberRole::Outgoing;
+        Voter {
+            place,
+            capacity: beat.capacity,
+            is_fit,
+            is_willing: is_fit && beat.health.is_willing(),
+            is_steady: up_since.is_some_and(|since| since + STEADY_TIME <= env.now),
+            ends_move: !is_leaving
+                && (is_wanted || self.membership.is_joint())
+                && self.is_in_the_way(env),
+            is_leaving,
+            load: beat.load,
+            leaders: beat.leaders,
+        }
+    }
+
+    /// Whether a later tick may choose otherwise, though nothing brings a review.
+    pub(super) fn may_transfer_later(&self, env: &Env) -> bool {
+        let preferred = env.target(self.shard).first();
+        let peer = preferred.and_then(|&node| env.peers.up(node));
+        !env.beat.capacity.covers(self.shard)
+            || peer
+                .is_some_and(|it| it.beat.health.is_willing() && it.beat.capacity > Capacity::NONE)
+    }
+
+    pub(super) fn continue_transfer(&self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let Some(transfer) = lead.transfer.as_mut().filter(|it| !it.told) else { return };
+        let (to, last) = (transfer.to, self.consensus.last().index);
+        // A leader that cannot apply may never finish what it has begun.
+        let has_finished = self.consensus.entries().applied() == last
+            || matches!(transfer.reason, Reason::Stopped | Reason::ApplyBacklog)
+            || env.health.disk_stalled
+            || env.buffers_full;
+        if self.membership.get(to).is_some()
+            && has_finished
+            && self.consensus.follower(to).matched == last
+        {
+            self.ping(to, out);
+            self.tell(to, Body::TakeOver, out);
+            out.counters.leader_changes.count(transfer.reason);
+            transfer.told = true;
+        }
+    }
+}

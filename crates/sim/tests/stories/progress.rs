@@ -1,0 +1,139 @@
+//! A node that is up and makes little progress. Its shards must resume without its help.
+
+use std::time::Duration;
+
+use flotilla_multiraft::Reason;
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{Mutation, NodeId, ShardId};
+
+use crate::{ROOM, cast, leaders_on, tell};
+
+/// Sends a write every `gap`, to each shard in turn, and again until it is acknowledged.
+/// Returns the longest that one waited.
+fn longest_stall(sim: &mut Sim, span: Duration, gap: Duration, bytes: usize) -> Duration {
+    let (until, mut longest, mut waiting) = (sim.now() + span, Duration::ZERO, Vec::new());
+    let shards: Vec<_> = sim.map().shards().collect();
+    for &shard in shards.iter().cycle() {
+        if sim.now() < until {
+            waiting.push((shard, sim.new_append(shard, vec![7; bytes]), sim.now(), None));
+        } else if waiting.is_empty() || longest > secs(30) {
+            break;
+        }
+        waiting.retain_mut(|(shard, write, since, sent)| {
+            longest = longest.max(sim.now() - *since);
+            let is_due = |leader: &NodeId| {
+                sent.is_none_or(|(to, at)| to != *leader || at + ms(500) <= sim.now())
+            };
+            if let Some(leader) = sim.leader(*shard).filter(is_due) {
+                sim.send_to(leader, *write);
+                *sent = Some((leader, sim.now()));
+            }
+            !sim.is_acknowledged(*write)
+        });
+        sim.run_for(gap);
+    }
+    longest
+}
+
+fn changes(sim: &Sim, reason: Reason) -> u64 {
+    let hosts = sim.nodes().into_iter().filter_map(|node| sim.host(node));
+    hosts.map(|host| host.counters().leader_changes.of(reason)).sum()
+}
+
+fn moves(sim: &Sim) -> u64 {
+    sim.coverage().count(Rare::Transfer) + sim.coverage().count(Rare::Election)
+}
+
+fn roomy(shards: u32) -> Shape {
+    Shape::plain(3, shards).with_checkpoints_of(4 << 20)
+}
+
+#[test]
+fn a_leader_whose_link_crawls_is_replaced_within_three_seconds_and_does_not_flap() {
+    // The node's own writes need about 20 kB/s.
+    for (seed, bytes_per_s) in [(0, 2000), (1, 8000), (2, 16_000), (3, 40_000)] {
+        let mut sim = Sim::new(Seed(seed), roomy(48));
+        let (node, before) = (sim.leader(ROOM).unwrap(), moves(&sim));
+        let share = leaders_on(&sim, node) as u64;
+        sim.inject(Fault::SlowLink(node, bytes_per_s));
+        let stall = longest_stall(&mut sim, secs(40), ms(20), 1000);
+        assert!(stall < secs(3), "{stall:?} at {bytes_per_s} B/s");
+        assert!(moves(&sim) - before <= 2 * share, "{} at {bytes_per_s} B/s", moves(&sim) - before);
+        sim.finish();
+    }
+}
+
+#[test]
+fn followers_replace_a_hung_leader_that_can_reach_only_one_of_them() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [leader, _, unheard] = cast(sim, ROOM);
+        sim.inject(Fault::partition(&[leader], &[unheard]));
+        sim.inject(Fault::HungDisk(leader));
+        assert!(longest_stall(sim, secs(1), ms(100), 10) < secs(4));
+        assert_ne!(sim.leader(ROOM), Some(leader));
+    });
+}
+
+#[test]
+fn nobody_is_replaced_while_every_link_crawls() {
+    tell(roomy(48), |sim| {
+        sim.expect_no_election(|sim| {
+            sim.nodes()
+                .into_iter()
+                .for_each(|node| drop(sim.inject(Fault::SlowLink(node, 13_000))));
+            let mut last = None;
+            for shard in (0..300).map(|step| ShardId(step * 17 % 48)) {
+                let write = *last.insert(sim.new_append(shard, vec![7; 1000]));
+                sim.send_to(sim.leader(shard).unwrap(), write);
+                sim.run_for(ms(20));
+            }
+            sim.run_for(ms(1500));
+            assert!(!sim.is_acknowledged(last.unwrap()), "the links should be seconds behind");
+        });
+    });
+}
+
+#[test]
+fn writes_resume_within_five_syncs_when_the_deciding_voter_is_slow() {
+    for sync_time in [ms(1200), secs(3)] {
+        tell(roomy(6), |sim| {
+            let [leader, _, slow] = cast(sim, ROOM);
+            sim.inject(Fault::SlowDisk(slow, sync_time));
+            longest_stall(sim, secs(5), ms(50), 10);
+            sim.inject(Fault::Kill(leader));
+            let stall = longest_stall(sim, secs(2), ms(50), 10);
+            assert!(stall < 5 * sync_time, "{stall:?} with syncs of {sync_time:?}");
+        });
+    }
+}
+
+#[test]
+fn a_follower_that_applies_slowly_does_not_hold_its_shard_up_when_the_leader_dies() {
+    for other_is_behind in [false, true] {
+        tell(Shape { job_time: ms(1), ..roomy(1) }, |sim| {
+            let &[leader, slow, other] = sim.map().replicas(ROOM) else { panic!("three replicas") };
+            sim.inject(Fault::SlowReads(slow, ms(600)));
+            for key in 0..4000 {
+                increment(sim, ROOM, key);
+                sim.run_for(ms(1) / 2);
+            }
+            if other_is_behind {
+                sim.inject(Fault::one_way(&[leader], &[other]));
+                increment(sim, ROOM, 0);
+                sim.run_for(ms(20));
+            }
+            let report = sim.host(slow).unwrap().shard_report(ROOM).unwrap();
+            assert!(report.committed - report.applied > 2000);
+            sim.inject(Fault::Kill(leader));
+            let stall = longest_stall(sim, secs(3), ms(50), 10);
+            assert!(stall < secs(2), "{stall:?}");
+            assert_eq!(changes(sim, Reason::ApplyBacklog), u64::from(other_is_behind));
+        });
+    }
+}
+
+fn increment(sim: &mut Sim, shard: ShardId, key: u32) {
+    let increment = Mutation::Increment { key: format!("{key}").into(), delta: 1 };
+    let write = sim.new_write(sim.partition_in(shard), Vec::new(), vec![increment]);
+    sim.send_to(sim.leader(shard).unwrap(), write);
+}
