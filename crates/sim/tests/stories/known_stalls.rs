@@ -39,15 +39,16 @@ fn one_large_frame_on_a_slow_link_is_taken_for_silence() {
     });
 }
 
+/// Gaps between frames are taken for silence, so it may take many tries.
 #[test]
-fn no_election_ends_while_a_round_trip_takes_seconds() {
+fn an_election_ends_though_a_round_trip_takes_seconds() {
     tell(Shape::plain(3, 1), |sim| {
         let [leader, far, _] = cast(sim, ROOM);
         let quality = Quality { live_delay: secs(3), bulk_delay: secs(3), loss: 0.0 };
         let fault = sim.inject(Fault::BadNetwork(far, quality));
         sim.run_for(secs(5));
         sim.inject(Fault::Kill(leader));
-        assert!(!sim.run_until(ms(100), secs(30), |sim| sim.leader(ROOM).is_some()));
+        assert!(sim.run_until(ms(100), secs(300), |sim| sim.leader(ROOM).is_some()));
 
         sim.heal(&fault);
         append(sim, ROOM, "nearby again");
