@@ -23,6 +23,7 @@ type Options struct {
 	Binary        string
 	Dir           string // Gets the nodes' settings and logs, and under ScratchDir their data.
 	Nodes, Shards int
+	RackSize      int // If not 0, each run of so many nodes shares a rack.
 	Config        string
 	// Gives each node a disk.Volume and a clock that can be stepped. Needs a sandbox.
 	Rigged bool
@@ -50,6 +51,9 @@ func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
 		node, err := c.newNode("n"+strconv.Itoa(i), subnet+strconv.Itoa(i))
 		if err != nil {
 			return c, err
+		}
+		if options.RackSize > 0 {
+			node.rack = "rack" + strconv.Itoa((i-1)/options.RackSize)
 		}
 		c.machines = append(c.machines, node)
 	}

@@ -28,6 +28,7 @@ type Node struct {
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
 	cluster *Cluster
+	rack    string
 	process *process
 	mayExit atomic.Bool
 	logRead int // How much of the log NewSuspicion has seen.
@@ -67,6 +68,9 @@ func (n *Node) Start() error {
 		"--http", n.IP+":"+httpPort, "--join", strings.Join(n.Join, ","), "--config", config)
 	if n.Advertise != "" {
 		cmd.Args = append(cmd.Args, "--advertise", n.Advertise)
+	}
+	if n.rack != "" {
+		cmd.Args = append(cmd.Args, "--rack", n.rack)
 	}
 	cmd.Stdout, cmd.Stderr = log, log
 	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1")

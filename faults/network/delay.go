@@ -30,11 +30,22 @@ type DelayLine struct {
 func (l *DelayLine) SetDelay(delay time.Duration) { l.delay.Store(int64(delay)) }
 
 func openDelayLine() (*DelayLine, error) {
+	tunnel, err := openTunnel(tunnelName)
+	if err != nil {
+		return nil, err
+	}
+	line := &DelayLine{tunnel: tunnel}
+	go line.run()
+	return line, routeIntoTunnel()
+}
+
+// openTunnel makes a device whose packets are read from the file, and arrive by being written to it.
+func openTunnel(name string) (*os.File, error) {
 	fd, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0)
 	if err != nil {
 		return nil, err
 	}
-	request, err := unix.NewIfreq(tunnelName)
+	request, err := unix.NewIfreq(name)
 	if err != nil {
 		return nil, err
 	}
@@ -42,9 +53,7 @@ func openDelayLine() (*DelayLine, error) {
 	if err := unix.IoctlIfreq(fd, unix.TUNSETIFF, request); err != nil {
 		return nil, err
 	}
-	line := &DelayLine{tunnel: os.NewFile(uintptr(fd), tunnelName)}
-	go line.run()
-	return line, routeIntoTunnel()
+	return os.NewFile(uintptr(fd), name), nil
 }
 
 func routeIntoTunnel() error {
