@@ -1,9 +1,12 @@
 //! The calls that have been submitted and have not finished.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use flotilla_types::{Error, Limit, NodeId, ShardId, Token};
 use slab::Slab;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 /// Names a call in all its attempts: a serial number above a slot in the table. A late reply cannot
 /// be taken for that of a later call in the same slot.
@@ -11,12 +14,18 @@ use tokio::time::Instant;
 pub struct Tag(pub u64);
 
 const SLOT_BITS: u32 = 24;
-pub const MOST_CALLS: usize = 1 << SLOT_BITS;
+/// The other slots are for probes.
+pub const MOST_CALLS: usize = 1 << (SLOT_BITS - 1);
+/// How long a node that answers pings may sit on a call before another replica is asked.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+/// On a slow link, a larger call would hold up the stream and its pings.
+const LARGE_BYTES: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     /// In a link's outbox. This attempt cannot have reached the node.
     Queued(NodeId),
+    /// With the time at which it is next looked at.
     Sent(NodeId, Instant),
     /// Waiting for its shard's leader to be found.
     Held,
@@ -25,7 +34,8 @@ pub enum Place {
 }
 
 pub struct Call<T> {
-    pub token: T,
+    /// `None` for a probe: a small read that looks for the leader on behalf of another call.
+    pub token: Option<T>,
     /// A `v1::Call`.
     pub encoded: Bytes,
     pub partition: Token,
@@ -34,15 +44,40 @@ pub struct Call<T> {
     pub deadline: Instant,
     pub place: Place,
     pub failures: u32,
+    /// Hints followed since it last paused.
+    pub redirects: u8,
+    /// The last node that left it unanswered, or 0.
+    pub ignored_by: NodeId,
+    /// The attempt under way, if it is not on a stream.
+    pub unary: Option<AbortOnDropHandle<()>>,
     pub is_write: bool,
     /// An earlier attempt may have been applied. Never cleared: only the outcome ends the doubt.
     pub in_doubt: bool,
 }
 
 impl<T> Call<T> {
-    /// Stops waiting for the present attempt.
+    pub fn is_large(&self) -> bool {
+        self.encoded.len() > LARGE_BYTES
+    }
+
+    pub fn is_probe(&self) -> bool {
+        self.token.is_none()
+    }
+
+    /// A probe stands for a call that has waited already.
+    pub fn patience(&self) -> Duration {
+        if self.is_probe() { PATIENCE / 2 } else { PATIENCE }
+    }
+
+    /// Stops waiting for the present attempt. A small one may still succeed.
     pub fn abandon_attempt(&mut self) {
-        self.in_doubt |= self.is_write && matches!(self.place, Place::Sent(..));
+        if let Place::Sent(node, _) = self.place {
+            self.in_doubt |= self.is_write;
+            self.ignored_by = node;
+        }
+        if self.is_large() {
+            self.unary = None;
+        }
     }
 
     /// What the caller is told if the call ends with `error`, which speaks for one attempt.
@@ -50,7 +85,10 @@ impl<T> Call<T> {
         use Error::*;
         let recorded_under_id = matches!(error, GuardFailed { .. } | NotACounter | CounterOverflow);
         if self.in_doubt && !recorded_under_id && !error.is_outcome_unknown() {
-            return Interrupted;
+            return match error {
+                Unreachable { tried, .. } => Unreachable { tried, in_doubt: true },
+                _ => Interrupted,
+            };
         }
         error
     }
@@ -60,15 +98,21 @@ pub struct Calls<T> {
     slots: Slab<(Tag, Call<T>)>,
     serial: u64,
     bytes: usize,
+    probes: usize,
 }
 
 impl<T> Calls<T> {
     pub fn new() -> Calls<T> {
-        Calls { slots: Slab::new(), serial: 0, bytes: 0 }
+        Calls { slots: Slab::new(), serial: 0, bytes: 0, probes: 0 }
     }
 
     pub fn len(&self) -> usize {
         self.slots.len()
+    }
+
+    /// Those that a caller is waiting for.
+    pub fn owed(&self) -> usize {
+        self.len() - self.probes
     }
 
     pub fn bytes(&self) -> usize {
@@ -77,11 +121,12 @@ impl<T> Calls<T> {
 
     pub fn insert(&mut self, make: impl FnOnce(Tag) -> Call<T>) -> Tag {
         let slot = self.slots.vacant_entry();
-        assert!(slot.key() < MOST_CALLS, "the pipeline admits no more than this");
+        assert!(slot.key() < 1 << SLOT_BITS, "the pipeline admits no more than this");
         self.serial += 1;
         let tag = Tag(self.serial << SLOT_BITS | slot.key() as u64);
         let call = make(tag);
         self.bytes += call.encoded.len();
+        self.probes += usize::from(call.is_probe());
         slot.insert((tag, call));
         tag
     }
@@ -94,6 +139,7 @@ impl<T> Calls<T> {
     pub fn remove(&mut self, tag: Tag) -> Option<Call<T>> {
         self.bytes -= self.get(tag)?.encoded.len();
         let (_, call) = self.slots.remove(tag.slot());
+        self.probes -= usize::from(call.is_probe());
         if self.slots.is_empty() {
             // Forgets the free slots, so that scans are short again after a burst.
             self.slots.clear();
@@ -116,6 +162,6 @@ impl<T> Calls<T> {
 
 impl Tag {
     fn slot(self) -> usize {
-        self.0 as usize % MOST_CALLS
+        self.0 as usize % (1 << SLOT_BITS)
     }
 }

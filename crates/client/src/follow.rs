@@ -25,7 +25,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// After this many, the leader is taken to be out of our reach, and another replica may relay.
 const DIRECT_ATTEMPTS: u32 = 8;
 /// Ends a stream. A leader sends a sign of life every second.
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 const NO_LEADER: Error = Error::NotLeader { leader: None };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +46,8 @@ pub struct Follower {
 impl Follower {
     pub(crate) fn new(client: Client, partition: Bytes, log: Bytes, from: u64) -> Follower {
         let request = FollowRequest { partition, log, from };
-        let subscription = Subscription { client, request, stream: None, attempts: 0 };
+        let subscription =
+            Subscription { client, request, stream: None, attempts: 0, patience: SILENCE_LIMIT };
         let batches = stream::unfold(subscription, |mut subscription| async {
             let batch = match subscription.next_reply().await {
                 Ok(reply) => subscription.accept(reply).map(Ok).collect(),
@@ -75,6 +76,8 @@ struct Subscription {
     stream: Option<(Streaming<FollowReply>, watch::Receiver<()>)>,
     /// Streams opened since one last said anything.
     attempts: u32,
+    /// Doubles whenever it runs out, since a large reply on a slow link looks like silence.
+    patience: Duration,
 }
 
 impl Subscription {
@@ -95,12 +98,16 @@ impl Subscription {
 
     /// Takes a reply from the stream, or from a new one. A failure leaves no stream.
     async fn receive(&mut self) -> Result<FollowReply, Error> {
+        let is_first = self.stream.is_none();
         let (mut stream, mut alive) = match self.stream.take() {
             Some(stream) => stream,
             // Boxed, so that a quiet subscription does not keep room for it.
             None => Box::pin(self.open()).await?,
         };
-        let reply = from_node(stream.message(), &mut alive).await?.ok_or(NO_LEADER)?;
+        let reply = self.wait(stream.message(), &mut alive).await?.ok_or(NO_LEADER)?;
+        if reply.records.is_empty() && !is_first {
+            self.patience = SILENCE_LIMIT;
+        }
         (self.stream, self.attempts) = (Some((stream, alive)), 0);
         Ok(reply)
     }
@@ -114,15 +121,15 @@ impl Subscription {
         // A read that succeeds has found the leader, with all the care that any call takes.
         let FollowRequest { partition, log, .. } = self.request.clone();
         self.client.read(partition.clone(), log, LogRange::From(u64::MAX), 1).await?;
-        let Attachment { channel, mut alive } =
+        let Attachment { channel, mut alive, may_forward } =
             self.client.attach(partition).await.ok_or(NO_LEADER)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = metadata::pinned(self.request.clone(), self.client.cluster());
         // Through a relay, we would be watching the wrong node for silence.
-        if self.attempts <= DIRECT_ATTEMPTS {
+        if !may_forward && self.attempts <= DIRECT_ATTEMPTS {
             request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
         }
-        let stream = from_node(store.follow(request), &mut alive).await?;
+        let stream = self.wait(store.follow(request), &mut alive).await?;
         Ok((stream.into_inner(), alive))
     }
 
@@ -134,18 +141,23 @@ impl Subscription {
         let records = reply.records.into_iter().map(|record| Followed::Record(record.into()));
         trimmed.into_iter().chain(records)
     }
-}
 
-/// Waits for `answer`, unless the node is lost or stays silent.
-async fn from_node<T>(
-    answer: impl Future<Output = Result<T, Status>>,
-    alive: &mut watch::Receiver<()>,
-) -> Result<T, Error> {
-    let answer = tokio::select! {
-        answer = timeout(SILENCE_LIMIT, answer) => answer.or(Err(Error::DeadlinePassed))?,
-        _ = alive.changed() => return Err(NO_LEADER),
-    };
-    // A follow has no outcome that could be unknown.
-    let definite = |error: &Error| !error.is_outcome_unknown();
-    answer.map_err(|status| error_from_status(&status).filter(definite).unwrap_or(NO_LEADER))
+    /// Waits for `answer`, unless the node is lost or stays silent.
+    async fn wait<T>(
+        &mut self,
+        answer: impl Future<Output = Result<T, Status>>,
+        alive: &mut watch::Receiver<()>,
+    ) -> Result<T, Error> {
+        let answer = tokio::select! {
+            answer = timeout(self.patience, answer) => answer,
+            _ = alive.changed() => return Err(NO_LEADER),
+        };
+        let Ok(answer) = answer else {
+            self.patience = (2 * self.patience).min(self.client.timeout()).max(SILENCE_LIMIT);
+            return Err(Error::DeadlinePassed);
+        };
+        // A follow has no outcome that could be unknown.
+        let definite = |error: &Error| !error.is_outcome_unknown();
+        answer.map_err(|status| error_from_status(&status).filter(definite).unwrap_or(NO_LEADER))
+    }
 }

@@ -4,24 +4,27 @@
 //! pings, so a slow call is never mistaken for a dead leader.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use flotilla_security::{Channel, Dialer};
-use flotilla_types::NodeId;
-use tokio::sync::{Notify, mpsc, watch};
+use flotilla_security::Channel;
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
-use tonic::transport::Endpoint;
 
-use crate::calls::{Calls, Place, Tag};
-use crate::connection::{Connection, GIVE_UP_AFTER, StreamRequest};
+use crate::calls::{Call, Calls, PATIENCE, Place, Tag};
+use crate::connection::{Connection, GIVE_UP_AFTER, Open, StreamRequest};
+use crate::unary::Bulk;
 
 /// A node that owes replies is pinged after this much quiet.
 const BUSY_PING_AFTER: Duration = Duration::from_millis(100);
 const IDLE_PING_AFTER: Duration = Duration::from_secs(1);
 /// A node is lost when a ping, or the first dial, has had no answer for this long.
 const ANSWER_WITHIN: Duration = Duration::from_millis(300);
+/// A node that has lately been slow to answer is given twice what it took, up to this.
+const LONGEST_ANSWER: Duration = Duration::from_secs(1);
+/// What is left of that allowance after each tick.
+const FADE: f64 = 0.98;
 /// By then a node that has really failed leads nothing.
 const OUT_OF_REACH_AFTER: Duration = Duration::from_secs(2);
 /// How long a refusal is taken to mean that the node is still overloaded.
@@ -29,15 +32,13 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(500);
 /// With fewer calls than this in flight, there is too little to gain from waiting for more.
 const BUSY_CALLS: usize = 8;
 /// A message ends with the call that takes it past this size.
-const MESSAGE_BYTES: usize = 256 << 10;
+const MESSAGE_BYTES: usize = 64 << 10;
 
 pub struct Link {
-    node: NodeId,
-    endpoint: Endpoint,
-    dialer: Dialer,
+    connection: Connection,
     task: JoinHandle<()>,
-    wanted: Arc<Notify>,
-    stream: Option<mpsc::Sender<StreamRequest>>,
+    open: Option<Open>,
+    bulk: Option<Bulk>,
 
     outbox: VecDeque<Tag>,
     in_flight: usize,
@@ -46,11 +47,19 @@ pub struct Link {
     /// The node reads more slowly than we write.
     backed_up: bool,
     refusing_until: Instant,
+    forwarding_until: Instant,
 
-    heard: Instant,
+    heard: Option<Instant>,
+    /// The connection's count of bytes at that time.
+    received: u64,
     /// When the unanswered ping, or the first dial, was made.
     asked: Option<Instant>,
-    lost: bool,
+    answer_within: Duration,
+    /// Why, if it is.
+    lost: Option<String>,
+    /// When a call last succeeded here, and when one last found no majority or was left unanswered.
+    served: Instant,
+    failed: Option<Instant>,
     /// The connection that followers share, and the signal, given by dropping it, for them to leave.
     followers: Option<(Channel, watch::Sender<()>)>,
 }
@@ -60,57 +69,101 @@ pub struct Attachment {
     pub channel: Channel,
     /// Closes when the node is lost.
     pub alive: watch::Receiver<()>,
+    /// The leader may be one that only other nodes can reach.
+    pub may_forward: bool,
 }
 
 impl Link {
     pub fn dial(connection: Connection, now: Instant) -> Link {
         Link {
-            node: connection.node,
-            endpoint: connection.endpoint.clone(),
-            dialer: connection.dialer.clone(),
-            wanted: connection.wanted.clone(),
-            task: tokio::spawn(connection.run()),
-            stream: None,
+            task: tokio::spawn(connection.clone().run()),
+            connection,
+            open: None,
+            bulk: None,
             outbox: VecDeque::new(),
             in_flight: 0,
             next_message: now,
             backed_up: false,
             refusing_until: now,
-            heard: now,
+            forwarding_until: now,
+            heard: None,
+            received: 0,
             asked: Some(now),
-            lost: false,
+            answer_within: ANSWER_WITHIN,
+            lost: None,
+            served: now,
+            failed: None,
             followers: None,
         }
     }
 
+    pub fn is_to(&self, addr: &str) -> bool {
+        self.connection.endpoint.uri().authority().is_some_and(|ours| ours == addr)
+    }
+
+    pub fn why_lost(&self) -> Option<&str> {
+        self.lost.as_deref()
+    }
+
     pub fn is_lost(&self) -> bool {
-        self.lost
+        self.lost.is_some()
     }
 
     pub fn is_out_of_reach(&self, now: Instant) -> bool {
-        self.lost && now >= self.heard + OUT_OF_REACH_AFTER
+        self.is_lost() && self.heard.is_none_or(|heard| now >= heard + OUT_OF_REACH_AFTER)
     }
 
     pub fn is_answering(&self) -> bool {
-        !self.lost && self.stream.is_some()
+        !self.is_lost() && self.open.is_some()
+    }
+
+    /// It answers, but may be cut off from the other nodes.
+    pub fn is_failing(&self) -> bool {
+        self.failed.is_some_and(|failed| failed > self.served)
     }
 
     /// Redials soon, if the connection is down.
     pub fn hurry(&self) {
-        self.wanted.notify_one();
+        self.connection.signals.wanted.notify_one();
     }
 
-    pub fn on_opened(&mut self, stream: mpsc::Sender<StreamRequest>) {
-        self.stream = Some(stream);
+    pub fn on_opened(&mut self, open: Open) {
+        self.open = Some(open);
     }
 
     pub fn on_closed(&mut self) {
-        (self.stream, self.in_flight) = (None, 0);
+        (self.open, self.bulk, self.in_flight) = (None, None, 0);
     }
 
     pub fn on_replies(&mut self, count: usize, now: Instant) {
         self.in_flight = self.in_flight.saturating_sub(count);
-        (self.heard, self.asked, self.lost) = (now, None, false);
+        self.hear(now);
+    }
+
+    fn hear(&mut self, now: Instant) {
+        if let Some(asked) = self.asked.take() {
+            self.answer_within = self.answer_within.max(LONGEST_ANSWER.min(2 * (now - asked)));
+        }
+        (self.heard, self.lost) = (Some(now), None);
+        self.received = self.connection.signals.received.load(Relaxed);
+    }
+
+    pub fn on_served(&mut self, now: Instant) {
+        self.served = now;
+    }
+
+    /// If `is_shared`, the address may lead to many nodes, and another connection may do better.
+    pub fn on_failed(&mut self, is_shared: bool, now: Instant) {
+        self.failed = Some(now);
+        if is_shared && now >= self.served + PATIENCE / 2 {
+            self.served = now;
+            self.connection.signals.hang_up.notify_waiters();
+        }
+    }
+
+    /// Later large calls get a new connection, since no ping watches this one.
+    pub fn distrust_bulk(&mut self) {
+        self.bulk = None;
     }
 
     pub fn on_overloaded(&mut self, now: Instant) {
@@ -124,39 +177,51 @@ impl Link {
     }
 
     /// Takes no calls until the node is heard from. The pipeline reroutes those that it had.
-    pub fn lose(&mut self) {
-        (self.lost, self.followers) = (true, None);
+    pub fn lose(&mut self, cause: String) {
+        (self.lost, self.followers) = (Some(cause), None);
         self.outbox.clear();
         self.backed_up = false;
     }
 
     /// Pings a quiet node. True if it has now been silent for too long.
     pub fn check_silence(&mut self, now: Instant) -> bool {
-        if let Some(asked) = self.asked {
-            return !self.lost && now >= asked + ANSWER_WITHIN;
+        if self.open.is_some() && self.connection.signals.received.load(Relaxed) != self.received {
+            self.hear(now);
         }
+        if let Some(asked) = self.asked {
+            return !self.is_lost() && now >= asked + self.answer_within;
+        }
+        self.answer_within = self.answer_within.mul_f64(FADE).max(ANSWER_WITHIN);
         let followed = self.followers.as_ref().is_some_and(|(_, alive)| !alive.is_closed());
-        let busy = self.in_flight > 0 || followed;
-        if let Some(stream) = &self.stream
-            && now >= self.heard + if busy { BUSY_PING_AFTER } else { IDLE_PING_AFTER }
+        let busy = self.in_flight > 0 || followed || now < self.forwarding_until;
+        if let (Some(open), Some(heard)) = (&self.open, self.heard)
+            && now >= heard + if busy { BUSY_PING_AFTER } else { IDLE_PING_AFTER }
         {
             // If the queue is full, the replies to what fills it will do as an answer.
-            let _ = stream.try_send(StreamRequest::default());
+            let _ = open.stream.try_send(StreamRequest::default());
             self.asked = Some(now);
         }
         false
     }
 
-    pub fn attach(&mut self) -> Attachment {
+    /// `None` until the node has answered.
+    pub fn attach(&mut self, is_shared: bool, may_forward: bool) -> Option<Attachment> {
+        let (open, Connection { endpoint, dialer, .. }) = (self.open.as_ref()?, &self.connection);
         let (channel, alive) = self.followers.get_or_insert_with(|| {
-            // This connection can die alone, unseen by the pings on the other.
-            let endpoint = self.endpoint.clone().http2_keep_alive_interval(IDLE_PING_AFTER);
-            (
-                self.dialer.connect_lazy(endpoint.keep_alive_timeout(GIVE_UP_AFTER)),
-                watch::Sender::new(()),
-            )
+            // A connection apart has room for more streams. It can die alone, unseen by the pings.
+            let endpoint = endpoint.clone().http2_keep_alive_interval(IDLE_PING_AFTER);
+            let apart = || dialer.connect_lazy(endpoint.keep_alive_timeout(GIVE_UP_AFTER));
+            (if is_shared { open.channel.clone() } else { apart() }, watch::Sender::new(()))
         });
-        Attachment { channel: channel.clone(), alive: alive.subscribe() }
+        Some(Attachment { channel: channel.clone(), alive: alive.subscribe(), may_forward })
+    }
+
+    /// Has the node forward a call. False if it is not connected.
+    pub fn forward<T>(&mut self, tag: Tag, call: &mut Call<T>, now: Instant) -> bool {
+        let Some(open) = &self.open else { return false };
+        self.forwarding_until = now + PATIENCE;
+        self.connection.forward(open.channel.clone(), tag, call, now);
+        true
     }
 
     /// True if the outbox was empty.
@@ -176,7 +241,7 @@ impl Link {
         linger: Duration,
         now: Instant,
     ) -> Option<Instant> {
-        let stream = self.stream.as_ref()?;
+        let stream = &self.open.as_ref()?.stream;
         if self.in_flight >= BUSY_CALLS && now < self.next_message {
             return Some(self.next_message);
         }
@@ -185,7 +250,8 @@ impl Link {
                 self.backed_up = true;
                 return Some(now + Duration::from_millis(1));
             };
-            let message = next_message(self.node, &mut self.outbox, calls, now);
+            let message =
+                next_message(&self.connection, &mut self.outbox, &mut self.bulk, calls, now);
             self.in_flight += message.calls.len();
             permit.send(message);
         }
@@ -201,11 +267,13 @@ impl Drop for Link {
 }
 
 fn next_message<T>(
-    node: NodeId,
+    connection: &Connection,
     outbox: &mut VecDeque<Tag>,
+    bulk: &mut Option<Bulk>,
     calls: &mut Calls<T>,
     now: Instant,
 ) -> StreamRequest {
+    let node = connection.node;
     let mut batch = Vec::with_capacity(outbox.len().min(1024));
     let (mut bytes, mut deadline) = (0, now);
     while bytes < MESSAGE_BYTES
@@ -215,7 +283,12 @@ fn next_message<T>(
         let Some(call) = calls.get(tag).filter(|call| call.place == Place::Queued(node)) else {
             continue;
         };
-        call.place = Place::Sent(node, now);
+        if call.is_large() {
+            let bulk = bulk.get_or_insert_with(|| Bulk::new(connection));
+            connection.send_large(bulk.clone(), tag, call, now);
+            continue;
+        }
+        call.place = Place::Sent(node, now + call.patience());
         bytes += call.encoded.len();
         deadline = deadline.max(call.deadline);
         batch.push(call.encoded.clone());

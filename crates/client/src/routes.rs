@@ -14,9 +14,12 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
 
 use crate::Options;
+use crate::connection::{NO_ANSWER, explain};
 
 /// The head start that each address has over the next.
 const STAGGER: Duration = Duration::from_millis(50);
+/// Each address is then asked on a second connection, which a load balancer may send elsewhere.
+const SECOND_TRY_AFTER: Duration = Duration::from_secs(1);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -32,6 +35,8 @@ pub struct Routes {
     cluster: ClusterId,
     version: u64,
     addrs: BTreeMap<NodeId, String>,
+    /// The addresses that the user gave.
+    seeds: Vec<String>,
     tokens: TokenMap,
     /// By shard. Padded with node 0.
     replicas: Vec<[NodeId; ROUTE_WIDTH]>,
@@ -53,12 +58,16 @@ impl Routes {
             |index: usize, pause| async move { (index, ask(addrs[index].as_ref(), pause).await) };
         let mut attempts: FuturesUnordered<_> =
             (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)).collect();
+        let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
         let deadline = Instant::now() + options.timeout;
-        let mut cause = "no answer".to_string();
+        let mut cause = NO_ANSWER.to_string();
         loop {
             tokio::select! {
                 Some((index, result)) = attempts.next() => match result {
-                    Ok(routes) => return Ok(routes),
+                    Ok(routes) => {
+                        let seeds = addrs.iter().map(|addr| addr.as_ref().into()).collect();
+                        return Ok(Routes { seeds, ..routes });
+                    }
                     Err(why) => {
                         cause = why.message().into();
                         if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
@@ -68,7 +77,12 @@ impl Routes {
                         }
                     }
                 },
-                () = sleep_until(deadline) => break,
+                () = sleep_until(second_try.unwrap_or(deadline).min(deadline)) => {
+                    if second_try.take().is_none() {
+                        break;
+                    }
+                    attempts.extend((0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)));
+                }
             }
         }
         let addrs = addrs.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
@@ -107,7 +121,21 @@ impl Routes {
     }
 
     pub fn addr(&self, node: NodeId) -> Option<&str> {
-        self.addrs.get(&node).map(String::as_str)
+        let seed = || self.seeds.get((u32::MAX - node.0) as usize);
+        self.addrs.get(&node).or_else(seed).map(String::as_str)
+    }
+
+    /// The addresses that the user gave. One that no node advertises, such as a load balancer's,
+    /// gets an id from the top of the range.
+    pub(crate) fn seeds(&self) -> impl Iterator<Item = NodeId> {
+        self.seeds.iter().zip(0..).map(|(seed, index)| {
+            let advertised = self.nodes().find(|(_, addr)| addr == seed);
+            advertised.map_or(NodeId(u32::MAX - index), |(node, _)| node)
+        })
+    }
+
+    pub(crate) fn is_advertised(&self, node: NodeId) -> bool {
+        self.addrs.contains_key(&node)
     }
 
     fn from_whole(reply: RoutesReply) -> Result<Routes, Malformed> {
@@ -115,6 +143,7 @@ impl Routes {
             cluster: ClusterId(reply.cluster_id),
             version: 0,
             addrs: BTreeMap::new(),
+            seeds: Vec::new(),
             tokens: TokenMap::equal(1),
             replicas: Vec::new(),
         };
@@ -173,14 +202,10 @@ pub(crate) async fn fetch(
         let endpoint = options.endpoint(addr).map_err(unreachable)?;
         let channel = options.dialer.connect(endpoint).await.map_err(unreachable)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        // A status with a source was made on our side, and says no more than "transport error".
-        let explained = |status: Status| match std::error::Error::source(&status) {
-            Some(source) => Status::new(status.code(), root_cause(source)),
-            None => status,
-        };
+        let explained = |status: Status| Status::new(status.code(), explain(&status));
         Ok(store.routes(request).await.map_err(explained)?.into_inner())
     };
-    timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err(Status::unavailable("no answer")))
+    timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err(Status::unavailable(NO_ANSWER)))
 }
 
 #[cfg(test)]

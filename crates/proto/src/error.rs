@@ -29,7 +29,7 @@ impl From<Error> for v1::Error {
                 Reason::Invalid
             }
             Error::NoSuchRecord => Reason::Invalid,
-            Error::NoQuorum => Reason::NoQuorum,
+            Error::NoQuorum | Error::Unreachable { in_doubt: false, .. } => Reason::NoQuorum,
             Error::Overloaded(limit) => {
                 wire.limit = limit as i32;
                 Reason::Overloaded
@@ -41,7 +41,7 @@ impl From<Error> for v1::Error {
             Error::CounterOverflow => Reason::CounterOverflow,
             Error::Unauthenticated => Reason::Unauthenticated,
             Error::Denied => Reason::Denied,
-            Error::Interrupted => Reason::Interrupted,
+            Error::Interrupted | Error::Unreachable { in_doubt: true, .. } => Reason::Interrupted,
             Error::ExpiredRequestId => Reason::ExpiredRequestId,
         };
         wire.set_reason(reason);
@@ -106,7 +106,10 @@ pub fn error_from_status(status: &Status) -> Option<Error> {
 
 fn code(error: &Error) -> Code {
     match error {
-        Error::NotLeader { .. } | Error::NoQuorum | Error::Interrupted => Code::Unavailable,
+        Error::NotLeader { .. }
+        | Error::NoQuorum
+        | Error::Interrupted
+        | Error::Unreachable { .. } => Code::Unavailable,
         Error::Overloaded(_) | Error::DiskFull => Code::ResourceExhausted,
         Error::DeadlinePassed => Code::DeadlineExceeded,
         Error::Invalid(_) | Error::NoSuchRecord | Error::FutureRequestId => Code::InvalidArgument,

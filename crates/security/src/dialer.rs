@@ -6,6 +6,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{fmt, io};
 
@@ -15,6 +16,7 @@ use parking_lot::RwLock;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
+use tokio_util::io::InspectReader;
 use tonic::body::Body;
 use tonic::codegen::http::{HeaderValue, Request, Uri, header};
 use tonic::codegen::{BoxFuture, Service, StdError};
@@ -30,6 +32,7 @@ pub struct Dialer {
     tls: Option<Arc<RwLock<Arc<ClientConfig>>>>,
     authorization: Option<HeaderValue>,
     source: Option<IpAddr>,
+    received: Option<Arc<AtomicU64>>,
 }
 
 impl Dialer {
@@ -65,6 +68,12 @@ impl Dialer {
     /// Makes its connections come from `source`, so that a firewall can tell nodes apart.
     pub fn bound_to(self, source: Option<IpAddr>) -> Dialer {
         Dialer { source, ..self }
+    }
+
+    /// Makes its gRPC connections add the bytes that they read to `received`, so that a slow link can
+    /// be told from a silent one before a whole message has come.
+    pub fn counting(self, received: Arc<AtomicU64>) -> Dialer {
+        Dialer { received: Some(received), ..self }
     }
 
     /// `endpoint` is `http://HOST:PORT`, with TLS or without.
@@ -116,7 +125,7 @@ impl fmt::Debug for Dialer {
 struct Connector(Dialer);
 
 impl Service<Uri> for Connector {
-    type Response = TokioIo<Stream>;
+    type Response = TokioIo<InspectReader<Stream, Box<dyn FnMut(&[u8]) + Send>>>;
     type Error = StdError;
     type Future = BoxFuture<Self::Response, StdError>;
 
@@ -135,7 +144,13 @@ impl Service<Uri> for Connector {
                     tcp.call(uri).await?.into_inner()
                 }
             };
-            Ok(TokioIo::new(dialer.open(socket, tls::GRPC).await?))
+            let stream = dialer.open(socket, tls::GRPC).await?;
+            let count = move |bytes: &[u8]| {
+                if let Some(received) = &dialer.received {
+                    received.fetch_add(bytes.len() as u64, Relaxed);
+                }
+            };
+            Ok(TokioIo::new(InspectReader::new(stream, Box::new(count) as _)))
         })
     }
 }

@@ -36,17 +36,29 @@ pub enum Error {
     Interrupted,
     #[error("outcome unknown: the request id is too old for the shard to remember")]
     ExpiredRequestId,
+    /// Made only by a client. `tried` gives each address, and what went wrong there.
+    #[error("{}: cannot reach {tried}", if *in_doubt { "outcome unknown" } else { "not applied" })]
+    Unreachable { tried: Box<str>, in_doubt: bool },
 }
 
 impl Error {
     /// Whether the write may have taken effect.
     pub fn is_outcome_unknown(&self) -> bool {
-        matches!(self, Error::Interrupted | Error::ExpiredRequestId)
+        use Error::*;
+        matches!(self, Interrupted | ExpiredRequestId | Unreachable { in_doubt: true, .. })
     }
 
     /// Whether the same request, sent again soon or elsewhere, may get a different answer.
     pub fn is_retryable(&self) -> bool {
         use Error::*;
-        matches!(self, NotLeader { .. } | NoQuorum | Overloaded(_) | DeadlinePassed | Interrupted)
+        matches!(
+            self,
+            NotLeader { .. }
+                | NoQuorum
+                | Overloaded(_)
+                | DeadlinePassed
+                | Interrupted
+                | Unreachable { .. }
+        )
     }
 }

@@ -10,8 +10,8 @@
 //! ```
 
 mod nodes;
-mod relay;
 mod search;
+mod sweep;
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -27,7 +27,7 @@ use tokio::time::{Instant, timeout_at};
 
 use self::nodes::Nodes;
 use self::search::Search;
-use crate::calls::{Call, Calls, MOST_CALLS, Place, Tag};
+use crate::calls::{Call, Calls, MOST_CALLS, PATIENCE, Place, Tag};
 use crate::connection::Event;
 use crate::link::Attachment;
 use crate::retry::{Budget, backoff};
@@ -35,10 +35,8 @@ use crate::{ConnectError, Options, Routes};
 
 /// How often deadlines and silence are checked.
 const TICK: Duration = Duration::from_millis(50);
-/// How long a node that answers pings may sit on a call before another replica is asked.
-const PATIENCE: Duration = Duration::from_secs(2);
 /// A call follows this many hints without a pause.
-const FREE_REDIRECTS: u32 = 2;
+const FREE_REDIRECTS: u8 = 2;
 const MIN_OVERLOAD_PAUSE: Duration = Duration::from_millis(20);
 const MAX_OVERLOAD_PAUSE: Duration = Duration::from_millis(500);
 /// When it is full, connections stop reading.
@@ -60,6 +58,8 @@ pub struct Pipeline<T> {
     events: mpsc::Receiver<Event>,
     calls: Calls<T>,
     searches: HashMap<ShardId, Search>,
+    /// When a long search last succeeded, which gives the others hope.
+    recovered: Instant,
     budget: Budget,
     timers: BinaryHeap<Reverse<(Instant, Timer)>>,
     next_tick: Instant,
@@ -95,6 +95,7 @@ impl<T> Pipeline<T> {
             events,
             calls: Calls::new(),
             searches: HashMap::default(),
+            recovered: now,
             budget: Budget::new(),
             timers: BinaryHeap::new(),
             next_tick: now + TICK,
@@ -109,7 +110,7 @@ impl<T> Pipeline<T> {
 
     /// Calls whose completions have yet to be handed out.
     pub fn pending(&self) -> usize {
-        self.calls.len() + self.finished.len()
+        self.calls.owed() + self.finished.len()
     }
 
     /// Never waits. If the pipeline is full or the leader is swamped, the call completes as `Overloaded`.
@@ -127,19 +128,33 @@ impl<T> Pipeline<T> {
             self.finished.push(Completion { token, result: Err(error) });
             return;
         }
+        let tag = self.insert(request, Some(token), partition, shard, now + self.options.timeout);
+        self.route(tag, shard, now);
+    }
+
+    fn insert(
+        &mut self,
+        request: Request,
+        token: Option<T>,
+        partition: Token,
+        shard: ShardId,
+        deadline: Instant,
+    ) -> Tag {
         let is_write = matches!(request, Request::Write(_));
-        let tag = self.calls.insert(|tag| Call {
+        self.calls.insert(|tag| Call {
             token,
             encoded: v1::Call { tag: tag.0, request: Some(request.into()) }.encode_to_vec().into(),
             partition,
             shard,
-            deadline: now + self.options.timeout,
+            deadline,
             place: Place::Held,
             failures: 0,
+            redirects: 0,
+            ignored_by: NodeId(0),
+            unary: None,
             is_write,
             in_doubt: false,
-        });
-        self.route(tag, shard, now);
+        })
     }
 
     /// Works until some calls have finished, and adds them to `completions`. Cancel safe.
@@ -163,11 +178,8 @@ impl<T> Pipeline<T> {
         }
     }
 
-    /// The node believed to lead `partition`'s shard, unless it is lost.
     pub(crate) fn attach(&mut self, partition: &[u8]) -> Option<Attachment> {
-        let now = Instant::now();
-        let leader = self.nodes.leader(self.routes().shard_of(partition), now);
-        Some(self.nodes.usable(leader, now)?.attach())
+        self.nodes.attach(self.routes().shard_of(partition), Instant::now())
     }
 
     /// Sends a call to its shard's leader, or holds it until that is found.
@@ -190,20 +202,20 @@ impl<T> Pipeline<T> {
     fn finish(&mut self, tag: Tag, result: Result<Response, Error>) {
         if let Some(call) = self.calls.remove(tag) {
             let result = result.map_err(|error| call.verdict(error));
-            self.finished.push(Completion { token: call.token, result });
+            self.finished.extend(call.token.map(|token| Completion { token, result }));
         }
     }
 
     fn on_event(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Opened(node, stream) => self.nodes.on_opened(node, stream),
+            Event::Opened(node, open) => self.nodes.on_opened(node, open),
             Event::Replies(node, StreamReply { replies, routes_version }) => {
                 self.nodes.on_replies(node, replies.len(), routes_version, now);
-                replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
+                self.on_replies(node, replies, now);
             }
-            Event::Relayed(node, reply) => self.on_reply(node, reply, now),
-            Event::Closed(node) => {
-                if self.nodes.on_closed(node) {
+            Event::Unary(node, reply) => self.on_replies(node, vec![reply], now),
+            Event::Closed(node, cause) => {
+                if self.nodes.on_closed(node, cause) {
                     self.evacuate(node, now);
                 }
             }
@@ -220,6 +232,16 @@ impl<T> Pipeline<T> {
             self.end_all_searches(now);
         }
         removed.into_iter().for_each(|node| self.evacuate(node, now));
+    }
+
+    fn on_replies(&mut self, node: NodeId, replies: Vec<v1::Reply>, now: Instant) {
+        let failed = |reply: &v1::Reply| matches!(reply.result, Some(v1::reply::Result::Error(_)));
+        if !replies.iter().all(failed)
+            && let Some(link) = self.nodes.link(node)
+        {
+            link.on_served(now);
+        }
+        replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
     }
 
     fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {
@@ -251,17 +273,7 @@ impl<T> Pipeline<T> {
             self.nodes.on_overloaded(node, now);
         }
         match error {
-            Error::NotLeader { leader: Some(leader) } if leader != node => {
-                // A scout has had its pause. Others pause if nodes keep pointing at each other.
-                let at_once = failures <= FREE_REDIRECTS || self.is_scout(tag, shard);
-                if at_once && self.send(tag, leader, now) {
-                    self.nodes.set_leader(shard, leader);
-                } else if self.nodes.is_out_of_reach(leader, now) {
-                    self.relay(tag, node, now);
-                } else {
-                    self.hold(tag, node, now);
-                }
-            }
+            Error::NotLeader { leader } => self.redirect(tag, node, leader, now),
             // A write in doubt is worth more than the load that it adds.
             Error::Overloaded(limit) if call.in_doubt || self.budget.try_spend() => {
                 call.place = Place::BackingOff(limit);
@@ -270,6 +282,12 @@ impl<T> Pipeline<T> {
                 self.end_search(shard, node, now);
             }
             error if error.is_retryable() && !matches!(error, Error::Overloaded(_)) => {
+                if call.is_large()
+                    && let Some(link) = self.nodes.link(node)
+                {
+                    link.distrust_bulk();
+                }
+                self.nodes.on_failed(node, now);
                 self.hold(tag, node, now)
             }
             error => {
@@ -279,12 +297,38 @@ impl<T> Pipeline<T> {
         }
     }
 
-    /// Takes back every call that was given to a node that is now lost.
-    fn evacuate(&mut self, node: NodeId, now: Instant) {
-        let there = |place| matches!(place, Place::Queued(at) | Place::Sent(at, _) if at == node);
-        for tag in self.calls.select(|call| there(call.place)) {
-            let Some(call) = self.calls.get(tag) else { continue };
-            call.abandon_attempt();
+    /// Follows `node`'s hint, or has `node` forward the call if we cannot.
+    fn redirect(&mut self, tag: Tag, node: NodeId, hint: Option<NodeId>, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        call.redirects = call.redirects.saturating_add(1);
+        let (shard, at_once) = (call.shard, call.redirects <= FREE_REDIRECTS);
+        let hint = hint.filter(|&leader| leader != node);
+        let is_old = now + self.options.timeout >= call.deadline + PATIENCE;
+        let is_replica = self.nodes.routes().replicas(shard).contains(&node);
+        if is_replica && hint.is_none() {
+            self.nodes.on_failed(node, now);
+        }
+        let hint_is_useless = hint.is_some_and(|leader| {
+            self.nodes.is_out_of_reach(leader, now) || (is_old && leader == call.ignored_by)
+        });
+        // Only a replica knows the leader. Any other node guesses, but could look for it.
+        let needs_forwarding = hint_is_useless
+            || (!is_replica
+                && self.nodes.has_replica_out_of_reach(shard, now)
+                && hint.is_none_or(|guess| {
+                    self.nodes.link(guess).is_some_and(|link| link.is_failing())
+                }));
+        if needs_forwarding
+            && self.nodes.usable(node, now).is_some_and(|link| link.forward(tag, call, now))
+        {
+            return;
+        }
+        if let Some(leader) = hint
+            && at_once
+            && self.send(tag, leader, now)
+        {
+            self.nodes.set_leader(shard, leader);
+        } else {
             self.hold(tag, node, now);
         }
     }
@@ -318,37 +362,6 @@ impl<T> Pipeline<T> {
         }
         if now >= self.next_sweep {
             self.sweep(now);
-        }
-    }
-
-    /// Ends the calls that are past their deadline, and moves those that a node is sitting on.
-    fn sweep(&mut self, now: Instant) {
-        let mut next_sweep = now + PATIENCE.min(self.options.timeout);
-        let overdue = self.calls.select(|call| {
-            let due = match call.place {
-                Place::Sent(_, at) => call.deadline.min(at + PATIENCE),
-                _ => call.deadline,
-            };
-            next_sweep = next_sweep.min(due);
-            due <= now
-        });
-        self.next_sweep = next_sweep;
-
-        for tag in overdue {
-            let Some(call) = self.calls.get(tag) else { continue };
-            call.abandon_attempt();
-            let shard = call.shard;
-            let error = match call.place {
-                Place::Sent(node, _) if now < call.deadline => {
-                    self.hold(tag, node, now);
-                    continue;
-                }
-                Place::Held => Error::NoQuorum,
-                Place::BackingOff(limit) => Error::Overloaded(limit),
-                Place::Queued(_) | Place::Sent(..) => Error::DeadlinePassed,
-            };
-            self.finish(tag, Err(error));
-            self.replace_scout(tag, shard, now);
         }
     }
 }

@@ -11,8 +11,8 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use crate::calls::{Calls, Tag};
-use crate::connection::{Connection, Event, StreamRequest};
-use crate::link::Link;
+use crate::connection::{Connection, Event, NO_ANSWER, Open};
+use crate::link::{Attachment, Link};
 use crate::routes::fetch;
 use crate::{Options, Routes};
 
@@ -51,12 +51,28 @@ impl Nodes {
         &self.routes
     }
 
-    pub fn events(&self) -> mpsc::Sender<Event> {
-        self.events.clone()
-    }
-
     pub fn is_out_of_reach(&self, node: NodeId, now: Instant) -> bool {
         self.links.get(&node).is_some_and(|link| link.is_out_of_reach(now))
+    }
+
+    /// Whether the shard may have a leader that only other nodes can reach.
+    pub fn has_replica_out_of_reach(&self, shard: ShardId, now: Instant) -> bool {
+        self.routes.replicas(shard).iter().any(|&node| self.is_out_of_reach(node, now))
+    }
+
+    /// The addresses that were tried for `shard`, and their faults, unless some node answers.
+    pub fn why_unreachable(&self, shard: ShardId) -> Option<String> {
+        if self.links.values().any(Link::is_answering) {
+            return None;
+        }
+        let replicas = self.routes.replicas(shard);
+        let seeds = self.routes.seeds().filter(|seed| !replicas.contains(seed)).take(3);
+        let describe = |node| {
+            let cause = self.links.get(&node)?.why_lost()?;
+            Some(format!("{} ({cause})", self.routes.addr(node)?))
+        };
+        let tried: Vec<_> = replicas.iter().copied().chain(seeds).filter_map(describe).collect();
+        (!tried.is_empty()).then(|| tried.join(", "))
     }
 
     /// The best guess.
@@ -80,16 +96,53 @@ impl Nodes {
         self.leaders[shard.0 as usize] = leader;
     }
 
-    /// The first usable replica of `shard` after `last`, in a circle.
-    pub fn next_replica(&mut self, shard: ShardId, last: NodeId, now: Instant) -> Option<NodeId> {
-        let mut replicas = self.routes.replicas(shard).to_vec();
-        let after_last = replicas.iter().position(|&node| node == last).map_or(0, |at| at + 1);
-        replicas.rotate_left(after_last);
-        let next = replicas.into_iter().find(|&node| self.usable(node, now).is_some());
-        if next.is_none() {
-            self.refresh(None, now);
+    /// Whom a search asks next: the replicas in a circle, with a gateway as its last stop.
+    pub fn next_stop(&mut self, shard: ShardId, turn: &mut usize, now: Instant) -> Option<NodeId> {
+        // All are dialled at once, so that the silent ones are waited for together.
+        let replicas = self.routes.replicas(shard).to_vec();
+        let usable: Vec<_> =
+            replicas.into_iter().map(|node| self.usable(node, now).map(|_| node)).collect();
+        for _ in 0..=usable.len() {
+            *turn = (*turn + 1) % (usable.len() + 1);
+            let stop = usable.get(*turn).copied().unwrap_or_else(|| self.gateway(shard, now));
+            if stop.is_some() {
+                return stop;
+            }
         }
-        next
+        self.refresh(None, now);
+        None
+    }
+
+    /// A node or seed that holds no replica of `shard` and could forward its calls, if that may help.
+    fn gateway(&mut self, shard: ShardId, now: Instant) -> Option<NodeId> {
+        if !self.has_replica_out_of_reach(shard, now) {
+            return None;
+        }
+        let replicas = self.routes.replicas(shard).to_vec();
+        let pick = |nodes: &Nodes, fit: fn(&Link) -> bool| {
+            let fit =
+                nodes.links.iter().filter(|(node, link)| fit(link) && !replicas.contains(node));
+            fit.map(|(&node, _)| node).choose(&mut rand::rng())
+        };
+        pick(self, |link| link.is_answering() && !link.is_failing()).or_else(|| {
+            let any = self.routes.nodes().map(|(node, _)| node).choose(&mut rand::rng());
+            for node in self.routes.seeds().chain(any).collect::<Vec<_>>() {
+                self.usable(node, now);
+            }
+            pick(self, Link::is_answering)
+        })
+    }
+
+    /// The node believed to lead `shard`, or to reach its leader, unless that node is lost.
+    pub fn attach(&mut self, shard: ShardId, now: Instant) -> Option<Attachment> {
+        let (node, may_forward) =
+            (self.leader(shard, now), self.has_replica_out_of_reach(shard, now));
+        let is_shared = !self.routes.is_advertised(node);
+        self.usable(node, now)?.attach(is_shared, may_forward)
+    }
+
+    pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
+        self.links.get_mut(&node)
     }
 
     /// The link to `node`, dialled if need be, unless the node is lost or not in the routes.
@@ -103,7 +156,7 @@ impl Nodes {
                     endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
                     dialer: self.options.dialer.clone(),
                     events: self.events.clone(),
-                    wanted: Default::default(),
+                    signals: Default::default(),
                 };
                 entry.insert(Link::dial(connection, now))
             }
@@ -142,16 +195,16 @@ impl Nodes {
         let mut silent = Vec::new();
         for (&node, link) in &mut self.links {
             if link.check_silence(now) && judge {
-                link.lose();
+                link.lose(NO_ANSWER.into());
                 silent.push(node);
             }
         }
         silent
     }
 
-    pub fn on_opened(&mut self, node: NodeId, stream: mpsc::Sender<StreamRequest>) {
+    pub fn on_opened(&mut self, node: NodeId, open: Open) {
         if let Some(link) = self.links.get_mut(&node) {
-            link.on_opened(stream);
+            link.on_opened(open);
         }
     }
 
@@ -170,20 +223,26 @@ impl Nodes {
         }
     }
 
+    pub fn on_failed(&mut self, node: NodeId, now: Instant) {
+        if let Some(link) = self.links.get_mut(&node) {
+            link.on_failed(!self.routes.is_advertised(node), now);
+        }
+    }
+
     pub fn is_leader_swamped(&self, shard: ShardId, now: Instant) -> bool {
         self.links.get(&self.leaders[shard.0 as usize]).is_some_and(|link| link.is_swamped(now))
     }
 
     /// True if the node was not lost already.
-    pub fn on_closed(&mut self, node: NodeId) -> bool {
+    pub fn on_closed(&mut self, node: NodeId, cause: String) -> bool {
         let Some(link) = self.links.get_mut(&node) else { return false };
         let newly_lost = !link.is_lost();
         link.on_closed();
-        link.lose();
+        link.lose(cause);
         newly_lost
     }
 
-    /// Returns the nodes that we had links to and that have left the cluster.
+    /// Returns the nodes that we had links to and that have left the cluster, or their address.
     pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
         self.next_refresh = Some(now + REFRESH_PAUSE);
         if reply.is_none_or(|reply| self.routes.update(reply).is_err()) {
@@ -199,11 +258,13 @@ impl Nodes {
                 self.warm(shard, now);
             }
         }
-        let removed = self.links.extract_if(|&node, _| self.routes.addr(node).is_none());
+        let removed = self
+            .links
+            .extract_if(|&node, link| !self.routes.addr(node).is_some_and(|addr| link.is_to(addr)));
         removed.map(|(node, _)| node).collect()
     }
 
-    /// Asks `source` for newer routes; failing that a node that answers, or else any node.
+    /// Asks `source` for newer routes; failing that a node that answers, or else any node or seed.
     fn refresh(&mut self, source: Option<NodeId>, now: Instant) {
         if self.next_refresh.is_none_or(|next| now < next) {
             return;
@@ -211,7 +272,13 @@ impl Nodes {
         let answering = self.links.iter().filter(|(_, link)| link.is_answering());
         let source = source
             .or_else(|| answering.map(|(&node, _)| node).choose(&mut rand::rng()))
-            .or_else(|| self.routes.nodes().map(|(node, _)| node).choose(&mut rand::rng()));
+            .or_else(|| {
+                self.routes
+                    .nodes()
+                    .map(|(node, _)| node)
+                    .chain(self.routes.seeds())
+                    .choose(&mut rand::rng())
+            });
         let Some(addr) = source.and_then(|node| self.routes.addr(node)) else { return };
 
         self.next_refresh = None;

@@ -3,50 +3,65 @@
 //! While a shard has no leader that we can reach, its calls are held and only one of them, the
 //! scout, is in flight. It visits the replicas in turn and follows their hints, except to a node
 //! that is lost. The first answer from a leader releases the rest. So the cost of a failover to the
-//! survivors depends on the number of shards, and not on the load.
+//! survivors depends on the number of shards, and not on the load. A search that outlasts a
+//! failover slows down, since the nodes that it asks are probably cut off.
 
 use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use flotilla_types::{NodeId, ShardId};
+use flotilla_proto::{Request, v1};
+use flotilla_types::{LogRange, NodeId, Query, ShardId};
+use prost::Message;
 use tokio::time::Instant;
 
 use super::{Pipeline, Timer};
-use crate::calls::{Call, Place, Tag};
+use crate::calls::{Call, PATIENCE, Place, Tag};
 use crate::retry::backoff;
 
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 const MAX_PAUSE: Duration = Duration::from_millis(50);
 /// With thousands of searches the longest pause grows, to bound their total rate.
 const PAUSE_PER_SEARCH: Duration = Duration::from_micros(20);
+/// Likewise for searches that have outlasted a failover: 200 a second in all, or one each.
+const PAUSE_PER_OLD_SEARCH: Duration = Duration::from_millis(5);
+const MAX_OLD_PAUSE: Duration = Duration::from_secs(1);
 
 /// Invariant: either `scout` is in flight, or a `Timer::Scout` is set.
 pub struct Search {
     held: VecDeque<Tag>,
     scout: Option<Tag>,
-    last_tried: NodeId,
+    /// The scout's place in its circle.
+    turn: usize,
+    began: Instant,
+}
+
+impl Search {
+    pub fn is_scout(&self, tag: Tag) -> bool {
+        self.scout == Some(tag)
+    }
 }
 
 impl<T> Pipeline<T> {
     /// Holds a call that `node` could not serve, starting a search if there is none.
     pub(super) fn hold(&mut self, tag: Tag, node: NodeId, now: Instant) {
         let Some(call) = self.calls.get(tag) else { return };
-        call.place = Place::Held;
+        (call.place, call.redirects) = (Place::Held, 0);
         let (shard, failures) = (call.shard, call.failures);
         match self.searches.get_mut(&shard) {
-            Some(search) if search.scout != Some(tag) => return search.held.push_back(tag),
+            Some(search) if !search.is_scout(tag) => return search.held.push_back(tag),
             Some(search) => {
                 search.scout = None;
-                search.last_tried = node;
                 search.held.push_front(tag);
             }
             None => {
-                let search = Search { held: [tag].into(), scout: None, last_tried: node };
+                let replicas = self.nodes.routes().replicas(shard);
+                let turn = replicas.iter().position(|&each| each == node).unwrap_or(replicas.len());
+                let search = Search { held: [tag].into(), scout: None, turn, began: now };
                 self.searches.insert(shard, search);
             }
         }
-        let pause = backoff(failures.saturating_sub(1), MIN_PAUSE, self.longest_pause());
+        let pause = backoff(failures.saturating_sub(1), MIN_PAUSE, self.longest_pause(shard, now));
         self.timers.push(Reverse((now + pause, Timer::Scout(shard))));
     }
 
@@ -56,22 +71,35 @@ impl<T> Pipeline<T> {
             return;
         };
         while search.held.pop_front_if(|tag| self.calls.get(*tag).is_none()).is_some() {}
-        let Some(&scout) = search.held.front() else {
+        let Some(&first) = search.held.front() else {
             self.searches.remove(&shard);
             return;
         };
-        match self.nodes.next_replica(shard, search.last_tried, now) {
-            Some(node) => {
-                search.scout = search.held.pop_front();
-                let sent = self.send(scout, node, now);
-                assert!(sent, "node {node} was usable a moment ago");
-            }
-            None => self.timers.push(Reverse((now + self.longest_pause(), Timer::Scout(shard)))),
-        }
+        let Some(node) = self.nodes.next_stop(shard, &mut search.turn, now) else {
+            let pause = self.longest_pause(shard, now);
+            return self.timers.push(Reverse((now + pause, Timer::Scout(shard))));
+        };
+        let scout = if self.calls.get(first).is_some_and(|call| call.is_large()) {
+            self.probe_for(first)
+        } else {
+            search.held.pop_front();
+            first
+        };
+        self.searches.entry(shard).and_modify(|search| search.scout = Some(scout));
+        let sent = self.send(scout, node, now);
+        assert!(sent, "node {node} was usable a moment ago");
     }
 
-    pub(super) fn is_scout(&self, tag: Tag, shard: ShardId) -> bool {
-        self.searches.get(&shard).is_some_and(|search| search.scout == Some(tag))
+    /// Makes a read that costs next to nothing, and that only the leader of `tag`'s shard can answer.
+    pub(super) fn probe_for(&mut self, tag: Tag) -> Tag {
+        let call = self.calls.get(tag).expect("the caller has just seen it");
+        let decoded = v1::Call::decode(call.encoded.clone()).expect("we encoded it");
+        let partition =
+            Request::try_from(decoded).expect("it was valid").partition().to_vec().into();
+        let range = LogRange::From(u64::MAX);
+        let probe = Request::Read(Query::Read { partition, log: "probe".into(), range, limit: 1 });
+        let (token, shard, deadline) = (call.partition, call.shard, call.deadline);
+        self.insert(probe, None, token, shard, deadline)
     }
 
     /// Carries the search on if `expired` was its scout.
@@ -89,6 +117,9 @@ impl<T> Pipeline<T> {
             return;
         }
         let Some(search) = self.searches.remove(&shard) else { return };
+        if now >= search.began + PATIENCE {
+            self.recovered = now;
+        }
         self.nodes.set_leader(shard, leader);
         for tag in search.held {
             self.route(tag, shard, now);
@@ -104,7 +135,12 @@ impl<T> Pipeline<T> {
         }
     }
 
-    fn longest_pause(&self) -> Duration {
-        MAX_PAUSE.max(PAUSE_PER_SEARCH * self.searches.len() as u32)
+    fn longest_pause(&self, shard: ShardId, now: Instant) -> Duration {
+        let count = self.searches.len() as u32;
+        let is_old = |search: &Search| now >= search.began.max(self.recovered) + PATIENCE;
+        if self.searches.get(&shard).is_some_and(is_old) {
+            return (PAUSE_PER_OLD_SEARCH * count).clamp(MAX_PAUSE, MAX_OLD_PAUSE);
+        }
+        MAX_PAUSE.max(PAUSE_PER_SEARCH * count)
     }
 }

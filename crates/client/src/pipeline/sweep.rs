@@ -1,0 +1,89 @@
+//! Calls that have had no answer: when to wait, when to ask elsewhere, and when to give up.
+
+use flotilla_types::{Error, NodeId};
+use tokio::time::Instant;
+
+use super::Pipeline;
+use crate::calls::{Call, Place, Tag};
+use crate::unary::RECHECK;
+
+impl<T> Pipeline<T> {
+    /// Takes back the calls that were given to a node that is now lost. A large one that is on its
+    /// way stays, as it may be the cause of the silence, and its probes will tell.
+    pub(super) fn evacuate(&mut self, node: NodeId, now: Instant) {
+        let there = |call: &Call<T>| match call.place {
+            Place::Queued(at) => at == node,
+            Place::Sent(at, _) => at == node && !call.is_large(),
+            _ => false,
+        };
+        for tag in self.calls.select(there) {
+            let Some(call) = self.calls.get(tag) else { continue };
+            call.abandon_attempt();
+            self.hold(tag, node, now);
+        }
+    }
+
+    /// Ends the calls that are past their deadline, and looks at those that a node is sitting on.
+    pub(super) fn sweep(&mut self, now: Instant) {
+        let mut next_sweep = now + RECHECK.min(self.options.timeout);
+        let overdue = self.calls.select(|call| {
+            let due = match call.place {
+                Place::Sent(_, due) => call.deadline.min(due),
+                _ => call.deadline,
+            };
+            next_sweep = next_sweep.min(due);
+            due <= now
+        });
+        self.next_sweep = next_sweep;
+
+        for tag in overdue {
+            let Some(call) = self.calls.get(tag) else { continue };
+            match call.place {
+                Place::Sent(node, _) if now < call.deadline => self.recheck(tag, node, now),
+                _ => self.expire(tag, now),
+            }
+        }
+    }
+
+    /// The node may only be slow, or the link, and then sending the call again would add to that.
+    /// So a large call, or a read whose reply may be large, stays while a probe finds out.
+    fn recheck(&mut self, tag: Tag, node: NodeId, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        let (shard, is_large) = (call.shard, call.is_large());
+        call.place = Place::Sent(node, now + RECHECK);
+        let search = self.searches.get(&shard);
+        let is_scout = search.is_some_and(|search| search.is_scout(tag));
+        let stays = is_large || !(call.is_write || call.is_probe());
+        if !is_scout && self.nodes.leader(shard, now) != node {
+            call.abandon_attempt();
+            self.route(tag, shard, now);
+        } else if is_scout || (!stays && self.budget.try_spend()) {
+            call.abandon_attempt();
+            self.nodes.on_failed(node, now);
+            self.hold(tag, node, now);
+        } else if stays && search.is_none() && (is_large || self.budget.try_spend()) {
+            let probe = self.probe_for(tag);
+            self.route(probe, shard, now);
+        }
+    }
+
+    fn expire(&mut self, tag: Tag, now: Instant) {
+        let Some(call) = self.calls.get(tag) else { return };
+        call.abandon_attempt();
+        if let Place::Sent(node, _) = call.place
+            && call.is_large()
+            && let Some(link) = self.nodes.link(node)
+        {
+            link.distrust_bulk();
+        }
+        let shard = call.shard;
+        let error = match (self.nodes.why_unreachable(shard), call.place) {
+            (_, Place::BackingOff(limit)) => Error::Overloaded(limit),
+            (Some(tried), _) => Error::Unreachable { tried: tried.into(), in_doubt: false },
+            (None, Place::Held) => Error::NoQuorum,
+            (None, Place::Queued(_) | Place::Sent(..)) => Error::DeadlinePassed,
+        };
+        self.finish(tag, Err(error));
+        self.replace_scout(tag, shard, now);
+    }
+}

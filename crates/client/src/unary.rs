@@ -1,0 +1,114 @@
+//! Calls that do not go on the stream. A node forwards these to the leader.
+//!
+//! A small one is for a leader that its group can reach and we cannot. A large one has a connection
+//! apart, where it holds up neither pings nor small calls however slow the link is.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::v1::{self, call, reply};
+use flotilla_proto::{MAX_MESSAGE_BYTES, Request, error_from_status, metadata};
+use flotilla_security::Channel;
+use flotilla_types::{ClusterId, Error};
+use prost::Message;
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, timeout_at};
+use tokio_util::task::AbortOnDropHandle;
+use tonic::Status;
+
+use crate::calls::{Call, PATIENCE, Place, Tag};
+use crate::connection::{Connection, Event};
+
+/// How often a call that is overdue, or large, is looked at.
+pub const RECHECK: Duration = Duration::from_millis(500);
+/// Large calls beyond this wait their turn. Together they would all be late.
+const BULK_BYTES: usize = 8 << 20;
+
+/// The connection for large calls.
+#[derive(Clone)]
+pub struct Bulk {
+    channel: Channel,
+    room: Arc<Semaphore>,
+}
+
+impl Bulk {
+    pub fn new(connection: &Connection) -> Bulk {
+        let channel = connection.dialer.connect_lazy(connection.endpoint.clone());
+        Bulk { channel, room: Arc::new(Semaphore::new(BULK_BYTES)) }
+    }
+}
+
+impl Connection {
+    pub fn forward<T>(&self, channel: Channel, tag: Tag, call: &mut Call<T>, now: Instant) {
+        // A write should hear "not applied" before we stop waiting. A read's reply may be long.
+        let until = if call.is_write { call.deadline.min(now + PATIENCE) } else { call.deadline };
+        call.place = Place::Sent(self.node, now + call.patience());
+        let attempt = unary(channel, self.cluster, until, call.encoded.clone());
+        call.unary = Some(self.spawn(tag, until, attempt));
+    }
+
+    pub fn send_large<T>(&self, bulk: Bulk, tag: Tag, call: &mut Call<T>, now: Instant) {
+        let (cluster, until, encoded) = (self.cluster, call.deadline, call.encoded.clone());
+        call.place = Place::Sent(self.node, now + RECHECK);
+        call.unary = Some(self.spawn(tag, until, async move {
+            let _turn = bulk.room.acquire_many(encoded.len().min(BULK_BYTES) as u32).await;
+            unary(bulk.channel, cluster, until, encoded).await
+        }));
+    }
+
+    fn spawn(
+        &self,
+        tag: Tag,
+        until: Instant,
+        attempt: impl Future<Output = Result<reply::Result, Status>> + Send + 'static,
+    ) -> AbortOnDropHandle<()> {
+        let (node, events) = (self.node, self.events.clone());
+        AbortOnDropHandle::new(tokio::spawn(async move {
+            // Without an answer, the call is taken back like any that a node sits on.
+            let Ok(result) = timeout_at(until, attempt).await else { return };
+            let result = result.unwrap_or_else(|status| match error_from_status(&status) {
+                // The node has followed the hints itself.
+                Some(Error::NotLeader { .. }) => Error::NoQuorum.into(),
+                error => error.unwrap_or(Error::Interrupted).into(),
+            });
+            let _ = events.send(Event::Unary(node, v1::Reply::new(tag.0, result))).await;
+        }))
+    }
+}
+
+async fn unary(
+    channel: Channel,
+    cluster: ClusterId,
+    until: Instant,
+    encoded: Bytes,
+) -> Result<reply::Result, Status> {
+    fn headed<M>(message: M, cluster: ClusterId, limit: Duration) -> tonic::Request<M> {
+        let mut request = metadata::pinned(message, cluster);
+        request.set_timeout(limit);
+        request
+    }
+    let limit = until - Instant::now();
+    let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
+    let call = v1::Call::decode(encoded).expect("we encoded it");
+    let query = match Request::try_from(call).expect("it was valid when it was submitted") {
+        Request::Read(query) => query,
+        Request::Write(write) => {
+            let batch = headed(v1::BatchRequest::from(write), cluster, limit);
+            return Ok(reply::Result::Write(store.batch(batch).await?.into_inner()));
+        }
+    };
+    Ok(match query.into() {
+        call::Request::Get(get) => {
+            reply::Result::Get(store.get(headed(get, cluster, limit)).await?.into_inner())
+        }
+        call::Request::Scan(scan) => {
+            reply::Result::Scan(store.scan(headed(scan, cluster, limit)).await?.into_inner())
+        }
+        call::Request::Read(read) => {
+            reply::Result::Read(store.read(headed(read, cluster, limit)).await?.into_inner())
+        }
+        _ => unreachable!("a query is a get, a scan or a read"),
+    })
+}
