@@ -1,7 +1,7 @@
 // Package flotilla is a client for the Flotilla replicated log and key-value store.
 //
 // A [Client] sends each call straight to the leader of its partition's shard, in batches with
-// whatever other goroutines are sending. It retries until it succeeds or runs out of time. A write
+// whatever other goroutines are sending, or through another node if it cannot reach the leader. It retries until it succeeds or runs out of time. A write
 // keeps one request id through all its attempts, so it takes effect at most once.
 //
 // A write that fails had no effect, unless the error is [ErrOutcomeUnknown].
@@ -14,6 +14,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"slices"
 	"sync"
@@ -70,12 +71,20 @@ type Client struct {
 	ctx     context.Context // Ends with Close.
 	cancel  context.CancelFunc
 
-	routes      atomic.Pointer[routes]
+	clusterID   string // Empty until a node has answered.
 	staleRoutes chan struct{}
-	budget      budget
 
-	mu    sync.Mutex
-	links map[string]*link // By address.
+	// mu guards the rest, and all that it leads to. Nothing waits while holding it.
+	mu       sync.Mutex
+	routes   *routes
+	leaders  map[int]string   // The address that last served each shard, unless that is the preferred one.
+	links    map[string]*link // By address.
+	calls    map[uint64]*call // By tag.
+	lastTag  uint64
+	searches map[int]*search // By shard.
+	// When a long search last succeeded, which gives the others hope.
+	recovered time.Time
+	budget    budget
 }
 
 // Connect learns the cluster's layout from any one of addrs, each a HOST:PORT. From then on the
@@ -92,42 +101,86 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 		options:     options,
 		seeds:       slices.Clone(addrs),
 		staleRoutes: make(chan struct{}, 1),
+		leaders:     map[int]string{},
 		links:       map[string]*link{},
+		calls:       map[uint64]*call{},
+		searches:    map[int]*search{},
+		budget:      retriesPerSecond,
 	}
-	if err := c.discover(ctx); err != nil {
+	// Seeds that lose the race may still be using the other client.
+	known, err := (&Client{options: options, seeds: c.seeds}).discover(ctx)
+	if err != nil {
 		return nil, err
 	}
+	c.routes, c.clusterID = known, fmt.Sprintf("%016x", known.ClusterId)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.keepRoutesFresh()
+	go c.watch()
 	return c, nil
 }
 
 // Close ends every connection. Calls in progress, and later ones, fail with [ErrClosed].
 func (c *Client) Close() error {
-	c.cancel()
+	c.locked(func() {
+		c.cancel()
+		for _, k := range c.calls {
+			k.abandonAttempt()
+			c.finish(k, nil, ErrClosed)
+		}
+	})
 	return nil
 }
 
+func (c *Client) locked(step func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	step()
+}
+
+func (c *Client) after(pause time.Duration, step func()) {
+	time.AfterFunc(pause, func() { c.locked(step) })
+}
+
 // dial makes a connection of its own each time, so that a new attempt never inherits a dead socket
-// or gRPC's long pauses between reconnections.
-func (c *Client) dial(addr string) (*grpc.ClientConn, error) {
+// or gRPC's long pauses between reconnections. It adds the bytes that it reads to received.
+func (c *Client) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, error) {
 	transport := insecure.NewCredentials()
 	if c.options.TLS != nil {
 		transport = credentials.NewTLS(c.options.TLS)
 	}
 	return grpc.NewClient("passthrough:///"+addr,
-		grpc.WithTransportCredentials(transport),
+		grpc.WithTransportCredentials(countingTransport{transport, received}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
+}
+
+type countingTransport struct {
+	credentials.TransportCredentials
+	received *atomic.Int64
+}
+
+func (t countingTransport) ClientHandshake(ctx context.Context, name string, conn net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	return t.TransportCredentials.ClientHandshake(ctx, name, countingConn{conn, t.received})
+}
+
+type countingConn struct {
+	net.Conn
+	received *atomic.Int64
+}
+
+func (c countingConn) Read(buffer []byte) (int, error) {
+	n, err := c.Conn.Read(buffer)
+	c.received.Add(int64(n))
+	return n, err
 }
 
 // withHeaders prepares ctx for any gRPC call.
 func (c *Client) withHeaders(ctx context.Context) context.Context {
-	headers := metadata.Pairs("flotilla-no-forward", "1")
+	headers := metadata.MD{}
 	if c.options.Token != "" {
 		headers.Set("authorization", "Bearer "+c.options.Token)
 	}
-	if known := c.routes.Load(); known != nil {
-		headers.Set("flotilla-cluster-id", fmt.Sprintf("%016x", known.ClusterId))
+	if c.clusterID != "" {
+		headers.Set("flotilla-cluster-id", c.clusterID)
 	}
 	return metadata.NewOutgoingContext(ctx, headers)
 }

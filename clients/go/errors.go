@@ -7,6 +7,7 @@ import (
 
 	"github.com/google/uuid"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"flotilla/clients/go/internal/pb"
@@ -105,10 +106,16 @@ func toError(failure *pb.Error) error {
 	return fmt.Errorf("%w: %s", err, detail)
 }
 
-// unsent is the failure of an attempt that never left.
-func unsent(cause error) *pb.Error {
-	return &pb.Error{Outcome: pb.Error_NOT_APPLIED, Message: cause.Error()}
+// errorFrom names the node, unless its answer is the same as any other's would be.
+func errorFrom(addr string, failure *pb.Error) error {
+	if isRecorded(failure) {
+		return toError(failure)
+	}
+	return fmt.Errorf("%w (at %s)", toError(failure), addr)
 }
+
+// explain leaves out gRPC's wrapping.
+func explain(err error) error { return errors.New(status.Convert(err).Message()) }
 
 // unanswered is the failure of an attempt that may have arrived.
 func unanswered(cause error) *pb.Error {
@@ -121,5 +128,5 @@ func failureOf(err error, trailer metadata.MD) *pb.Error {
 	if encoded := trailer.Get("flotilla-error-bin"); len(encoded) > 0 && proto.Unmarshal([]byte(encoded[0]), failure) == nil {
 		return failure
 	}
-	return unanswered(err)
+	return unanswered(explain(err))
 }

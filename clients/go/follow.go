@@ -8,11 +8,17 @@ import (
 	"math"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	"flotilla/clients/go/internal/pb"
 )
 
-// followSilence ends a stream. A leader sends a sign of life every second.
-const followSilence = 2 * time.Second
+const (
+	// followSilence ends a stream. A leader sends a sign of life every second.
+	followSilence = 3 * time.Second
+	// After directAttempts, the leader is taken to be out of our reach, and another replica may relay.
+	directAttempts = 8
+)
 
 // TrimmedError tells a follower that any records between the last that it got and this position
 // were trimmed before they could be sent.
@@ -31,7 +37,7 @@ func (e *TrimmedError) Error() string {
 // the last position received.
 func (c *Client) Follow(ctx context.Context, partition, log string, from uint64) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
-		f := follower{Client: c, partition: partition, log: log, from: from, yield: yield}
+		f := follower{Client: c, partition: partition, log: log, from: from, yield: yield, patience: followSilence}
 		for giveUp := time.Now().Add(c.options.Timeout); !f.stopped; {
 			sleep(ctx, backoff(f.attempts, 5*time.Millisecond, 250*time.Millisecond))
 			f.attempts++
@@ -54,8 +60,10 @@ type follower struct {
 	partition, log string
 	from           uint64 // One past everything that has been yielded.
 	attempts       int    // Since a stream last said anything.
-	yield          func(Record, error) bool
-	stopped        bool
+	// Doubles whenever it runs out, since a large reply on a slow link looks like silence.
+	patience time.Duration
+	yield    func(Record, error) bool
+	stopped  bool
 }
 
 func (f *follower) emit(record Record, err error) { f.stopped = f.stopped || !f.yield(record, err) }
@@ -71,32 +79,54 @@ func (f *follower) attempt(ctx context.Context) error {
 	if _, err := f.ReadFrom(ctx, f.partition, f.log, math.MaxUint64, 1); err != nil {
 		return err
 	}
-	failure := unsent(errConnecting)
-	known := f.routes.Load()
-	if leader := f.linkTo(known.leaderOf(known.shardAt(tokenOf(f.partition)))); leader != nil && leader.isReady() {
-		failure = f.stream(ctx, leader)
+	ctx, cancel := context.WithCancelCause(f.withHeaders(ctx))
+	defer cancel(nil)
+	l, store, alive, mayForward := f.attach()
+	if l == nil {
+		return fmt.Errorf("flotilla: follow: %w", ErrUnavailable)
 	}
-	return fmt.Errorf("flotilla: follow: %w", toError(failure))
+	defer f.locked(func() { l.followers-- })
+	defer context.AfterFunc(alive, func() { cancel(nil) })()
+	if !mayForward && f.attempts <= directAttempts { // Through a relay, we would be watching the wrong node for silence.
+		ctx = metadata.AppendToOutgoingContext(ctx, "flotilla-no-forward", "1")
+	}
+	silence := time.AfterFunc(f.patience, func() { cancel(errSilent) })
+	defer silence.Stop()
+	failure := f.stream(ctx, store, silence)
+	if context.Cause(ctx) == errSilent {
+		f.patience = max(min(2*f.patience, f.options.Timeout), followSilence)
+	}
+	return fmt.Errorf("flotilla: follow: %w", errorFrom(l.addr, failure))
 }
 
-func (f *follower) stream(ctx context.Context, leader *link) *pb.Error {
-	ctx, cancel := context.WithCancel(f.withHeaders(ctx))
-	defer cancel()
-	silence := time.AfterFunc(followSilence, cancel)
-	defer silence.Stop()
-	request := &pb.FollowRequest{Partition: []byte(f.partition), Log: []byte(f.log), From: f.from}
-	stream, err := leader.store.Follow(ctx, request)
-	if err != nil {
-		return unsent(err)
+// attach returns the link that has just served the partition, unless it is lost.
+func (f *follower) attach() (_ *link, _ pb.StoreClient, alive context.Context, mayForward bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	shard := f.routes.shardOf(f.partition)
+	l := f.links[f.leaderOf(shard)]
+	if l == nil || !l.isAnswering() {
+		return nil, nil, nil, false
 	}
-	for !f.stopped {
+	l.followers++
+	return l, l.store, l.alive, f.hasReplicaOutOfReach(shard, time.Now())
+}
+
+func (f *follower) stream(ctx context.Context, store pb.StoreClient, silence *time.Timer) *pb.Error {
+	stream, err := store.Follow(ctx, &pb.FollowRequest{Partition: []byte(f.partition), Log: []byte(f.log), From: f.from})
+	if err != nil {
+		return unanswered(err)
+	}
+	for isFirst := true; !f.stopped; isFirst = false {
 		reply, err := stream.Recv()
 		if err != nil {
 			return failureOf(err, stream.Trailer())
 		}
 		silence.Stop() // The consumer's time is not the leader's.
-		f.accept(reply)
-		silence.Reset(followSilence)
+		if f.accept(reply); len(reply.Records) == 0 && !isFirst {
+			f.patience = followSilence
+		}
+		silence.Reset(f.patience)
 	}
 	return unanswered(context.Canceled)
 }

@@ -4,232 +4,238 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"sync"
+	"sync/atomic"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"flotilla/clients/go/internal/pb"
 )
 
 const (
-	// A node that owes replies is pinged after pingAfter of quiet, and given up after silenceLimit.
-	pingAfter    = 100 * time.Millisecond
-	silenceLimit = 400 * time.Millisecond
-	tick         = 50 * time.Millisecond
-	dialLimit    = 3 * time.Second
-	redialPause  = 100 * time.Millisecond
+	// A node is pinged after this much quiet, depending on whether anything is waiting for it.
+	busyPingAfter, idlePingAfter = 100 * time.Millisecond, time.Second
+	// It is lost when a ping has had no answer for answerWithin. One that has lately been slow is given
+	// twice what it took, up to longestAnswer, and that allowance fades with each tick.
+	answerWithin, longestAnswer, fade = 300 * time.Millisecond, time.Second, 0.98
+	// By outOfReachAfter, a node that has really failed leads nothing.
+	outOfReachAfter = 2 * time.Second
+	// Redialling beats TCP's own backoff after an outage.
+	hangUpAfter = 2 * time.Second
 
 	// A message ends with the call that takes it past this size.
-	batchBytes = 4 << 20
-	// Callers wait when this many calls are queued for one node.
-	queueLength = 4096
+	messageBytes = 64 << 10
 )
 
 var (
-	errSilent     = errors.New("the node is silent")
-	errConnecting = errors.New("the node is not connected")
+	errSilent  = errors.New("no answer")
+	errUseless = errors.New("it serves no shard")
 )
 
-// A link is one batched stream to one node. Once it fails it is replaced, not repaired.
+// A link is the client's view of one address: a batched stream, redialled when it breaks, and
+// whether the node is still there. A silent node's calls go elsewhere but its stream stays open, so a
+// late answer still counts. The client's lock guards the fields, and all methods but the goroutines' need it.
 type link struct {
-	ctx   context.Context // Ends when the link fails, with the reason as its cause.
-	fail  context.CancelCauseFunc
-	born  time.Time
-	store pb.StoreClient // Set before ready is closed.
-	// ready is closed once the node has answered a ping. Nothing is sent before then, so a node
-	// that is down never makes a write's outcome unknown.
-	ready chan struct{}
-	// suspect is set if the last link to this node failed. No caller waits for such a link.
-	suspect bool
-	queue   chan *pb.Call
-	ping    chan struct{}
+	client       *Client
+	addr         string
+	ctx          context.Context
+	close        context.CancelFunc
+	wake, wanted chan struct{} // There is something to send; the pause before a dial should end.
+	received     atomic.Int64  // Bytes. They show that the node is there while a large reply is on its way.
 
-	mu      sync.Mutex
-	lastTag uint64
-	pending map[uint64]chan *pb.Reply
-	heard   bool // Since the last tick.
+	// store is nil until the node has answered a ping. Nothing is sent before then, so a node that is
+	// down never makes a write's outcome unknown.
+	store  pb.StoreClient
+	hangUp context.CancelCauseFunc
+	bulk   *bulk
+
+	outbox              []*call
+	pingIsDue           bool
+	inFlight, followers int
+	forwardingUntil     time.Time
+
+	heard, asked time.Time // asked is zero unless a ping, or a dial, is unanswered.
+	counted      int64
+	answerWithin time.Duration
+	lost         error           // Why, if it is.
+	alive        context.Context // Ends when it is lost.
+	endAlive     context.CancelFunc
+	// When a call last succeeded here, and when one last found no majority or was left unanswered.
+	served, failed time.Time
 }
 
-// linkTo starts to connect if need be. It returns nil for a node that the routes do not list.
-func (c *Client) linkTo(node uint32) *link {
-	addr, known := c.routes.Load().addrs[node]
-	if !known {
-		return nil
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	old := c.links[addr]
-	if old != nil && (old.ctx.Err() == nil || time.Since(old.born) < redialPause) {
-		return old
-	}
+func newLink(c *Client, addr string) *link {
 	l := &link{
-		born:    time.Now(),
-		ready:   make(chan struct{}),
-		suspect: old != nil,
-		queue:   make(chan *pb.Call, queueLength),
-		ping:    make(chan struct{}, 1),
-		pending: map[uint64]chan *pb.Reply{},
+		client: c, addr: addr, wake: make(chan struct{}, 1), wanted: make(chan struct{}, 1),
+		hangUp: func(error) {}, asked: time.Now(), answerWithin: answerWithin, served: time.Now(),
 	}
-	l.ctx, l.fail = context.WithCancelCause(c.ctx)
-	go func() { l.fail(l.run(c, addr)) }()
-	c.links[addr] = l
+	l.ctx, l.close = context.WithCancel(c.ctx)
+	l.alive, l.endAlive = context.WithCancel(l.ctx)
+	go l.run()
 	return l
 }
 
-func (l *link) isReady() bool {
-	select {
-	case <-l.ready:
-		return l.ctx.Err() == nil
-	default:
-		return false
+func (l *link) isAnswering() bool { return l.lost == nil && l.store != nil }
+
+func (l *link) isOutOfReach(now time.Time) bool {
+	return l.lost != nil && now.Sub(l.heard) >= outOfReachAfter
+}
+
+// isFailing reports whether the node, though it answers, may be cut off from the others.
+func (l *link) isFailing() bool { return l.failed.After(l.served) }
+
+func (l *link) enqueue(k *call) {
+	k.place, k.link, k.due = queued, l, time.Now().Add(patience)
+	if l.outbox = append(l.outbox, k); len(l.outbox) == 1 {
+		signal(l.wake)
 	}
 }
 
-// isGivenUp reports whether a hint that names this node should be ignored.
-func (l *link) isGivenUp() bool {
-	return l == nil || !l.isReady() && (l.suspect || l.ctx.Err() != nil || time.Since(l.born) > silenceLimit)
+func (l *link) hear(now time.Time) {
+	if !l.asked.IsZero() {
+		l.answerWithin = max(l.answerWithin, min(2*now.Sub(l.asked), longestAnswer))
+	}
+	if l.lost != nil {
+		l.alive, l.endAlive = context.WithCancel(l.ctx)
+	}
+	l.heard, l.asked, l.lost, l.counted = now, time.Time{}, nil, l.received.Load()
 }
 
-// call makes one attempt, and returns either a reply or a failure.
-func (l *link) call(ctx context.Context, request *pb.Call) (*pb.Reply, *pb.Error) {
-	if !l.isReady() && !l.isGivenUp() {
+// lose makes the link take no calls until the node is heard from.
+func (l *link) lose(cause error) {
+	isNews := l.lost == nil
+	l.lost, l.outbox = cause, nil
+	if isNews {
+		l.endAlive()
+		l.client.evacuate(l)
+	}
+}
+
+// checkSilence pings a quiet node, and if mayJudge gives up on one that has not answered.
+func (l *link) checkSilence(now time.Time, mayJudge bool) {
+	if l.store != nil && l.received.Load() != l.counted {
+		l.hear(now)
+	}
+	if !l.asked.IsZero() {
+		if mayJudge && now.Sub(l.asked) >= hangUpAfter {
+			l.hangUp(errSilent)
+		} else if mayJudge && now.Sub(l.asked) >= l.answerWithin && l.lost == nil {
+			l.lose(errSilent)
+		}
+		return
+	}
+	l.answerWithin = max(time.Duration(fade*float64(l.answerWithin)), answerWithin)
+	busy := l.inFlight > 0 || l.followers > 0 || now.Before(l.forwardingUntil)
+	if quiet := now.Sub(l.heard); l.store != nil && (quiet >= idlePingAfter || busy && quiet >= busyPingAfter) {
+		l.asked, l.pingIsDue = now, true
+		signal(l.wake)
+	}
+}
+
+// run is a goroutine.
+func (l *link) run() {
+	for failures := 1; l.ctx.Err() == nil; failures++ {
+		ctx, hangUp := context.WithCancelCause(l.ctx)
+		l.client.locked(func() { l.hangUp, l.asked = hangUp, time.Now() })
+		hangUp(l.receive(ctx))
+		l.client.locked(func() {
+			if l.store != nil {
+				failures = 1
+			}
+			l.store, l.inFlight = nil, 0
+			l.distrustBulk()
+			l.lose(context.Cause(ctx))
+		})
+		sleep(l.ctx, backoff(failures, 20*time.Millisecond, 100*time.Millisecond))
 		select {
-		case <-l.ready:
+		case <-time.After(backoff(failures-1, 20*time.Millisecond, time.Second)):
+		case <-l.wanted:
 		case <-l.ctx.Done():
-		case <-ctx.Done():
-		case <-time.After(silenceLimit):
 		}
 	}
-	if !l.isReady() {
-		return nil, unsent(errors.Join(errConnecting, context.Cause(l.ctx)))
-	}
-
-	answer := make(chan *pb.Reply, 1)
-	l.mu.Lock()
-	l.lastTag++
-	tag := l.lastTag
-	l.pending[tag] = answer
-	l.mu.Unlock()
-	defer func() {
-		l.mu.Lock()
-		delete(l.pending, tag)
-		l.mu.Unlock()
-	}()
-
-	// For a node that answers pings and nothing else. Any other enforces attemptLimit itself.
-	limit := time.After(attemptLimit + silenceLimit)
-	for queue, failure := l.queue, unsent; ; {
-		select {
-		case queue <- &pb.Call{Tag: tag, Request: request.Request}:
-			queue, failure = nil, unanswered
-		case reply := <-answer:
-			return reply, reply.GetError()
-		case <-l.ctx.Done():
-			return nil, failure(context.Cause(l.ctx))
-		case <-ctx.Done():
-			return nil, failure(errSilent)
-		case <-limit:
-			return nil, failure(errSilent)
-		}
-	}
 }
 
-// run connects, and then hands out replies until the link fails.
-func (l *link) run(c *Client, addr string) error {
-	conn, err := c.dial(addr)
+// receive opens a stream, and hands out its replies until it ends.
+func (l *link) receive(ctx context.Context) error {
+	c := l.client
+	conn, err := c.dial(l.addr, &l.received)
 	if err != nil {
 		return err
 	}
 	defer conn.Close()
-	l.store = pb.NewStoreClient(conn)
-	dialing := time.AfterFunc(dialLimit, func() { l.fail(errSilent) })
-	defer dialing.Stop()
-	stream, err := l.store.Stream(c.withHeaders(l.ctx))
+	store := pb.NewStoreClient(conn)
+	stream, err := store.Stream(c.withHeaders(ctx))
 	if err != nil {
-		return err
+		return explain(err)
 	}
-	l.ping <- struct{}{}
-	go l.send(stream)
-
-	for first := true; ; first = false {
+	stream.Send(&pb.StreamRequest{}) // Recv reports its error, in more detail.
+	for {
 		message, err := stream.Recv()
 		if err != nil {
-			return err
+			return explain(err)
 		}
-		if first {
-			dialing.Stop()
-			close(l.ready)
-			go l.watch()
-		}
-		if message.RoutesVersion > c.routes.Load().Version {
-			c.noteStaleRoutes()
-		}
-		l.deliver(message.Replies)
+		c.locked(func() {
+			if l.store == nil {
+				l.store = store
+				go l.transmit(ctx, stream)
+			}
+			now := time.Now()
+			l.hear(now)
+			l.inFlight -= len(message.Replies)
+			for _, reply := range message.Replies {
+				c.onReply(l, reply, now)
+			}
+			if message.RoutesVersion > c.routes.Version {
+				signal(c.staleRoutes)
+			}
+		})
 	}
 }
 
-func (l *link) deliver(replies []*pb.Reply) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.heard = true
-	for _, reply := range replies {
-		if answer, waiting := l.pending[reply.Tag]; waiting {
-			delete(l.pending, reply.Tag)
-			answer <- reply
-		}
-	}
-}
-
-// send stops at an error, which Recv then reports in more detail.
-func (l *link) send(stream pb.Store_StreamClient) {
+// transmit is a goroutine. It sends the calls that are ready, and waits for no others.
+func (l *link) transmit(ctx context.Context, stream pb.Store_StreamClient) {
 	for {
-		message := &pb.StreamRequest{TimeoutMs: uint32(attemptLimit.Milliseconds())}
+		var message *pb.StreamRequest
+		runtime.Gosched() // Lets callers that can already run add theirs.
+		l.client.locked(func() {
+			if ctx.Err() == nil {
+				message = l.nextMessage(time.Now())
+			}
+		})
+		if message != nil {
+			if stream.Send(message) != nil {
+				return
+			}
+			continue
+		}
 		select {
-		case first := <-l.queue:
-			message.Calls = l.gather(first)
-		case <-l.ping:
-		case <-l.ctx.Done():
-			return
-		}
-		if stream.Send(message) != nil {
+		case <-l.wake:
+		case <-ctx.Done():
 			return
 		}
 	}
 }
 
-// gather takes the calls that are ready, and waits for no others.
-func (l *link) gather(first *pb.Call) []*pb.Call {
-	runtime.Gosched() // Lets callers that can already run add theirs.
-	calls := []*pb.Call{first}
-	for size := proto.Size(first); size < batchBytes && len(l.queue) > 0; {
-		call := <-l.queue
-		calls, size = append(calls, call), size+proto.Size(call)
-	}
-	return calls
-}
-
-// watch gives up a silent node. It counts ticks, not time, so that a pause of this process is not
-// blamed on the node.
-func (l *link) watch() {
-	var quiet time.Duration
-	for sleep(l.ctx, tick) {
-		l.mu.Lock()
-		if l.heard || len(l.pending) == 0 && quiet < pingAfter {
-			quiet = 0
-		} else {
-			quiet += tick
-		}
-		l.heard = false
-		l.mu.Unlock()
-
-		if quiet >= silenceLimit {
-			l.fail(errSilent)
-		} else if quiet == pingAfter {
-			select {
-			case l.ping <- struct{}{}:
-			default:
+// nextMessage returns nil if there is nothing to send.
+func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
+	var calls []*pb.Call
+	deadline := now
+	for size := 0; size < messageBytes && len(l.outbox) > 0; {
+		k := l.outbox[0]
+		l.outbox[0], l.outbox = nil, l.outbox[1:]
+		switch {
+		case k.place != queued || k.link != l: // It finished, or moved, while it waited.
+		case k.isLarge():
+			l.sendLarge(k, now)
+		default:
+			k.place, k.due = sent, now.Add(k.patience())
+			if calls, size = append(calls, k.request), size+k.size; k.deadline.After(deadline) {
+				deadline = k.deadline
 			}
 		}
 	}
+	if len(calls) == 0 && !l.pingIsDue {
+		return nil
+	}
+	l.inFlight += len(calls)
+	l.pingIsDue = l.pingIsDue && len(calls) > 0
+	return &pb.StreamRequest{Calls: calls, TimeoutMs: uint32(min(max(deadline.Sub(now).Milliseconds(), 1), 1<<31))}
 }

@@ -90,7 +90,7 @@ func (c *Client) Write(ctx context.Context, partition string, batch Batch) ([]Ef
 	if batch.ID == uuid.Nil {
 		batch.ID = NewRequestID()
 	}
-	// A node would refuse a far larger batch by breaking the stream that other calls share.
+	// A node would refuse a far larger batch without saying that it was not applied.
 	if count := len(batch.Guards) + len(batch.Mutations); count > maxBatchOperations {
 		err := fmt.Errorf("%w: %d guards and mutations, over the limit of %d", ErrInvalid, count, maxBatchOperations)
 		return nil, &WriteError{ID: batch.ID, Err: err}

@@ -1,0 +1,118 @@
+package flotilla
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"flotilla/clients/go/internal/pb"
+)
+
+const (
+	minScoutPause, maxScoutPause = 2 * time.Millisecond, 50 * time.Millisecond
+	// With thousands of searches the longest pause grows, to bound their total rate.
+	pausePerSearch = 20 * time.Microsecond
+	// Likewise for searches that have outlasted a failover: 200 a second in all, or one each.
+	pausePerOldSearch, maxOldPause = 5 * time.Millisecond, time.Second
+)
+
+// A search looks for a shard's leader. Only one call, the scout, is in flight, so that a failover's
+// traffic does not grow with the load. Either there is a scout, or a timer will send one.
+type search struct {
+	held  []*call
+	scout *call
+	turn  int // The scout's place in its circle.
+	began time.Time
+}
+
+// hold keeps a call that the node at addr could not serve, and starts a search if there is none.
+func (c *Client) hold(k *call, addr string) {
+	k.place, k.redirects = held, 0
+	s := c.searches[k.shard]
+	switch {
+	case s == nil:
+		s = &search{held: []*call{k}, turn: slices.Index(c.routes.replicas(k.shard), addr), began: time.Now()}
+		c.searches[k.shard] = s
+	case s.scout == k:
+		s.scout, s.held = nil, slices.Insert(s.held, 0, k)
+	default:
+		s.held = append(s.held, k)
+		return
+	}
+	c.sendScoutAfter(backoff(k.failures-1, minScoutPause, c.longestPause(s)), k.shard, s)
+}
+
+func (c *Client) sendScoutAfter(pause time.Duration, shard int, s *search) {
+	c.after(pause, func() {
+		if c.searches[shard] == s {
+			c.sendScout(shard, s)
+		}
+	})
+}
+
+func (c *Client) sendScout(shard int, s *search) {
+	for len(s.held) > 0 && s.held[0].place == finished {
+		s.held = s.held[1:]
+	}
+	if len(s.held) == 0 {
+		delete(c.searches, shard)
+		return
+	}
+	stop := c.nextStop(shard, &s.turn)
+	if stop == nil {
+		c.sendScoutAfter(c.longestPause(s), shard, s)
+		return
+	}
+	if s.scout = s.held[0]; s.scout.isLarge() {
+		s.scout = c.probeFor(s.scout)
+	} else {
+		s.held = s.held[1:]
+	}
+	stop.enqueue(s.scout)
+}
+
+// probeFor makes a read that costs next to nothing, and that only k's leader can answer.
+func (c *Client) probeFor(k *call) *call {
+	read := &pb.ReadRequest{Partition: []byte(k.partition), Log: []byte("probe"), Range: &pb.ReadRequest_From{From: math.MaxUint64}}
+	probe := &call{request: &pb.Call{Request: &pb.Call_Read{Read: read}}, partition: k.partition, began: k.began, deadline: k.deadline}
+	c.admit(probe)
+	return probe
+}
+
+// replaceScout carries the search on if the expired call was its scout.
+func (c *Client) replaceScout(expired *call) {
+	if s := c.searches[expired.shard]; s != nil && s.scout == expired {
+		s.scout = nil
+		c.sendScoutAfter(0, expired.shard, s)
+	}
+}
+
+// endSearch sends the held calls to the node that has answered for the shard.
+func (c *Client) endSearch(shard int, leader string, now time.Time) {
+	s := c.searches[shard]
+	if s == nil {
+		return
+	}
+	if now.Sub(s.began) >= patience {
+		c.recovered = now
+	}
+	delete(c.searches, shard)
+	c.leaders[shard] = leader
+	c.release(s)
+}
+
+func (c *Client) release(s *search) {
+	for _, k := range s.held {
+		if k.place != finished {
+			c.route(k)
+		}
+	}
+}
+
+func (c *Client) longestPause(s *search) time.Duration {
+	count := time.Duration(len(c.searches))
+	if time.Since(s.began) >= patience && time.Since(c.recovered) >= patience {
+		return min(max(pausePerOldSearch*count, maxScoutPause), maxOldPause)
+	}
+	return max(pausePerSearch*count, maxScoutPause)
+}

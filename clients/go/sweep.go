@@ -1,0 +1,94 @@
+package flotilla
+
+// Calls that have had no answer: when to wait, when to ask elsewhere, and when to give up.
+
+import (
+	"context"
+	"fmt"
+	"time"
+)
+
+const (
+	tick = 50 * time.Millisecond
+	// recheckPause is how often a call that is overdue, or large, is looked at.
+	recheckPause = 500 * time.Millisecond
+)
+
+// watch checks for silence and deadlines, until the client is closed.
+func (c *Client) watch() {
+	var nextSweep time.Time
+	for last := time.Now(); sleep(c.ctx, tick); last = time.Now() {
+		c.locked(func() {
+			now := time.Now()
+			c.budget.earn(retriesPerSecond * tick.Seconds())
+			for _, l := range c.links {
+				// If this process was held up, the silence may be our own.
+				l.checkSilence(now, now.Sub(last) < 3*tick)
+			}
+			if !now.Before(nextSweep) {
+				nextSweep = c.sweep(now)
+			}
+		})
+	}
+}
+
+// sweep returns when to sweep again.
+func (c *Client) sweep(now time.Time) time.Time {
+	next := now.Add(min(recheckPause, c.options.Timeout))
+	for _, k := range c.calls {
+		due := k.deadline
+		if (k.place == sent || k.place == queued) && k.due.Before(due) {
+			due = k.due
+		}
+		switch {
+		case !now.Before(k.deadline):
+			c.expire(k, context.DeadlineExceeded)
+		case !now.Before(due):
+			c.recheck(k, now)
+		case due.Before(next):
+			next = due
+		}
+	}
+	return next
+}
+
+// recheck looks at an overdue call. The node may only be slow, or the link, and then sending the call
+// again would add to that. So a large call, or a read whose reply may be large, stays while a probe finds out.
+func (c *Client) recheck(k *call, now time.Time) {
+	k.due = now.Add(recheckPause)
+	s := c.searches[k.shard]
+	isScout, stays := s != nil && s.scout == k, k.isLarge() || !k.isWrite() && !k.isProbe()
+	switch {
+	case !isScout && c.leaderOf(k.shard) != k.link.addr:
+		k.abandonAttempt()
+		c.route(k)
+	case isScout || !stays && c.budget.spend():
+		k.abandonAttempt()
+		c.onFailed(k.link, now)
+		c.hold(k, k.link.addr)
+	case stays && s == nil && (k.isLarge() || c.budget.spend()):
+		c.route(c.probeFor(k))
+	}
+}
+
+// evacuate takes back the calls that were given to a node that is now lost. A large one that is on its
+// way stays, as it may be the cause of the silence, and its probes will tell.
+func (c *Client) evacuate(l *link) {
+	for _, k := range c.calls {
+		if k.link == l && (k.place == queued || k.place == sent && !k.isLarge()) {
+			k.abandonAttempt()
+			c.hold(k, l.addr)
+		}
+	}
+}
+
+func (c *Client) expire(k *call, cause error) {
+	if k.place == finished {
+		return
+	}
+	if k.abandonAttempt(); k.place == sent && k.isLarge() {
+		k.link.distrustBulk()
+	}
+	c.finish(k, nil, fmt.Errorf("%w: %w%s", cause, k.err, c.describeLost(k.shard)))
+	c.replaceScout(k)
+}

@@ -1,0 +1,102 @@
+package flotilla
+
+// Calls that do not go on the stream. A node forwards these to the leader.
+//
+// A small one is for a leader that its group can reach and we cannot. A large one has a connection
+// apart, where it holds up neither pings nor small calls however slow the link is.
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
+	"flotilla/clients/go/internal/pb"
+)
+
+// bulkCalls is how many large calls are sent to a node at once. With more they would all be late.
+const bulkCalls = 8
+
+// A bulk is the connection for large calls. It is closed once it is distrusted and they have ended.
+type bulk struct {
+	conn  *grpc.ClientConn
+	turns chan struct{}
+	users sync.WaitGroup
+}
+
+// forward uses the stream's own connection, so that its pings speak for this call too.
+func (l *link) forward(k *call, now time.Time) {
+	k.place, k.link, k.due = sent, l, now.Add(k.patience())
+	l.forwardingUntil = now.Add(patience)
+	// A write should hear "not applied" before we stop waiting. A read's reply may be long.
+	until := k.deadline
+	if k.isWrite() && k.due.Before(until) {
+		until = k.due
+	}
+	ctx, stop := context.WithDeadline(l.ctx, until)
+	k.setUnary(stop)
+	go l.callUnary(ctx, l.store, k.request)
+}
+
+func (l *link) sendLarge(k *call, now time.Time) {
+	if l.bulk == nil {
+		conn, _ := l.client.dial(l.addr, new(atomic.Int64)) // The same has worked for the stream.
+		l.bulk = &bulk{conn: conn, turns: make(chan struct{}, bulkCalls)}
+	}
+	k.place, k.due = sent, now.Add(recheckPause)
+	ctx, stop := context.WithDeadline(l.ctx, k.deadline)
+	k.setUnary(stop)
+	b := l.bulk
+	b.users.Go(func() {
+		select {
+		case b.turns <- struct{}{}:
+			l.callUnary(ctx, pb.NewStoreClient(b.conn), k.request)
+			<-b.turns
+		case <-ctx.Done():
+		}
+	})
+}
+
+// distrustBulk gives later large calls a new connection, since no ping watches this one.
+func (l *link) distrustBulk() {
+	if old := l.bulk; old != nil {
+		l.bulk = nil
+		go func() { old.users.Wait(); old.conn.Close() }()
+	}
+}
+
+func (l *link) callUnary(ctx context.Context, store pb.StoreClient, request *pb.Call) {
+	var trailer metadata.MD
+	reply, err := invoke(l.client.withHeaders(ctx), store, request, grpc.Trailer(&trailer))
+	if err != nil {
+		if ctx.Err() != nil {
+			return // The call has moved on, or is taken back like any that a node sits on.
+		}
+		failure := failureOf(err, trailer)
+		if failure.Reason == pb.Error_NOT_LEADER { // The node has followed the hints itself.
+			failure.Reason = pb.Error_NO_QUORUM
+		}
+		reply.Result = &pb.Reply_Error{Error: failure}
+	}
+	l.client.locked(func() { l.client.onReply(l, reply, time.Now()) })
+}
+
+func invoke(ctx context.Context, store pb.StoreClient, request *pb.Call, option grpc.CallOption) (*pb.Reply, error) {
+	switch kind := request.Request.(type) {
+	case *pb.Call_Get:
+		got, err := store.Get(ctx, kind.Get, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Get{Get: got}}, err
+	case *pb.Call_Scan:
+		got, err := store.Scan(ctx, kind.Scan, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Scan{Scan: got}}, err
+	case *pb.Call_Read:
+		got, err := store.Read(ctx, kind.Read, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Read{Read: got}}, err
+	default:
+		got, err := store.Batch(ctx, request.GetBatch(), option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Write{Write: got}}, err
+	}
+}
