@@ -6,6 +6,7 @@ import time
 import unittest
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
+from functools import partial
 from unittest import mock
 
 import flotilla
@@ -106,7 +107,7 @@ class ClientTest(unittest.TestCase):
         hasty.increment("room", "count")
         for node in cluster.nodes:
             if node is not leader:
-                os.kill(node["pid"], signal.SIGSTOP)
+                cluster.pause(node)
         with self.assertRaises(flotilla.OutcomeUnknown) as caught:
             hasty.increment("room", "count")
 
@@ -119,26 +120,35 @@ class ClientTest(unittest.TestCase):
     def test_a_write_in_doubt_stays_in_doubt_when_the_client_is_closed(self):
         cluster = self.start()
         client = self.connect(cluster.addrs, timeout=60)
+        client.increment("room", "count")
+        leader = cluster.leader("room")
         for node in cluster.nodes:
-            os.kill(node["pid"], signal.SIGSTOP)
-        connection = client._connection
-        channel = connection.channel
-
-        def close_after_first_attempt(addr):
-            connection.channel = lambda addr: connection.close() or channel(addr)
-            return channel(addr)
-
-        connection.channel = close_after_first_attempt
-        with self.assertRaises(flotilla.OutcomeUnknown):
+            if node is not leader:
+                cluster.pause(node)
+        threading.Timer(3, client.close).start()
+        with self.assertRaises(flotilla.OutcomeUnknown) as caught:
             client.increment("room", "count")
+        self.assertEqual(caught.exception.reason, "CLOSED")
         self.assert_refused("CLOSED", client.increment, "room", "count")
 
     def test_a_call_that_races_with_closing_raises_our_own_error(self):
-        client = self.connect(self.start().addrs)
-        connection = client._connection
-        channel = connection.channel(connection.addr)
-        client.close()
-        connection.channel = lambda addr: channel
+        addrs = self.start().addrs
+
+        def until_refused(step):
+            with self.assertRaises(flotilla.Error) as caught:
+                while True:
+                    step()
+            return caught.exception.reason
+
+        for pause_ms in range(20):
+            client = self.connect(addrs)
+            steps = 4 * [partial(client.increment, "room", "count")]
+            steps += [client.follow("room", "messages").__next__ for _ in range(4)]
+            with ThreadPoolExecutor(8) as pool:
+                reasons = pool.map(until_refused, steps)
+                time.sleep(pause_ms / 1000)
+                client.close()
+                self.assertEqual(set(reasons), {"CLOSED"})
         self.assert_refused("CLOSED", client.increment, "room", "count")
         self.assert_refused("CLOSED", next, client.follow("room", "messages"))
 
