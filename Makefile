@@ -4,7 +4,7 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
-.PHONY: drills build test sim planted test-clients stubs fixtures test-faults faults faults-tool bench fuzz demo audit tools
+.PHONY: drills build test sim planted test-clients stubs fixtures test-faults faults client-faults faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -36,20 +36,21 @@ test-clients: build target/venv/installed
 	! gofmt -l clients/go benchmarks/peers | grep .
 	go -C clients/go vet ./...
 	go -C clients/go test -count 1 ./...
+	cd clients/python && ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
 	target/venv/bin/python -B -m unittest discover clients/python/tests
 	target/venv/bin/python -B -m unittest discover examples/chat
 
 target/venv/installed: clients/python/pyproject.toml
 	@scripts/install-tools.sh clients
 	python3 -m venv target/venv
-	target/venv/bin/pip install --quiet --disable-pip-version-check --editable clients/python
+	target/venv/bin/pip install --quiet --disable-pip-version-check --editable 'clients/python[check]'
 	touch $@
 
 # Regenerates the committed Go and Python stubs, after a change under proto/. Needs protoc.
 stubs:
 	go -C clients/go generate ./...
 	go -C faults generate ./...
-	protoc -I proto --python_out=clients/python flotilla/v1/store.proto
+	protoc -I proto --python_out=clients/python --pyi_out=clients/python flotilla/v1/store.proto
 
 # Regenerates the fixtures of the current formats, after a change to one: see docs/formats.md.
 fixtures: build
@@ -64,10 +65,20 @@ test-faults: faults-tool
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only clone-across-a-cut'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only unsynced-majority'
+	$(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool
 	target/release/faults run -duration $(DURATION) $(if $(SEED),-seed $(SEED)) $(FAULT_FLAGS)
+
+# Runs the same faults against every shipped client: see faults/README.md.
+client-faults: build faults-tool target/venv/installed
+	cargo build $(CARGO_FLAGS) --package flotilla --package flotilla-client --example driver
+	go -C clients/go build -o ../../target/release/go-driver ./internal/driver
+	target/release/faults clients -command-line command=target/release/flotilla \
+	  -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
+	  -driver 'python=target/venv/bin/python -B clients/python/tests/driver.py blocking' \
+	  -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio' $(FAULT_FLAGS)
 
 # Times failover, restarts, catch-up and overload: see docs/resilience.md.
 drills: build

@@ -1,11 +1,14 @@
 """Guards and writes in one partition, all or nothing."""
 
 from datetime import timedelta
+from typing import Any
 
 from .v1 import store_pb2 as pb
 
 ABSENT = 0
 """The version of a key that does not exist."""
+
+MAX_OPERATIONS = 4096
 
 Data = bytes | str
 
@@ -20,8 +23,9 @@ class Batch:
     Each method returns the batch, and means the same as the client's method of that name.
     """
 
-    def __init__(self):
-        self.guards, self.mutations = [], []
+    def __init__(self) -> None:
+        self.guards: list[pb.Guard] = []
+        self.mutations: list[pb.Mutation] = []
 
     def if_version(self, key: Data, version: int | None) -> "Batch":
         """Requires the key to be at this version, which may be `ABSENT`. None requires nothing."""
@@ -47,6 +51,6 @@ class Batch:
     def set_max_age(self, log: Data, age: timedelta) -> "Batch":
         return self._add(log, max_age_ms=-(-age // timedelta(milliseconds=1)))
 
-    def _add(self, name, **kind):
+    def _add(self, name: Data, **kind: Any) -> "Batch":
         self.mutations.append(pb.Mutation(name=to_bytes(name), **kind))
         return self

@@ -1,50 +1,108 @@
-"""The operations, as plain methods."""
+"""The same operations, for threads that block."""
 
-from collections.abc import Iterator, Sequence
-from contextlib import closing
-from datetime import timedelta
-from os import PathLike
-from typing import NamedTuple
-from uuid import UUID
+import asyncio
+import functools
+import threading
+import weakref
+from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
+from typing import Any, Concatenate, Generic, ParamSpec, TypeVar
 
-from .batch import Batch, Data, to_bytes
-from .connection import Connection, new_request_id
-from .v1 import store_pb2 as pb
+from .async_client import AsyncClient
+from .batch import Data
+from .errors import CLOSED, Error
+from .results import Item, Record, Trimmed
+from .rpc import File
 
-
-class Item(NamedTuple):
-    key: bytes
-    value: bytes
-    version: int
-
-
-class Record(NamedTuple):
-    position: int
-    value: bytes
+P = ParamSpec("P")
+T = TypeVar("T")
 
 
-class Page(NamedTuple):
-    records: list[Record]  # Oldest first, whichever way the log was read.
-    trimmed_before: int  # The log's trim mark, if the range reached below it.
-    more: bool  # A limit ended the page, so the range may hold more.
+class Job(Generic[T]):
+    """Work that a thread waits for. It costs a quarter less than `run_coroutine_threadsafe`."""
+
+    task: asyncio.Task[T]
+
+    def __init__(self, work: Coroutine[Any, Any, T]):
+        self.work, self.running = work, threading.Lock()
+        self.running.acquire()
+
+    def start(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.task = loop.create_task(self.work)
+        self.task.add_done_callback(lambda _: self.running.release())
 
 
-class Trimmed(NamedTuple):
-    """Any records between the last one followed and this position were trimmed unseen."""
+class Runner:
+    """An event loop on a thread of its own, and the client that lives on it."""
 
-    before: int
+    def __init__(self, client: AsyncClient):
+        self.client, self.loop = client, asyncio.new_event_loop()
+        self.lock, self.closing = threading.Lock(), self.loop.create_future()
+        self.is_closed, self.jobs = False, list[Job[Any]]()
+        self.thread = threading.Thread(target=self.serve, name="flotilla", daemon=True)
+        self.thread.start()
+
+    def serve(self) -> None:
+        self.loop.run_until_complete(self.closing)
+        self.loop.run_until_complete(self.client.close())
+        if callers := asyncio.all_tasks(self.loop):  # Each is about to hear of the closing.
+            self.loop.run_until_complete(asyncio.wait(callers))
+        self.loop.run_until_complete(self.loop.shutdown_asyncgens())
+        self.loop.close()
+
+    def start_jobs(self) -> None:
+        with self.lock:
+            jobs, self.jobs = self.jobs, []
+        for job in jobs:
+            job.start(self.loop)
+
+    def run(self, work: Coroutine[Any, Any, T]) -> T:
+        job = Job(work)
+        with self.lock:
+            if self.is_closed:
+                work.close()
+                raise Error(*CLOSED)
+            self.jobs.append(job)
+            if len(self.jobs) == 1:
+                self.loop.call_soon_threadsafe(self.start_jobs)
+        try:
+            job.running.acquire()
+        except BaseException:  # Ctrl-C, say.
+            with self.lock:
+                if not self.is_closed:
+                    self.loop.call_soon_threadsafe(lambda: job.task.cancel())
+            raise
+        return job.task.result()
+
+    def iterate(self, source: AsyncGenerator[T, None]) -> Generator[T, None, None]:
+        """Once it is dropped, the loop closes `source`."""
+
+        async def advance() -> T | None:
+            return await anext(source, None)
+
+        while (item := self.run(advance())) is not None:
+            yield item
+
+    def close(self) -> None:
+        with self.lock:
+            was_closed, self.is_closed = self.is_closed, True
+        if not was_closed:
+            self.loop.call_soon_threadsafe(self.closing.set_result, None)
 
 
-class Effect(NamedTuple):
-    version: int  # A key's new version, a record's position, or a log's trim mark.
-    counter: int  # After an increment.
+def blocking(
+    method: Callable[Concatenate[AsyncClient, P], Coroutine[Any, Any, T]],
+) -> Callable[Concatenate["Client", P], T]:
+    @functools.wraps(method)
+    def wait(self: "Client", /, *args: P.args, **options: P.kwargs) -> T:
+        return self._runner.run(method(self._runner.client, *args, **options))
+
+    return wait
 
 
 class Client:
-    """Safe to share among threads. Strings are sent as UTF-8, and what comes back is bytes.
+    """An `AsyncClient`, with the same arguments, on a background thread. It connects at once.
 
-    `addrs` are any nodes of the cluster, as HOST:PORT. Each call is retried for `timeout` seconds.
-    `tls_ca` turns TLS on, and then either `token` or `tls_cert` with `tls_key` names the user.
+    Safe to share among threads, whose calls then share messages.
     """
 
     def __init__(
@@ -52,119 +110,57 @@ class Client:
         addrs: str | Sequence[str] = "127.0.0.1:7400",
         *,
         timeout: float = 10,
-        tls_ca: str | PathLike | None = None,
-        tls_cert: str | PathLike | None = None,
-        tls_key: str | PathLike | None = None,
+        tls_ca: File = None,
+        tls_cert: File = None,
+        tls_key: File = None,
         token: str | None = None,
     ):
-        addrs = addrs.split(",") if isinstance(addrs, str) else addrs
-        self._connection = Connection(addrs, timeout, (tls_ca, tls_key, tls_cert), token)
+        client = AsyncClient(
+            addrs, timeout=timeout, tls_ca=tls_ca, tls_cert=tls_cert, tls_key=tls_key, token=token
+        )
+        self._runner = Runner(client)
+        weakref.finalize(self, self._runner.close)
+        try:
+            self._runner.run(client.connect())
+        except BaseException:
+            self.close()
+            raise
 
     def __enter__(self) -> "Client":
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, *_: object) -> None:
         self.close()
 
-    def close(self):
-        self._connection.close()
+    def close(self) -> None:
+        """Calls in progress, and later ones, raise an `Error` whose reason is "CLOSED"."""
+        self._runner.close()
+        self._runner.thread.join()
 
-    def write(self, partition: Data, batch: Batch, request_id: UUID | None = None) -> list[Effect]:
-        """Applies a batch, and returns the effect of each of its writes.
+    write = blocking(AsyncClient.write)
+    put = blocking(AsyncClient.put)
+    delete = blocking(AsyncClient.delete)
+    increment = blocking(AsyncClient.increment)
+    append = blocking(AsyncClient.append)
+    trim = blocking(AsyncClient.trim)
+    set_max_age = blocking(AsyncClient.set_max_age)
+    get = blocking(AsyncClient.get)
+    read = blocking(AsyncClient.read)
 
-        Batches with the same `request_id` take effect at most once, and get the same answer, for
-        10 minutes by default. If you repeat a write whose outcome was unknown, it stays unknown
-        until you get success, GUARD_FAILED, NOT_A_COUNTER or COUNTER_OVERFLOW.
-        """
-        request = pb.BatchRequest(
-            partition=to_bytes(partition),
-            request_id=(request_id or new_request_id()).bytes,
-            guards=batch.guards,
-            mutations=batch.mutations,
-        )
-        reply = self._connection.call("Batch", request, pb.WriteReply)
-        return [Effect(each.version, each.counter) for each in reply.effects or [reply]]
-
-    def put(self, partition: Data, key: Data, value: Data, *, if_version: int | None = None) -> int:
-        """Sets a key, and returns its new version. `if_version` may be `ABSENT`."""
-        return self.write(partition, Batch().if_version(key, if_version).put(key, value))[0].version
-
-    def delete(self, partition: Data, key: Data, *, if_version: int | None = None):
-        """Removes a key. It succeeds if the key is absent."""
-        self.write(partition, Batch().if_version(key, if_version).delete(key))
-
-    def increment(self, partition: Data, key: Data, delta: int = 1) -> int:
-        """Adds to a counter, which is kept as decimal text and starts at 0, and returns the sum."""
-        return self.write(partition, Batch().increment(key, delta))[0].counter
-
-    def append(self, partition: Data, log: Data, record: Data) -> int:
-        """Adds a record to a log, and returns its position. Positions rise, but not one by one."""
-        return self.write(partition, Batch().append(log, record))[0].version
-
-    def trim(self, partition: Data, log: Data, before: int):
-        """Drops a log's records before a position."""
-        self.write(partition, Batch().trim(log, before))
-
-    def set_max_age(self, partition: Data, log: Data, age: timedelta):
-        """Has a log's records expire at an age. With zero the log falls back on the cluster's rules."""
-        self.write(partition, Batch().set_max_age(log, age))
-
-    def get(self, partition: Data, key: Data) -> Item | None:
-        """A key's value and version, or None if it is absent."""
-        request = pb.GetRequest(partition=to_bytes(partition), key=to_bytes(key))
-        reply = self._connection.call("Get", request, pb.GetReply)
-        return Item(request.key, reply.value, reply.version) if reply.found else None
+    # These cross between the threads a page at a time.
 
     def scan(
         self, partition: Data, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
-    ) -> Iterator[Item]:
-        """The keys in order. They are fetched in pages, each of which comes from one moment."""
-        bounds = {"prefix": to_bytes(prefix), "start": to_bytes(start), "end": to_bytes(end)}
-        request = pb.ScanRequest(partition=to_bytes(partition), **bounds)
-        while True:
-            reply = self._connection.call("Scan", request, pb.ScanReply)
-            yield from (Item(item.key, item.value, item.version) for item in reply.items)
-            if not reply.HasField("next"):
-                return
-            request.start = reply.next
-
-    def read(
-        self,
-        partition: Data,
-        log: Data,
-        *,
-        start: int | None = None,
-        before: int | None = None,
-        limit: int = 1000,
-    ) -> Page:
-        """The oldest records from `start` on, the newest before `before`, or else the latest."""
-        if start is not None and before is not None:
-            raise ValueError("give start or before, not both")
-        bounds = {"from": start, "before": before, "limit": limit}
-        request = pb.ReadRequest(partition=to_bytes(partition), log=to_bytes(log), **bounds)
-        reply = self._connection.call("Read", request, pb.ReadReply)
-        records = [Record(record.position, record.value) for record in reply.records]
-        return Page(records, reply.trimmed_before, reply.more)
+    ) -> Generator[Item, None, None]:
+        """See `AsyncClient.scan`."""
+        for page in self._runner.iterate(self._runner.client._pages(partition, prefix, start, end)):
+            yield from page
 
     def follow(
         self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False
-    ) -> Iterator[Record | Trimmed | None]:
-        """A log's records from `start` on, with no gap or repeat, for ever.
-
-        It carries on by itself after a failover, and raises only if it is refused for good, or if
-        no node has served it for the client's timeout. With `heartbeats`, it yields None once it has
-        begun and after each second of quiet, which gives the caller a chance to stop.
-        """
-        request = pb.FollowRequest(partition=to_bytes(partition), log=to_bytes(log))
-        setattr(request, "from", start)
-        with closing(self._connection.follow(request)) as replies:
-            for reply in replies:
-                if reply.trimmed_before > start:
-                    start = reply.trimmed_before
-                    yield Trimmed(start)
-                for record in reply.records:
-                    start = record.position + 1
-                    yield Record(record.position, record.value)
-                setattr(request, "from", start)
-                if heartbeats and not reply.records:
-                    yield None
+    ) -> Generator[Record | Trimmed | None, None, None]:
+        """See `AsyncClient.follow`."""
+        for batch in self._runner.iterate(self._runner.client._batches(partition, log, start)):
+            yield from batch
+            if heartbeats and not batch:
+                yield None

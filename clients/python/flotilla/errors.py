@@ -2,8 +2,6 @@
 
 from uuid import UUID
 
-import grpc
-
 from .v1 import store_pb2 as pb
 
 # These are the request id's own outcome, and so speak for every attempt of a write.
@@ -12,18 +10,22 @@ RETRYABLE = {
     pb.Error.UNSPECIFIED, pb.Error.NOT_LEADER, pb.Error.NO_QUORUM, pb.Error.OVERLOADED,
     pb.Error.DEADLINE_PASSED, pb.Error.INTERRUPTED,
 }
+CLOSED = "CLOSED", "the client is closed"
 
 
 class Error(Exception):
     """A call failed. If it was a write, it had no effect, unless this is an `OutcomeUnknown`.
 
     `reason` is the last attempt's, as named in store.proto: "DENIED", say. It is "UNSPECIFIED" if
-    no node answered.
+    no node answered. The text names the addresses that refused, or could not be reached.
     """
 
     def __init__(self, reason: str, message: str):
         super().__init__(f"{reason}: {message}" if message else reason)
-        self.reason = reason
+        self.reason, self.message = reason, message
+
+    def in_doubt(self, request_id: bytes) -> "OutcomeUnknown":
+        return OutcomeUnknown(self.reason, UUID(bytes=request_id), self.message)
 
 
 class GuardFailed(Error):
@@ -37,34 +39,35 @@ class GuardFailed(Error):
 class Overloaded(Error):
     """`limit` is what was full, as named in docs/api.md: "requests", say."""
 
-    def __init__(self, limit: str):
-        super().__init__("OVERLOADED", f"at the limit `{limit}`")
+    def __init__(self, limit: str, where: str = ""):
+        super().__init__("OVERLOADED", joined(f"at the limit `{limit}`", where))
         self.limit = limit
 
 
 class OutcomeUnknown(Error):
     """The write may have taken effect, or may yet. To find out, repeat it with `request_id`."""
 
-    def __init__(self, reason: str, request_id: UUID):
-        super().__init__(reason, f"the outcome of write {request_id} is unknown")
+    def __init__(self, reason: str, request_id: UUID, why: str = ""):
+        super().__init__(reason, joined(f"the outcome of write {request_id} is unknown", why))
         self.request_id = request_id
 
 
-def failure_of(error: grpc.RpcError) -> pb.Error:
-    for key, value in error.trailing_metadata() or ():
-        if key == "flotilla-error-bin":
-            return pb.Error.FromString(value)
-    return pb.Error(outcome=pb.Error.OUTCOME_UNKNOWN, message=error.details())
+def joined(*parts: str) -> str:
+    return "; ".join(filter(None, parts))
 
 
-def exception_for(failure: pb.Error, unknown_write: bytes | None = None) -> Error:
+def unanswered(why: str) -> pb.Error:
+    """The failure of an attempt that may have arrived."""
+    return pb.Error(outcome=pb.Error.OUTCOME_UNKNOWN, message=why)
+
+
+def exception_for(failure: pb.Error, where: str) -> Error:
     known = failure.reason in pb.Error.Reason.values()
     reason = pb.Error.Reason.Name(failure.reason) if known else str(failure.reason)
-    if unknown_write:
-        return OutcomeUnknown(reason, UUID(bytes=unknown_write))
     if failure.reason == pb.Error.GUARD_FAILED:
         return GuardFailed(failure.guard, failure.version)
     if failure.reason == pb.Error.OVERLOADED:
-        limit = failure.limit if failure.limit in pb.Error.Limit.values() else pb.Error.LIMIT_UNKNOWN
-        return Overloaded(pb.Error.Limit.Name(limit).removeprefix("LIMIT_").lower())
-    return Error(reason, failure.message)
+        known = failure.limit in pb.Error.Limit.values()
+        limit = pb.Error.Limit.Name(failure.limit if known else pb.Error.LIMIT_UNKNOWN)
+        return Overloaded(limit.removeprefix("LIMIT_").lower(), where)
+    return Error(reason, joined(failure.message, where))
