@@ -68,13 +68,22 @@ impl Front {
             return here().await;
         }
         let mut search = Search::new(map.possible_holders(shard).collect(), *us);
+        let first_guess = search.node;
+        if first_guess != *us {
+            search.node = via.detours.lock().get(&shard).copied().unwrap_or(first_guess);
+        }
         loop {
             let attempt = match search.node {
                 node if node == *us => here().await,
                 node => self.forward(via, node, map, context.deadline, &there).await,
             };
             let error = match attempt {
-                Ok(reply) => return Ok(reply),
+                Ok(reply) => {
+                    if search.attempts > 0 && first_guess != *us {
+                        via.detours.lock().insert(shard, search.node);
+                    }
+                    return Ok(reply);
+                }
                 Err(error) => error,
             };
             match search.next(&error) {
@@ -167,11 +176,14 @@ pub struct Forwarder {
     window_bytes: u32,
     /// Each with the time of its last use.
     channels: Mutex<HashMap<NodeId, (SharedChannel, Instant)>>,
+    /// Where a search last ended, for shards that have no replica here. Otherwise every call would
+    /// wait for a preferred leader that has fallen silent.
+    detours: Mutex<HashMap<ShardId, NodeId>>,
 }
 
 impl Forwarder {
     pub fn new(dialer: Dialer, window_bytes: u32) -> Forwarder {
-        Forwarder { dialer, window_bytes, channels: Mutex::default() }
+        Forwarder { dialer, window_bytes, channels: Mutex::default(), detours: Mutex::default() }
     }
 
     pub fn close_idle(&self) {
