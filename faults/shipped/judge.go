@@ -45,7 +45,9 @@ func (v *Verdict) judge(r *room, log []answer, o outage) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	v.checkAnswers(r, log)
-	v.checkFollower(r, log, o)
+	if r.hasFollower {
+		v.checkFollower(r, log, o)
+	}
 	for _, c := range r.calls {
 		switch {
 		case c.outcome == ok:

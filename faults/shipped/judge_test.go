@@ -29,8 +29,9 @@ func TestTheJudgeSeesEachBrokenPromise(t *testing.T) {
 		}, check.WellFormed},
 	} {
 		r := &room{
-			calls:      []call{{"r0", at(1), at(2), first}, {"r1", at(2), at(3), second}, {"", at(3), at(4), second}},
-			deliveries: []delivery{{at(2), first}, {at(3), second}},
+			calls:       []call{{"r0", at(1), at(2), first}, {"r1", at(2), at(3), second}, {"", at(3), at(4), second}},
+			hasFollower: true,
+			deliveries:  []delivery{{at(2), first}, {at(3), second}},
 		}
 		log, o, verdict := []answer{first, second}, outage{}, Verdict{}
 		story.spoil(r, &log, &o)

@@ -30,15 +30,16 @@ type delivery struct {
 	answer
 }
 
-// A room has one caller, who makes one call at a time, and one follower.
+// A room has one caller, who makes one call at a time, and perhaps a follower.
 type room struct {
 	name  string
 	calls []call
 	// Its calls take as long as their bytes do, so they must succeed, but not within 5 s.
 	isBulky bool
 
-	mu         sync.Mutex
-	deliveries []delivery
+	mu          sync.Mutex
+	hasFollower bool
+	deliveries  []delivery
 }
 
 func padded(label string, size int) string { return label + strings.Repeat(".", size-len(label)) }
@@ -71,6 +72,7 @@ func (r *room) record(label string, ask func() answer) {
 }
 
 func (r *room) follow(s session) {
+	r.hasFollower = true
 	s.follow(r.name, func(a answer) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
@@ -95,7 +97,7 @@ func (r *room) isFollowed() bool {
 		last = d.answer
 	}
 	for _, c := range r.calls {
-		if last.outcome == ok && c.position > last.position {
+		if r.hasFollower && last.outcome == ok && c.position > last.position {
 			return false
 		}
 	}

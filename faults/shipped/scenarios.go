@@ -1,7 +1,9 @@
 package shipped
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -41,6 +43,7 @@ var Scenarios = []Scenario{
 	{Name: "isolated-node", play: func(s *stage) { s.begin(); s.isolate(s.nodes[:1]); s.hold() }},
 	{Name: "silent-rack", Quick: true, nodes: 9, play: silentRack},
 	{Name: "start-in-silent-rack", nodes: 9, play: func(s *stage) { s.silence(s.nodes[:3]); s.begin(); s.hold() }},
+	{Name: "rolling-restart", play: rollingRestart},
 	{Name: "lost-majority", play: lostMajority},
 
 	{Name: "cut-from-one", Quick: true, play: spoilFirst(1, cut, cut)},
@@ -51,6 +54,7 @@ var Scenarios = []Scenario{
 	{Name: "lossy-node", play: spoilFirst(1, network.Path{LossPercent: 25}, network.Path{LossPercent: 25})},
 	{Name: "lossy-link", play: spoilFirst(3, network.Path{LossPercent: 5}, network.Path{LossPercent: 5})},
 	{Name: "distant", play: spoilFirst(3, network.Path{Delay: 250 * time.Millisecond}, network.Path{Delay: 250 * time.Millisecond})},
+	{Name: "crowded-link", play: crowdedLink},
 	{Name: "forgotten-connections", play: forgottenConnections},
 	{Name: "cut-and-isolated", nodes: 9, play: cutAndIsolated},
 	{Name: "unreachable", Quick: true, play: unreachable},
@@ -59,6 +63,7 @@ var Scenarios = []Scenario{
 	{Name: "crawling-link", play: slowLink(4*mbit, 500*time.Millisecond, 0)},
 	{Name: "large-batch", Quick: true, play: slowLink(16*mbit, 50*time.Millisecond, 3)},
 	{Name: "slow-link-and-cut", play: slowLinkAndCut},
+	{Name: "large-and-pause", play: largeAndPause},
 	{Name: "oversized", Quick: true, play: oversized},
 
 	{Name: "port-forward", Quick: true, play: func(s *stage) { s.hideBehind(s.nodes[:1]); s.begin(); s.hold() }},
@@ -84,6 +89,18 @@ func silentRack(s *stage) {
 	s.hold()
 }
 
+func rollingRestart(s *stage) {
+	s.begin()
+	for _, node := range s.nodes {
+		node.Terminate(time.Minute)
+		s.note(node.Start())
+		for began := time.Now(); node.WhyNotStoppable() != "" && time.Since(began) < time.Minute; {
+			time.Sleep(pace)
+		}
+		time.Sleep(s.Hold / 4)
+	}
+}
+
 func lostMajority(s *stage) {
 	s.begin()
 	s.outage.from = time.Now()
@@ -105,6 +122,22 @@ func flap(s *stage) {
 		s.mend()
 		time.Sleep(150 * time.Millisecond)
 	})
+}
+
+// crowdedLink has calls queue for longer than a client's patience. Sending them again would bury the link.
+func crowdedLink(s *stage) {
+	s.begin()
+	slow := network.Path{BitsPerSecond: 2 * mbit, Buffer: 100 * time.Millisecond}
+	s.spoil(s.nodes, slow, slow)
+	var callers sync.WaitGroup
+	for _, p := range s.players {
+		for i := 0; i < 100 && !p.IsCommandLine; i++ {
+			r := &room{name: fmt.Sprint(p.Name, "/crowd/", i), isBulky: true}
+			p.rooms = append(p.rooms, r)
+			callers.Go(func() { r.append(p.session, 8000, 0) })
+		}
+	}
+	callers.Wait()
 }
 
 func forgottenConnections(s *stage) {
@@ -148,6 +181,24 @@ func slowLinkAndCut(s *stage) {
 	s.spoil(s.nodes[:2], cut, cut)
 	s.spoil(s.nodes[2:], slow, slow)
 	s.sendLargeRecord(0)
+}
+
+// largeAndPause has the leader of one of the large calls fall silent while it is being sent.
+func largeAndPause(s *stage) {
+	s.begin()
+	slow := network.Path{BitsPerSecond: 16 * mbit, Buffer: 50 * time.Millisecond}
+	s.spoil(s.nodes, slow, slow)
+	var callers sync.WaitGroup
+	for _, p := range s.players {
+		for _, r := range roomsOn(shardsPerNode*len(s.nodes), p.Name+"/large")[:len(s.nodes)] {
+			r.isBulky, p.rooms = true, append(p.rooms, r)
+			callers.Go(func() { r.append(p.session, 1_000_000, 0) })
+		}
+	}
+	time.Sleep(300 * time.Millisecond)
+	s.nodes[0].Pause()
+	callers.Wait()
+	s.nodes[0].Signal(syscall.SIGCONT)
 }
 
 // oversized sends batches that are over each limit. They must be refused, at once and alone.

@@ -68,9 +68,11 @@ def run(addrs):
 
 async def run_async(addrs):
     async with flotilla.AsyncClient(addrs) as client:
-        tasks = []
-        while line := await asyncio.to_thread(sys.stdin.readline):
-            tasks.append(asyncio.create_task(serve_async(client, *line.split())))
+        lines, tasks = asyncio.StreamReader(), []
+        protocol = asyncio.StreamReaderProtocol(lines)
+        await asyncio.get_running_loop().connect_read_pipe(lambda: protocol, sys.stdin)
+        async for line in lines:
+            tasks.append(asyncio.create_task(serve_async(client, *line.decode().split())))
 
 
 say()
