@@ -24,6 +24,8 @@ const (
 	patience = 2 * time.Second
 	// On a slow link, a call over largeBytes would hold up the stream and its pings.
 	largeBytes = 128 << 10
+	// A call over scoutBytes is too dear to send round the replicas.
+	scoutBytes = 2 << 10
 	// freeRedirects is how many hints a call follows without a pause.
 	freeRedirects = 2
 )
@@ -51,6 +53,7 @@ type call struct {
 	due                 time.Time          // Likewise: when it is next looked at.
 	stopUnary           context.CancelFunc // For an attempt that is not on a stream.
 	ignoredBy           *link              // The last that left it unanswered.
+	unansweredOn        pb.StoreClient     // The stream that has been given it and has yet to answer.
 	failures, redirects int
 	// An attempt may have been applied. Only the write's outcome ends the doubt.
 	inDoubt bool
@@ -156,14 +159,17 @@ func (c *Client) onReply(l *link, reply *pb.Reply, now time.Time) {
 	switch k, failure := c.calls[reply.Tag], reply.GetError(); {
 	case k == nil:
 	case failure == nil: // A success is good even from an attempt that we had given up on.
-		l.served = now
+		l.served, l.newestServed = now, max(l.newestServed, reply.Tag)
 		c.budget.earn(retriesPerSuccess)
 		c.finish(k, reply, nil)
 		c.endSearch(k.shard, l.addr, now)
 	// This can be an abandoned attempt's failure, in place of the present one's, only if the call is
 	// already in doubt. So a mix-up costs a retry, and never a false "not applied".
 	case k.place == sent && k.link == l:
+		k.unansweredOn = nil
 		c.onFailure(k, l, failure, now)
+	default:
+		k.unansweredOn = nil
 	}
 }
 

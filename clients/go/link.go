@@ -60,6 +60,7 @@ type link struct {
 	endAlive     context.CancelFunc
 	// When a call last succeeded here, and when one last found no majority or was left unanswered.
 	served, failed time.Time
+	newestServed   uint64 // A tag.
 }
 
 func newLink(c *Client, addr string) *link {
@@ -81,6 +82,11 @@ func (l *link) isOutOfReach(now time.Time) bool {
 
 // isFailing reports whether the node, though it answers, may be cut off from the others.
 func (l *link) isFailing() bool { return l.failed.After(l.served) }
+
+// isBehind reports whether the node is working through a queue, and has yet to come to a call.
+func (l *link) isBehind(k *call, now time.Time) bool {
+	return k.request.Tag > l.newestServed && now.Sub(l.served) < patience
+}
 
 func (l *link) enqueue(k *call) {
 	k.place, k.link, k.due = queued, l, time.Now().Add(patience)
@@ -225,8 +231,10 @@ func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
 		case k.place != queued || k.link != l: // It finished, or moved, while it waited.
 		case k.isLarge():
 			l.sendLarge(k, now)
-		default:
+		case k.unansweredOn == l.store: // That copy will be answered, and another would only queue behind it.
 			k.place, k.due = sent, now.Add(k.patience())
+		default:
+			k.place, k.due, k.unansweredOn = sent, now.Add(k.patience()), l.store
 			if calls, size = append(calls, k.request), size+k.size; k.deadline.After(deadline) {
 				deadline = k.deadline
 			}

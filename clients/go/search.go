@@ -63,7 +63,7 @@ func (c *Client) sendScout(shard int, s *search) {
 		c.sendScoutAfter(c.longestPause(s), shard, s)
 		return
 	}
-	if s.scout = s.held[0]; s.scout.isLarge() {
+	if s.scout = s.held[0]; s.scout.size > scoutBytes {
 		s.scout = c.probeFor(s.scout)
 	} else {
 		s.held = s.held[1:]

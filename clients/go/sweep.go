@@ -62,8 +62,10 @@ func (c *Client) recheck(k *call, now time.Time) {
 	case !isScout && c.leaderOf(k.shard) != k.link.addr:
 		k.abandonAttempt()
 		c.route(k)
+	case k.link.isBehind(k, now):
 	case isScout || !stays && c.budget.spend():
 		k.abandonAttempt()
+		k.unansweredOn = nil
 		c.onFailed(k.link, now)
 		c.hold(k, k.link.addr)
 	case stays && s == nil && (k.isLarge() || c.budget.spend()):

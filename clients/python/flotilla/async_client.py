@@ -5,7 +5,7 @@ from contextlib import aclosing
 from datetime import timedelta
 from uuid import UUID
 
-from .batch import MAX_OPERATIONS, Batch, Data, to_bytes
+from .batch import Batch, Data, to_bytes
 from .call import APPEND, BATCH, GET, PUT, READ, SCAN
 from .errors import CLOSED, Error
 from .follow import Follower
@@ -79,9 +79,6 @@ class AsyncClient:
         10 minutes by default. If you repeat a write whose outcome was unknown, it stays unknown
         until you get success, GUARD_FAILED, NOT_A_COUNTER or COUNTER_OVERFLOW.
         """
-        # A node would refuse a far larger batch without saying that it was not applied.
-        if (count := len(batch.guards) + len(batch.mutations)) > MAX_OPERATIONS:
-            raise Error("INVALID", f"{count} guards and writes, over the limit of {MAX_OPERATIONS}")
         request = pb.BatchRequest(
             partition=to_bytes(partition),
             request_id=request_id.bytes if request_id else new_id_bytes(),

@@ -3,6 +3,7 @@
 from datetime import timedelta
 from typing import Any
 
+from .errors import Error
 from .v1 import store_pb2 as pb
 
 ABSENT = 0
@@ -20,7 +21,8 @@ def to_bytes(data: Data) -> bytes:
 class Batch:
     """For `Client.write`. The guards are checked first, and then the writes are applied in order.
 
-    Each method returns the batch, and means the same as the client's method of that name.
+    Each method returns the batch, and means the same as the client's method of that name. The one
+    that takes it over 4,096 guards and writes raises an `Error`.
     """
 
     def __init__(self) -> None:
@@ -31,7 +33,7 @@ class Batch:
         """Requires the key to be at this version, which may be `ABSENT`. None requires nothing."""
         if version is not None:
             self.guards.append(pb.Guard(key=to_bytes(key), version=version))
-        return self
+        return self._checked()
 
     def put(self, key: Data, value: Data) -> "Batch":
         return self._add(key, put=to_bytes(value))
@@ -53,4 +55,9 @@ class Batch:
 
     def _add(self, name: Data, **kind: Any) -> "Batch":
         self.mutations.append(pb.Mutation(name=to_bytes(name), **kind))
+        return self._checked()
+
+    def _checked(self) -> "Batch":
+        if len(self.guards) + len(self.mutations) > MAX_OPERATIONS:
+            raise Error("INVALID", f"a batch has at most {MAX_OPERATIONS} guards and writes")
         return self

@@ -24,6 +24,8 @@ PATIENCE = 2.0
 RECHECK = 0.5
 # On a slow link, a larger call would hold up the stream and its pings.
 LARGE_BYTES = 128 << 10
+# A larger call is too dear to send round the replicas.
+SCOUT_BYTES = 2 << 10
 
 # Not an Enum, whose members are slow to look up. A QUEUED attempt cannot have reached the node.
 HELD, QUEUED, SENT, PAUSED, FINISHED = range(5)
@@ -54,6 +56,7 @@ class Call:
     due = 0.0  # Likewise: when it is next looked at.
     unary: asyncio.Task[pb.Reply] | None = None  # An attempt that is not on a stream.
     ignored_by: "Link | None" = None  # The last that left it unanswered.
+    unanswered_on: object = None  # The stream that has been given it and has yet to answer.
     in_doubt = False  # An attempt may have been applied. Only the write's outcome ends the doubt.
     failure, failed_at = pb.Error(reason=pb.Error.UNSPECIFIED), ""  # The last, and its address.
 

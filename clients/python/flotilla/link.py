@@ -56,6 +56,7 @@ class Link:
         self.lost: str | None = None  # Why, if it is.
         # When a call last succeeded here, and last found no majority or was left unanswered.
         self.served, self.failed = monotonic(), NEVER
+        self.newest_served = 0  # A tag.
         self.wanted = asyncio.Event()  # Cuts the pause before the next dial short.
         self.tasks: set[asyncio.Task[Any]] = {self.loop.create_task(self.keep_open())}
 
@@ -70,6 +71,10 @@ class Link:
 
     def is_out_of_reach(self, now: float) -> bool:
         return self.lost is not None and now >= self.heard + OUT_OF_REACH_AFTER
+
+    def is_behind(self, call: Call, now: float) -> bool:
+        """The node is working through a queue, and has yet to come to this call."""
+        return call.tag > self.newest_served and now < self.served + PATIENCE
 
     def close(self) -> None:
         for task in self.tasks:
@@ -180,6 +185,9 @@ class Link:
                 call.due = now + RECHECK
                 self.start_unary(call, self.send_large(call))
                 continue
+            if call.unanswered_on is self.stream:
+                continue  # That copy will be answered, and another would only queue behind it.
+            call.unanswered_on = self.stream
             add(tag=call.tag, **{call.method.field: call.request})
             size += call.size + 16
             if call.began > youngest:

@@ -15,7 +15,9 @@ from dataclasses import dataclass
 from time import monotonic
 from typing import Any
 
-from .call import FINISHED, HELD, PATIENCE, PAUSED, QUEUED, READ, RECHECK, SENT, Call, Method
+from .call import (
+    FINISHED, HELD, PATIENCE, PAUSED, QUEUED, READ, RECHECK, SCOUT_BYTES, SENT, Call, Method,
+)
 from .errors import CLOSED, RECORDED, RETRYABLE, Error, exception_for, joined
 from .link import NEVER, Link
 from .nodes import Nodes
@@ -116,24 +118,26 @@ class Pipeline:
     # Answers.
 
     def on_replies(self, link: Link, replies: pb.StreamReply, now: float) -> None:
-        successes = 0
+        successes = newest = 0
         for reply in replies.replies:
             if not (call := self.calls.get(reply.tag)):
                 continue
             # A success is good even from an attempt that we had given up on.
             if reply.HasField(result := call.method.result):
-                successes += 1
+                successes, newest = successes + 1, call.tag
                 self.remove(call)
                 if call.future and not call.future.done():
                     call.future.set_result(getattr(reply, result))
                 if self.searches:
                     self.end_search(call.shard, link, now)
+                continue
+            call.unanswered_on = None
             # This can be an abandoned attempt's failure, in place of the present one's, only if the
             # call is already in doubt. So a mix-up costs a retry, and never a false "not applied".
-            elif call.place == SENT and call.link is link:
+            if call.place == SENT and call.link is link:
                 self.on_failure(call, link, reply.error, now)
         if successes:
-            link.served = now
+            link.served, link.newest_served = now, max(link.newest_served, newest)
             self.budget.retries += successes * Budget.PER_SUCCESS
         if replies.routes_version > self.nodes.routes.version:
             self.stale_routes.set()
@@ -215,8 +219,8 @@ class Pipeline:
             return
         stop, search.turn = self.nodes.next_stop(shard, search.turn)
         if stop:
-            first = search.held[0]
-            search.scout = self.probe_for(first) if first.is_large else search.held.popleft()
+            may_scout = search.held[0].size <= SCOUT_BYTES
+            search.scout = search.held.popleft() if may_scout else self.probe_for(search.held[0])
             stop.enqueue(search.scout)
         else:
             self.stale_routes.set()
@@ -283,8 +287,11 @@ class Pipeline:
         if not is_scout and self.nodes.leader(call.shard) != call.link.addr:
             call.abandon_attempt()
             self.route(call)
+        elif call.link.is_behind(call, now):
+            pass
         elif is_scout or (not stays and self.budget.spend()):
             call.abandon_attempt()
+            call.unanswered_on = None
             self.hold(call, call.link.addr)
             self.nodes.on_failed(call.link, now)
         elif stays and not search and (call.is_large or self.budget.spend()):

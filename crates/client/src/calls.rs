@@ -20,6 +20,8 @@ pub const MOST_CALLS: usize = 1 << (SLOT_BITS - 1);
 pub const PATIENCE: Duration = Duration::from_secs(2);
 /// On a slow link, a larger call would hold up the stream and its pings.
 const LARGE_BYTES: usize = 128 << 10;
+/// A larger call is too dear to send round the replicas.
+const SCOUT_BYTES: usize = 2 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
@@ -48,6 +50,8 @@ pub struct Call<T> {
     pub redirects: u8,
     /// The last node that left it unanswered, or 0.
     pub ignored_by: NodeId,
+    /// The stream that has been given it and has yet to answer, or 0.
+    pub unanswered_on: u32,
     /// The attempt under way, if it is not on a stream.
     pub unary: Option<AbortOnDropHandle<()>>,
     pub is_write: bool,
@@ -58,6 +62,10 @@ pub struct Call<T> {
 impl<T> Call<T> {
     pub fn is_large(&self) -> bool {
         self.encoded.len() > LARGE_BYTES
+    }
+
+    pub fn may_scout(&self) -> bool {
+        self.encoded.len() <= SCOUT_BYTES
     }
 
     pub fn is_probe(&self) -> bool {

@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -33,6 +33,8 @@ const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);
 const HURRIED_REDIAL_PAUSE: Duration = Duration::from_millis(100);
 const MAX_REDIAL_PAUSE: Duration = Duration::from_secs(1);
 
+static NEXT_ID: AtomicU32 = AtomicU32::new(1);
+
 pub const NO_ANSWER: &str = "no answer";
 
 /// `v1::StreamRequest`, with each call already encoded. The bytes on the wire are the same, and a
@@ -60,6 +62,8 @@ pub enum Event {
 }
 
 pub struct Open {
+    /// Never 0, and no other stream's.
+    pub id: u32,
     pub stream: mpsc::Sender<StreamRequest>,
     /// The stream's own connection, so that its pings speak for other calls too.
     pub channel: Channel,
@@ -116,7 +120,7 @@ impl Connection {
         let call = store.streaming(request, path, ProstCodec::default());
         let mut replies = self.unless_silent(call).await?.into_inner();
 
-        let mut unannounced = Some(Open { stream, channel });
+        let mut unannounced = Some(Open { id: NEXT_ID.fetch_add(2, Relaxed), stream, channel });
         loop {
             let reply =
                 self.unless_silent(replies.message()).await?.ok_or("it is shutting down")?;

@@ -60,6 +60,7 @@ pub struct Link {
     /// When a call last succeeded here, and when one last found no majority or was left unanswered.
     served: Instant,
     failed: Option<Instant>,
+    newest_served: Tag,
     /// The connection that followers share, and the signal, given by dropping it, for them to leave.
     followers: Option<(Channel, watch::Sender<()>)>,
 }
@@ -93,6 +94,7 @@ impl Link {
             lost: None,
             served: now,
             failed: None,
+            newest_served: Tag(0),
             followers: None,
         }
     }
@@ -148,8 +150,13 @@ impl Link {
         self.received = self.connection.signals.received.load(Relaxed);
     }
 
-    pub fn on_served(&mut self, now: Instant) {
-        self.served = now;
+    pub fn on_served(&mut self, tag: Tag, now: Instant) {
+        (self.served, self.newest_served) = (now, self.newest_served.max(tag));
+    }
+
+    /// Whether the node is working through a queue, and has yet to come to this call.
+    pub fn is_behind(&self, tag: Tag, now: Instant) -> bool {
+        tag > self.newest_served && now < self.served + PATIENCE
     }
 
     /// If `is_shared`, the address may lead to many nodes, and another connection may do better.
@@ -241,7 +248,7 @@ impl Link {
         linger: Duration,
         now: Instant,
     ) -> Option<Instant> {
-        let stream = &self.open.as_ref()?.stream;
+        let Open { id, stream, .. } = self.open.as_ref()?;
         if self.in_flight >= BUSY_CALLS && now < self.next_message {
             return Some(self.next_message);
         }
@@ -251,7 +258,7 @@ impl Link {
                 return Some(now + Duration::from_millis(1));
             };
             let message =
-                next_message(&self.connection, &mut self.outbox, &mut self.bulk, calls, now);
+                next_message(&self.connection, *id, &mut self.outbox, &mut self.bulk, calls, now);
             self.in_flight += message.calls.len();
             permit.send(message);
         }
@@ -268,6 +275,7 @@ impl Drop for Link {
 
 fn next_message<T>(
     connection: &Connection,
+    stream_id: u32,
     outbox: &mut VecDeque<Tag>,
     bulk: &mut Option<Bulk>,
     calls: &mut Calls<T>,
@@ -289,6 +297,10 @@ fn next_message<T>(
             continue;
         }
         call.place = Place::Sent(node, now + call.patience());
+        // The copy that it has will be answered, and another would only queue behind it.
+        if std::mem::replace(&mut call.unanswered_on, stream_id) == stream_id {
+            continue;
+        }
         bytes += call.encoded.len();
         deadline = deadline.max(call.deadline);
         batch.push(call.encoded.clone());

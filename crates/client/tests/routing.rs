@@ -5,7 +5,7 @@ mod fake;
 use std::time::Duration;
 
 use fake::{Cluster, Step};
-use flotilla_client::{Client, Error, Followed};
+use flotilla_client::{Client, Error, Followed, Options};
 use flotilla_types::{Limit, Token};
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -121,6 +121,32 @@ async fn a_leader_that_only_the_client_cannot_reach_is_reached_through_a_followe
 
     assert!(append_many(&client, 100).await.iter().all(Result::is_ok));
     assert_eq!(cluster.state().log.len(), 101);
+}
+
+#[tokio::test]
+async fn a_cluster_whose_advertised_addresses_lead_nowhere_is_reached_through_the_seed() {
+    let cluster = Cluster::start();
+    cluster.state().advertised = Some("127.0.0.1:1");
+    cluster.state().leader = 0;
+    let client = cluster.client(PATIENT).await;
+    assert!(append_many(&client, 100).await.iter().all(Result::is_ok));
+    assert_eq!(cluster.state().log.len(), 100);
+}
+
+#[tokio::test]
+async fn a_call_that_reaches_no_node_names_the_addresses() {
+    let cluster = Cluster::start();
+    let seeds = {
+        let mut state = cluster.state();
+        (state.foreign, state.silent, state.replicas) = (1, 2, vec![1, 2, 0]);
+        state.addrs.truncate(2);
+        state.addrs.clone()
+    };
+    let options = Options { timeout: HASTY, ..Options::default() };
+    let client = Client::connect(&seeds, options).await.unwrap();
+    let error = append(&client).await.unwrap_err().to_string();
+    assert!(error.starts_with("not applied"), "{error}");
+    assert!(seeds.iter().all(|seed| error.contains(seed)), "{error}");
 }
 
 #[tokio::test]

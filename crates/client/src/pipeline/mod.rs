@@ -151,6 +151,7 @@ impl<T> Pipeline<T> {
             failures: 0,
             redirects: 0,
             ignored_by: NodeId(0),
+            unanswered_on: 0,
             unary: None,
             is_write,
             in_doubt: false,
@@ -236,10 +237,10 @@ impl<T> Pipeline<T> {
 
     fn on_replies(&mut self, node: NodeId, replies: Vec<v1::Reply>, now: Instant) {
         let failed = |reply: &v1::Reply| matches!(reply.result, Some(v1::reply::Result::Error(_)));
-        if !replies.iter().all(failed)
+        if let Some(success) = replies.iter().rfind(|reply| !failed(reply))
             && let Some(link) = self.nodes.link(node)
         {
-            link.on_served(now);
+            link.on_served(Tag(success.tag), now);
         }
         replies.into_iter().for_each(|reply| self.on_reply(node, reply, now));
     }
@@ -248,6 +249,7 @@ impl<T> Pipeline<T> {
         let tag = Tag(reply.tag);
         let Some(call) = self.calls.get(tag) else { return };
         let shard = call.shard;
+        call.unanswered_on = 0;
         match reply.result.map_or(Err(Error::Interrupted), Response::try_from) {
             // A success is good even from an attempt that we had given up on.
             Ok(response) => {

@@ -79,7 +79,7 @@ impl<T> Pipeline<T> {
             let pause = self.longest_pause(shard, now);
             return self.timers.push(Reverse((now + pause, Timer::Scout(shard))));
         };
-        let scout = if self.calls.get(first).is_some_and(|call| call.is_large()) {
+        let scout = if self.calls.get(first).is_some_and(|call| !call.may_scout()) {
             self.probe_for(first)
         } else {
             search.held.pop_front();

@@ -56,9 +56,14 @@ impl<T> Pipeline<T> {
         let stays = is_large || !(call.is_write || call.is_probe());
         if !is_scout && self.nodes.leader(shard, now) != node {
             call.abandon_attempt();
-            self.route(tag, shard, now);
-        } else if is_scout || (!stays && self.budget.try_spend()) {
+            return self.route(tag, shard, now);
+        }
+        if self.nodes.link(node).is_some_and(|link| link.is_behind(tag, now)) {
+            return;
+        }
+        if is_scout || (!stays && self.budget.try_spend()) {
             call.abandon_attempt();
+            call.unanswered_on = 0;
             self.nodes.on_failed(node, now);
             self.hold(tag, node, now);
         } else if stays && search.is_none() && (is_large || self.budget.try_spend()) {

@@ -41,7 +41,9 @@ pub struct State {
     pub calls: Vec<u32>,
     pub messages: Vec<u32>,
     outcomes: HashMap<RequestId, u64>,
-    addrs: Vec<String>,
+    pub addrs: Vec<String>,
+    /// What the routes give for every node, in place of its address.
+    pub advertised: Option<&'static str>,
 }
 
 pub enum Step {
@@ -209,7 +211,10 @@ store! {
 
     async fn routes(&self, _: tonic::Request<v1::RoutesRequest>) -> Reply<v1::RoutesReply> {
         let state = self.cluster.state();
-        let node = |(id, addr)| v1::NodeAddress { id, addr, rack: String::new() };
+        let node = |(id, addr)| {
+            let addr = state.advertised.map_or(addr, String::from);
+            v1::NodeAddress { id, addr, rack: String::new() }
+        };
         Ok(tonic::Response::new(v1::RoutesReply {
             cluster_id: 7,
             version: state.routes_version,
