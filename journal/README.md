@@ -46,6 +46,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Memory](memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
 | | Every connection is a guest until it shows credentials; HTTP/2's windows stay uncounted | A reserve or a time limit for strangers; small or charged windows: on paper |
 | | The default follows the machine and the cgroup | A fixed 2 GiB `6c1fee9^` |
+| [Clients under faults](client-faults.md) | One suite and one policy for every client; Python on asyncio and `h2` | A second stream for large calls, forwarding on the stream, `grpcio` and `grpclib`: on paper |
 | [Client routing](client-routing.md) | A call is encoded once, silence is judged for the node, and one scout seeks each leader | Cloning the generated message `dcd9898`; a timeout for each attempt: on paper |
 | [Placement](placement.md) | One greedy rule draws the copysets, with 16 neighbours a node | Permutations: on paper; other limits: still `--neighbours` |
 | [Limits on placement](placement-limits.md) | A node's disk, and twice the mean, come before racks, and every search has a budget | Racks before everything `d949b89`; a time limit, or planning in slices: on paper |

@@ -130,3 +130,6 @@
 | After a restart of its leader, or a change of leader, a follower that had been away for seconds was sent snapshots, though the WAL was far under its cap | An independent check, with real processes | The stories in `catch_up` |
 | A node that led a shard again took the answer to a message of its earlier term to mean that the follower's log was empty, and sent it a snapshot | By reading, after one needless snapshot in a fault run | `an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log` |
 | Scrubs held all the background threads on a slow drive, so a refill stood still for 30 s and took over a minute. With threads of their own the same refill took 32 s, not 80 | The fault runs, seed 8843701 of `old-blocks`, with 400 shards, small checkpoints and a second load | None |
+| The Go client hung up on a node after 400 ms and never had a call forwarded, so a cut, a stutter or a large value stalled it without end | Reviews, and [the clients' faults](client-faults.md) | `cut-from-one`, `stutter`, `slow-link` |
+| On a slow link every client took a large call for silence and sent it again, so that it never arrived | The clients' faults | `large-batch`, `crawling-link` |
+| The Rust and Go clients could not use a node that held no replica of the shard, nor the address that they were given | A review, and the clients' faults | `port-forward`, `cut-from-most` |

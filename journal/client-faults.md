@@ -1,0 +1,100 @@
+# Every client under the same faults
+
+**The problem.** Promise 4 is kept or broken at the client, and the fault runs used only plain stubs. Reviews of `d949b89` found that Go lost a
+node's shards while it alone was cut off, stalled while a leader stuttered, and could not send 1 MiB over a slow link; that Python stalled
+when a rack fell silent; and that through a port-forward the command line reported a lost majority. Three clients had three policies.
+
+All figures are measured, on 16 cores of a machine whose load average was 80 to 130.
+
+## The suite
+
+`make client-faults` ([faults/README.md](../faults/README.md#the-shipped-clients)). Each client is in a network namespace of its own, and its packets pass
+through the suite by a pair of tunnel devices. The kernel had no `netem`, and a TCP proxy cannot lose a packet or leave a dial unanswered.
+So one small function gives cuts, loss, delay, rates and dead connections, for each client apart, and all the clients share one cluster.
+
+It was written first. The longest wait in seconds, with a fault held for 12 s before and 10 s after; **bold** failed:
+
+| Scenario | Rust | Go | Python | Command line |
+|---|---|---|---|---|
+| `cut-from-one`, `no-requests`, `no-replies` | 1.9 | **10** | 0.7 | 2.2 |
+| `stutter` | 1.3 | **9.9** | 0.6 | 3.1 |
+| `flap` | 2.0 | **10** | 0.2 | 2.2 |
+| `silent-rack` | 0.7 | 0.8 | **7.2** | 0.7 |
+| `start-in-silent-rack` | 0.8 | **6.3** | 1.6 | 0.8 |
+| `cut-from-most`, `cut-and-isolated` | **10** | **10** | 2.2 | **10** |
+| `lossy-node` | 1.8 | 4.0 | 0.4 | **5.9** |
+| `distant` | 3.0 | **10** | 1.0 | **a follower gave up** |
+| `forgotten-connections` | 4.5 | 0.8 | 2.0 | 2.4 |
+| `slow-link` | 1.0 | **10** | 0.6 | 0.2 |
+| `large-batch` | **10** | **10** | **10** | Not run |
+| `crawling-link` | **10** | **10** | **10** | **10** |
+| `slow-link-and-cut` | 4.2 | **10** | **no answer in 20** | 2.7 |
+| `port-forward` | **10** | **10** | 0.3 | **10** |
+| `balancer-and-pause`, `balancer-and-isolated` | **10** | **10** | **10** | **10** |
+| `unreachable` | **No address** | **No address** | **No address** | Passed |
+| `overloaded`, retries a second | 0 | 2 | **1,581** | |
+| `no-quorum`, retries a second | **10,041** | **9,802** | **1,628** | |
+
+No client gave a wrong answer in any run. `oversized` passed from the start, since Go had been given its check of the number of operations.
+The old Python client only stalled in `silent-rack` when its first node was in the rack, so libraries are given just that one.
+
+Python is now slower when it alone is cut off from a leader: 2 s, where it used to forward everything. That is the price of routing.
+
+## The policy
+
+[docs/api.md](../docs/api.md#routing-and-retries) has the rules. Go and Python now have Rust's structure too, a table of calls with one owner, so that a
+change to one can be read across to the others. The failures came from four missing principles.
+
+**Silence is a reason to look elsewhere, not to destroy work.** Go hung up after 400 ms, and so threw away the answer that a stuttering
+or distant node was about to give. Now the stream stays for 2 s, late successes count, and a node that has been slow is given longer.
+
+**Slow is not silent.** A ping waits behind the data in both directions. Going out, large calls now have a connection apart. Coming back,
+any byte counts as an answer. We considered a second stream for large calls, but a large call that misses its leader would be sent once
+for each hint, and a unary call is forwarded by the node. A time limit that grows with the size cannot work for replies, whose size is not known.
+
+**Any node will do.** Rust forwarded only through a replica. Now any node or seed that answers is a stop on the scout's round. Forwarding on
+the stream would be cheaper than unary calls, but puts work on every node's hot path for the sake of a fallback. It was not built.
+
+**A retry must be cheaper than what it retries.** Scouts slow down after 2 s, and a probe goes in place of anything large. Our first guess was
+to charge scouts to the retry budget. By arithmetic a light client then runs out within one failover, so the limit is on their rate instead.
+
+What the first version of this policy got wrong, and the suite found:
+
+| Scenario | Cause | Before, after |
+|---|---|---|
+| `cut-and-isolated` | A node with no replica names the preferred leader, as a guess. That was the isolated node, so nothing was ever forwarded | 10 s, 3 |
+| `balancer-and-isolated` | A read that was itself the scout waited for a probe, which is never sent during a search. Inferred: the two were fixed together | 10 s, 3 to 4 |
+| `crowded-link` | Calls that were only queueing were taken back and sent again, behind their own first copies. The link alone needs 3.4 s | 5 to 10 s, 3.5 to 4.6 |
+
+## Python
+
+One unary call for each operation cost 250 µs, and two threads for each follow. The client now runs on asyncio, and the blocking one is a
+wrapper with one thread. Three transports were considered:
+
+| | |
+|---|---|
+| `grpcio` | Says nothing until a whole message has come, so it cannot tell a slow link from a silent one. On paper |
+| `grpclib` | By its source, it cancels the caller's own task when a connection breaks, and reconnects unasked. On paper |
+| `h2`, with gRPC's framing on top | Chosen: 250 lines, as callbacks |
+
+`clients/python/tests/speed.py`, against 3 nodes and 400 shards, in µs of the client's CPU for each call:
+
+| Callers | Before | After |
+|---|---|---|
+| 1,000 tasks | | 12.4, as the review's sketch without retries |
+| 32 tasks; one | | 37; 227 |
+| 32 threads | 304 | 120 to 209; 58 on one core |
+| One thread | 395 | 396 to 409 |
+| 1,000 quiet follows | 0.78 cores and 2,003 threads, by the review | 0.07 cores, and no thread |
+
+Threads cost what they do because they fight for the interpreter's lock. Handing work over with `run_coroutine_threadsafe` cost 75 and 83 µs on
+one core, against 59 and 58 for a list and a bare lock. On 16 cores the noise hid the difference.
+
+Go went from 19.8-20.3 µs a call to 12.4-12.6, with 1,000 goroutines, since a call no longer has a context and a timer of its own.
+Rust's cost did not change: 1.35-1.56 s of CPU for 300,000 puts before, and 1.32-1.50 after.
+
+## Not solved
+
+- A large reply holds up the small ones behind it on the stream, for as long as it takes to arrive.
+- If only the link to one node is too slow for the load, calls queue there, though another path would serve them.
+- `backup` and `restore` dial leaders themselves, so they do not work through a port-forward.
