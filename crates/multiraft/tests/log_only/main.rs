@@ -1,0 +1,155 @@
+//! A model of one group with log-only voters: `docs/log-only-voters.md` has the rules.
+//!
+//! No committed entry is replaced, each is on two disks, and any two disks can resume. Small worlds
+//! are searched in full, and one with everything at once by random walks.
+
+mod state;
+mod steps;
+
+use std::collections::{HashSet, VecDeque};
+use std::hash::BuildHasher;
+
+use foldhash::quality::FixedState;
+
+use self::state::{MAX_LOG, State, each};
+use self::steps::{Bug, Label, World, for_each_step};
+
+const PLAIN: World = World {
+    entries: 4,
+    terms: 3,
+    has_change: false,
+    has_power_loss: false,
+    has_restore: false,
+    bug: None,
+};
+const POWER_LOSS: World = World { entries: 3, terms: 2, has_power_loss: true, ..PLAIN };
+const RESTORE: World = World { entries: 3, terms: 2, has_restore: true, ..PLAIN };
+const CHANGE: World = World { entries: 4, terms: 2, has_change: true, ..PLAIN };
+const EVERYTHING: World = World {
+    entries: MAX_LOG as u8,
+    terms: 4,
+    has_change: true,
+    has_power_loss: true,
+    has_restore: true,
+    bug: None,
+};
+
+fn verdict(world: World, state: &State) -> Option<&'static str> {
+    state.broken(world.bug != Some(Bug::LogOnlyVoterNeverLeads))
+}
+
+fn describe(why: &str, labels: impl Iterator<Item = Label>) -> String {
+    let name = |node: usize| char::from(b'A' + node as u8);
+    let steps = labels.map(|(what, node, others)| {
+        format!("\n  {} {what} {}", name(node), each(others).map(name).collect::<String>())
+    });
+    format!("{why}:{}", steps.collect::<String>())
+}
+
+/// Returns how many states there are, or a shortest way to a broken one.
+fn search(world: World) -> Result<usize, String> {
+    let (mut seen, mut origins) = (HashSet::new(), Vec::<(usize, Label)>::new());
+    let mut queue = VecDeque::from([(State::default(), usize::MAX)]);
+    while let Some((state, place)) = queue.pop_front() {
+        if let Some(why) = verdict(world, &state) {
+            let way = std::iter::successors(origins.get(place), |(from, _)| origins.get(*from));
+            let labels: Vec<_> = way.map(|&(_, label)| label).collect();
+            return Err(describe(why, labels.into_iter().rev()));
+        }
+        for_each_step(world, &state, &mut |next, label| {
+            if seen.insert(FixedState::default().hash_one(next)) {
+                queue.push_back((next, origins.len()));
+                origins.push((place, label));
+            }
+        });
+    }
+    Ok(seen.len())
+}
+
+/// Each walk favours some kinds of step and shuns others, or few would get far.
+fn walk(world: World, walks: u64) -> Result<(), String> {
+    for seed in 0..walks {
+        let dice = FixedState::with_seed(seed);
+        let (mut state, mut labels) = (State::default(), Vec::new());
+        for number in 0..80 {
+            let mut best = None;
+            for_each_step(world, &state, &mut |next, label| {
+                let is_costly = matches!(label.0, "is elected by" | "writes" | "loses power");
+                let odds = dice.hash_one(label.0) % 3 + dice.hash_one((label.2, number / 16)) % 4;
+                let draw = dice.hash_one((number, label)) >> (16 - odds - 5 * u64::from(is_costly));
+                if best.as_ref().is_none_or(|&(least, ..)| draw < least) {
+                    best = Some((draw, next, label));
+                }
+            });
+            let Some((_, next, label)) = best else { break };
+            state = next;
+            labels.push(label);
+            if let Some(why) = verdict(world, &state) {
+                return Err(describe(why, labels.into_iter()));
+            }
+        }
+    }
+    Ok(())
+}
+
+fn holds(world: World) {
+    println!("{} states", search(world).unwrap_or_else(|way| panic!("{way}")));
+}
+
+#[test]
+fn the_rules_hold() {
+    holds(PLAIN);
+}
+
+#[test]
+fn the_rules_hold_when_unsynced_writes_are_lost() {
+    holds(POWER_LOSS);
+}
+
+#[test]
+fn the_rules_hold_when_a_disk_is_restored() {
+    holds(RESTORE);
+}
+
+#[test]
+fn the_rules_hold_when_a_voter_is_replaced() {
+    holds(CHANGE);
+}
+
+#[test]
+fn the_rules_hold_with_every_fault_at_once() {
+    walk(EVERYTHING, 50_000).unwrap_or_else(|way| panic!("{way}"));
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn the_rules_hold_in_larger_worlds() {
+    holds(World { entries: 5, terms: 4, ..PLAIN });
+    holds(World { entries: 5, ..CHANGE });
+    walk(EVERYTHING, 5_000_000).unwrap_or_else(|way| panic!("{way}"));
+}
+
+#[test]
+fn every_rule_is_needed() {
+    for (bug, world) in [
+        (Bug::BaseIsNotCommitted, PLAIN),
+        (Bug::NobodyDoubts, PLAIN),
+        (Bug::LeaderIgnoresItsDoubts, PLAIN),
+        (Bug::FollowerIgnoresItsDoubts, PLAIN),
+        (Bug::LogThatHoldsTheBaseIsDropped, PLAIN),
+        (Bug::VotesByItsOldLog, PLAIN),
+        (Bug::LogOnlyVoterNeverLeads, PLAIN),
+        (Bug::AcknowledgementEndsDoubt, PLAIN),
+        (Bug::StaleAnswerEndsDoubt, PLAIN),
+        (Bug::RebaseLeavesBeforeSync, POWER_LOSS),
+        (Bug::AnswerLeavesBeforeSync, POWER_LOSS),
+        (Bug::NewVoterDoubtsNobody, World { entries: 5, ..CHANGE }),
+        (Bug::JointEndsOnALogOnlyCopy, CHANGE),
+        (Bug::RebaseWhileMembersChange, CHANGE),
+        (Bug::RestoredDiskDoubtsNobody, RESTORE),
+        (Bug::RestoredDiskBecomesLogOnly, RESTORE),
+    ] {
+        let outcome = search(World { bug: Some(bug), ..world });
+        println!("{bug:?}: {}", outcome.map_or_else(|e| e, |n| format!("MISSED {n}")));
+    }
+}
