@@ -246,6 +246,8 @@ pub(crate) async fn own_shard_reports(
         quarantined: report.quarantined || report.fenced,
         committed: report.committed,
         damaged: report.stopped == Some(StopReason::Damaged),
+        old_state_term: report.log_only.unwrap_or_default().0,
+        old_state_index: report.log_only.unwrap_or_default().1,
         beyond_log: ids(&report.beyond_log),
         last_term: report.last_term,
         last_index: report.last_index,

@@ -96,6 +96,9 @@ pub enum StopReason {
     /// Something passed its checksum and cannot be decoded. That is a bug or a newer version, which
     /// every replica may meet alike, so nothing is replaced.
     Malformed,
+    /// It skipped to its leader's log, because its group could not wait for it. Its leader sends it
+    /// a snapshot.
+    Behind,
 }
 
 /// A committed command that has stopped its replica here.

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use flotilla_shard::{Checkpoint, Frozen, RowCache, Slot};
+use flotilla_shard::{Checkpoint, Frozen, RowCache, Slot, TailSegment};
 use flotilla_types::codec::Encode;
 use flotilla_types::{BatchNo, Moment, ShardId};
 use flotilla_witness::Testimony;
@@ -89,6 +89,11 @@ impl LaneChanges {
             self.in_flight.push(shard);
             part.shards.push(frozen);
         }
+    }
+
+    /// For the replica that was saved last.
+    pub fn saved_tail(&mut self, segments: Vec<TailSegment>) {
+        self.saved.last_mut().expect("a replica was saved").tails.extend(segments);
     }
 }
 
@@ -244,7 +249,7 @@ impl Checkpointer {
             Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
                 let records = vec![(TESTIMONY_KEY, Some(testimony.encode()))];
                 let dropped = dropped.into_iter().map(Into::into).collect();
-                let mut parts = vec![Checkpoint { shards: Vec::new(), records, dropped }];
+                let mut parts = vec![Checkpoint { records, dropped, ..Checkpoint::default() }];
                 parts.extend(
                     lanes.iter_mut().flat_map(|lane| std::mem::take(&mut lane.changes.saved)),
                 );

@@ -36,6 +36,8 @@ pub struct Config {
     pub shard_backlog_bytes: usize,
     /// The most catch-up traffic that this node asks for. `None` turns the budget off.
     pub catch_up_bytes_per_s: Option<u64>,
+    /// How long a shard waits for a follower to catch up, before it makes that a log-only voter.
+    pub log_only_after: Duration,
     /// With less free space than this, writes that need space are refused.
     pub disk_reserve_bytes: u64,
     /// How often each shard's replicas are compared. `None` for never.
@@ -100,6 +102,7 @@ impl Default for Config {
             row_cache_bytes: 256 << 20,
             shard_backlog_bytes: 2 << 20,
             catch_up_bytes_per_s: Some(512 << 20),
+            log_only_after: Duration::from_millis(500),
             disk_reserve_bytes: 1 << 30,
             scrub_interval: Some(Duration::from_secs(24 * 3600)),
         }

@@ -94,6 +94,10 @@ pub enum Change {
         entries: Vec<Entry>,
     },
     Removed,
+    /// The replica becomes log-only. Its log begins again after `base`.
+    Rebased {
+        base: EntryId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -256,6 +260,7 @@ fn claim(message: &Message) -> Claim {
             let last = ids.last().map(|(entry, index)| EntryId { term: entry.term.0, index });
             Claim::Leads(last.unwrap_or(previous))
         }
+        Body::Rebase { base, .. } => Claim::Leads(entry_id(base)),
         Body::Appended { index, .. } => Claim::Acknowledges(index.0),
         _ => Claim::Nothing,
     }
@@ -264,13 +269,13 @@ fn claim(message: &Message) -> Claim {
 pub fn batch(payload: &[u8]) -> Result<Vec<Logged>, Malformed> {
     let mut logged = Vec::new();
     for_each_record(payload, |shard, serial, record| {
-        logged.push(Logged { shard, serial, change: change(serial, record) });
+        logged.extend(change(serial, record).map(|change| Logged { shard, serial, change }));
     })?;
     Ok(logged)
 }
 
-fn change(serial: Serial, record: Record) -> Change {
-    match record {
+fn change(serial: Serial, record: Record) -> Option<Change> {
+    Some(match record {
         Record::Start(image) => {
             let member = image.membership.members.iter().find(|it| it.id.serial == serial);
             Change::Start {
@@ -286,7 +291,9 @@ fn change(serial: Serial, record: Record) -> Change {
             Change::Entries { first: first.0, entries: entries(run) }
         }
         Record::Removed => Change::Removed,
-    }
+        Record::Rebased(base, _) => Change::Rebased { base: entry_id(base) },
+        Record::Doubts(_) => return None,
+    })
 }
 
 fn entry_id(id: crate::entries::EntryId) -> EntryId {

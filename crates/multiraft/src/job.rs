@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flotilla_shard::{
-    Checkpoint, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SnapshotReader, View,
+    Checkpoint, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange, SnapshotReader, TailSegment, View,
 };
 use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
@@ -11,6 +11,10 @@ use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
 use crate::catch_up::{Errand, ErrandDone};
+use crate::entries::EntryId;
+use crate::format::log_only::decode_segment;
+use crate::format::run::Run;
+use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 use crate::replica::Digested;
 
@@ -60,6 +64,14 @@ enum Work {
     Fetch(FetchFor, Fetch),
     /// For the scrub at the given index.
     Digest(ShardId, LogIndex, Box<SnapshotReader>),
+    /// The stored entries of a log-only replica that follow `after`.
+    Tail {
+        shard: ShardId,
+        to: ReplicaId,
+        replica: SlotRange,
+        after: LogIndex,
+        view: Arc<dyn View>,
+    },
     /// In parts, since joining them would take the host's thread milliseconds.
     Checkpoint(Vec<Checkpoint>, RowCache),
     CatchUp {
@@ -73,6 +85,7 @@ enum Work {
 pub(crate) enum Finished {
     Fetch(ShardId, Slot, Fetched),
     Digest(ShardId, LogIndex, Digested),
+    Tail(ShardId, ReplicaId, Option<(EntryId, Run)>),
     Checkpoint(Arc<dyn View>),
     CatchUp(NodeId, u64, ErrandDone),
     FailedFetch,
@@ -89,6 +102,10 @@ impl Job {
         Job(Work::Digest(shard, index, reader))
     }
 
+    pub(crate) fn tail(shard: ShardId, to: ReplicaId, replica: SlotRange, after: LogIndex, view: Arc<dyn View>) -> Job {
+        Job(Work::Tail { shard, to, replica, after, view })
+    }
+
     pub(crate) fn checkpoint(parts: Vec<Checkpoint>, rows: RowCache) -> Job {
         Job(Work::Checkpoint(parts, rows))
     }
@@ -101,7 +118,7 @@ impl Job {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
-            Work::CatchUp { .. } => JobKind::CatchUp,
+            Work::CatchUp { .. } | Work::Tail { .. } => JobKind::CatchUp,
             Work::Digest(..) => JobKind::Scrub,
         }
     }
@@ -129,6 +146,12 @@ impl Job {
                 Ok(step) => (Finished::Digest(shard, index, step), None),
                 Err(error) => (Finished::Failed, Some((Some(shard), error))),
             },
+            Work::Tail { shard, to, replica, after, view } => {
+                match read_tail(replica, after, &*view) {
+                    Ok(found) => (Finished::Tail(shard, to, found), None),
+                    Err(error) => (Finished::Tail(shard, to, None), Some((Some(shard), error))),
+                }
+            }
             Work::Checkpoint(parts, rows) => {
                 let view = rows.commit(engine, Checkpoint::join(parts))?;
                 (Finished::Checkpoint(view), engine.damage().first().map(|it| (None, it.error())))
@@ -142,6 +165,11 @@ impl Job {
         let failure = failure.map(|(shard, error)| ReadFailure::new(shard, error)).transpose()?;
         Ok(Done { finished, failure })
     }
+}
+
+fn read_tail(replica: SlotRange, after: LogIndex, view: &dyn View) -> Result<Option<(EntryId, Run)>, EngineError> {
+    let segment = TailSegment::find(replica, after.next().0, view)?;
+    Ok(segment.map(|it| decode_segment(&it, after)).transpose()?.flatten())
 }
 
 impl FetchFor {

@@ -12,7 +12,8 @@ use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 
 use crate::checkpoint::Checkpointer;
-use crate::entries::LogSpan;
+use crate::entries::{Entries, LogSpan};
+use crate::format::log_only::LogOnly;
 use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
 use crate::format::{LANES, lane_of, sections};
 use crate::host::Recovered;
@@ -243,6 +244,13 @@ impl LaneReplay {
             Record::Start(_) => unreachable!("handled above"),
             Record::Vote(vote) => image.vote = vote,
             Record::Removed => saved.image = None,
+            Record::Doubts(doubts) => image.doubts = doubts,
+            Record::Rebased(base, membership) => {
+                let applied = image.entries.applied_id();
+                image.log_only = Some(LogOnly::rebased(image.log_only, applied, base));
+                (image.commit, image.entries) = (base.index, Entries::new(base));
+                image.membership = *membership;
+            }
             Record::Entries { first, commit, entries } => {
                 if first <= image.commit || first > image.entries.last().next() {
                     return Err(RecoveryError::Mismatch("a replica's entries do not follow on"));

@@ -56,6 +56,8 @@ counters! {
     checkpoints,
     snapshots_sent,
     snapshots_installed,
+    /// Times that a replica here skipped to its leader's log.
+    rebases,
     catch_up_bytes_received,
     /// Scrubs completed as a leader, and how many of them found replicas that differ.
     scrubs,
@@ -68,6 +70,8 @@ counters! {
     rejoining,
     /// Replicas here that vote but neither apply nor answer, and the entries that they hold for that.
     stopped,
+    /// Those of the stopped that store their log, and wait for a snapshot.
+    log_only,
     stopped_bytes,
     /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.
     quarantined,
@@ -164,6 +168,8 @@ pub struct ShardReport {
     /// It may have been restored from a copy, and waits for its peers before it votes.
     pub rejoining: bool,
     pub stopped: Option<StopReason>,
+    /// If it is log-only, the term and index of the last entry that its old state reflects.
+    pub log_only: Option<(u64, u64)>,
     /// If it leads while stopped, the followers that need a snapshot, which it cannot send.
     pub beyond_log: Vec<NodeId>,
     /// Where its state lies in the engine.

@@ -41,6 +41,8 @@ pub struct Remnant {
     pub quarantined: bool,
     /// Its state cannot be read. One that is stopped for any other reason still has all its data.
     pub damaged: bool,
+    /// See [`ShardReport::log_only`].
+    pub log_only: Option<(u64, u64)>,
     /// See [`ShardReport::beyond_log`].
     pub beyond_log: Vec<NodeId>,
 }
@@ -58,6 +60,7 @@ impl Remnant {
             rejoining: report.rejoining,
             quarantined: report.quarantined || report.fenced,
             damaged: report.stopped == Some(StopReason::Damaged),
+            log_only: report.log_only,
             beyond_log: report.beyond_log,
         }
     }
@@ -69,6 +72,15 @@ impl Remnant {
     fn last(&self) -> (u64, u64) {
         (self.last_term, self.last_index)
     }
+
+    /// The last entry that a rescue from this replica would keep.
+    fn last_usable(&self) -> (u64, u64) {
+        self.log_only.unwrap_or(self.last())
+    }
+
+    fn has_state(&self) -> bool {
+        !self.damaged && self.log_only.is_none()
+    }
 }
 
 /// What the nodes that are up hold of one shard.
@@ -79,7 +91,7 @@ impl Remains {
     /// Whether the group will never serve again without help. A majority needs none if every copy
     /// is damaged, since a rescue could do no better.
     pub fn needs_rescue(&self) -> bool {
-        let can_serve = |it: &Remnant| !it.damaged || self.can_pass_log_on(it);
+        let can_serve = |it: &Remnant| it.has_state() || self.can_pass_log_on(it);
         !self.electable().any(|it| can_serve(it) || self.are_all_damaged())
     }
 
@@ -87,9 +99,9 @@ impl Remains {
         self.0.iter().all(|it| it.damaged)
     }
 
-    /// Whether a damaged `leader`, which can send no snapshot, has a sound voter to hand over to.
+    /// Whether a `leader` with no state, which can send no snapshot, has a sound voter to hand over to.
     fn can_pass_log_on(&self, leader: &Remnant) -> bool {
-        self.0.iter().filter(|it| !it.damaged && !it.quarantined).any(|it| {
+        self.0.iter().filter(|it| it.has_state() && !it.quarantined).any(|it| {
             leader.membership.get(it.id()).is_some_and(Member::votes)
                 && !leader.beyond_log.contains(&it.node)
         })
@@ -117,15 +129,15 @@ impl Remains {
     /// A damaged replica could serve nobody, so it is the last resort.
     pub fn survivor(&self) -> Option<Survivor> {
         let usable = || self.0.iter().filter(|it| !it.damaged || self.are_all_damaged());
-        let committed = usable().map(|it| it.committed).max()?;
-        let complete = usable().filter(|it| it.last_index >= committed);
-        let best = complete.max_by_key(|it| (it.last(), !it.quarantined))?;
+        let committed = usable().map(|it| it.committed.min(it.last_usable().1)).max()?;
+        let complete = usable().filter(|it| it.last_usable().1 >= committed);
+        let best = complete.max_by_key(|it| (it.last_usable(), !it.quarantined))?;
         Some(Survivor {
             node: best.node,
-            last_term: best.last_term,
-            last_index: best.last_index,
+            last_term: best.last_usable().0,
+            last_index: best.last_usable().1,
             quarantined: best.quarantined,
-            passed_over: self.0.iter().find(|it| it.last() > best.last()).map(|it| it.node),
+            passed_over: self.0.iter().find(|it| it.last() > best.last_usable()).map(|it| it.node),
             high_water: HighWater {
                 term: self.0.iter().map(|it| it.term).max()?,
                 serial: self.0.iter().map(|it| it.membership.next_serial()).max()?,
@@ -157,6 +169,7 @@ mod tests {
             rejoining: false,
             quarantined: false,
             damaged: false,
+            log_only: None,
             beyond_log: Vec::new(),
         }
     }
@@ -189,6 +202,17 @@ mod tests {
         assert!(remains.needs_rescue());
         let survivor = remains.survivor().unwrap();
         assert_eq!((survivor.node, survivor.passed_over), (NodeId(3), Some(NodeId(1))));
+    }
+
+    #[test]
+    fn a_log_only_replica_counts_for_its_old_state_unless_it_can_pass_its_log_on() {
+        let log_only = Remnant { log_only: Some((2, 3)), ..replica(1, 2, 9) };
+        let mut remains = Remains(vec![log_only, replica(2, 2, 6)]);
+        assert!(!remains.needs_rescue());
+        remains.0[1].quarantined = true;
+        assert!(remains.needs_rescue());
+        let survivor = remains.survivor().unwrap();
+        assert_eq!((survivor.node, survivor.passed_over), (NodeId(2), Some(NodeId(1))));
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::keys::{self, Key, Space};
 use crate::max_ages::MaxAges;
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
-use crate::{Direction, EngineError, Shard, Slot, SlotRange, View};
+use crate::{Direction, EngineError, Shard, Slot, SlotRange, TailSegment, View};
 
 /// How many shards or entries ahead their memory is fetched.
 const LOOK_AHEAD: usize = 4;
@@ -39,6 +39,7 @@ pub struct Checkpoint {
     pub shards: Vec<Frozen>,
     /// The host's own records, each number at most once. `None` deletes.
     pub records: Vec<(u64, Option<Vec<u8>>)>,
+    pub tails: Vec<TailSegment>,
     /// Data that goes for good, even if it is in `shards` too. Request ids go only with a whole
     /// slot, and otherwise when they are next compacted.
     pub dropped: Vec<SlotRange>,
@@ -51,9 +52,10 @@ impl Checkpoint {
     pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
         let mut whole = Checkpoint::default();
         whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
-        for Checkpoint { shards, records, dropped } in parts {
+        for Checkpoint { shards, records, tails, dropped } in parts {
             whole.shards.extend(shards);
             whole.records.extend(records);
+            whole.tails.extend(tails);
             whole.dropped.extend(dropped);
         }
         whole
@@ -73,7 +75,8 @@ impl Checkpoint {
         let [marks, items, records] = self.sorted_entries();
         let entries = [&marks, &items].map(|entries| prefetched(entries, Entry::prefetch));
         entries.into_iter().flatten().try_for_each(|entry| store(entry.key, entry.value))?;
-        write_records(&records, &mut Joiner::default(), store)
+        write_records(&records, &mut Joiner::default(), store)?;
+        self.write_tails(store)
     }
 
     /// The same, but in order only within each space. It visits each shard's memory just once.
@@ -98,7 +101,11 @@ impl Checkpoint {
             let sets = shards.iter().flat_map(|frozen| &frozen.ids);
             packs::write(shards[0].slot, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
         }
-        Ok(())
+        self.write_tails(store)
+    }
+
+    fn write_tails(&self, store: &mut Store) -> Result<(), EngineError> {
+        self.tails.iter().try_for_each(|segment| store(&segment.key(), Some(&segment.bytes)))
     }
 
     /// Also puts the shards in order, and leaves out those that are dropped.
@@ -107,6 +114,8 @@ impl Checkpoint {
         self.dropped.sort_unstable();
         self.shards.retain(|frozen| !is_dropped(frozen.slot_range(), &self.dropped));
         self.shards.sort_by_cached_key(|frozen| (frozen.slot, frozen.header.tokens.first));
+        self.tails.retain(|segment| !is_dropped(segment.replica, &self.dropped));
+        self.tails.sort_unstable_by_key(|segment| (segment.replica, segment.first_index));
         let mut records = self.records.iter();
         records.try_for_each(|(number, record)| store(&keys::host(*number), record.as_deref()))
     }

@@ -14,6 +14,7 @@
 //!          5 │ P │ 2 │ prefix                     mark: keys were dropped
 //!          5 │ P │ 3 │ key                        an item
 //! Records  6 │ P │ 1 │ log blob │ !position u64   a pack of records, by its newest
+//! Tails    7 │ slot │ first token │ index u64     a log-only replica's entries, from that one on
 //! ```
 //!
 //! Integers are big-endian. Positions are inverted, so that the latest records are a forward scan.
@@ -65,6 +66,7 @@ pub(crate) enum Space {
     Marks,
     Items,
     Records,
+    Tails,
 }
 
 /// Whether it is the key of a mark, an item or a pack of records.
@@ -92,7 +94,7 @@ impl Space {
     pub fn of(key: &[u8]) -> Option<Space> {
         use Space::*;
         let number = usize::from(*key.first()?);
-        [Host, Headers, Ids, Marks, Items, Records].get(number.checked_sub(1)?).copied()
+        [Host, Headers, Ids, Marks, Items, Records, Tails].get(number.checked_sub(1)?).copied()
     }
 
     pub fn range(self) -> Range<Key> {
@@ -153,7 +155,7 @@ impl SlotRange {
     /// The keys that are its alone, in order.
     pub(crate) fn key_ranges(self) -> impl Iterator<Item = Range<Key>> {
         let is_alone = move |space: &Space| *space != Space::Ids || self.tokens == TokenRange::ALL;
-        Space::OF_SHARDS.into_iter().filter(is_alone).map(move |space| self.keys(space))
+        Space::OF_SHARDS.into_iter().chain([Space::Tails]).filter(is_alone).map(move |space| self.keys(space))
     }
 
     pub(crate) fn header(self) -> Key {

@@ -37,6 +37,7 @@ mod scoped_id;
 mod shard;
 mod snapshot;
 mod stored;
+mod tail;
 mod values;
 
 pub use apply::{Appended, Applied};
@@ -53,3 +54,4 @@ pub use read::{Lookup, Read};
 pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use shard::Shard;
 pub use snapshot::SnapshotReader;
+pub use tail::TailSegment;

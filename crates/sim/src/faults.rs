@@ -49,6 +49,8 @@ pub enum Fault {
     BadNetwork(NodeId, Quality),
     /// Its link to each peer carries this many bytes a second, each way.
     SlowLink(NodeId, u64),
+    /// The catch-up connections to and from it take up to this long, while live ones are as quick as ever.
+    SlowCatchUp(NodeId, Duration),
     /// A read of the engine takes up to this long, while syncs are as quick as ever.
     SlowReads(NodeId, Duration),
     /// A sync takes up to this long.
@@ -154,6 +156,7 @@ impl Sim {
             Fault::SlowLink(node, bytes_per_s) => {
                 self.network.bandwidth.insert(node, bytes_per_s);
             }
+            Fault::SlowCatchUp(node, delay) => drop(self.network.slow_bulk.insert(node, delay)),
             // `resources.rs` looks for these among the faults in force.
             Fault::SlowReads(..)
             | Fault::FullDisk(_)
@@ -205,6 +208,7 @@ impl Sim {
                 self.boot(node);
             }
             Fault::SlowLink(node, _) => self.network.lift_bandwidth_limit(node, self.agenda.now()),
+            Fault::SlowCatchUp(node, _) => self.network.lift_bulk_delay(node, self.agenda.now()),
             Fault::NoSpace(node) => self.boot(node),
             Fault::SlowReads(..)
             | Fault::FullDisk(_)

@@ -78,6 +78,8 @@ pub(crate) struct Network {
     pub degraded: BTreeMap<NodeId, Quality>,
     /// Nodes whose links are limited, in bytes a second. Both channels share a link.
     pub bandwidth: BTreeMap<NodeId, u64>,
+    /// Nodes whose Bulk pipes, in and out, have this delay.
+    pub slow_bulk: BTreeMap<NodeId, Duration>,
     /// When each limited direction will have carried what it has been given.
     busy_until: BTreeMap<(NodeId, NodeId), Moment>,
 }
@@ -92,6 +94,7 @@ impl Network {
             cuts: Default::default(),
             degraded: Default::default(),
             bandwidth: Default::default(),
+            slow_bulk: Default::default(),
             busy_until: Default::default(),
         }
     }
@@ -120,7 +123,8 @@ impl Network {
         if matches!(packet, Packet::Frame { .. }) && (stuck || dice.chance(quality.loss)) {
             return None;
         }
-        let longest = if route.bulk { quality.bulk_delay } else { quality.live_delay };
+        let slow_bulk = self.slow_bulk.get(&route.from).or(self.slow_bulk.get(&route.to));
+        let longest = if route.bulk { *slow_bulk.unwrap_or(&quality.bulk_delay) } else { quality.live_delay };
         let earliest = pipe.back().map_or(now, |(due, _)| *due);
         let sent = self.transmit(now, route, &packet)?;
         let due = earliest.max(sent + dice.span(longest / 16, longest));
@@ -146,6 +150,15 @@ impl Network {
     pub fn lift_bandwidth_limit(&mut self, node: NodeId, now: Moment) {
         self.bandwidth.remove(&node);
         self.busy_until.retain(|&(from, to), _| from != node && to != node);
+        self.hurry(node, now);
+    }
+
+    pub fn lift_bulk_delay(&mut self, node: NodeId, now: Moment) {
+        self.slow_bulk.remove(&node);
+        self.hurry(node, now);
+    }
+
+    fn hurry(&mut self, node: NodeId, now: Moment) {
         for (_, pipe) in self.pipes.iter_mut().filter(|(it, _)| [it.from, it.to].contains(&node)) {
             pipe.iter_mut().for_each(|(due, _)| *due = now.min(*due));
         }

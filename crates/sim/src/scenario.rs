@@ -4,6 +4,7 @@
 //! kinds a chance to meet often, which drawing from all of them every time would not.
 
 mod aimed;
+mod log_only;
 mod resources;
 mod witnessed;
 
@@ -119,6 +120,8 @@ const STRIKES: &[Strike] = &[
     Sim::mislead_clocks,
     Sim::mislead_clocks,
     Sim::outrun,
+    Sim::leave_only_a_laggard,
+    Sim::leave_only_a_laggard,
     Sim::wipe_disk,
     Sim::wipe_the_only_other_copy,
     Sim::restore_backup,

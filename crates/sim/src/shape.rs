@@ -143,6 +143,7 @@ impl Shape {
         config.batch_delay = dice.chance(0.4).then(|| dice.span(us(100), ms(20)));
         config.shard_backlog_bytes = dice.pick(&[2, 16, 2048]) * KIB;
         config.catch_up_bytes_per_s = dice.pick(&[None, Some(512 << 10), Some(64 << 20)]);
+        config.log_only_after = dice.pick(&[ms(20), config.log_only_after]);
         let shards = dice.pick(&[1, 1, 2, 3, 4, 6, 8, 20]);
         // Seldom enough that an idle cluster still has quiet spells.
         config.scrub_interval = dice.chance(0.5).then_some(secs(6) * (shards + 1));

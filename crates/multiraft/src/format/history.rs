@@ -5,7 +5,7 @@
 //!          count, then (index, batch) of each mark, as its distance from the one before
 //! ```
 //!
-//! The first mark counts from the first entry known, and from batch 0. With no mark it is all left out.
+//! The first mark counts from the first entry known, and from batch 0.
 
 use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -16,9 +16,6 @@ use crate::entries::{Entries, EntryId, MAX_MARKS, Mark};
 const MISFIT: Malformed = Malformed("a replica's history does not fit its log");
 
 pub fn encode(entries: &Entries, out: &mut Vec<u8>) {
-    if entries.marks().is_empty() {
-        return;
-    }
     out.varint(entries.applied_terms().count() as u64);
     entries.applied_terms().for_each(|start| start.encode(out));
     out.varint(entries.marks().len() as u64);

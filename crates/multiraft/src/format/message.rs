@@ -103,10 +103,26 @@ pub enum Body {
         replica: ReplicaId,
     },
     /// The sender applies nothing and must not be made leader. If it is full, it takes no entries.
+    /// If it is log-only, its log begins after `base`.
     Stopped {
         reason: StopReason,
         applied: LogIndex,
         is_full: bool,
+        base: Option<LogIndex>,
+    },
+    /// Become log-only, with a log that begins after this committed entry.
+    Rebase {
+        base: EntryId,
+        membership: Box<Membership>,
+    },
+    /// The sender has a state for the receiver. If it has been captured, keep what follows it at hand.
+    Refill {
+        captured: Option<LogIndex>,
+    },
+    AskIfComplete,
+    /// The sender is not log-only, and has synced the committed log up to here.
+    Complete {
+        through: LogIndex,
     },
     /// Could the receiver carry on without the sender's node? `membership` is the committed one.
     AskStatus {
@@ -207,9 +223,16 @@ impl Message {
                     ],
                 )
             }
-            Body::Stopped { reason, applied, is_full } => {
-                put(18, &[reason as u64, applied.0, is_full.into()])
+            Body::Stopped { reason, applied, is_full, base } => {
+                put(18, &[reason as u64, applied.0, is_full.into(), base.map_or(0, |it| it.0)])
             }
+            Body::Rebase { base, ref membership } => {
+                put(30, &[base.term.0, base.index.0]);
+                membership.encode(out);
+            }
+            Body::Refill { captured } => put(31, &[captured.map_or(0, |it| it.0)]),
+            Body::AskIfComplete => put(32, &[]),
+            Body::Complete { through } => put(33, &[through.0]),
         }
     }
 
@@ -276,7 +299,12 @@ impl Message {
                 reason: decode_stop_reason(input)?,
                 applied: LogIndex::decode(input)?,
                 is_full: input.byte()? != 0,
+                base: decode_index_if_any(input)?,
             },
+            30 => decode_rebase(input, term)?,
+            31 => Body::Refill { captured: decode_index_if_any(input)? },
+            32 => Body::AskIfComplete,
+            33 => Body::Complete { through: LogIndex::decode(input)? },
             19 => Body::AskStatus {
                 round: input.varint()?,
                 membership: Box::new(Membership::decode(input)?),
@@ -310,8 +338,18 @@ pub fn check_terms(previous: EntryId, entries: Run<&[u8]>, term: Term) -> Result
     is_sorted.then_some(()).ok_or(Malformed("an append's terms are out of order"))
 }
 
-fn decode_stop_reason(input: &mut Decoder) -> Result<StopReason, Malformed> {
-    let reasons = [StopReason::Damaged, StopReason::Malformed];
+fn decode_rebase(input: &mut Decoder, term: Term) -> Result<Body, Malformed> {
+    let (base, membership) = (EntryId::decode(input)?, Box::new(Membership::decode(input)?));
+    check_terms(base, Run::default(), term)?;
+    Ok(Body::Rebase { base, membership })
+}
+
+fn decode_index_if_any(input: &mut Decoder) -> Result<Option<LogIndex>, Malformed> {
+    Ok(Some(LogIndex::decode(input)?).filter(|&index| index > LogIndex::ZERO))
+}
+
+pub fn decode_stop_reason(input: &mut Decoder) -> Result<StopReason, Malformed> {
+    let reasons = [StopReason::Damaged, StopReason::Malformed, StopReason::Behind];
     reasons.get(usize::from(input.byte()?)).copied().ok_or(Malformed("unknown reason to stop"))
 }
 
@@ -369,7 +407,11 @@ mod tests {
             Body::Scrub { index: LogIndex(8) },
             Body::Digest { index: LogIndex(8), digest: u128::MAX - 9 },
             Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
-            Body::Stopped { reason: StopReason::Malformed, applied: LogIndex(9), is_full: true },
+            Body::Stopped { reason: StopReason::Malformed, applied: LogIndex(9), is_full: true, base: Some(LogIndex(8)) },
+            Body::Rebase { base: id, membership: Box::new(membership.clone()) },
+            Body::Refill { captured: None },
+            Body::AskIfComplete,
+            Body::Complete { through: LogIndex(9) },
             Body::AskStatus { round: 10, membership: Box::new(membership) },
             Body::Status(Box::new(ReplicaStatus {
                 round: 10,

@@ -7,6 +7,7 @@
 pub mod describe;
 pub mod frame;
 mod history;
+pub mod log_only;
 pub mod message;
 pub mod multi_append;
 pub mod record;

@@ -6,8 +6,10 @@
 //!   1 vote       term, node, serial            (0, 0 for no vote)
 //!   2 entries    first index, commit, entries  (they replace any from that index on)
 //!   3 removed
+//!   4 rebased    base (term, index), membership (its log begins again, and it is log-only)
+//!   5 doubts     doubts                        (they replace any earlier)
 //!
-//! saved    serial, as_of, then nothing for a removed replica, or image, [history]
+//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
@@ -21,6 +23,7 @@ use flotilla_shard::Slot;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{BatchNo, Life, NodeId, ShardId, TokenRange};
 
+use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
 use super::{LANES, counter, history, sections};
 use crate::entries::{Entries, EntryId};
@@ -49,6 +52,9 @@ pub struct Image {
     /// As of the applied entry, like the state in `slot`.
     pub membership: Membership,
     pub entries: Entries,
+    /// A start record has neither of these.
+    pub doubts: Vec<Doubt>,
+    pub log_only: Option<LogOnly>,
 }
 
 /// An [`Image`] that borrows from a running replica.
@@ -59,6 +65,8 @@ pub struct ImageRef<'a> {
     pub commit: LogIndex,
     pub membership: &'a Membership,
     pub entries: &'a Entries,
+    pub doubts: &'a [Doubt],
+    pub log_only: Option<LogOnly>,
 }
 
 /// A shard's record in a checkpoint.
@@ -96,6 +104,8 @@ pub enum Record<'a> {
         entries: Run<&'a [u8]>,
     },
     Removed,
+    Rebased(EntryId, Box<Membership>),
+    Doubts(Vec<Doubt>),
 }
 
 /// Appends records about one replica.
@@ -125,6 +135,16 @@ impl<'a> RecordWriter<'a> {
         self.begin(3);
     }
 
+    pub fn rebased(self, base: EntryId, membership: &Membership) {
+        let out = self.begin(4);
+        base.encode(out);
+        membership.encode(out);
+    }
+
+    pub fn doubts(self, doubts: &[Doubt]) {
+        encode_doubts(doubts, self.begin(5));
+    }
+
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
         self.out.varint(self.shard.0.into());
         self.out.varint(self.serial.into());
@@ -146,6 +166,8 @@ impl<'a> Record<'a> {
                 entries: Run::decode(input)?,
             },
             3 => Record::Removed,
+            4 => Record::Rebased(EntryId::decode(input)?, Box::new(Membership::decode(input)?)),
+            5 => Record::Doubts(decode_doubts(input)?),
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -178,8 +200,8 @@ impl ImageRef<'_> {
 
 impl Image {
     pub fn as_ref(&self) -> ImageRef<'_> {
-        let Image { slot, tokens, vote, commit, ref membership, ref entries } = *self;
-        ImageRef { slot, tokens, vote, commit, membership, entries }
+        let Image { slot, tokens, vote, commit, ref membership, ref entries, ref doubts, log_only } = *self;
+        ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only }
     }
 
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
@@ -191,7 +213,7 @@ impl Image {
         if !(entries.applied()..=entries.last()).contains(&commit) {
             return Err(Malformed("a replica's commit index lies outside its log"));
         }
-        Ok(Image { slot, tokens, vote, commit, membership, entries })
+        Ok(Image { slot, tokens, vote, commit, membership, entries, doubts: vec![], log_only: None })
     }
 }
 
@@ -202,7 +224,14 @@ impl Saved {
         out.varint(as_of.0);
         if let Some(image) = image {
             image.encode(&mut out);
-            history::encode(image.entries, &mut out);
+            let has_more = !image.doubts.is_empty() || image.log_only.is_some();
+            if has_more || !image.entries.marks().is_empty() {
+                history::encode(image.entries, &mut out);
+            }
+            if has_more {
+                encode_doubts(image.doubts, &mut out);
+                image.log_only.inspect(|it| it.encode(&mut out));
+            }
         }
         out
     }
@@ -213,6 +242,10 @@ impl Saved {
         let mut image = (!input.is_empty()).then(|| Image::decode(input)).transpose()?;
         if let Some(image) = &mut image {
             history::decode(input, &mut image.entries)?;
+            if !input.is_empty() {
+                image.doubts = decode_doubts(input)?;
+            }
+            image.log_only = (!input.is_empty()).then(|| LogOnly::decode(input)).transpose()?;
         }
         Ok(Saved { serial, as_of, image })
     }
@@ -282,6 +315,11 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
                 format!("{count} entries from {first}, {bytes} bytes, commit {commit}")
             }
             Record::Removed => "is removed".into(),
+            Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
+            Record::Doubts(doubts) => {
+                let nodes: Vec<_> = doubts.iter().map(|it| it.peer.node.0).collect();
+                format!("takes nodes {nodes:?} to be perhaps log-only")
+            }
         };
         lines.push(format!("shard {shard} replica {serial}: {what}"));
     })?;
@@ -301,7 +339,7 @@ mod tests {
             let (slot, vote, mut out) =
                 (Slot(0), Vote { term: Term(1), candidate: None }, Vec::new());
             let image =
-                ImageRef { slot, tokens: TokenRange::ALL, vote, commit, membership, entries };
+                ImageRef { slot, tokens: TokenRange::ALL, vote, commit, membership, entries, doubts: &[], log_only: None };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
         }

@@ -201,6 +201,7 @@ impl Host {
                 self.push(shard, Event::Fetched(slot, fetched))
             }
             Finished::Digest(shard, index, step) => self.push(shard, Event::Digested(index, step)),
+            Finished::Tail(shard, to, found) => self.push(shard, Event::TailRead(to, found)),
             Finished::Checkpoint(view) => self.on_checkpoint(view),
             Finished::CatchUp(peer, number, done) => {
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)

@@ -116,7 +116,7 @@ impl Lane {
         self.fire_timers(env.now);
         self.make_visits(env);
         self.continue_review(review, env);
-        self.continue_checkpoint(env.checkpoint_stride);
+        self.continue_checkpoint(env);
     }
 
     pub fn begin_review(&mut self) {
@@ -205,7 +205,8 @@ impl Lane {
         self.changes.drop_slot(slot);
     }
 
-    fn continue_checkpoint(&mut self, stride: usize) {
+    fn continue_checkpoint(&mut self, env: &Env) {
+        let stride = env.checkpoint_stride;
         assert!(
             self.visits.is_empty() && self.sections.is_empty(),
             "a saved replica must reflect all of its records in this turn's batch"
@@ -218,13 +219,15 @@ impl Lane {
                 seat.replica.state().checkpointed();
             }
         });
-        for_each_prefetched(slice::from_mut(self), &mut saves, need, Lane::save);
+        for_each_prefetched(slice::from_mut(self), &mut saves, need, |lane, shard| lane.save(shard, env));
     }
 
-    fn save(&mut self, shard: ShardId) {
+    fn save(&mut self, shard: ShardId, env: &Env) {
         if let Some(seat) = self.seats.get_mut(shard) {
             let frozen = seat.replica.state().freeze();
+            let tail = seat.replica.take_tail(env, &mut self.out);
             self.changes.saved(shard, seat.replica.save(), frozen);
+            self.changes.saved_tail(tail);
             seat.recount(&mut self.out.counters);
             seat.unsaved = false;
         } else if let Some(grave) = self.graves.get(&shard) {

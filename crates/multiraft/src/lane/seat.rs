@@ -61,6 +61,7 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.leaderless, old.leaderless.into(), new.leaderless.into());
     change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
     change(&mut gauges.stopped, old.stopped.into(), new.stopped.into());
+    change(&mut gauges.log_only, old.log_only.into(), new.log_only.into());
     change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
     change(&mut gauges.quarantined, old.quarantined.into(), new.quarantined.into());
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);

@@ -144,11 +144,14 @@ impl Replica {
                 this.others().filter(|it| next.get(it.id).is_none()).copied().collect();
             for member in leaving {
                 this.end_lag(lead, member.id, out);
+                this.end_refill(lead, member.id, out);
                 this.tell(member.id, Body::Removed, out);
             }
         });
         self.consensus.change_membership(&self.membership, &next);
+        let was_full_voter = self.is_full_voter();
         self.membership = next;
+        self.doubt_if_promoted(was_full_voter);
         self.check_life(env.me.life);
         self.removed |= self.membership.has_removed(self.id);
         if self.role.leads() && !self.is_voter() {

@@ -10,6 +10,7 @@ use flotilla_types::{BatchNo, Error, ShardId};
 use smallvec::SmallVec;
 
 use super::Replica;
+use super::doubts::Doubts;
 use crate::StopReason;
 use crate::balance::Reason;
 use crate::consensus::Consensus;
@@ -89,6 +90,8 @@ impl Replica {
             commit: LogIndex::FIRST,
             membership,
             entries,
+            doubts: Vec::new(),
+            log_only: None,
         };
         Replica::start(shard, id, image, state, env, out)
     }
@@ -102,7 +105,8 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> Self {
-        let earlier = earlier.filter(|it| it.id == header.to).map(|it| &it.consensus);
+        let same = earlier.filter(|it| it.id == header.to);
+        let earlier = same.map(|it| &it.consensus);
         let vote = earlier.map(Consensus::vote).filter(|vote| vote.term >= header.term);
         let mut image = Image {
             slot: state.slot(),
@@ -111,16 +115,27 @@ impl Replica {
             commit: header.applied.index,
             membership: header.membership.clone(),
             entries: Entries::new(header.applied),
+            doubts: Vec::new(),
+            log_only: None,
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
             let later = earlier.entries().from(header.applied.index.next());
             later.iter().for_each(|entry| image.entries.push(entry));
             image.commit = image.commit.max(earlier.commit());
         }
-        Replica::start(header.shard, header.to, image, state, env, out)
+        let mut replica = Replica::start(header.shard, header.to, image, state, env, out);
+        let doubts = same.map(Replica::doubts).filter(|doubts| !doubts.is_empty());
+        replica.doubts = doubts.map(|doubts| Doubts::of(doubts.to_vec(), false));
+        replica.doubt_if_promoted(same.is_some_and(Replica::is_full_voter));
+        if same.is_some_and(|it| it.stopped.is_some()) {
+            header.membership.voters().filter(|it| it.id != header.to).for_each(|peer| {
+                replica.on_ask_if_complete(peer.id, env, out);
+            });
+        }
+        replica
     }
 
-    /// A replica whose log reaches the snapshot has no need of it, unless its state is damaged.
+    /// A replica whose log reaches the snapshot has no need of it, unless it lacks a state.
     pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
         if self.quarantined {
             return true;
@@ -128,7 +143,7 @@ impl Replica {
         if header.to != self.id {
             return header.to.serial > self.id.serial;
         }
-        if self.stop_reason() == Some(StopReason::Damaged) {
+        if self.stop_reason().is_some_and(|it| it != StopReason::Malformed) {
             return header.applied.index >= self.consensus.entries().applied();
         }
         header.applied.index > self.consensus.commit() && !self.consensus.holds(header.applied)
@@ -145,6 +160,45 @@ impl Replica {
         let replica = Replica::recovered(shard, id, image, state, env.log.current);
         replica.records(out).start(replica.image());
         replica
+    }
+
+    /// Empties the log, which goes on after the committed entry `after`. The caller must record that.
+    pub(super) fn restart_log(
+        &mut self,
+        term: Term,
+        after: EntryId,
+        membership: &Membership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let vote = Some(self.consensus.vote()).filter(|vote| vote.term >= term);
+        let vote = vote.unwrap_or(Vote { term, candidate: None });
+        self.consensus = Consensus::new(self.id, vote, after.index, membership, Entries::new(after));
+        self.membership = membership.clone();
+        self.disk = Durability::new(vote, env.log.current);
+        self.records(out).vote(vote);
+    }
+
+    /// Gives up a log-only replica's tail, and makes its old state stand for all that is committed.
+    pub(super) fn return_to_old_state(&mut self, env: &Env, out: &mut Outbox) {
+        self.obey_membership_changes(env, out);
+        let (after, membership) = (self.committed_id(), self.membership.clone());
+        self.restart_log(self.consensus.term(), after, &membership, env, out);
+        (self.stopped, self.doubts) = (None, None);
+        self.records(out).start(self.image());
+    }
+
+    /// For a record that is neither a vote nor entries.
+    pub(super) fn note_recorded(&mut self, env: &Env) {
+        self.disk.last_batch = env.log.current;
+    }
+
+    /// Sends something once the disk holds all that this replica knows now.
+    pub(super) fn tell_synced(&mut self, to: ReplicaId, body: Body, env: &Env, out: &mut Outbox) {
+        self.record_changes(env, out);
+        self.record_doubts(env, out);
+        let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
+        out.send(route, self.shard, &self.message(to, body));
     }
 
     /// Answers everyone who waits on this replica, before it is removed or replaced.
@@ -201,6 +255,8 @@ impl Replica {
             commit: self.consensus.commit(),
             membership: self.stopped.as_ref().map_or(&self.membership, |it| &it.applied_membership),
             entries: self.consensus.entries(),
+            doubts: self.doubts(),
+            log_only: self.log_only(),
         }
     }
 

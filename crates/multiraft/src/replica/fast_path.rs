@@ -61,7 +61,6 @@ impl Replica {
         self.id.serial == address.follower_serial
             && self.consensus.follows(address.leader(sender), address.term)
             && self.rejoin.is_none()
-            && self.stopped.is_none()
             && !self.is_quarantined()
     }
 
@@ -142,6 +141,7 @@ impl Replica {
     ) -> bool {
         let is_routine = self.follows(sender, append.address)
             && self.consensus.last() == append.previous
+            && self.stopped.as_ref().is_none_or(|it| it.takes_multi_appends(env))
             && (channel == Channel::Bulk || self.has_room_for_entries(env, out));
         if is_routine {
             self.replicated = append.replicated;
@@ -234,12 +234,12 @@ impl Replica {
 
     /// Whether a visit would find nothing to do.
     #[inline]
-    fn is_at_rest(&self, env: &Env) -> bool {
+    fn is_at_rest(&mut self, env: &Env) -> bool {
         !self.can_apply(env)
             && self.waiting.is_empty()
             && self.role.leader().is_none_or(|lead| lead.reads.is_empty())
             && self.scrub.is_none()
-            && self.stopped.is_none()
+            && (self.stopped.is_none() || self.pass_over_commands())
             && self.rejoin.is_none()
     }
 

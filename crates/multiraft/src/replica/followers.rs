@@ -3,6 +3,8 @@
 //!
 //! Each follower's `matched` and `next` are not here but in the row, since `raft` changes them.
 
+use flotilla_types::Moment;
+
 use crate::StopReason;
 use crate::entries::EntryId;
 use crate::membership::ReplicaId;
@@ -12,6 +14,10 @@ use crate::numbers::LogIndex;
 pub struct Followers {
     lags: Vec<(ReplicaId, Lag)>,
     stopped: Vec<(ReplicaId, StoppedFollower)>,
+    /// Each with the index at which its snapshot was captured. A follower never also lags.
+    refills: Vec<(ReplicaId, Option<LogIndex>)>,
+    /// Set while the group waits for a catch-up that a rebase would cut short.
+    pub rebase_at: Option<Moment>,
 }
 
 /// How a follower is being caught up.
@@ -94,6 +100,29 @@ impl Followers {
     /// Returns whether there was one.
     pub fn end_lag(&mut self, id: ReplicaId) -> bool {
         self.lags.extract_if(.., |(to, _)| *to == id).count() > 0
+    }
+
+    /// Those that have something to come from catch-up.
+    pub fn needs(&self) -> impl Iterator<Item = ReplicaId> {
+        self.lags().map(|(id, _)| id).chain(self.refills().map(|(id, _)| id))
+    }
+
+    pub fn refills(&self) -> impl Iterator<Item = (ReplicaId, Option<LogIndex>)> {
+        self.refills.iter().copied()
+    }
+
+    pub fn refill(&self, id: ReplicaId) -> Option<Option<LogIndex>> {
+        self.refills().find_map(|(to, captured)| (to == id).then_some(captured))
+    }
+
+    pub fn set_refill(&mut self, id: ReplicaId, captured: Option<LogIndex>) {
+        self.end_refill(id);
+        self.refills.push((id, captured));
+    }
+
+    /// Returns whether there was one.
+    pub fn end_refill(&mut self, id: ReplicaId) -> bool {
+        self.refills.extract_if(.., |(to, _)| *to == id).count() > 0
     }
 
     pub fn stopped(&self, id: ReplicaId) -> Option<StoppedFollower> {

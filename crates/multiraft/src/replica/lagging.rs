@@ -68,20 +68,6 @@ impl Replica {
         }
     }
 
-    /// Sends a snapshot to a follower whose state is damaged, however much of the log it has.
-    pub(super) fn repair(
-        &mut self,
-        lead: &mut Leadership,
-        id: ReplicaId,
-        env: &Env,
-        out: &mut Outbox,
-    ) {
-        if lead.followers.lag(id).is_none_or(Lag::is_from_log) {
-            self.end_lag(lead, id, out);
-            self.begin_lag(lead, id, Lag::AwaitsSnapshot, env, out);
-        }
-    }
-
     fn begin_lag(
         &mut self,
         lead: &mut Leadership,
@@ -91,8 +77,16 @@ impl Replica {
         out: &mut Outbox,
     ) {
         if !lag.is_from_log() && self.stopped.is_some() {
-            return self.withhold_snapshot(id);
+            return match self.log_only() {
+                Some(log_only) => self.send_tail(id, log_only.base, env, out),
+                None => self.withhold_snapshot(id),
+            };
         }
+        if lead.followers.refill(id).flatten().is_some() {
+            // Or a large snapshot might never end.
+            return self.consensus.pause(id);
+        }
+        self.end_refill(lead, id, out);
         self.consensus.suspend(id);
         out.needs.push((self.shard, id, Some(self.need(lag, env))));
         lead.followers.set_lag(id, lag);
@@ -105,7 +99,7 @@ impl Replica {
         }
     }
 
-    fn need(&self, lag: Lag, env: &Env) -> Need {
+    pub(super) fn need(&self, lag: Lag, env: &Env) -> Need {
         let is_sound = |member: &_| self.is_sound(member, env);
         let urgency = if !self.membership.has_quorum(is_sound) {
             Urgency::Stalled
@@ -128,7 +122,7 @@ impl Replica {
         Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }
     }
 
-    fn append_after(&self, previous: EntryId, entries: Run) -> Body {
+    pub(super) fn append_after(&self, previous: EntryId, entries: Run) -> Body {
         let (commit, replicated) = (self.consensus.commit(), self.replicated);
         Body::Append { previous, commit, replicated, entries }
     }
@@ -203,6 +197,7 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
+        self.end_refill(lead, to, out);
         if lead.followers.is_lagging(to) {
             self.end_lag(lead, to, out);
             if log_gone {
@@ -219,8 +214,12 @@ impl Replica {
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
         let applied = self.consensus.entries().applied_id();
         let followers = &mut self.role.leader_mut()?.followers;
-        followers.lag(to).filter(|lag| !lag.is_from_log())?;
-        followers.set_lag(to, Lag::FromSnapshot(applied));
+        if followers.refill(to).is_some() {
+            followers.set_refill(to, Some(applied.index));
+        } else {
+            followers.lag(to).filter(|lag| !lag.is_from_log())?;
+            followers.set_lag(to, Lag::FromSnapshot(applied));
+        }
         // From now on the cache keeps what follows the snapshot.
         self.replicated = LogIndex::ZERO;
         let (shard, from, term) = (self.shard, self.id, self.consensus.term());

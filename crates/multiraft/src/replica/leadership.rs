@@ -100,7 +100,7 @@ impl Leadership {
     }
 
     #[inline]
-    fn tick_by(&mut self, moment: Moment) {
+    pub fn tick_by(&mut self, moment: Moment) {
         let on_grid = moment.0.next_multiple_of(TICK_GRID.as_micros() as u64);
         self.tick_at = self.tick_at.min(Moment(on_grid));
     }
@@ -116,7 +116,7 @@ impl Replica {
         // These are in our log, and the next leader may or may not commit them.
         lead.proposals.into_iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
         lead.watches.end_all(Error::NotLeader { leader: None }, out);
-        out.needs.extend(lead.followers.lags().map(|(id, _)| (self.shard, id, None)));
+        out.needs.extend(lead.followers.needs().map(|id| (self.shard, id, None)));
         self.waiting.restart_clock(env.now);
         for ClientRead { ticket, query, deadline } in lead.reads.into_unanswered() {
             let (shard, operation) = (self.shard, Operation::Read(query));
@@ -183,6 +183,7 @@ impl Replica {
         }
         let unfinished = [
             self.expire_requests(lead, env, out),
+            self.renew_refills(lead, env, out),
             self.settle_followers(lead, was_busy, env, out),
             self.may_transfer_later(env),
             lead.misplaced,

@@ -10,9 +10,11 @@
 //! | A read | `fast_path`, `read_index`, `reads`, or `watches` for a follow |
 //! | A change of leader | `role`, `election`, `leadership`, `transfer` |
 //! | A replica that is behind, or must move | `followers`, `lagging`, `reconfigure` |
+//! | A log-only voter | `stopped`, `rebase`, `doubts`, `tail`, `refill` |
 //! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
 
 mod apply;
+mod doubts;
 mod durability;
 mod election;
 mod fast_path;
@@ -23,7 +25,9 @@ mod max_ages;
 mod quarantine;
 mod read_index;
 mod reads;
+mod rebase;
 mod reconfigure;
+mod refill;
 mod rejoin;
 mod replication;
 mod requests;
@@ -32,6 +36,7 @@ mod role;
 mod scrub;
 mod status;
 mod stopped;
+mod tail;
 #[cfg(test)]
 mod tests;
 mod time;
@@ -46,6 +51,7 @@ use flotilla_shard::{Fetched, Shard, Slot};
 use flotilla_types::prefetch::{Reach, prefetch, prefetch_start};
 use flotilla_types::{Epoch, Moment, ShardId};
 
+use self::doubts::Doubts;
 use self::durability::Durability;
 pub use self::durability::SavedProgress;
 pub use self::fast_path::{Outcome, Sent, Step};
@@ -60,9 +66,11 @@ pub use self::status::Footprint;
 use self::stopped::Stopped;
 use self::time::Uncounted;
 use crate::consensus::Consensus;
+use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::record::Image;
+use crate::format::run::Run;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::numbers::LogIndex;
 use crate::outbox::{Outbox, Route};
@@ -93,6 +101,7 @@ pub struct Replica {
     uncounted: Uncounted,
     waiting: Waiting,
     scrub: Option<Box<Scrub>>,
+    doubts: Option<Box<Doubts>>,
     state: Shard,
 }
 
@@ -105,6 +114,8 @@ pub enum Event {
     /// The host has something to say to another member.
     Tell(ReplicaId, Body),
     Fetched(Slot, Fetched),
+    /// Entries for this follower, and the one before them.
+    TailRead(ReplicaId, Option<(EntryId, Run)>),
     /// It is this shard's turn.
     Scrub,
     /// A step of the scrub at this index.
@@ -133,8 +144,8 @@ pub enum Need {
 
 impl Replica {
     fn new(shard: ShardId, id: ReplicaId, image: Image, state: Shard, disk: Durability) -> Self {
-        let Image { vote, commit, membership, entries, .. } = image;
-        Replica {
+        let Image { vote, commit, membership, entries, doubts, log_only, .. } = image;
+        let mut replica = Replica {
             shard,
             id,
             replicated: LogIndex::ZERO,
@@ -152,7 +163,10 @@ impl Replica {
             fenced: false,
             scrub: None,
             stopped: None,
-        }
+            doubts: (!doubts.is_empty()).then(|| Doubts::of(doubts, true)),
+        };
+        log_only.inspect(|&it| replica.stop_as(it));
+        replica
     }
 
     #[inline(always)]
@@ -221,6 +235,7 @@ impl Replica {
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
+            Event::TailRead(to, found) => self.on_tail_read(to, found, out),
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),
             Event::CatchUpFailed { to, log_gone } => {
@@ -237,6 +252,7 @@ impl Replica {
         self.record_changes(env, out);
         self.apply_committed(env, out);
         self.obey_membership_changes(env, out);
+        self.end_hold_if_due(env, out);
         self.continue_scrub(env, out);
         if let Some(Some(reason)) = self.as_leader(|this, lead| this.lead_on(lead, env, out)) {
             self.step_down(reason, env, out);
@@ -246,6 +262,7 @@ impl Replica {
         } else {
             self.turn_waiting_away(env, out);
         }
+        self.tend_doubts(env, out);
         self.send_messages(env, out);
         self.evict(env, out);
     }
@@ -260,8 +277,13 @@ impl Replica {
             Role::Candidate(election) => election.wake_at().min(self.waiting.parked_until()),
             Role::Follower | Role::Lent => self.waiting.parked_until(),
         };
-        let rejoin = self.rejoin.as_deref().map_or(Moment::NEVER, Rejoin::wake_at);
-        wake_at.min(rejoin).min(self.scrub.as_deref().map_or(Moment::NEVER, Scrub::wake_at))
+        let rare = [
+            self.rejoin.as_deref().map(Rejoin::wake_at),
+            self.scrub.as_deref().map(Scrub::wake_at),
+            self.stopped.as_deref().map(Stopped::wake_at),
+            self.doubts.as_deref().map(Doubts::wake_at),
+        ];
+        rare.into_iter().flatten().fold(wake_at, Moment::min)
     }
 
     fn on_message(&mut self, message: Message, channel: Channel, env: &Env, out: &mut Outbox) {
@@ -299,12 +321,17 @@ impl Replica {
             Body::Scrub { index } => self.on_scrub(message.from, index, env),
             Body::Digest { index, digest } => self.on_digest(message.from, index, digest, env, out),
             Body::Diverged { replica } => self.on_diverged(replica, env, out),
-            Body::Stopped { reason, applied, is_full } => {
+            Body::Stopped { reason, applied, is_full, base } => {
+                base.inspect(|&base| self.doubt(message.from, base));
                 if let Some(lead) = self.role.leader_mut() {
                     let stopped = StoppedFollower { reason, applied, is_full };
                     lead.followers.mark_stopped(message.from, stopped);
                 }
             }
+            Body::Rebase { .. } => self.on_rebase(message, env, out),
+            Body::Refill { .. } => self.on_refill(&message, env, out),
+            Body::AskIfComplete => self.on_ask_if_complete(message.from, env, out),
+            Body::Complete { through } => self.on_complete(message.from, through),
             Body::AskStatus { round, membership } => {
                 self.on_ask_status(message.from, round, &membership, env, out)
             }

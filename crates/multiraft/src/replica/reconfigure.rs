@@ -54,7 +54,7 @@ impl Replica {
     fn next_membership(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
         let current = &self.membership;
         if current.is_joint() {
-            return (!self.is_outgoing()).then(|| current.leaving_joint());
+            return Some(current.leaving_joint()).filter(|it| !self.is_outgoing() && self.covers_doubts(it));
         }
         if !self.has_current_map(env) {
             return None;

@@ -17,7 +17,7 @@ use crate::format::message::{Body, Message};
 use crate::format::run::EntryKind;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
-use crate::outbox::{Outbox, Route};
+use crate::outbox::Outbox;
 
 /// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -116,7 +116,9 @@ impl Replica {
                 self.ask(&mut rejoin, env, out);
             }
         }
-        if !rejoin.rules.is_good_enough(self.consensus.last()) {
+        if rejoin.rules.is_good_enough(self.consensus.last()) {
+            self.doubt_everyone(&rejoin.membership);
+        } else {
             self.rejoin = Some(rejoin);
         }
     }
@@ -143,12 +145,9 @@ impl Replica {
 
     /// The answer waits for our disk: a log that nobody turns out to hold could never be matched.
     pub(super) fn on_enquire(&mut self, from: ReplicaId, round: u64, env: &Env, out: &mut Outbox) {
-        self.record_changes(env, out);
         let (last, commit) = (self.consensus.last(), self.consensus.commit());
         let membership = Box::new(self.committed_membership());
-        let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
-        let answer = self.message(from, Body::Attest { round, last, commit, membership });
-        out.send(route, self.shard, &answer);
+        self.tell_synced(from, Body::Attest { round, last, commit, membership }, env, out);
     }
 
     pub(super) fn on_attest(&mut self, message: Message, env: &Env) {

@@ -4,6 +4,7 @@ use super::Replica;
 use super::followers::Lag;
 use super::leadership::Leadership;
 use crate::Channel;
+use crate::consensus::Standing;
 use crate::env::{Env, Review};
 use crate::format::message::{Body, Message};
 use crate::health::Health;
@@ -67,14 +68,22 @@ impl Replica {
     pub(super) fn on_follower(&mut self, message: Message, out: &mut Outbox) {
         let (from, term) = (message.from, message.term);
         if let Some(lead) = self.role.leader_mut() {
-            lead.followers.mark_running(from);
+            // An `Appended` may stand for a multi-append's number, which says nothing of this.
+            if !matches!(message.body, Body::Appended { .. }) {
+                lead.followers.mark_running(from);
+            }
             let is_rejection = matches!(message.body, Body::Rejected { .. });
             if is_rejection && term == lead.term && lead.followers.is_lagging(from) {
                 // It answers an append from before the catch-up, or a nudge that overtook it.
                 return;
             }
         }
+        let lacks_base = matches!(message.body, Body::Rejected { index, .. }
+            if self.log_only().is_some_and(|it| it.base.index == index));
         self.consensus.step(message);
+        if lacks_base && self.consensus.standing() == Standing::Leader && self.membership.get(from).is_some() {
+            self.withhold_snapshot(from);
+        }
         if !self.role.leads() && term <= self.consensus.term() {
             // A late append may have made it believe in us again.
             self.tell(from, Body::NotLeading, out);
@@ -139,13 +148,11 @@ impl Replica {
             let Some(health) = env.health_of(&member).filter(|_| !self.is_discarded(&member))
             else {
                 self.end_lag(lead, member.id, out);
+                self.end_refill(lead, member.id, out);
                 self.consensus.pause(member.id);
                 continue;
             };
-            let stopped = lead.followers.stopped(member.id);
-            if stopped.is_some_and(|it| self.can_repair(&it)) {
-                self.repair(lead, member.id, env, out);
-            } else if stopped.is_some_and(|it| it.is_full) {
+            if lead.followers.stopped(member.id).is_some_and(|it| it.is_full) {
                 self.end_lag(lead, member.id, out);
                 self.consensus.pause(member.id);
             } else if lead.followers.is_lagging(member.id) || self.takes_entries(health, env) {
@@ -153,10 +160,12 @@ impl Replica {
             } else {
                 self.consensus.pause(member.id);
             }
+            self.tend_refill(lead, member.id, env, out);
             // The fast path leaves out a follower that has not been sent all before.
             self.consensus.send_unsent(member.id);
         }
         self.replicated = self.replicated_index(lead, env);
+        self.rebase_if_stalled(lead, env, out);
     }
 
     pub(super) fn resync_followers(

@@ -45,6 +45,10 @@ impl Replica {
     ) {
         let has_elected =
             self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
+        if !has_elected && self.log_only().is_some() {
+            self.close(env, out);
+            self.return_to_old_state(env, out);
+        }
         if !has_elected && self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env) {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;

@@ -73,7 +73,7 @@ impl Replica {
 
     pub(super) fn on_scrub(&mut self, leader: ReplicaId, index: LogIndex, env: &Env) {
         let is_busy = |it: &Scrub| matches!(it.stage, Stage::Resting(..) | Stage::Reading);
-        if !self.scrub.as_deref().is_some_and(is_busy) {
+        if !self.scrub.as_deref().is_some_and(is_busy) && self.log_only().is_none() {
             let diverged = self.diverged();
             let scrub =
                 Scrub { index, leader, stage: Stage::Applying, digests: Vec::new(), diverged };
@@ -156,7 +156,7 @@ impl Replica {
     }
 
     /// One that has found a replica to differ stays, as the only record of that.
-    fn end_scrub(&mut self) {
+    pub(super) fn end_scrub(&mut self) {
         self.scrub.take_if(|scrub| scrub.diverged.is_none());
     }
 

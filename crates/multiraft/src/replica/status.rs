@@ -21,6 +21,7 @@ pub struct Footprint {
     pub leaderless: bool,
     pub rejoining: bool,
     pub stopped: bool,
+    pub log_only: bool,
     /// Entries that wait in memory because the replica is stopped.
     pub stopped_bytes: usize,
     pub quarantined: bool,
@@ -36,8 +37,8 @@ impl Replica {
             leaderless: self.consensus.leader().is_none(),
             rejoining: self.rejoin.is_some(),
             stopped: self.stopped.is_some(),
-            stopped_bytes: (self.stopped.as_ref())
-                .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
+            log_only: self.log_only().is_some(),
+            stopped_bytes: self.stopped_bytes(),
             quarantined: self.is_quarantined(),
             buffered_bytes: self.state.buffered_bytes(),
             cached_bytes: self.cached_bytes(),
@@ -140,6 +141,7 @@ impl Replica {
             membership: self.committed_membership(),
             rejoining: self.rejoin.is_some(),
             stopped: self.stop_reason(),
+            log_only: self.log_only().map(|it| (it.old_state.term.0, it.old_state.index.0)),
             beyond_log: self.beyond_log(),
             slot: self.state.slot(),
             tokens: self.state.tokens(),

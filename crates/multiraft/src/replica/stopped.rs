@@ -6,32 +6,73 @@
 //! Its log may be the only one that can win an election. So it campaigns, after everyone else, and
 //! if it wins it only replicates its log and transfers leadership to a complete replica.
 //!
-//! None of this is durable. After a restart the replica runs until it meets the cause again.
+//! None of this is durable, so after a restart it runs until it meets the cause again, unless it has
+//! become *log-only*. It then stays stopped until a snapshot comes: see `rebase`, `refill` and `tail`.
 
-use flotilla_types::NodeId;
+use flotilla_types::{Moment, NodeId};
 
 use super::Replica;
-use super::followers::StoppedFollower;
 use super::leadership::Leadership;
 use crate::StopReason;
 use crate::balance::Reason;
 use crate::env::Env;
+use crate::format::log_only::LogOnly;
 use crate::format::message::Body;
 use crate::format::run::EntryKind;
 use crate::membership::{Member, Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
-use crate::outbox::{Outbox, Route};
+use crate::outbox::Outbox;
 
 pub struct Stopped {
     pub reason: StopReason,
     /// As of the last applied entry, which is where a restart begins.
     pub applied_membership: Membership,
     /// The changes of membership up to this index have been obeyed.
-    obeyed: LogIndex,
+    pub obeyed: LogIndex,
     /// Unapplied entries stay in memory, and the node has no room for more of them.
     is_full: bool,
     /// Followers that needed a snapshot from it, each with the term in which it led them.
     beyond_log: Vec<(Term, NodeId)>,
+    pub log_only: Option<LogOnly>,
+    /// A snapshot at this index is on its way, so later entries stay in memory until this moment.
+    pub hold: Option<(LogIndex, Moment)>,
+    /// The followers for which the tail is being read.
+    pub reading_for: Vec<ReplicaId>,
+}
+
+impl Stopped {
+    fn new(reason: StopReason, applied_membership: Membership, applied: LogIndex) -> Box<Stopped> {
+        Box::new(Stopped {
+            reason,
+            applied_membership,
+            obeyed: applied,
+            is_full: false,
+            beyond_log: Vec::new(),
+            log_only: None,
+            hold: None,
+            reading_for: Vec::new(),
+        })
+    }
+
+    /// The entries after this one cannot leave memory.
+    fn keeps_after(&self) -> Option<LogIndex> {
+        if self.log_only.is_some() { self.hold.map(|(index, _)| index) } else { Some(LogIndex::ZERO) }
+    }
+
+    /// Otherwise each append takes a visit, which counts what it adds to memory.
+    #[inline]
+    pub fn stores_every_entry(&self) -> bool {
+        self.keeps_after().is_none()
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.hold.map_or(Moment::NEVER, |(_, until)| until)
+    }
+
+    pub fn takes_multi_appends(&self, env: &Env) -> bool {
+        let has_room = !self.is_full && !env.stopped_backlog_full;
+        self.log_only.is_some() && (self.hold.is_none() || has_room)
+    }
 }
 
 impl Replica {
@@ -40,19 +81,70 @@ impl Replica {
         if self.stopped.is_some() {
             return;
         }
-        self.stopped = Some(Box::new(Stopped {
-            reason,
-            applied_membership: self.membership.clone(),
-            obeyed: self.consensus.entries().applied(),
-            is_full: false,
-            beyond_log: Vec::new(),
-        }));
+        let applied = self.consensus.entries().applied();
+        self.stopped = Some(Stopped::new(reason, self.membership.clone(), applied));
         match self.consensus.leader() {
             Some(leader) if leader == self.id => {
                 self.step_down(Reason::Stopped, env, out);
             }
             Some(leader) => self.tell_stopped(leader, env, out),
             None => {}
+        }
+    }
+
+    /// For a replica whose log has just begun, or been read back from the disk.
+    pub(super) fn stop_as(&mut self, log_only: LogOnly) {
+        let applied = self.consensus.entries().applied();
+        let mut stopped = Stopped::new(log_only.reason, self.membership.clone(), applied);
+        stopped.log_only = Some(log_only);
+        self.stopped = Some(stopped);
+        self.end_scrub();
+    }
+
+    /// It skips nothing. This becomes durable with the first checkpoint that stores any of its tail.
+    pub(super) fn become_log_only_if_damaged(&mut self) {
+        let base = self.consensus.entries().applied_id();
+        if let Some(stopped) = self.stopped.as_mut().filter(|it| it.reason == StopReason::Damaged) {
+            stopped.log_only.get_or_insert(LogOnly { reason: stopped.reason, base, old_state: base });
+            self.end_scrub();
+        }
+    }
+
+    #[inline]
+    pub(super) fn log_only(&self) -> Option<LogOnly> {
+        self.stopped.as_ref()?.log_only
+    }
+
+    /// The bytes of entries that no checkpoint can take out of memory.
+    #[inline]
+    pub(super) fn stopped_bytes(&self) -> usize {
+        let entries = self.consensus.entries();
+        let after = self.stopped.as_ref().and_then(|stopped| stopped.keeps_after());
+        after.map_or(0, |it| entries.from(it.clamp(entries.applied(), entries.last()).next()).byte_len())
+    }
+
+    /// The fast path's part for a stopped replica. Returns whether that leaves nothing for a visit.
+    #[cold]
+    pub(super) fn pass_over_commands(&mut self) -> bool {
+        let (commit, Some(stopped)) = (self.consensus.commit(), &mut self.stopped) else {
+            return true;
+        };
+        let mut entries = self.consensus.entries().range(stopped.obeyed.next()..commit.next()).iter();
+        let is_routine = stopped.stores_every_entry() && entries.all(|it| it.kind == EntryKind::Command);
+        if is_routine {
+            stopped.obeyed = commit;
+        }
+        is_routine
+    }
+
+    pub(super) fn end_hold_if_due(&mut self, env: &Env, out: &mut Outbox) {
+        let Some(stopped) = &mut self.stopped else { return };
+        stopped.hold.take_if(|(_, until)| *until <= env.now);
+        if stopped.stores_every_entry()
+            && std::mem::take(&mut stopped.is_full)
+            && let Some(leader) = self.consensus.leader().filter(|&it| it != self.id)
+        {
+            self.tell_stopped(leader, env, out);
         }
     }
 
@@ -78,17 +170,16 @@ impl Replica {
     /// Whether an append's entries must be dropped, to keep memory bounded.
     pub(super) fn refuses_entries(&mut self, env: &Env) -> bool {
         let Some(stopped) = &mut self.stopped else { return false };
-        stopped.is_full |= env.stopped_backlog_full;
+        stopped.is_full = !stopped.stores_every_entry() && (stopped.is_full || env.stopped_backlog_full);
         stopped.is_full
     }
 
-    /// It follows every answer to a leader, which takes an answer without it to mean that the
-    /// replica runs. So it must not overtake an answer that waits for a sync.
-    pub(super) fn tell_stopped(&self, leader: ReplicaId, env: &Env, out: &mut Outbox) {
-        let Some(&Stopped { reason, is_full, .. }) = self.stopped.as_deref() else { return };
-        let route = if self.has_synced_all(env) { Route::Now } else { Route::AfterSync };
-        let body = Body::Stopped { reason, applied: self.consensus.entries().applied(), is_full };
-        out.send(route, self.shard, &self.message(leader, body));
+    /// It follows every answer to a leader, which takes an answer to a ping without it to mean that
+    /// the replica runs. So it must not overtake an answer that waits for a sync.
+    pub(super) fn tell_stopped(&mut self, leader: ReplicaId, env: &Env, out: &mut Outbox) {
+        let Some(&Stopped { reason, is_full, log_only, .. }) = self.stopped.as_deref() else { return };
+        let (applied, base) = (self.consensus.entries().applied(), log_only.map(|it| it.base.index));
+        self.tell_synced(leader, Body::Stopped { reason, applied, is_full, base }, env, out);
     }
 
     /// A stopped leader has no snapshot to send. `recover` must know that waiting will not help.
@@ -102,13 +193,6 @@ impl Replica {
     pub(super) fn beyond_log(&self) -> Vec<NodeId> {
         let noted = self.stopped.iter().flat_map(|stopped| &stopped.beyond_log);
         noted.filter(|(term, _)| *term == self.consensus.term()).map(|&(_, node)| node).collect()
-    }
-
-    /// The follower keeps no entries from before its own state, so an older snapshot is of no use.
-    pub(super) fn can_repair(&self, follower: &StoppedFollower) -> bool {
-        follower.reason == StopReason::Damaged
-            && self.stopped.is_none()
-            && self.consensus.entries().applied() >= follower.applied
     }
 
     /// Whether, as its leader sees it, `member` keeps up and has a state that it could serve.

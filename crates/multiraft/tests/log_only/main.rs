@@ -72,7 +72,7 @@ fn walk(world: World, walks: u64) -> Result<(), String> {
         let dice = FixedState::with_seed(seed);
         let (mut state, mut labels) = (State::default(), Vec::new());
         for number in 0..80 {
-            let mut best = None;
+            let mut best: Option<(u64, State, Label)> = None;
             for_each_step(world, &state, &mut |next, label| {
                 let is_costly = matches!(label.0, "is elected by" | "writes" | "loses power");
                 let odds = dice.hash_one(label.0) % 3 + dice.hash_one((label.2, number / 16)) % 4;
@@ -149,7 +149,7 @@ fn every_rule_is_needed() {
         (Bug::RestoredDiskDoubtsNobody, RESTORE),
         (Bug::RestoredDiskBecomesLogOnly, RESTORE),
     ] {
-        let outcome = search(World { bug: Some(bug), ..world });
-        println!("{bug:?}: {}", outcome.map_or_else(|e| e, |n| format!("MISSED {n}")));
+        let t = std::time::Instant::now(); let outcome = walk(World { bug: Some(bug), entries: 6, terms: 4, ..world }, 30_000);
+        println!("{bug:?}: {}", format!("{} {:?}", outcome.is_err(), t.elapsed()));
     }
 }

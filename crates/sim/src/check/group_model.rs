@@ -29,20 +29,64 @@ pub(super) struct GroupModel {
     memberships: Vec<Voters>,
     /// How far each replica's commits have been checked since it last started.
     checked: BTreeMap<NodeId, u64>,
+    /// The replicas whose disks have skipped entries, and have not been refilled since.
+    rebased: BTreeSet<Serial>,
+    /// The furthest committed entry that each replica has ever synced.
+    held: BTreeMap<Serial, u64>,
 }
 
 impl GroupModel {
-    pub fn on_synced(&mut self, Logged { serial, change, .. }: &Logged) {
+    pub fn on_synced(&mut self, Logged { shard, serial, change }: &Logged) {
         let (first, entries) = match change {
-            Change::Start { after, entries, .. } => (after.index + 1, entries),
+            Change::Start { after, entries, .. } => {
+                self.rebased.remove(serial);
+                self.note_held(*serial, after.index);
+                (after.index + 1, entries)
+            }
             Change::Entries { first, entries } => (*first, entries),
+            Change::Rebased { base } => return self.check_rebase(*shard, *serial, base.index),
             Change::HardState(_) | Change::Removed => return,
         };
         for (index, entry) in (first..).zip(entries) {
             if index > self.commit() {
                 self.synced_by.entry((index, entry.term)).or_default().insert(*serial);
+            } else if self.committed(index) == Some(entry) {
+                self.note_held(*serial, index);
             }
         }
+    }
+
+    fn note_held(&mut self, serial: Serial, index: u64) {
+        let held = self.held.entry(serial).or_default();
+        *held = index.max(*held);
+    }
+
+    /// What a log-only voter skips, two complete replicas have synced.
+    fn check_rebase(&mut self, shard: ShardId, serial: Serial, base: u64) {
+        assert!(
+            self.held.get(&serial).is_none_or(|&held| held < base),
+            "replica {serial} of shard {shard} skipped what its disk once held"
+        );
+        self.rebased.insert(serial);
+        self.check_copies(shard, base);
+    }
+
+    fn check_copies(&self, shard: ShardId, index: u64) {
+        let Some(Voters { old, .. }) = self.memberships.last() else { return };
+        let has_copy = |it: &&Serial| {
+            !self.rebased.contains(it) && self.held.get(it).is_some_and(|&held| held >= index)
+        };
+        assert!(
+            old.iter().all(|it| !self.rebased.contains(it)) || 2 * old.iter().filter(has_copy).count() > old.len(),
+            "too few complete replicas hold what a log-only voter skipped: entry {index} of shard \
+             {shard}, where {:?} of {old:?} are log-only",
+            self.rebased
+        );
+    }
+
+    /// A restored disk may be from before its rebase.
+    pub fn on_complete(&mut self, serial: Serial) {
+        self.rebased.remove(&serial);
     }
 
     /// A snapshot ends with a committed entry, and committed entries stay as they are.
@@ -57,6 +101,13 @@ impl GroupModel {
                 } else if self.memberships.is_empty() {
                     self.memberships.push(voters.clone());
                 }
+                self.checked.remove(&node);
+            }
+            Change::Rebased { base } => {
+                assert!(
+                    self.committed(base.index).is_some_and(|it| it.term == base.term),
+                    "node {node} skipped to an uncommitted entry of shard {shard}: {base:?}"
+                );
                 self.checked.remove(&node);
             }
             Change::Entries { first, .. } => assert!(
@@ -141,6 +192,7 @@ impl GroupModel {
              is on {holders:?}, and the voters are {:?}",
             self.memberships.last()
         );
+        holders.iter().for_each(|&serial| self.note_held(serial, index));
         self.memberships.extend(entry.voters.as_deref().cloned());
         self.committed.push(entry.clone());
     }

@@ -173,6 +173,11 @@ impl Sim {
         wal.lose_unsynced();
         wal.take_over_salvaged(self.map.shards(), host);
         wal.check_recovered(node, |shard| host.pledge(shard));
-        self.groups.models.values_mut().for_each(|group| group.on_restart(node));
+        for (&shard, group) in &mut self.groups.models {
+            group.on_restart(node);
+            if let Some(replica) = host.shard_report(shard).filter(|it| it.log_only.is_none()) {
+                group.on_complete(replica.serial);
+            }
+        }
     }
 }

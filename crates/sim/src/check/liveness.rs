@@ -230,6 +230,7 @@ impl Sim {
                 {
                     Some("a replica lags")
                 }
+                Some(replica) if replica.log_only.is_some() => Some("a replica is log-only"),
                 Some(_) => None,
             }
         })
@@ -307,7 +308,7 @@ impl Sim {
             .collect()
     }
 
-    fn describe(&self, shard: ShardId) -> String {
+    pub(crate) fn describe(&self, shard: ShardId) -> String {
         let replicas =
             self.replicas(shard).map(|(node, report)| format!("\n  n{node}: {report:?}"));
         format!("its target is {:?}{}", self.map.replicas(shard), replicas.collect::<String>())

@@ -206,13 +206,16 @@ fn check_record(log: Option<&ReplicaLog>, record: &Logged, life: Life) -> Result
             }
             check_hard_state(log.hard_state, *hard_state)
         }
+        (Change::Rebased { base }, Some(log)) if log.holds(*base) => {
+            Err("skipped to an entry that its log holds".into())
+        }
         (Change::HardState(next), Some(log)) => check_hard_state(log.hard_state, *next),
         (Change::Entries { first, .. }, Some(log))
             if !(log.start.index + 1..=log.last().index + 1).contains(first) =>
         {
             Err("logged entries that do not follow on".into())
         }
-        (Change::Entries { .. } | Change::Removed, Some(_)) => Ok(()),
+        (Change::Entries { .. } | Change::Removed | Change::Rebased { .. }, Some(_)) => Ok(()),
     }
 }
 
@@ -246,5 +249,6 @@ fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
             log.entries.extend_from_slice(entries);
         }
         Change::Removed => log.removed = true,
+        Change::Rebased { base } => (log.start, log.entries) = (*base, Vec::new()),
     }
 }

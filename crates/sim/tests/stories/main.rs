@@ -11,6 +11,7 @@ mod disks;
 mod failover;
 mod fast_path;
 mod known_stalls;
+mod log_only;
 mod max_ages;
 mod membership;
 mod overload;

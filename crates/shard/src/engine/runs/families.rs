@@ -34,6 +34,8 @@ pub(super) fn all() -> Vec<Family> {
         Family { fan_in: 8, ..of_shards(Space::Items) },
         // Most of the bytes, so the fewest rewrites.
         Family { fan_in: 24, overwrites: false, ..of_shards(Space::Records) },
+        // Usually dropped within minutes, and unread.
+        Family { group: None, fan_in: 32, overwrites: false, ..Family::new(Space::Tails as u8) },
     ]
 }
 

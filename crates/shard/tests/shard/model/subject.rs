@@ -147,7 +147,7 @@ impl<'a> Subject<'a> {
                 let shards = Vec::from_iter(self.shard.freeze());
                 assert_eq!(shards.len(), usize::from(changed));
                 let records = vec![Self::progress(&self.shard, self.log.len())];
-                Stage::Frozen(Checkpoint { shards, records, dropped: Vec::new() })
+                Stage::Frozen(Checkpoint { shards, records, ..Checkpoint::default() })
             }
             Stage::Frozen(checkpoint) => {
                 self.view = self.engine.commit(checkpoint).unwrap();
@@ -200,7 +200,7 @@ impl<'a> Subject<'a> {
             shards.extend(self.shard.freeze());
         }
         self.view =
-            self.engine.commit(Checkpoint { shards, records, dropped: vec![old.into()] }).unwrap();
+            self.engine.commit(Checkpoint { shards, records, dropped: vec![old.into()], tails: vec![] }).unwrap();
         (self.shard, self.stage) = (shard, Stage::Committed);
         self.replay_from(applied);
     }

@@ -1,0 +1,115 @@
+//! A voter that is too far behind to wait for skips to its leader's log, and becomes log-only.
+//!
+//! The *base* that it skips to is committed, and it does not hold that entry. So the other two
+//! voters do, and `doubts` sees to it that both of them are complete. Everything up to the base is
+//! thus on two disks, and so is everything after it that this voter helps to commit.
+//!
+//! The rules are numbered as in `docs/log-only-voters.md`.
+
+use super::Replica;
+use super::leadership::Leadership;
+use crate::StopReason;
+use crate::balance::Reason;
+use crate::entries::EntryId;
+use crate::env::Env;
+use crate::format::log_only::LogOnly;
+use crate::format::message::{Body, Message};
+use crate::format::run::{EntryKind, Run};
+use crate::membership::{Member, Membership, ReplicaId};
+use crate::numbers::{LogIndex, Term};
+use crate::outbox::Outbox;
+
+impl Replica {
+    /// A short catch-up is worth waiting for, since a rebase costs a whole snapshot later.
+    pub(super) fn rebase_if_stalled(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let Some(follower) = self.follower_to_rebase(lead, env) else {
+            lead.followers.rebase_at = None;
+            return;
+        };
+        let next_at = env.now + env.config.log_only_after;
+        let due = lead.followers.rebase_at.get_or_insert(next_at);
+        if *due <= env.now {
+            *due = next_at;
+            let base = self.consensus.entries().applied_id();
+            // Rule 3.
+            self.doubt(follower, base.index);
+            let membership = Box::new(self.membership.clone());
+            self.tell_synced(follower, Body::Rebase { base, membership }, env, out);
+        }
+        let due = *due;
+        lead.tick_by(due);
+    }
+
+    /// The follower whose catch-up the group is waiting for, if the rules allow it to be rebased.
+    fn follower_to_rebase(&self, lead: &Leadership, env: &Env) -> Option<ReplicaId> {
+        let is_sound = |member: &Member| self.is_sound(member, env);
+        if lead.followers.needs().next().is_none() || self.membership.has_quorum(is_sound) {
+            return None;
+        }
+        let entries = self.consensus.entries();
+        let mut unapplied = entries.from(entries.applied().next()).iter();
+        // Rule 4.
+        if self.stopped.is_some() || unapplied.any(|entry| entry.kind == EntryKind::Membership) {
+            return None;
+        }
+        let [a, b] = self.membership.other_two_voters(self.id)?;
+        let may_rebase = |&(id, third): &(ReplicaId, ReplicaId)| {
+            let is_awaited = lead.followers.needs().any(|to| to == id)
+                && self.consensus.follower(id).matched.next() < entries.first_cached();
+            let has_copy = |it: &Member| !env.has_lost(it) && !self.is_discarded(it);
+            // A full disk could take no snapshot, and its group would take no write.
+            let has_room = |it: &Member| env.health_of(it).is_some_and(|it| !it.disk_critical);
+            is_awaited
+                && self.membership.get(id).is_some_and(has_room)
+                && self.membership.get(third).is_some_and(has_copy)
+                && lead.followers.stopped(third).is_none()
+                && self.trusts_all_but(id, &self.membership)
+        };
+        [(a, b), (b, a)].into_iter().find(may_rebase).map(|(id, _)| id)
+    }
+
+    pub(super) fn on_rebase(&mut self, message: Message, env: &Env, out: &mut Outbox) {
+        let Body::Rebase { base, ref membership } = message.body else { return };
+        if message.term >= self.consensus.term() && self.may_skip_to(base, message.from, membership) {
+            self.rebase(message.term, base, membership, env, out);
+        }
+        // The leader is answered as if it had asked whether we hold the base.
+        let (commit, replicated, entries) = (base.index, LogIndex::ZERO, Run::default());
+        let body = Body::Append { previous: base, commit, replicated, entries };
+        self.consensus.step(Message { body, ..message });
+    }
+
+    fn may_skip_to(&self, base: EntryId, leader: ReplicaId, membership: &Membership) -> bool {
+        // Rule 2. A log that holds the base may hold later entries that were acknowledged.
+        let lacks_base = base.index > self.consensus.commit() && !self.consensus.holds(base);
+        // Rule 4. A new voter has no doubts until it has applied its own promotion.
+        let is_steady = self.is_full_voter()
+            && self.committed_membership() == self.membership
+            && membership.other_two_voters(self.id).is_some()
+            && membership.get(self.id) == self.membership.get(self.id);
+        lacks_base
+            && is_steady
+            && self.trusts_all_but(leader, membership)
+            // Rule 5. It may have held the base, and been one of the two copies.
+            && self.rejoin.is_none()
+            && self.stop_reason() != Some(StopReason::Malformed)
+    }
+
+    fn rebase(
+        &mut self,
+        term: Term,
+        base: EntryId,
+        membership: &Membership,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        self.step_down(Reason::Stopped, env, out);
+        self.become_log_only_if_damaged();
+        let log_only = LogOnly::rebased(self.log_only(), self.consensus.entries().applied_id(), base);
+        self.restart_log(term, base, membership, env, out);
+        self.records(out).rebased(base, membership);
+        self.stop_as(log_only);
+        out.membership_changed = true;
+        out.counters.rebases += 1;
+    }
+}
