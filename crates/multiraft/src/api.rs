@@ -99,6 +99,8 @@ pub enum StopReason {
     /// It skipped to its leader's log, because its group could not wait for it. Its leader sends it
     /// a snapshot.
     Behind,
+    /// It was log-only, and has its snapshot. It is applying the entries that it stored meanwhile.
+    Replaying,
 }
 
 /// A committed command that has stopped its replica here.

@@ -98,6 +98,10 @@ pub enum Change {
     Rebased {
         base: EntryId,
     },
+    /// A log-only replica has a state again, as of this entry.
+    Refilled {
+        applied: EntryId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -292,6 +296,7 @@ fn change(serial: Serial, record: Record) -> Option<Change> {
         }
         Record::Removed => Change::Removed,
         Record::Rebased(base, _) => Change::Rebased { base: entry_id(base) },
+        Record::Refilled(_, applied) => Change::Refilled { applied: entry_id(applied) },
         Record::Doubts(_) => return None,
     })
 }

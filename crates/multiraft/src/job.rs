@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use flotilla_shard::{
-    Checkpoint, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange, SnapshotReader, TailSegment, View,
+    Checkpoint, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange, SnapshotReader,
+    TailSegment, View,
 };
 use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
@@ -102,7 +103,13 @@ impl Job {
         Job(Work::Digest(shard, index, reader))
     }
 
-    pub(crate) fn tail(shard: ShardId, to: ReplicaId, replica: SlotRange, after: LogIndex, view: Arc<dyn View>) -> Job {
+    pub(crate) fn tail(
+        shard: ShardId,
+        to: ReplicaId,
+        replica: SlotRange,
+        after: LogIndex,
+        view: Arc<dyn View>,
+    ) -> Job {
         Job(Work::Tail { shard, to, replica, after, view })
     }
 
@@ -167,7 +174,11 @@ impl Job {
     }
 }
 
-fn read_tail(replica: SlotRange, after: LogIndex, view: &dyn View) -> Result<Option<(EntryId, Run)>, EngineError> {
+fn read_tail(
+    replica: SlotRange,
+    after: LogIndex,
+    view: &dyn View,
+) -> Result<Option<(EntryId, Run)>, EngineError> {
     let segment = TailSegment::find(replica, after.next().0, view)?;
     Ok(segment.map(|it| decode_segment(&it, after)).transpose()?.flatten())
 }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use flotilla_shard::Lookup;
+use flotilla_shard::{Lookup, Slot};
 use flotilla_types::{Error, NodeId, ShardId};
 
 use crate::catch_up::Need;
@@ -33,6 +33,10 @@ pub struct Outbox {
     /// Other members' answers, for the check of whether this node is stoppable.
     pub statuses: Vec<(ShardId, ReplicaId, ReplicaStatus)>,
     pub membership_changed: bool,
+    /// The replica being visited has changed what a checkpoint saves, with no record or index to show it.
+    pub has_replayed: bool,
+    /// Slots that it no longer needs once it has been saved again.
+    pub spent_slots: Vec<Slot>,
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,
     /// A replica waits for a read, and has more left to apply than its leader may.

@@ -13,7 +13,6 @@ use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 
 use crate::checkpoint::Checkpointer;
 use crate::entries::{Entries, LogSpan};
-use crate::format::log_only::LogOnly;
 use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
 use crate::format::{LANES, lane_of, sections};
 use crate::host::Recovered;
@@ -90,7 +89,12 @@ impl Recovery {
         if node.life != me.life {
             return Err(RecoveryError::ForeignEngine);
         }
-        let states = stored.shards.into_iter().map(|state| (state.slot(), state)).collect();
+        let mut states: Map<_, _> = stored.shards.into_iter().map(|it| (it.slot(), it)).collect();
+        // A tail may be all that its slot holds, and must be dropped too if replay ends it.
+        let images = lanes.iter().flat_map(|lane| lane.shards.values()).flat_map(|it| &it.0.image);
+        for (slot, tokens) in images.filter_map(|it| Some((it.log_only?.tail, it.tokens))) {
+            states.entry(slot).or_insert_with(|| Shard::new(SlotRange { slot, tokens }));
+        }
         Ok(Recovery {
             config,
             me,
@@ -172,6 +176,7 @@ impl Recovery {
                 // The engine knows nothing of a shard that has never been written to.
                 let blank = || Shard::new(SlotRange { slot: image.slot, tokens: image.tokens });
                 let state = self.states.remove(&image.slot).unwrap_or_else(blank);
+                image.log_only.and_then(|it| self.states.remove(&it.tail));
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
                 replica.check_life(self.me.life);
@@ -245,9 +250,12 @@ impl LaneReplay {
             Record::Vote(vote) => image.vote = vote,
             Record::Removed => saved.image = None,
             Record::Doubts(doubts) => image.doubts = doubts,
+            Record::Refilled(slot, applied) => {
+                self.next_slot = self.next_slot.max(slot.0.saturating_add(1));
+                (image.log_only, image.slot) = (Some(image.as_log_only().refilled(applied)), slot);
+            }
             Record::Rebased(base, membership) => {
-                let applied = image.entries.applied_id();
-                image.log_only = Some(LogOnly::rebased(image.log_only, applied, base));
+                image.log_only = Some(image.as_log_only().rebased(base));
                 (image.commit, image.entries) = (base.index, Entries::new(base));
                 image.membership = *membership;
             }

@@ -121,8 +121,8 @@ impl Salvage {
             return;
         }
         // A snapshot's data is in the engine alone. A founder starts after index 1, with none.
-        let is_snapshot =
-            matches!(&record, Record::Start(image) if image.entries.applied() > LogIndex::FIRST);
+        let is_snapshot = matches!(record, Record::Refilled(..))
+            || matches!(&record, Record::Start(image) if image.entries.applied() > LogIndex::FIRST);
         let log = LogSpan { oldest: batch, checkpoint: batch, current: batch };
         if (is_snapshot && self.is_engine_behind)
             || self.replicas.replay_record(shard, serial, record, log).is_err()

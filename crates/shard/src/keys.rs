@@ -155,7 +155,11 @@ impl SlotRange {
     /// The keys that are its alone, in order.
     pub(crate) fn key_ranges(self) -> impl Iterator<Item = Range<Key>> {
         let is_alone = move |space: &Space| *space != Space::Ids || self.tokens == TokenRange::ALL;
-        Space::OF_SHARDS.into_iter().chain([Space::Tails]).filter(is_alone).map(move |space| self.keys(space))
+        Space::OF_SHARDS
+            .into_iter()
+            .chain([Space::Tails])
+            .filter(is_alone)
+            .map(move |space| self.keys(space))
     }
 
     pub(crate) fn header(self) -> Key {

@@ -124,7 +124,8 @@ impl Network {
             return None;
         }
         let slow_bulk = self.slow_bulk.get(&route.from).or(self.slow_bulk.get(&route.to));
-        let longest = if route.bulk { *slow_bulk.unwrap_or(&quality.bulk_delay) } else { quality.live_delay };
+        let longest =
+            if route.bulk { *slow_bulk.unwrap_or(&quality.bulk_delay) } else { quality.live_delay };
         let earliest = pipe.back().map_or(now, |(due, _)| *due);
         let sent = self.transmit(now, route, &packet)?;
         let due = earliest.max(sent + dice.span(longest / 16, longest));

@@ -274,12 +274,7 @@ impl Needs for Tasks<'_> {
         let is_due = |task: &&mut Task| task.awaits_snapshot() && task.need.urgency == urgency;
         let task = self.tasks.get_mut(&shard).filter(is_due)?;
         let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
-        let snapshot = replica.take_snapshot(task.to, self.view)?;
-        task.stage = Stage::InBatch(batch);
-        if let Some(notice) = replica.refill_notice(task.to) {
-            self.lanes[lane_of(shard)].push(shard, Event::Tell(task.to, notice));
-        }
-        Some(snapshot)
+        replica.take_snapshot(task.to, self.view).inspect(|_| task.stage = Stage::InBatch(batch))
     }
 
     fn belongs_to(&self, shard: ShardId, batch: u64) -> bool {

@@ -1,13 +1,13 @@
 //! What is stored about log-only voters: by one that is, and by a replica that may have made one.
 //!
 //! ```text
-//! log-only  reason: u8, base (term, index), the old state's last entry (term, index)
+//! log-only  reason: u8, base (term, index), the state's last entry (term, index), the tail's slot
 //! doubts    count, (node, serial, index) * count
 //! segment   the term of the entry before, entries
 //! ```
 
 use bytes::Bytes;
-use flotilla_shard::TailSegment;
+use flotilla_shard::{Slot, TailSegment};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use super::message::decode_stop_reason;
@@ -22,8 +22,10 @@ use crate::numbers::{LogIndex, Term};
 pub struct LogOnly {
     pub reason: StopReason,
     pub base: EntryId,
-    /// Where the state that it once applied to stands. That is kept only for a rescue.
-    pub old_state: EntryId,
+    /// The last entry that its state reflects. Until it is refilled, only a rescue can use that.
+    pub state: EntryId,
+    /// Where its state lay at first.
+    pub tail: Slot,
 }
 
 /// `peer` may be log-only, until it says that it is complete as far as `index`.
@@ -34,21 +36,31 @@ pub struct Doubt {
 }
 
 impl LogOnly {
-    /// What a replica that was `earlier`, and had applied up to `applied`, becomes by skipping to `base`.
-    pub fn rebased(earlier: Option<LogOnly>, applied: EntryId, base: EntryId) -> LogOnly {
-        let first = LogOnly { reason: StopReason::Behind, base, old_state: applied };
-        LogOnly { base, ..earlier.unwrap_or(first) }
+    /// For a replica whose state in `slot` stands at `applied`. It has skipped nothing yet.
+    pub fn new(reason: StopReason, applied: EntryId, slot: Slot) -> LogOnly {
+        LogOnly { reason, base: applied, state: applied, tail: slot }
+    }
+
+    pub fn rebased(self, base: EntryId) -> LogOnly {
+        let is_damaged = self.reason == StopReason::Damaged;
+        LogOnly { base, reason: if is_damaged { self.reason } else { StopReason::Behind }, ..self }
+    }
+
+    pub fn refilled(self, state: EntryId) -> LogOnly {
+        LogOnly { state, reason: StopReason::Replaying, ..self }
     }
 
     pub fn encode(self, out: &mut Vec<u8>) {
         out.push(self.reason as u8);
         self.base.encode(out);
-        self.old_state.encode(out);
+        self.state.encode(out);
+        out.varint(self.tail.0.into());
     }
 
     pub fn decode(input: &mut Decoder) -> Result<LogOnly, Malformed> {
         let reason = decode_stop_reason(input)?;
-        Ok(LogOnly { reason, base: EntryId::decode(input)?, old_state: EntryId::decode(input)? })
+        let (base, state) = (EntryId::decode(input)?, EntryId::decode(input)?);
+        Ok(LogOnly { reason, base, state, tail: Slot(input.varint32()?) })
     }
 }
 

@@ -103,22 +103,20 @@ pub enum Body {
         replica: ReplicaId,
     },
     /// The sender applies nothing and must not be made leader. If it is full, it takes no entries.
-    /// If it is log-only, its log begins after `base`.
+    /// It has the entries after `applied`, which is its base if it is log-only.
     Stopped {
         reason: StopReason,
         applied: LogIndex,
         is_full: bool,
-        base: Option<LogIndex>,
+        is_log_only: bool,
     },
     /// Become log-only, with a log that begins after this committed entry.
     Rebase {
         base: EntryId,
         membership: Box<Membership>,
     },
-    /// The sender has a state for the receiver. If it has been captured, keep what follows it at hand.
-    Refill {
-        captured: Option<LogIndex>,
-    },
+    /// The sender has a state for the receiver, and will send it.
+    Refill,
     AskIfComplete,
     /// The sender is not log-only, and has synced the committed log up to here.
     Complete {
@@ -223,14 +221,14 @@ impl Message {
                     ],
                 )
             }
-            Body::Stopped { reason, applied, is_full, base } => {
-                put(18, &[reason as u64, applied.0, is_full.into(), base.map_or(0, |it| it.0)])
+            Body::Stopped { reason, applied, is_full, is_log_only } => {
+                put(18, &[reason as u64, applied.0, is_full.into(), is_log_only.into()])
             }
             Body::Rebase { base, ref membership } => {
                 put(30, &[base.term.0, base.index.0]);
                 membership.encode(out);
             }
-            Body::Refill { captured } => put(31, &[captured.map_or(0, |it| it.0)]),
+            Body::Refill => put(31, &[]),
             Body::AskIfComplete => put(32, &[]),
             Body::Complete { through } => put(33, &[through.0]),
         }
@@ -299,10 +297,10 @@ impl Message {
                 reason: decode_stop_reason(input)?,
                 applied: LogIndex::decode(input)?,
                 is_full: input.byte()? != 0,
-                base: decode_index_if_any(input)?,
+                is_log_only: input.byte()? != 0,
             },
             30 => decode_rebase(input, term)?,
-            31 => Body::Refill { captured: decode_index_if_any(input)? },
+            31 => Body::Refill,
             32 => Body::AskIfComplete,
             33 => Body::Complete { through: LogIndex::decode(input)? },
             19 => Body::AskStatus {
@@ -344,12 +342,9 @@ fn decode_rebase(input: &mut Decoder, term: Term) -> Result<Body, Malformed> {
     Ok(Body::Rebase { base, membership })
 }
 
-fn decode_index_if_any(input: &mut Decoder) -> Result<Option<LogIndex>, Malformed> {
-    Ok(Some(LogIndex::decode(input)?).filter(|&index| index > LogIndex::ZERO))
-}
-
 pub fn decode_stop_reason(input: &mut Decoder) -> Result<StopReason, Malformed> {
-    let reasons = [StopReason::Damaged, StopReason::Malformed, StopReason::Behind];
+    use StopReason::{Behind, Damaged, Replaying};
+    let reasons = [Damaged, StopReason::Malformed, Behind, Replaying];
     reasons.get(usize::from(input.byte()?)).copied().ok_or(Malformed("unknown reason to stop"))
 }
 
@@ -407,9 +402,14 @@ mod tests {
             Body::Scrub { index: LogIndex(8) },
             Body::Digest { index: LogIndex(8), digest: u128::MAX - 9 },
             Body::Diverged { replica: ReplicaId { node: NodeId(3), serial: 4 } },
-            Body::Stopped { reason: StopReason::Malformed, applied: LogIndex(9), is_full: true, base: Some(LogIndex(8)) },
+            Body::Stopped {
+                reason: StopReason::Malformed,
+                applied: LogIndex(9),
+                is_full: true,
+                is_log_only: true,
+            },
             Body::Rebase { base: id, membership: Box::new(membership.clone()) },
-            Body::Refill { captured: None },
+            Body::Refill,
             Body::AskIfComplete,
             Body::Complete { through: LogIndex(9) },
             Body::AskStatus { round: 10, membership: Box::new(membership) },

@@ -8,6 +8,7 @@
 //!   3 removed
 //!   4 rebased    base (term, index), membership (its log begins again, and it is log-only)
 //!   5 doubts     doubts                        (they replace any earlier)
+//!   6 refilled   slot, (term, index)           (a log-only replica has a state as of that entry)
 //!
 //! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
@@ -26,6 +27,7 @@ use flotilla_types::{BatchNo, Life, NodeId, ShardId, TokenRange};
 use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
 use super::{LANES, counter, history, sections};
+use crate::StopReason;
 use crate::entries::{Entries, EntryId};
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
@@ -106,6 +108,8 @@ pub enum Record<'a> {
     Removed,
     Rebased(EntryId, Box<Membership>),
     Doubts(Vec<Doubt>),
+    /// The state is durable already.
+    Refilled(Slot, EntryId),
 }
 
 /// Appends records about one replica.
@@ -145,6 +149,12 @@ impl<'a> RecordWriter<'a> {
         encode_doubts(doubts, self.begin(5));
     }
 
+    pub fn refilled(self, slot: Slot, applied: EntryId) {
+        let out = self.begin(6);
+        out.varint(slot.0.into());
+        applied.encode(out);
+    }
+
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
         self.out.varint(self.shard.0.into());
         self.out.varint(self.serial.into());
@@ -168,6 +178,7 @@ impl<'a> Record<'a> {
             3 => Record::Removed,
             4 => Record::Rebased(EntryId::decode(input)?, Box::new(Membership::decode(input)?)),
             5 => Record::Doubts(decode_doubts(input)?),
+            6 => Record::Refilled(Slot(input.varint32()?), EntryId::decode(input)?),
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -199,8 +210,15 @@ impl ImageRef<'_> {
 }
 
 impl Image {
+    /// A damaged replica becomes log-only without a record.
+    pub fn as_log_only(&self) -> LogOnly {
+        let applied = self.entries.applied_id();
+        self.log_only.unwrap_or(LogOnly::new(StopReason::Behind, applied, self.slot))
+    }
+
     pub fn as_ref(&self) -> ImageRef<'_> {
-        let Image { slot, tokens, vote, commit, ref membership, ref entries, ref doubts, log_only } = *self;
+        let Image { slot, tokens, vote, commit, ref membership, ref entries, ref doubts, log_only } =
+            *self;
         ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only }
     }
 
@@ -213,7 +231,16 @@ impl Image {
         if !(entries.applied()..=entries.last()).contains(&commit) {
             return Err(Malformed("a replica's commit index lies outside its log"));
         }
-        Ok(Image { slot, tokens, vote, commit, membership, entries, doubts: vec![], log_only: None })
+        Ok(Image {
+            slot,
+            tokens,
+            vote,
+            commit,
+            membership,
+            entries,
+            doubts: vec![],
+            log_only: None,
+        })
     }
 }
 
@@ -316,6 +343,9 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
             }
             Record::Removed => "is removed".into(),
             Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
+            Record::Refilled(slot, applied) => {
+                format!("has a state as of entry {} in slot {}", applied.index, slot.0)
+            }
             Record::Doubts(doubts) => {
                 let nodes: Vec<_> = doubts.iter().map(|it| it.peer.node.0).collect();
                 format!("takes nodes {nodes:?} to be perhaps log-only")
@@ -338,8 +368,16 @@ mod tests {
         for commit in [4, 5, 6].map(LogIndex) {
             let (slot, vote, mut out) =
                 (Slot(0), Vote { term: Term(1), candidate: None }, Vec::new());
-            let image =
-                ImageRef { slot, tokens: TokenRange::ALL, vote, commit, membership, entries, doubts: &[], log_only: None };
+            let image = ImageRef {
+                slot,
+                tokens: TokenRange::ALL,
+                vote,
+                commit,
+                membership,
+                entries,
+                doubts: &[],
+                log_only: None,
+            };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
         }

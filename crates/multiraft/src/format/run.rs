@@ -113,6 +113,10 @@ impl Run {
     pub fn as_slice(&self) -> Run<&[u8]> {
         Run { count: self.count, bytes: &self.bytes }
     }
+
+    pub fn skip(&self, count: usize) -> Run {
+        self.as_slice().split_at(count).1.share(&self.bytes)
+    }
 }
 
 impl<'a> FromIterator<Entry<'a>> for Run {

@@ -74,7 +74,14 @@ impl Lane {
     fn install(&mut self, header: SnapshotHeader, state: Shard, env: &Env) {
         let SnapshotHeader { shard, from, to, term, applied, .. } = header;
         let is_buried = self.graves.get(&shard).is_some_and(|grave| grave.serial >= to.serial);
-        if is_buried || self.replica(shard).is_some_and(|it| !it.is_superseded_by(&header)) {
+        if let Some(seat) =
+            self.seats.get_mut(shard).filter(|it| it.replica.can_replay_after(&header))
+        {
+            let spent = seat.replica.take_state(state, applied, env, &mut self.out);
+            self.changes.note(shard, !std::mem::replace(&mut seat.unsaved, true));
+            spent.into_iter().for_each(|slot| self.changes.drop_slot(slot));
+            self.out.counters.snapshots_installed += 1;
+        } else if is_buried || self.replica(shard).is_some_and(|it| !it.is_superseded_by(&header)) {
             self.changes.drop_slot(state.slot());
         } else {
             let earlier = self.unseat(shard, env);
@@ -103,7 +110,7 @@ impl Lane {
         let mut replica = seat.vacate(&mut self.out.counters);
         replica.close(env, &mut self.out);
         self.out.membership_changed = true;
-        self.drop_slot(replica.state().slot());
+        replica.slots().for_each(|slot| self.drop_slot(slot));
         Some(replica)
     }
 }

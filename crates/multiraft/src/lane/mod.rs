@@ -195,6 +195,10 @@ impl Lane {
         replica.advance(env, out);
         let wake_at = replica.wake_at(env);
         self.agenda.note(shard, seat, before, wake_at, &mut self.changes, env);
+        if std::mem::take(&mut out.has_replayed) {
+            self.changes.note(shard, !std::mem::replace(&mut seat.unsaved, true));
+            out.spent_slots.drain(..).for_each(|slot| self.changes.drop_slot(slot));
+        }
         seat.recount(&mut out.counters);
         if seat.replica.is_removed() {
             self.bury(shard, env);
@@ -219,7 +223,9 @@ impl Lane {
                 seat.replica.state().checkpointed();
             }
         });
-        for_each_prefetched(slice::from_mut(self), &mut saves, need, |lane, shard| lane.save(shard, env));
+        for_each_prefetched(slice::from_mut(self), &mut saves, need, |lane, shard| {
+            lane.save(shard, env)
+        });
     }
 
     fn save(&mut self, shard: ShardId, env: &Env) {

@@ -80,16 +80,21 @@ impl Replica {
     /// may have skipped.
     pub(super) fn covers_doubts(&self, next: &Membership) -> bool {
         let holds = |id, index| id == self.id || self.consensus.follower(id).matched >= index;
-        self.doubts().iter().filter(|it| next.get(it.peer).is_some_and(Member::votes)).all(|doubt| {
-            next.has_quorum(|voter| voter.id != doubt.peer && holds(voter.id, doubt.index))
-        })
+        self.doubts().iter().filter(|it| next.get(it.peer).is_some_and(Member::votes)).all(
+            |doubt| next.has_quorum(|voter| voter.id != doubt.peer && holds(voter.id, doubt.index)),
+        )
     }
 
-    pub(super) fn on_ask_if_complete(&mut self, from: ReplicaId, env: &Env, out: &mut Outbox) {
+    pub(super) fn tell_if_complete(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
         if self.log_only().is_none() && self.stop_reason() != Some(StopReason::Damaged) {
-            self.tell_synced(from, Body::Complete { through: self.consensus.commit() }, env, out);
-            self.tell_stopped(from, env, out);
+            self.tell_synced(to, Body::Complete { through: self.consensus.commit() }, env, out);
+            self.tell_stopped(to, env, out);
         }
+    }
+
+    pub(super) fn announce_complete(&mut self, env: &Env, out: &mut Outbox) {
+        let others: Vec<_> = self.others().map(|member| member.id).collect();
+        others.into_iter().for_each(|peer| self.tell_if_complete(peer, env, out));
     }
 
     /// However late it comes: a replica never skips to an entry that it holds.
@@ -123,7 +128,8 @@ impl Replica {
         let Some(mut doubts) = self.doubts.take().filter(|it| !it.open.is_empty()) else { return };
         if env.review.is_some() || doubts.ask_at <= env.now {
             // The return of any other brings a review.
-            let may_ask = |it: &&Doubt| env.peers.up(it.peer.node).is_some() && !self.is_quarantined();
+            let may_ask =
+                |it: &&Doubt| env.peers.up(it.peer.node).is_some() && !self.is_quarantined();
             let asked = doubts.open.iter().filter(may_ask);
             let count = asked.map(|it| self.tell(it.peer, Body::AskIfComplete, out)).count();
             if env.review.is_some() {

@@ -128,14 +128,12 @@ impl Replica {
         replica.doubts = doubts.map(|doubts| Doubts::of(doubts.to_vec(), false));
         replica.doubt_if_promoted(same.is_some_and(Replica::is_full_voter));
         if same.is_some_and(|it| it.stopped.is_some()) {
-            header.membership.voters().filter(|it| it.id != header.to).for_each(|peer| {
-                replica.on_ask_if_complete(peer.id, env, out);
-            });
+            replica.announce_complete(env, out);
         }
         replica
     }
 
-    /// A replica whose log reaches the snapshot has no need of it, unless it lacks a state.
+    /// A replica whose log reaches the snapshot has no need of it, unless its state is damaged.
     pub fn is_superseded_by(&self, header: &SnapshotHeader) -> bool {
         if self.quarantined {
             return true;
@@ -143,7 +141,7 @@ impl Replica {
         if header.to != self.id {
             return header.to.serial > self.id.serial;
         }
-        if self.stop_reason().is_some_and(|it| it != StopReason::Malformed) {
+        if self.stop_reason() == Some(StopReason::Damaged) && self.log_only().is_none() {
             return header.applied.index >= self.consensus.entries().applied();
         }
         header.applied.index > self.consensus.commit() && !self.consensus.holds(header.applied)
@@ -173,7 +171,8 @@ impl Replica {
     ) {
         let vote = Some(self.consensus.vote()).filter(|vote| vote.term >= term);
         let vote = vote.unwrap_or(Vote { term, candidate: None });
-        self.consensus = Consensus::new(self.id, vote, after.index, membership, Entries::new(after));
+        self.consensus =
+            Consensus::new(self.id, vote, after.index, membership, Entries::new(after));
         self.membership = membership.clone();
         self.disk = Durability::new(vote, env.log.current);
         self.records(out).vote(vote);
@@ -184,7 +183,7 @@ impl Replica {
         self.obey_membership_changes(env, out);
         let (after, membership) = (self.committed_id(), self.membership.clone());
         self.restart_log(self.consensus.term(), after, &membership, env, out);
-        (self.stopped, self.doubts) = (None, None);
+        self.end_log_only(out);
         self.records(out).start(self.image());
     }
 

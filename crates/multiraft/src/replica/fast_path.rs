@@ -141,7 +141,7 @@ impl Replica {
     ) -> bool {
         let is_routine = self.follows(sender, append.address)
             && self.consensus.last() == append.previous
-            && self.stopped.as_ref().is_none_or(|it| it.takes_multi_appends(env))
+            && self.stopped.as_ref().is_none_or(|it| it.stores_entries())
             && (channel == Channel::Bulk || self.has_room_for_entries(env, out));
         if is_routine {
             self.replicated = append.replicated;

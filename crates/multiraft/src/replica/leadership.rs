@@ -178,12 +178,11 @@ impl Replica {
 
         self.ask_if_removed(&mut lead.ask_if_removed_at, env, out);
         // Thousands of shards lag together, and a review brings their ticks forward if need be.
-        if self.nudge_lagging(lead, env, out) || was_busy {
+        if self.nudge_lagging(lead, env, out) | self.renew_refills(lead, env, out) | was_busy {
             lead.tick_by(env.now + env.routine_tick);
         }
         let unfinished = [
             self.expire_requests(lead, env, out),
-            self.renew_refills(lead, env, out),
             self.settle_followers(lead, was_busy, env, out),
             self.may_transfer_later(env),
             lead.misplaced,

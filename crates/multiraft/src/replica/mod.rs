@@ -10,7 +10,7 @@
 //! | A read | `fast_path`, `read_index`, `reads`, or `watches` for a follow |
 //! | A change of leader | `role`, `election`, `leadership`, `transfer` |
 //! | A replica that is behind, or must move | `followers`, `lagging`, `reconfigure` |
-//! | A log-only voter | `stopped`, `rebase`, `doubts`, `tail`, `refill` |
+//! | A log-only voter | `stopped`, `rebase`, `doubts`, `tail`, `refill`, `replay` |
 //! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
 
 mod apply;
@@ -29,6 +29,7 @@ mod rebase;
 mod reconfigure;
 mod refill;
 mod rejoin;
+mod replay;
 mod replication;
 mod requests;
 mod rescue;
@@ -114,7 +115,7 @@ pub enum Event {
     /// The host has something to say to another member.
     Tell(ReplicaId, Body),
     Fetched(Slot, Fetched),
-    /// Entries for this follower, and the one before them.
+    /// Entries for this follower, or for this replica itself, and the one before them.
     TailRead(ReplicaId, Option<(EntryId, Run)>),
     /// It is this shard's turn.
     Scrub,
@@ -235,7 +236,7 @@ impl Replica {
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
-            Event::TailRead(to, found) => self.on_tail_read(to, found, out),
+            Event::TailRead(to, found) => self.on_tail_read(to, found, env, out),
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),
             Event::CatchUpFailed { to, log_gone } => {
@@ -252,7 +253,7 @@ impl Replica {
         self.record_changes(env, out);
         self.apply_committed(env, out);
         self.obey_membership_changes(env, out);
-        self.end_hold_if_due(env, out);
+        self.replay_tail(env, out);
         self.continue_scrub(env, out);
         if let Some(Some(reason)) = self.as_leader(|this, lead| this.lead_on(lead, env, out)) {
             self.step_down(reason, env, out);
@@ -280,7 +281,7 @@ impl Replica {
         let rare = [
             self.rejoin.as_deref().map(Rejoin::wake_at),
             self.scrub.as_deref().map(Scrub::wake_at),
-            self.stopped.as_deref().map(Stopped::wake_at),
+            self.replay_at(env),
             self.doubts.as_deref().map(Doubts::wake_at),
         ];
         rare.into_iter().flatten().fold(wake_at, Moment::min)
@@ -321,16 +322,18 @@ impl Replica {
             Body::Scrub { index } => self.on_scrub(message.from, index, env),
             Body::Digest { index, digest } => self.on_digest(message.from, index, digest, env, out),
             Body::Diverged { replica } => self.on_diverged(replica, env, out),
-            Body::Stopped { reason, applied, is_full, base } => {
-                base.inspect(|&base| self.doubt(message.from, base));
+            Body::Stopped { reason, applied, is_full, is_log_only } => {
+                if is_log_only {
+                    self.doubt(message.from, applied);
+                }
                 if let Some(lead) = self.role.leader_mut() {
                     let stopped = StoppedFollower { reason, applied, is_full };
                     lead.followers.mark_stopped(message.from, stopped);
                 }
             }
             Body::Rebase { .. } => self.on_rebase(message, env, out),
-            Body::Refill { .. } => self.on_refill(&message, env, out),
-            Body::AskIfComplete => self.on_ask_if_complete(message.from, env, out),
+            Body::Refill => self.on_refill(&message, env, out),
+            Body::AskIfComplete => self.tell_if_complete(message.from, env, out),
             Body::Complete { through } => self.on_complete(message.from, through),
             Body::AskStatus { round, membership } => {
                 self.on_ask_status(message.from, round, &membership, env, out)

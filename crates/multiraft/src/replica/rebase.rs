@@ -70,7 +70,8 @@ impl Replica {
 
     pub(super) fn on_rebase(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Body::Rebase { base, ref membership } = message.body else { return };
-        if message.term >= self.consensus.term() && self.may_skip_to(base, message.from, membership) {
+        if message.term >= self.consensus.term() && self.may_skip_to(base, message.from, membership)
+        {
             self.rebase(message.term, base, membership, env, out);
         }
         // The leader is answered as if it had asked whether we hold the base.
@@ -105,10 +106,12 @@ impl Replica {
     ) {
         self.step_down(Reason::Stopped, env, out);
         self.become_log_only_if_damaged();
-        let log_only = LogOnly::rebased(self.log_only(), self.consensus.entries().applied_id(), base);
+        let applied = self.consensus.entries().applied_id();
+        let log_only =
+            self.log_only().unwrap_or(LogOnly::new(StopReason::Behind, applied, self.state.slot()));
         self.restart_log(term, base, membership, env, out);
         self.records(out).rebased(base, membership);
-        self.stop_as(log_only);
+        self.stop_as(log_only.rebased(base));
         out.membership_changed = true;
         out.counters.rebases += 1;
     }

@@ -54,7 +54,8 @@ impl Replica {
     fn next_membership(&self, lead: &Leadership, env: &Env) -> Option<Membership> {
         let current = &self.membership;
         if current.is_joint() {
-            return Some(current.leaving_joint()).filter(|it| !self.is_outgoing() && self.covers_doubts(it));
+            return Some(current.leaving_joint())
+                .filter(|it| !self.is_outgoing() && self.covers_doubts(it));
         }
         if !self.has_current_map(env) {
             return None;

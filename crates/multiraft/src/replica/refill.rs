@@ -1,7 +1,6 @@
 //! A leader sends its state to a follower that is damaged or log-only, beside the live stream.
 //!
-//! The follower goes on acknowledging entries. From the moment that the snapshot is captured, it
-//! keeps those that follow in memory, so that it can apply them as soon as the snapshot is in.
+//! The follower goes on acknowledging entries, and stores them. See `tail` for its side.
 
 use super::Replica;
 use super::followers::{Lag, StoppedFollower};
@@ -10,7 +9,7 @@ use crate::StopReason;
 use crate::catch_up::Need;
 use crate::env::Env;
 use crate::format::frame::Urgency;
-use crate::format::message::Body;
+use crate::format::message::{Body, Message};
 use crate::membership::ReplicaId;
 use crate::outbox::Outbox;
 
@@ -31,13 +30,13 @@ impl Replica {
         }
         if stopped.is_some() && !lead.followers.needs().any(|to| to == id) {
             lead.followers.set_refill(id, None);
-            self.renew_refill(lead, id, env, out);
+            self.renew_refill(id, env, out);
         }
     }
 
-    /// The follower has no entries at hand from before its applied one, so an older state is of no use.
+    /// The follower has no entries from before `applied`, so an older state is of no use.
     fn can_refill(&self, follower: &StoppedFollower) -> bool {
-        follower.reason != StopReason::Malformed
+        matches!(follower.reason, StopReason::Damaged | StopReason::Behind)
             && self.stopped.is_none()
             && self.consensus.entries().applied() >= follower.applied
     }
@@ -48,21 +47,25 @@ impl Replica {
         }
     }
 
-    /// Call on each tick. Returns whether a snapshot is on its way, so that the next must come soon.
+    /// Refreshes each need, and asks again for news that may have been lost. Returns whether there are any.
     pub(super) fn renew_refills(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
-        lead.followers.refills().for_each(|(id, _)| self.renew_refill(lead, id, env, out));
-        lead.followers.refills().any(|(_, captured)| captured.is_some())
+        lead.followers.refills().map(|(id, _)| self.renew_refill(id, env, out)).count() > 0
     }
 
-    /// What `to` must be told as soon as its snapshot has been captured.
-    pub fn refill_notice(&self, to: ReplicaId) -> Option<Body> {
-        Some(Body::Refill { captured: self.role.leader()?.followers.refill(to)? })
-    }
-
-    fn renew_refill(&self, lead: &Leadership, id: ReplicaId, env: &Env, out: &mut Outbox) {
+    fn renew_refill(&self, id: ReplicaId, env: &Env, out: &mut Outbox) {
         let need = self.need(Lag::AwaitsSnapshot, env);
         let need = Need { urgency: need.urgency.max(Urgency::AtRisk), ..need };
         out.needs.push((self.shard, id, Some(need)));
-        self.tell(id, Body::Refill { captured: lead.followers.refill(id).flatten() }, out);
+        self.tell(id, Body::Refill, out);
+    }
+
+    /// Only a leader that has the state may make a damaged replica log-only. So the last copy of a
+    /// shard never is, and after a restart it runs again as far as it can.
+    pub(super) fn on_refill(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
+        if self.consensus.follows(message.from, message.term) {
+            self.become_log_only_if_damaged();
+            self.tell_if_complete(message.from, env, out);
+            self.tell_stopped(message.from, env, out);
+        }
     }
 }

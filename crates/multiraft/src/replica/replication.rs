@@ -81,7 +81,10 @@ impl Replica {
         let lacks_base = matches!(message.body, Body::Rejected { index, .. }
             if self.log_only().is_some_and(|it| it.base.index == index));
         self.consensus.step(message);
-        if lacks_base && self.consensus.standing() == Standing::Leader && self.membership.get(from).is_some() {
+        if lacks_base
+            && self.consensus.standing() == Standing::Leader
+            && self.membership.get(from).is_some()
+        {
             self.withhold_snapshot(from);
         }
         if !self.role.leads() && term <= self.consensus.term() {

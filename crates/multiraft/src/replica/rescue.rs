@@ -45,7 +45,7 @@ impl Replica {
     ) {
         let has_elected =
             self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
-        if !has_elected && self.log_only().is_some() {
+        if !has_elected && self.lacks_state() {
             self.close(env, out);
             self.return_to_old_state(env, out);
         }

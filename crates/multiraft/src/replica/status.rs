@@ -38,7 +38,8 @@ impl Replica {
             rejoining: self.rejoin.is_some(),
             stopped: self.stopped.is_some(),
             log_only: self.log_only().is_some(),
-            stopped_bytes: self.stopped_bytes(),
+            stopped_bytes: (self.stopped.as_ref().filter(|it| !it.stores_entries()))
+                .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
             quarantined: self.is_quarantined(),
             buffered_bytes: self.state.buffered_bytes(),
             cached_bytes: self.cached_bytes(),
@@ -141,7 +142,10 @@ impl Replica {
             membership: self.committed_membership(),
             rejoining: self.rejoin.is_some(),
             stopped: self.stop_reason(),
-            log_only: self.log_only().map(|it| (it.old_state.term.0, it.old_state.index.0)),
+            log_only: self
+                .log_only()
+                .filter(|_| self.lacks_state())
+                .map(|it| (it.state.term.0, it.state.index.0)),
             beyond_log: self.beyond_log(),
             slot: self.state.slot(),
             tokens: self.state.tokens(),

@@ -7,12 +7,13 @@
 //! if it wins it only replicates its log and transfers leadership to a complete replica.
 //!
 //! None of this is durable, so after a restart it runs until it meets the cause again, unless it has
-//! become *log-only*. It then stays stopped until a snapshot comes: see `rebase`, `refill` and `tail`.
+//! become *log-only*. It then stays stopped until a snapshot comes: see `rebase`, `refill`, `tail` and `replay`.
 
-use flotilla_types::{Moment, NodeId};
+use flotilla_types::NodeId;
 
 use super::Replica;
 use super::leadership::Leadership;
+use super::replay::Replay;
 use crate::StopReason;
 use crate::balance::Reason;
 use crate::env::Env;
@@ -34,8 +35,7 @@ pub struct Stopped {
     /// Followers that needed a snapshot from it, each with the term in which it led them.
     beyond_log: Vec<(Term, NodeId)>,
     pub log_only: Option<LogOnly>,
-    /// A snapshot at this index is on its way, so later entries stay in memory until this moment.
-    pub hold: Option<(LogIndex, Moment)>,
+    pub replay: Replay,
     /// The followers for which the tail is being read.
     pub reading_for: Vec<ReplicaId>,
 }
@@ -49,40 +49,32 @@ impl Stopped {
             is_full: false,
             beyond_log: Vec::new(),
             log_only: None,
-            hold: None,
+            replay: Replay::default(),
             reading_for: Vec::new(),
         })
     }
 
-    /// The entries after this one cannot leave memory.
-    fn keeps_after(&self) -> Option<LogIndex> {
-        if self.log_only.is_some() { self.hold.map(|(index, _)| index) } else { Some(LogIndex::ZERO) }
-    }
-
-    /// Otherwise each append takes a visit, which counts what it adds to memory.
+    /// Whether its entries go to the engine, so that it can take any number.
     #[inline]
-    pub fn stores_every_entry(&self) -> bool {
-        self.keeps_after().is_none()
-    }
-
-    pub fn wake_at(&self) -> Moment {
-        self.hold.map_or(Moment::NEVER, |(_, until)| until)
-    }
-
-    pub fn takes_multi_appends(&self, env: &Env) -> bool {
-        let has_room = !self.is_full && !env.stopped_backlog_full;
-        self.log_only.is_some() && (self.hold.is_none() || has_room)
+    pub fn stores_entries(&self) -> bool {
+        self.log_only.is_some() && self.reason != StopReason::Malformed
     }
 }
 
 impl Replica {
     /// It stays stopped, for the first reason given, until a snapshot or a restart replaces it.
     pub(super) fn stop(&mut self, reason: StopReason, env: &Env, out: &mut Outbox) {
-        if self.stopped.is_some() {
-            return;
-        }
         let applied = self.consensus.entries().applied();
-        self.stopped = Some(Stopped::new(reason, self.membership.clone(), applied));
+        match &mut self.stopped {
+            None => self.stopped = Some(Stopped::new(reason, self.membership.clone(), applied)),
+            Some(stopped) if stopped.reason == StopReason::Replaying => {
+                stopped.reason = reason;
+                // A command that cannot be decoded is tried again after a restart.
+                let damaged = stopped.log_only.iter_mut().filter(|_| reason == StopReason::Damaged);
+                damaged.for_each(|it| it.reason = reason);
+            }
+            Some(_) => return,
+        }
         match self.consensus.leader() {
             Some(leader) if leader == self.id => {
                 self.step_down(Reason::Stopped, env, out);
@@ -105,7 +97,8 @@ impl Replica {
     pub(super) fn become_log_only_if_damaged(&mut self) {
         let base = self.consensus.entries().applied_id();
         if let Some(stopped) = self.stopped.as_mut().filter(|it| it.reason == StopReason::Damaged) {
-            stopped.log_only.get_or_insert(LogOnly { reason: stopped.reason, base, old_state: base });
+            stopped.is_full = false;
+            stopped.log_only.get_or_insert(LogOnly::new(stopped.reason, base, self.state.slot()));
             self.end_scrub();
         }
     }
@@ -115,12 +108,9 @@ impl Replica {
         self.stopped.as_ref()?.log_only
     }
 
-    /// The bytes of entries that no checkpoint can take out of memory.
-    #[inline]
-    pub(super) fn stopped_bytes(&self) -> usize {
-        let entries = self.consensus.entries();
-        let after = self.stopped.as_ref().and_then(|stopped| stopped.keeps_after());
-        after.map_or(0, |it| entries.from(it.clamp(entries.applied(), entries.last()).next()).byte_len())
+    /// Whether it is log-only, and nothing but a snapshot can end that.
+    pub(super) fn lacks_state(&self) -> bool {
+        self.log_only().is_some_and(|it| it.reason != StopReason::Replaying)
     }
 
     /// The fast path's part for a stopped replica. Returns whether that leaves nothing for a visit.
@@ -129,23 +119,15 @@ impl Replica {
         let (commit, Some(stopped)) = (self.consensus.commit(), &mut self.stopped) else {
             return true;
         };
-        let mut entries = self.consensus.entries().range(stopped.obeyed.next()..commit.next()).iter();
-        let is_routine = stopped.stores_every_entry() && entries.all(|it| it.kind == EntryKind::Command);
+        let mut entries =
+            self.consensus.entries().range(stopped.obeyed.next()..commit.next()).iter();
+        let is_routine = stopped.stores_entries()
+            && stopped.reason != StopReason::Replaying
+            && entries.all(|it| it.kind == EntryKind::Command);
         if is_routine {
             stopped.obeyed = commit;
         }
         is_routine
-    }
-
-    pub(super) fn end_hold_if_due(&mut self, env: &Env, out: &mut Outbox) {
-        let Some(stopped) = &mut self.stopped else { return };
-        stopped.hold.take_if(|(_, until)| *until <= env.now);
-        if stopped.stores_every_entry()
-            && std::mem::take(&mut stopped.is_full)
-            && let Some(leader) = self.consensus.leader().filter(|&it| it != self.id)
-        {
-            self.tell_stopped(leader, env, out);
-        }
     }
 
     pub fn stop_reason(&self) -> Option<StopReason> {
@@ -170,16 +152,20 @@ impl Replica {
     /// Whether an append's entries must be dropped, to keep memory bounded.
     pub(super) fn refuses_entries(&mut self, env: &Env) -> bool {
         let Some(stopped) = &mut self.stopped else { return false };
-        stopped.is_full = !stopped.stores_every_entry() && (stopped.is_full || env.stopped_backlog_full);
+        stopped.is_full =
+            !stopped.stores_entries() && (stopped.is_full || env.stopped_backlog_full);
         stopped.is_full
     }
 
     /// It follows every answer to a leader, which takes an answer to a ping without it to mean that
     /// the replica runs. So it must not overtake an answer that waits for a sync.
     pub(super) fn tell_stopped(&mut self, leader: ReplicaId, env: &Env, out: &mut Outbox) {
-        let Some(&Stopped { reason, is_full, log_only, .. }) = self.stopped.as_deref() else { return };
-        let (applied, base) = (self.consensus.entries().applied(), log_only.map(|it| it.base.index));
-        self.tell_synced(leader, Body::Stopped { reason, applied, is_full, base }, env, out);
+        let Some(&Stopped { reason, is_full, log_only, .. }) = self.stopped.as_deref() else {
+            return;
+        };
+        let applied = log_only.map_or(self.consensus.entries().applied(), |it| it.base.index);
+        let is_log_only = log_only.is_some();
+        self.tell_synced(leader, Body::Stopped { reason, applied, is_full, is_log_only }, env, out);
     }
 
     /// A stopped leader has no snapshot to send. `recover` must know that waiting will not help.

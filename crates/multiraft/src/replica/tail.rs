@@ -6,52 +6,35 @@
 //! They may be the only copy within reach. Then this replica wins the election, passes them on,
 //! from the WAL or else from the engine, and hands over.
 
-use std::time::Duration;
-
-use flotilla_shard::TailSegment;
+use flotilla_shard::{Slot, SlotRange, TailSegment};
 
 use super::Replica;
+use super::stopped::Stopped;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::log_only::encode_segment;
-use crate::format::message::{Body, Message};
 use crate::format::run::{EntryKind, Run};
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
-use crate::Job;
-
-/// A leader says again on every tick that its snapshot is on the way.
-const HOLD_TIME: Duration = Duration::from_secs(5);
+use crate::{Job, StopReason};
 
 impl Replica {
-    /// Only a leader that has the state may make a damaged replica log-only. So the last copy of a
-    /// shard never is, and after a restart it runs again as far as it can.
-    pub(super) fn on_refill(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
-        let Body::Refill { captured } = message.body else { return };
-        if !self.consensus.follows(message.from, message.term) {
-            return;
-        }
-        self.become_log_only_if_damaged();
-        let applied = self.consensus.entries().applied();
-        match &mut self.stopped {
-            Some(stopped) if stopped.log_only.is_some() => {
-                let index = captured.filter(|&index| index >= applied);
-                stopped.hold = index.map(|index| (index, env.now + HOLD_TIME));
-                self.tell_stopped(message.from, env, out);
-            }
-            _ => self.on_ask_if_complete(message.from, env, out),
-        }
-    }
-
     /// Call just before [`Self::save`], and put the segments in the same checkpoint.
     #[inline]
     pub fn take_tail(&mut self, env: &Env, out: &mut Outbox) -> Vec<TailSegment> {
-        let Some(stopped) = self.stopped.as_mut().filter(|it| it.log_only.is_some()) else {
+        let applied = self.consensus.entries().applied();
+        let Some(stopped) = self.stopped.as_mut().filter(|it| it.stores_entries()) else {
             return Vec::new();
         };
-        let through = stopped.hold.map_or(LogIndex::MAX, |(index, _)| index).min(stopped.obeyed);
-        let (mut segments, replica) = (Vec::new(), self.state.slot_range());
+        let (log_only, through) = (stopped.log_only.expect("it stores entries"), stopped.obeyed);
+        if stopped.reason == StopReason::Replaying
+            && stopped.replay.is_near(log_only.state.index, applied)
+        {
+            return Vec::new();
+        }
+        let (mut segments, replica) =
+            (Vec::new(), SlotRange { slot: log_only.tail, tokens: self.state.tokens() });
         while self.consensus.entries().applied() < through {
             let previous = self.consensus.entries().applied_id();
             let rest = self.consensus.entries().range(previous.index.next()..through.next());
@@ -61,7 +44,7 @@ impl Replica {
                     stopped.applied_membership = Membership::from_entry(entry.data);
                 }
                 (count, bytes) = (count + 1, bytes + entry.data.len() + 8);
-                if bytes >= env.config.chunk_bytes() / 4 {
+                if bytes >= env.config.chunk_bytes() {
                     break;
                 }
             }
@@ -81,24 +64,47 @@ impl Replica {
             return self.withhold_snapshot(to);
         }
         self.consensus.pause(to);
-        let reading_for = &mut self.stopped.as_mut().expect("it is log-only").reading_for;
+        self.read_tail(to, base.index.max(follower.matched).max(follower.commit), env, out);
+    }
+
+    pub(super) fn read_tail(
+        &mut self,
+        to: ReplicaId,
+        after: LogIndex,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let Some(Stopped { reading_for, log_only: Some(log_only), .. }) =
+            self.stopped.as_deref_mut()
+        else {
+            return;
+        };
         if !reading_for.contains(&to) {
             reading_for.push(to);
-            let after = base.index.max(follower.matched).max(follower.commit);
-            let (replica, view) = (self.state.slot_range(), env.view.clone());
-            out.jobs.push(Job::tail(self.shard, to, replica, after, view));
+            let replica = SlotRange { slot: log_only.tail, tokens: self.state.tokens() };
+            out.jobs.push(Job::tail(self.shard, to, replica, after, env.view.clone()));
         }
     }
 
-    /// It finds nothing while a checkpoint is still writing it. The next ping brings another try.
+    /// Those of its state, and of its tail if that lies apart.
+    pub fn slots(&self) -> impl Iterator<Item = Slot> + use<> {
+        let state = self.state.slot();
+        [state].into_iter().chain(self.log_only().map(|it| it.tail).filter(|&tail| tail != state))
+    }
+
+    /// It finds nothing while a checkpoint is still writing it. A follower's next ping brings another try.
     pub(super) fn on_tail_read(
         &mut self,
         to: ReplicaId,
         found: Option<(EntryId, Run)>,
+        env: &Env,
         out: &mut Outbox,
     ) {
         let Some(stopped) = &mut self.stopped else { return };
         stopped.reading_for.retain(|&id| id != to);
+        if to == self.id {
+            return stopped.replay.on_read(found, env.now);
+        }
         // They are committed, so they are in this replica's log in any term.
         if let Some((previous, entries)) = found.filter(|_| self.role.leads()) {
             self.tell(to, self.append_after(previous, entries), out);

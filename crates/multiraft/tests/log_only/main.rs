@@ -149,7 +149,8 @@ fn every_rule_is_needed() {
         (Bug::RestoredDiskDoubtsNobody, RESTORE),
         (Bug::RestoredDiskBecomesLogOnly, RESTORE),
     ] {
-        let t = std::time::Instant::now(); let outcome = walk(World { bug: Some(bug), entries: 6, terms: 4, ..world }, 30_000);
+        let t = std::time::Instant::now();
+        let outcome = walk(World { bug: Some(bug), entries: 6, terms: 4, ..world }, 30_000);
         println!("{bug:?}: {}", format!("{} {:?}", outcome.is_err(), t.elapsed()));
     }
 }

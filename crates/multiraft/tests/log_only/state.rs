@@ -127,7 +127,8 @@ impl State {
         let is_new = Members::after(&self.committed, self.commit) == Members::New;
         let voters = each(if is_new { NEW } else { OLD });
         // A disk that was lost may have had what the restored one lacks, and the other way round.
-        let disks = |node| [self.disks[node]].into_iter().chain(self.lost.filter(|_| node == RESTORED));
+        let disks =
+            |node| [self.disks[node]].into_iter().chain(self.lost.filter(|_| node == RESTORED));
         for index in 1..=self.commit {
             let has = |it: Replica| index > it.base && it.holds(&self.committed, index);
             if voters.clone().filter(|&node| disks(node).any(has)).count() < 2 {
@@ -143,6 +144,7 @@ impl State {
             let (one, other) = (&self.disks[a], &self.disks[b]);
             a < b && !resumes(one, other) && !resumes(other, one)
         };
-        (self.lost.is_none() && pairs.any(is_stuck)).then_some("two disks cannot resume without the third")
+        (self.lost.is_none() && pairs.any(is_stuck))
+            .then_some("two disks cannot resume without the third")
     }
 }

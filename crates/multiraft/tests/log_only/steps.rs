@@ -86,7 +86,10 @@ impl Steps<'_> {
         let mut next = *self.state;
         change(&mut next);
         let (before, d) = (&self.state.memory[3], &mut next.memory[3]);
-        if before.members() < Members::New && d.members() == Members::New && !self.has(Bug::NewVoterDoubtsNobody) {
+        if before.members() < Members::New
+            && d.members() == Members::New
+            && !self.has(Bug::NewVoterDoubtsNobody)
+        {
             [1, 2].into_iter().for_each(|peer| d.doubt(peer, d.commit));
         }
         if !self.world.has_power_loss {
@@ -117,7 +120,8 @@ impl Steps<'_> {
             Some(mut copy) => self.step(("is restored", node, 0), |it| {
                 copy.term = it.memory.iter().map(|it| it.term).max().unwrap_or(0);
                 copy.is_rejoining = true;
-                each(if doubts { 0b1101 } else { 0 }).for_each(|peer| copy.doubt(peer, copy.commit));
+                each(if doubts { 0b1101 } else { 0 })
+                    .for_each(|peer| copy.doubt(peer, copy.commit));
                 (it.lost, it.disks[node]) = (Some(it.disks[node]), copy);
                 (it.backup, it.was_restored) = (None, true);
                 // What was on its way from it dies with its sessions, before it asks anyone.
@@ -193,7 +197,8 @@ impl Steps<'_> {
         let Some(index) = index.filter(|_| me.members().is_quorum(voters)) else { return };
         self.step(("commits with", node, voters), |it| {
             // A log-only voter says so with its first answer.
-            for voter in each(voters).filter(|&voter| voter != node && !disks[voter].is_complete()) {
+            for voter in each(voters).filter(|&voter| voter != node && !disks[voter].is_complete())
+            {
                 it.memory[node].doubt(voter, disks[voter].base);
             }
             it.memory[node].commit = index;
@@ -211,7 +216,8 @@ impl Steps<'_> {
         if follower.term > me.term {
             return;
         }
-        let matched = (0..=me.last).take_while(|&it| follower.holds(&me.log, it)).last().unwrap_or(0);
+        let matched =
+            (0..=me.last).take_while(|&it| follower.holds(&me.log, it)).last().unwrap_or(0);
         let learn = |it: &mut State, matched: u8| {
             it.follow(to, me.term);
             it.memory[to].commit = follower.commit.max(me.commit.min(matched));
@@ -294,7 +300,9 @@ impl Steps<'_> {
             && (other.commit >= index || self.has(Bug::StaleAnswerEndsDoubt))
             && (self.state.memory[peer].is_complete() || !other.is_complete())
         {
-            self.step(("ends its doubt of", node, 1 << peer), |it| it.memory[node].doubts[peer] = None);
+            self.step(("ends its doubt of", node, 1 << peer), |it| {
+                it.memory[node].doubts[peer] = None
+            });
         }
     }
 }

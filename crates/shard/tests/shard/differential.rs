@@ -87,7 +87,8 @@ impl Side {
     fn checkpoint(&mut self) {
         let shards = self.shards.iter_mut().filter_map(Shard::freeze).collect();
         let dropped = std::mem::take(&mut self.dropped);
-        self.view = self.engine.commit(Checkpoint { shards, dropped, ..Checkpoint::default() }).unwrap();
+        self.view =
+            self.engine.commit(Checkpoint { shards, dropped, ..Checkpoint::default() }).unwrap();
         self.shards.iter_mut().for_each(Shard::checkpointed);
     }
 

@@ -29,8 +29,8 @@ pub(super) struct GroupModel {
     memberships: Vec<Voters>,
     /// How far each replica's commits have been checked since it last started.
     checked: BTreeMap<NodeId, u64>,
-    /// The replicas whose disks have skipped entries, and have not been refilled since.
-    rebased: BTreeSet<Serial>,
+    /// The replicas whose disks have skipped entries, and have not been refilled since, with their bases.
+    rebased: BTreeMap<Serial, u64>,
     /// The furthest committed entry that each replica has ever synced.
     held: BTreeMap<Serial, u64>,
 }
@@ -45,6 +45,10 @@ impl GroupModel {
             }
             Change::Entries { first, entries } => (*first, entries),
             Change::Rebased { base } => return self.check_rebase(*shard, *serial, base.index),
+            Change::Refilled { applied } => {
+                self.rebased.remove(serial);
+                return self.note_held(*serial, applied.index);
+            }
             Change::HardState(_) | Change::Removed => return,
         };
         for (index, entry) in (first..).zip(entries) {
@@ -67,21 +71,23 @@ impl GroupModel {
             self.held.get(&serial).is_none_or(|&held| held < base),
             "replica {serial} of shard {shard} skipped what its disk once held"
         );
-        self.rebased.insert(serial);
-        self.check_copies(shard, base);
+        self.rebased.insert(serial, base);
+        self.check_copies(shard);
     }
 
-    fn check_copies(&self, shard: ShardId, index: u64) {
-        let Some(Voters { old, .. }) = self.memberships.last() else { return };
-        let has_copy = |it: &&Serial| {
-            !self.rebased.contains(it) && self.held.get(it).is_some_and(|&held| held >= index)
-        };
-        assert!(
-            old.iter().all(|it| !self.rebased.contains(it)) || 2 * old.iter().filter(has_copy).count() > old.len(),
-            "too few complete replicas hold what a log-only voter skipped: entry {index} of shard \
-             {shard}, where {:?} of {old:?} are log-only",
-            self.rebased
-        );
+    fn check_copies(&self, shard: ShardId) {
+        let Some(Voters { old: voters, .. }) = self.memberships.last() else { return };
+        for (serial, &base) in self.rebased.iter().filter(|(it, _)| voters.contains(it)) {
+            let has_copy = |it: &&Serial| {
+                !self.rebased.contains_key(it) && self.held.get(it).is_some_and(|&it| it >= base)
+            };
+            assert!(
+                2 * voters.iter().filter(has_copy).count() > voters.len(),
+                "too few complete replicas hold what a log-only voter skipped: {serial} of shard \
+                 {shard}, where {:?} of {voters:?} are log-only",
+                self.rebased
+            );
+        }
     }
 
     /// A restored disk may be from before its rebase.
@@ -114,7 +120,7 @@ impl GroupModel {
                 self.checked.get(&node).is_none_or(|commit| commit < first),
                 "node {node} replaced entry {first} of shard {shard}, which it had committed"
             ),
-            Change::HardState(_) | Change::Removed => {}
+            Change::HardState(_) | Change::Removed | Change::Refilled { .. } => {}
         }
     }
 
@@ -195,6 +201,7 @@ impl GroupModel {
         holders.iter().for_each(|&serial| self.note_held(serial, index));
         self.memberships.extend(entry.voters.as_deref().cloned());
         self.committed.push(entry.clone());
+        self.check_copies(shard);
     }
 
     fn commit(&self) -> u64 {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use flotilla_multiraft::StopReason;
 use flotilla_placement::NodeState;
 use flotilla_types::{NodeId, Query, ShardId};
 
@@ -231,6 +232,9 @@ impl Sim {
                     Some("a replica lags")
                 }
                 Some(replica) if replica.log_only.is_some() => Some("a replica is log-only"),
+                Some(replica) if replica.stopped == Some(StopReason::Replaying) => {
+                    Some("a replica is replaying")
+                }
                 Some(_) => None,
             }
         })

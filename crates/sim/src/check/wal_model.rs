@@ -215,7 +215,13 @@ fn check_record(log: Option<&ReplicaLog>, record: &Logged, life: Life) -> Result
         {
             Err("logged entries that do not follow on".into())
         }
-        (Change::Entries { .. } | Change::Removed | Change::Rebased { .. }, Some(_)) => Ok(()),
+        (
+            Change::Entries { .. }
+            | Change::Removed
+            | Change::Rebased { .. }
+            | Change::Refilled { .. },
+            Some(_),
+        ) => Ok(()),
     }
 }
 
@@ -249,6 +255,7 @@ fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
             log.entries.extend_from_slice(entries);
         }
         Change::Removed => log.removed = true,
+        Change::Refilled { .. } => {}
         Change::Rebased { base } => (log.start, log.entries) = (*base, Vec::new()),
     }
 }

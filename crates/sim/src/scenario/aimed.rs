@@ -54,7 +54,12 @@ impl Sim {
     }
 
     /// A step is a turn that changes what `view` shows of a host.
-    pub(super) fn disrupt<T: PartialEq>(&mut self, shard: ShardId, path: Rare, view: impl Fn(&Host) -> T) {
+    pub(super) fn disrupt<T: PartialEq>(
+        &mut self,
+        shard: ShardId,
+        path: Rare,
+        view: impl Fn(&Host) -> T,
+    ) {
         for _ in 0..self.dice.within(2..=6) {
             self.burst(8, ms(400));
             let steps = self.dice.pick(&[1, 1, 2, 3, 5]);

@@ -35,7 +35,8 @@ impl Sim {
         self.heal(&absence);
         self.run_for(secs(1));
         self.run_up_to(secs(1));
-        let is_promised = was_well && self.faults.len() == 1 && self.is_healthy(a) && self.is_healthy(b);
+        let is_promised =
+            was_well && self.faults.len() == 1 && self.is_healthy(a) && self.is_healthy(b);
         let loss = self.take_away(a);
         if is_promised && self.dice.chance(0.5) {
             self.expect_laggard_to_vote(shard, c);
@@ -49,7 +50,8 @@ impl Sim {
             self.heal(&slow);
         }
         self.disrupt(shard, Rare::StruckWhileLogOnly, |host| {
-            let replica = host.shard_report(shard).map(|it| it.log_only.map(|_| it.applied));
+            let replica =
+                host.shard_report(shard).map(|it| it.stopped.map(|why| (why, it.applied)));
             (replica, host.counters().rebases, host.counters().snapshots_sent)
         });
         if self.faults.contains(&slow) {
@@ -74,7 +76,8 @@ impl Sim {
             return;
         }
         // The figure is for ordinary hardware, and this may be far slower.
-        let slack = 10 * (self.shape.sync_time + self.shape.network.live_delay) + self.shape.checkpoint_time;
+        let slack = 10 * (self.shape.sync_time + self.shape.network.live_delay)
+            + self.shape.checkpoint_time;
         let probe = self.new_probe(shard);
         let resumed = self.run_until(ms(50), RESUMES_WITHIN + slack, |sim| {
             if let Some(leader) = sim.leader(shard) {
@@ -82,7 +85,11 @@ impl Sim {
             }
             sim.is_acknowledged(probe)
         });
-        assert!(resumed, "shard {shard} waited for node {laggard} to catch up: {}", self.describe(shard));
+        assert!(
+            resumed,
+            "shard {shard} waited for node {laggard} to catch up: {}",
+            self.describe(shard)
+        );
         self.coverage.hit(Rare::LaggardChecked);
     }
 

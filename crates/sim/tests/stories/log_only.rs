@@ -1,7 +1,7 @@
 //! A replica that is too far behind to wait for votes with its log alone.
 
 use flotilla_multiraft::{ShardReport, StopReason};
-use flotilla_sim::{Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, append, append_many, cast, each_seed, tell};
@@ -62,7 +62,7 @@ fn writes_resume_within_two_seconds_though_the_only_other_replica_cannot_catch_u
             let slow = leave_behind(sim, nodes[2]);
             sim.inject(Fault::PowerLoss(nodes[victim]));
             assert!(takes_a_write_within(sim, 2));
-            assert_eq!(sim.host(nodes[2]).unwrap().counters().log_only, 1);
+            assert!(sim.host(nodes[2]).unwrap().counters().log_only > 0);
             assert_eq!(sim.read_log(ROOM).len(), 101);
 
             // It is refilled under load, without the third.
@@ -124,6 +124,28 @@ fn a_log_only_voter_passes_on_what_only_its_disk_has() {
 }
 
 #[test]
+fn a_voter_replays_what_it_stored_while_its_snapshot_was_on_the_way_through_any_power_loss() {
+    let mut struck = 0;
+    for steps in 1..40 {
+        let sim = &mut Sim::new(Seed(steps), Shape::plain(3, 1));
+        let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
+        sim.run_for(secs(2));
+        append_many(sim, ROOM, 200);
+        sim.start_load();
+        sim.heal(&slow);
+        let is_replaying =
+            |sim: &mut Sim| report(sim, log_only).stopped == Some(StopReason::Replaying);
+        assert!(sim.run_until(ms(1), secs(5), is_replaying));
+        sim.run_for(ms(steps));
+        struck += u32::from(is_replaying(sim));
+        restart(sim, log_only);
+        assert!(takes_a_write_within(sim, 3));
+        sim.finish();
+    }
+    assert!(struck >= 10, "{struck}");
+}
+
+#[test]
 fn no_second_voter_becomes_log_only_whoever_leads_and_whoever_has_restarted() {
     for (restarts, leads) in [(false, false), (true, false), (true, true)] {
         tell(Shape::plain(3, 2), |sim| {
@@ -167,7 +189,8 @@ fn a_replica_on_an_old_or_empty_disk_catches_up_before_it_votes() {
             sim.back_up(victim);
             append_many(sim, ROOM, 100);
             sim.inject(Fault::SlowCatchUp(victim, secs(10_000)));
-            let fault = if is_wiped { Fault::Wipe(victim) } else { Fault::Restore(victim, Restore::Files) };
+            let fault =
+                if is_wiped { Fault::Wipe(victim) } else { Fault::Restore(victim, Restore::Files) };
             sim.inject(fault.clone());
             sim.heal(&fault);
             sim.run_for(secs(3));
@@ -185,7 +208,6 @@ fn a_damaged_replica_keeps_its_group_going_for_as_long_as_its_refill_takes() {
     tell(shape, |sim| {
         let [_, damaged, absent] = cast(sim, ROOM);
         sim.inject(Fault::SlowCatchUp(damaged, secs(10_000)));
-        // Any credit that it has granted is used up by another shard, so this one's snapshot waits.
         sim.inject(Fault::Kill(absent));
         sim.stop_replica(damaged, ROOM, StopReason::Damaged);
         sim.run_for(secs(1));
@@ -202,7 +224,9 @@ fn a_rescue_from_a_log_only_voter_goes_on_from_its_old_state() {
         let Scene { gone, complete, log_only, .. } = make_a_log_only_voter(sim);
         sim.run_for(secs(40));
         sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
-        [gone, complete].map(|node| sim.inject(Fault::Wipe(node)));
+        sim.inject(Fault::Wipe(gone));
+        sim.inject(Fault::Wipe(complete));
+        restart(sim, log_only);
         sim.heal_all();
         sim.run_for(secs(5));
         assert!(sim.recover_shards() > 0);

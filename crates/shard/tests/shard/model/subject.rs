@@ -199,8 +199,10 @@ impl<'a> Subject<'a> {
         if matches!(self.stage, Stage::Idle) {
             shards.extend(self.shard.freeze());
         }
-        self.view =
-            self.engine.commit(Checkpoint { shards, records, dropped: vec![old.into()], tails: vec![] }).unwrap();
+        self.view = self
+            .engine
+            .commit(Checkpoint { shards, records, dropped: vec![old.into()], tails: vec![] })
+            .unwrap();
         (self.shard, self.stage) = (shard, Stage::Committed);
         self.replay_from(applied);
     }

@@ -1,0 +1,197 @@
+//! A log-only replica gets a snapshot, applies the entries that it has stored since, and is complete.
+//!
+//! Its log is untouched, so it acknowledges throughout, however long the snapshot took. One record
+//! switches it to the new state. After a crash it replays again from wherever that was last saved.
+
+use std::time::Duration;
+
+use flotilla_shard::{Applied, Shard, Slot};
+use flotilla_types::Moment;
+
+use super::Replica;
+use crate::entries::EntryId;
+use crate::env::Env;
+use crate::format::frame::SnapshotHeader;
+use crate::format::run::{Entry, EntryKind, Run};
+use crate::membership::Membership;
+use crate::numbers::LogIndex;
+use crate::outbox::Outbox;
+use crate::{Job, MalformedCommand, StopReason};
+
+/// For entries that a checkpoint is still writing.
+const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
+
+#[derive(Default)]
+pub struct Replay {
+    /// Entries from the engine, and the one before them.
+    read: Option<(EntryId, Run)>,
+    read_at: Moment,
+    /// Where the entries that were stored last begin.
+    last_stored_after: Option<LogIndex>,
+}
+
+impl Replay {
+    pub fn on_read(&mut self, found: Option<(EntryId, Run)>, now: Moment) {
+        self.read_at = if found.is_some() { now } else { now + READ_AGAIN_AFTER };
+        self.read = found;
+    }
+
+    /// Call before storing more. Once it is within one checkpoint of the end, the rest stays in
+    /// memory, or it might chase checkpoints for ever.
+    pub fn is_near(&mut self, replayed: LogIndex, stored: LogIndex) -> bool {
+        let is_near = replayed >= self.last_stored_after.unwrap_or(stored);
+        if !is_near {
+            self.last_stored_after = Some(stored);
+        }
+        is_near
+    }
+}
+
+impl Replica {
+    /// Whether the snapshot is a better state for this log-only replica, and its log goes on from there.
+    pub fn can_replay_after(&self, header: &SnapshotHeader) -> bool {
+        let Some(log_only) = self.log_only().filter(|_| header.to == self.id) else { return false };
+        let index = header.applied.index;
+        index >= log_only.base.index
+            && (index <= self.consensus.commit() || self.consensus.holds(header.applied))
+            && (self.lacks_state() || index > log_only.state.index)
+            && !self.is_quarantined()
+    }
+
+    /// `state` is durable already. Returns the slot that it no longer needs.
+    pub fn take_state(
+        &mut self,
+        state: Shard,
+        applied: EntryId,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Option<Slot> {
+        self.records(out).refilled(state.slot(), applied);
+        self.note_recorded(env);
+        let earlier = std::mem::replace(&mut self.state, state).slot();
+        let stopped = self.stopped.as_mut().expect("it is log-only");
+        stopped.log_only = stopped.log_only.map(|it| it.refilled(applied));
+        (stopped.reason, stopped.replay) = (StopReason::Replaying, Replay::default());
+        self.fetching = false;
+        Some(earlier).filter(|&slot| self.slots().all(|it| it != slot))
+    }
+
+    pub(super) fn replay_at(&self, env: &Env) -> Option<Moment> {
+        let stopped = self.stopped.as_deref().filter(|it| it.reason == StopReason::Replaying)?;
+        let (replayed, stored) =
+            (stopped.log_only?.state.index, self.consensus.entries().applied());
+        let can_go_on = match replayed < stored {
+            true => !stopped.reading_for.contains(&self.id),
+            false => stored < stopped.obeyed || replayed == stored,
+        };
+        let is_free = !self.fetching && !self.removed && !env.buffers_full;
+        (can_go_on && is_free).then_some(stopped.replay.read_at)
+    }
+
+    /// Applies about one segment. Changes of membership were obeyed when they committed.
+    pub(super) fn replay_tail(&mut self, env: &Env, out: &mut Outbox) {
+        if self.replay_at(env).is_none_or(|due| due > env.now) {
+            return;
+        }
+        out.has_replayed = true;
+        let stopped = self.stopped.as_mut().expect("it is replaying");
+        let replayed = stopped.log_only.expect("it is log-only").state.index;
+        if replayed >= self.consensus.entries().applied() {
+            return self.replay_from_memory(env, out);
+        }
+        // A read may be from before the latest snapshot.
+        let Some((_, entries)) = stopped.replay.read.take().filter(|it| it.0.index == replayed)
+        else {
+            return self.read_tail(self.id, replayed, env, out);
+        };
+        let count = self.replay(entries.as_slice(), env, out);
+        if let Some(stopped) = self.stopped.as_mut().filter(|_| count < entries.as_slice().len()) {
+            stopped.replay.read = stopped.log_only.map(|it| (it.state, entries.skip(count)));
+        }
+    }
+
+    fn replay_from_memory(&mut self, env: &Env, out: &mut Outbox) {
+        let (entries, stopped) =
+            (self.consensus.entries(), self.stopped.as_ref().expect("it is replaying"));
+        let (replayed, obeyed) =
+            (stopped.log_only.expect("it is log-only").state.index, stopped.obeyed);
+        let mut room = env.config.chunk_bytes();
+        let fits = |entry: &Entry| {
+            let had_room = room > 0;
+            room = room.saturating_sub(entry.data.len() + 64);
+            had_room
+        };
+        let next: Run = entries
+            .range(replayed.min(obeyed).next()..obeyed.next())
+            .iter()
+            .take_while(fits)
+            .collect();
+        self.replay(next.as_slice(), env, out);
+
+        // What the state reflects is not stored, so the tail now begins after that.
+        let stopped = self.stopped.as_mut().expect("it is replaying");
+        let log_only = stopped.log_only.as_mut().expect("it is log-only");
+        while self.consensus.entries().applied() < log_only.state.index.min(obeyed) {
+            let entries = self.consensus.entries();
+            let entry =
+                entries.from(entries.applied().next()).iter().next().expect("it is committed");
+            if entry.kind == EntryKind::Membership {
+                stopped.applied_membership = Membership::from_entry(entry.data);
+            }
+            self.consensus.mark_next_applied();
+            log_only.base = self.consensus.entries().applied_id();
+        }
+        if log_only.state.index == obeyed && stopped.reason == StopReason::Replaying {
+            self.end_log_only(out);
+            self.uncounted.restart(env.now);
+            self.announce_complete(env, out);
+        }
+    }
+
+    /// `entries` follow on from the state. Returns how many it could apply.
+    fn replay(&mut self, entries: Run<&[u8]>, env: &Env, out: &mut Outbox) -> usize {
+        let buffered = self.state.buffered_bytes();
+        for (count, entry) in entries.iter().enumerate() {
+            let log_only =
+                self.stopped.as_mut().and_then(|it| it.log_only.as_mut()).expect("it is log-only");
+            let index = log_only.state.index.next();
+            // A short entry can store a great deal.
+            if self.state.buffered_bytes() >= buffered + env.config.chunk_bytes() {
+                return count;
+            }
+            if entry.kind == EntryKind::Command && !entry.data.is_empty() {
+                match self.state.apply(entry.data, env.view, &mut |_| {}) {
+                    Applied::Done(_) => {}
+                    Applied::Malformed(error) => {
+                        out.malformed.push(MalformedCommand {
+                            shard: self.shard,
+                            index: index.0,
+                            error,
+                        });
+                        self.stop(StopReason::Malformed, env, out);
+                        return count;
+                    }
+                    Applied::Needs(mut fetch) => {
+                        let later = entries
+                            .iter()
+                            .skip(count + 1)
+                            .filter(|it| it.kind == EntryKind::Command);
+                        self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
+                        self.fetching = true;
+                        out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                        return count;
+                    }
+                }
+            }
+            log_only.state = EntryId { term: entry.term, index };
+            out.counters.entries_applied += 1;
+        }
+        entries.len()
+    }
+
+    pub(super) fn end_log_only(&mut self, out: &mut Outbox) {
+        out.spent_slots.extend(self.slots().skip(1));
+        out.has_replayed = true;
+        self.stopped = None;
+    }
+}
