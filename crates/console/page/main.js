@@ -118,6 +118,7 @@ function condition(node) {
   if (node.disk_stalled) return ["warn", "disk stalled"];
   if (node.disk_full) return ["warn", "disk full"];
   if (limitsOf(node).length) return ["warn", `overloaded: ${limitsOf(node).join(", ")}`];
+  if (node.log_only_replicas) return ["warn", `refilling ${node.log_only_replicas} log-only`];
   if (node.catch_up) return ["warn", "catching up"];
   if (node.state === "active" && node.leadership?.limited_by) return ["warn", spoken(node.leadership.limited_by)];
   return node.state === "active" ? ["good", "up"] : ["third", node.state];

@@ -168,6 +168,7 @@ impl Survey {
             leadership: report.leadership.clone(),
             disk_damaged: report.disk_damaged,
             stopped_replicas: report.stopped_replicas,
+            log_only_replicas: report.log_only_replicas,
             catch_up: report.catch_up,
             quarantined_replicas: report.quarantined_replicas,
             data_bytes: report.disk.unwrap_or_default().data_bytes,
@@ -218,6 +219,7 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         leadership: Some(leadership(&report)),
         disk_damaged: condition.damaged,
         stopped_replicas: counters.stopped as u32,
+        log_only_replicas: counters.log_only as u32,
         catch_up: condition.catch_up.map(|progress| v1::CatchUp {
             shards_left: progress.shards_left,
             bytes_left: progress.bytes_left,

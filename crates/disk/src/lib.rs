@@ -32,6 +32,12 @@ pub use small_file::{read_checked, write_atomic};
 /// The unit in which a torn write does harm.
 pub const PAGE_BYTES: usize = 4096;
 
+/// Whether a read failed because the device could not return those sectors.
+pub fn is_bad_sector(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::NODATA | Errno::ILSEQ))
+}
+
 /// A directory tree. Paths are relative and separated by `/`; the root is `""`.
 pub trait Disk: Debug + Send + Sync {
     /// Creates an empty file, or empties the one that is there.

@@ -73,13 +73,18 @@ impl Blob {
             return Ok(contents);
         }
         // The first copy is read again, since a longer read may have failed for another block.
+        let mut unreadable = None;
         for copy in &self.copies {
             match reader.read(self.id, copy, range.clone()).map(|read| contents(range.start, &read))
             {
                 Ok(Some(contents)) => return Ok(contents),
+                Err(Error::Damaged(damage)) if damage.is_unreadable => unreadable = Some(damage),
                 Ok(None) | Err(Error::Damaged(_)) => {}
                 Err(error) => return Err(error),
             }
+        }
+        if let Some(damage) = unreadable {
+            return Err(Error::Damaged(damage));
         }
         let (file, at) = (self.copies[0].file_name(), self.copies[0].offset() + range.start as u64);
         Err(Error::damaged(format!("the block at byte {at} of {file} fails its checksum")))

@@ -31,11 +31,22 @@ pub struct Damage {
     /// The keys that cannot be read. `None` if the whole store cannot.
     pub keys: Option<Range<Key>>,
     pub detail: String,
+    /// The disk refused the read, so the bytes may yet come back.
+    pub is_unreadable: bool,
 }
 
 impl Error {
     pub(crate) fn damaged(detail: impl Into<String>) -> Error {
-        Error::Damaged(Box::new(Damage { keys: None, detail: detail.into() }))
+        Error::Damaged(Box::new(Damage { keys: None, detail: detail.into(), is_unreadable: false }))
+    }
+
+    /// For a read of a block. Other reads are of what the store cannot do without.
+    pub(crate) fn of_read(error: io::Error) -> Error {
+        if !flotilla_disk::is_bad_sector(&error) {
+            return error.into();
+        }
+        let detail = format!("a block cannot be read: {error}");
+        Error::Damaged(Box::new(Damage { keys: None, detail, is_unreadable: true }))
     }
 
     /// If this is damage, says which keys it took.

@@ -11,9 +11,9 @@ use parking_lot::Mutex;
 use quick_cache::sync::DefaultLifecycle;
 use quick_cache::{OptionsBuilder, Weighter};
 
-use crate::Result;
 use crate::blob::Blob;
 use crate::heap::{Extent, Heap};
+use crate::{Error, Result};
 
 /// The most that is read at once, unless a block is larger.
 pub(crate) const WINDOW_BYTES: usize = 256 << 10;
@@ -147,18 +147,17 @@ impl<'a> Reader<'a> {
     pub fn read(&mut self, id: u64, extent: &Extent, range: Range<usize>) -> Result<Bytes> {
         self.read_bytes += range.len() as u64;
         if let Some(batch) = &mut self.batch {
-            return Ok(batch.read(
-                &extent.file,
-                id,
-                extent.offset() + range.start as u64,
-                range.len(),
-            )?);
+            let offset = extent.offset() + range.start as u64;
+            return batch.read(&extent.file, id, offset, range.len()).map_err(Error::of_read);
         }
         let sector = extent.file.sector_bytes();
         let start = range.start / sector * sector;
         let len = range.end.next_multiple_of(sector) - start;
         let mut buffer = self.storage.buffer(len);
-        extent.file.read_at(extent.offset() + start as u64, &mut buffer.bytes[..len])?;
+        extent
+            .file
+            .read_at(extent.offset() + start as u64, &mut buffer.bytes[..len])
+            .map_err(Error::of_read)?;
         Ok(Bytes::from_owner(buffer).slice(range.start - start..range.end - start))
     }
 }

@@ -16,6 +16,8 @@ use crate::storage::Storage;
 use crate::version::Version;
 use crate::{Batch, Damage, Error, Family, Job, Key, Options, Result, Snapshot};
 
+/// Some minutes' worth. Its partition is not compacted meanwhile.
+const MOST_TRIES: u32 = 100;
 /// Reads remember this many damaged ranges. Compactions put all that they find in the manifest.
 const MOST_NOTED: usize = 1024;
 
@@ -144,6 +146,8 @@ struct Noted {
     found: Vec<Damage>,
     /// The last checkpoint to drop a range. What earlier snapshots meet may no longer matter.
     since: u64,
+    /// The blocks that compactions could not read, and how often they have tried.
+    tries: Vec<(Damage, u32)>,
 }
 
 impl Context {
@@ -173,15 +177,29 @@ impl Context {
     /// Remembers `error`, which a read of `checkpoint` met, if it is damage.
     pub fn note(&self, error: &Error, checkpoint: u64) {
         if let Error::Damaged(damage) = error {
-            let Noted { found, since } = &mut *self.noted.lock();
+            let Noted { found, since, .. } = &mut *self.noted.lock();
             if checkpoint >= *since && found.len() < MOST_NOTED && !found.contains(damage) {
                 found.push((**damage).clone());
             }
         }
     }
 
+    /// Whether a compaction should try again later, rather than give these keys up for lost. An I/O
+    /// error may pass, and may have struck every replica's disk at once.
+    pub fn waits_for(&self, damage: &Damage, checkpoint: u64) -> bool {
+        if !damage.is_unreadable {
+            return false;
+        }
+        self.note(&Error::Damaged(damage.clone().into()), checkpoint);
+        let tries = &mut self.noted.lock().tries;
+        let earlier = tries.extract_if(.., |(it, _)| it == damage).next().map_or(0, |it| it.1);
+        tries.truncate(MOST_NOTED);
+        tries.insert(0, (damage.clone(), earlier + 1));
+        earlier < MOST_TRIES
+    }
+
     fn forget_damage(&self, dropped: &[Range<Key>], checkpoint: u64) {
-        let Noted { found, since } = &mut *self.noted.lock();
+        let Noted { found, since, .. } = &mut *self.noted.lock();
         for range in dropped {
             *since = checkpoint;
             let rest = |damage: Damage| {

@@ -90,8 +90,7 @@ pub enum Input {
 /// Why a replica has stopped applying and answering. It keeps its vote and its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum StopReason {
-    /// Some of its stored state fails a checksum. Its leader sends it a snapshot, and the whole node
-    /// is refilled once it is stoppable.
+    /// Some of its stored state fails a checksum. Its leader sends it a snapshot.
     Damaged,
     /// Something passed its checksum and cannot be decoded. That is a bug or a newer version, which
     /// every replica may meet alike, so nothing is replaced.

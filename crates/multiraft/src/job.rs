@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use flotilla_shard::{
-    Checkpoint, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange, SnapshotReader,
-    TailSegment, View,
+    Checkpoint, Damage, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange,
+    SnapshotReader, TailSegment, View,
 };
 use flotilla_types::codec::Malformed;
 use flotilla_types::{NodeId, ShardId};
@@ -87,7 +87,8 @@ pub(crate) enum Finished {
     Fetch(ShardId, Slot, Fetched),
     Digest(ShardId, LogIndex, Digested),
     Tail(ShardId, ReplicaId, Option<(EntryId, Run)>),
-    Checkpoint(Arc<dyn View>),
+    /// With all the damage that the engine knows of.
+    Checkpoint(Arc<dyn View>, Vec<Damage>),
     CatchUp(NodeId, u64, ErrandDone),
     FailedFetch,
     /// Only its replica was waiting for it, and that is now stopped.
@@ -161,7 +162,10 @@ impl Job {
             }
             Work::Checkpoint(parts, rows) => {
                 let view = rows.commit(engine, Checkpoint::join(parts))?;
-                (Finished::Checkpoint(view), engine.damage().first().map(|it| (None, it.error())))
+                let mut damage = engine.damage();
+                damage.retain(|it| it.matters(&*view));
+                let first = damage.first().map(|it| (None, it.error()));
+                (Finished::Checkpoint(view, damage), first)
             }
             Work::CatchUp { peer, session, errand, chunk_bytes } => {
                 let mut done = errand.run(log, chunk_bytes)?;
@@ -200,10 +204,13 @@ impl FetchFor {
 impl ReadFailure {
     /// Gives `error` back if it says nothing about the data, and so must stop the node instead.
     pub fn new(shard: Option<ShardId>, error: EngineError) -> Result<ReadFailure, EngineError> {
-        let reason = match error {
+        let reason = match &error {
             EngineError::Damaged(_) => StopReason::Damaged,
+            EngineError::Unreadable(damage) if !damage.touches_host() => StopReason::Damaged,
             EngineError::Malformed(_) => StopReason::Malformed,
-            EngineError::Io(_) | EngineError::WouldBlock => return Err(error),
+            EngineError::Unreadable(_) | EngineError::Io(_) | EngineError::WouldBlock => {
+                return Err(error);
+            }
         };
         Ok(ReadFailure { shard, reason, error })
     }

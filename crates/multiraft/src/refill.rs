@@ -1,4 +1,4 @@
-//! When a node whose engine is damaged gives up its data, to be refilled by its peers.
+//! When a node whose engine is damaged beyond a few blocks gives up its data, to be refilled by its peers.
 //!
 //! ```text
 //! NotNeeded ─► Waiting ─► Checking ─► Retiring ─► Due

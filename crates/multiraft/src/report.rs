@@ -58,6 +58,8 @@ counters! {
     snapshots_installed,
     /// Times that a replica here skipped to its leader's log.
     rebases,
+    /// Of the engine, that failed a checksum or could not be read.
+    bad_blocks,
     catch_up_bytes_received,
     /// Scrubs completed as a leader, and how many of them found replicas that differ.
     scrubs,
@@ -70,7 +72,7 @@ counters! {
     rejoining,
     /// Replicas here that vote but neither apply nor answer, and the entries that they hold for that.
     stopped,
-    /// Those of the stopped that store their log, and wait for a snapshot.
+    /// Replicas that store their log while they are refilled. They do not count as `stopped`.
     log_only,
     stopped_bytes,
     /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.

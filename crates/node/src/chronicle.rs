@@ -36,6 +36,7 @@ pub struct Chronicle {
     disk_stalled: Episode,
     damaged: Episode,
     stopped: Episode,
+    log_only: Episode,
     slow: Episode,
     overload: Episode,
     duplicate: Episode,
@@ -155,6 +156,14 @@ impl Chronicle {
                 error!(replicas, "replicas are stopped: they vote, but neither apply nor answer")
             }
             Some(Turn::Ended(_, seconds)) => info!(seconds, "no replica is stopped any more"),
+            None => {}
+        }
+        let replicas = status.counters.log_only;
+        match self.log_only.step(now, replicas > 0, &self.before) {
+            Some(Turn::Began | Turn::Lasting(_)) => {
+                warn!(replicas, "replicas are log-only: they vote while they are refilled")
+            }
+            Some(Turn::Ended(_, seconds)) => info!(seconds, "no replica is log-only any more"),
             None => {}
         }
     }

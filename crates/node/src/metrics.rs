@@ -156,6 +156,8 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.counter("flotilla_checkpoints", "Checkpoints written", host.checkpoints)?;
     out.counter("flotilla_snapshots_sent", "Snapshots sent", host.snapshots_sent)?;
     out.counter("flotilla_snapshots_installed", "Snapshots installed", host.snapshots_installed)?;
+    out.counter("flotilla_rebases", "Times that a replica here skipped to its leader's log, and became log-only", host.rebases)?;
+    out.counter("flotilla_bad_blocks", "Blocks of the state engine that failed a checksum or could not be read", host.bad_blocks)?;
     out.counter("flotilla_catch_up_received_bytes", "Bytes received to catch up", host.catch_up_bytes_received)?;
     out.counter("flotilla_scrubs", "Scrubs completed as leader", host.scrubs)?;
     out.counter("flotilla_scrub_mismatches", "Scrubs that found replicas to differ", host.scrub_mismatches)?;
@@ -165,6 +167,7 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_rejoining", "Replicas on this node whose strict rejoin is not over", host.rejoining)?;
     out.gauge("flotilla_quarantined", "Replicas on this node that an old or damaged disk left or that recover passed over, and that never vote", host.quarantined)?;
     out.gauge("flotilla_stopped_replicas", "Replicas on this node that vote, but neither apply nor answer", host.stopped)?;
+    out.gauge("flotilla_log_only_replicas", "Replicas on this node that vote with their log alone, while they are refilled", host.log_only)?;
     out.gauge("flotilla_buffered_bytes", "State that the next checkpoint will take", host.buffered_bytes)?;
     out.gauge("flotilla_cached_entry_bytes", "Applied entries kept for followers", host.cached_bytes)?;
     out.gauge("flotilla_unflushed_bytes", "Log or state that awaits a checkpoint", host.unflushed_bytes)

@@ -1,10 +1,11 @@
 //! Shards whose stored state cannot be read, and the nodes that are refilled because of it.
 //!
-//! The damage lies unnoticed until a read, a fetch, a snapshot or a scrub meets it. It stays with
-//! the engine after the replica has been repaired, as a bad block does.
+//! The damage lies unnoticed until a read, a fetch, a snapshot or a scrub meets it. The engine cannot
+//! say where a spoiled shard's damage lies, so that ends only with the whole node's refill.
 
+use flotilla_disk::Disk;
 use flotilla_multiraft::{Input, ReadFailure, StopReason};
-use flotilla_shard::EngineError;
+use flotilla_shard::{Damage, EngineError};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::coverage::Rare;
@@ -15,7 +16,7 @@ use crate::trace::trace;
 
 fn error_for(reason: StopReason) -> EngineError {
     match reason {
-        StopReason::Damaged => EngineError::Damaged("a block fails its checksum".into()),
+        StopReason::Damaged => Damage::everywhere("a block fails its checksum".into()).error(),
         _ => flotilla_types::codec::Malformed("a row of an unknown kind").into(),
     }
 }
@@ -37,6 +38,30 @@ impl Sim {
         engine.is_damaged = true;
         let disk = engine.disk.clone();
         self.damage_a_file(node, &disk, &format!("{}/", engine::DIRECTORY));
+    }
+
+    /// Spoils the block of `node`'s engine that holds `text`, and any stale copy of it.
+    pub fn damage_block(&mut self, node: NodeId, text: &[u8], is_unreadable: bool) {
+        trace!(self, Story, "FAULT n{node} has a bad block");
+        let engine = &mut self.machines[node].data.engine;
+        engine.is_damaged = true;
+        let names = engine.disk.list(engine::DIRECTORY).expect("it has run");
+        for path in names.iter().map(|name| format!("{}/{name}", engine::DIRECTORY)) {
+            let file = engine.disk.open(&path).expect("it is listed");
+            let mut bytes = vec![0; file.metadata().expect("it is open").len as usize];
+            file.read_at(0, &mut bytes).expect("it is whole");
+            for (at, _) in (0..).zip(bytes.windows(text.len())).filter(|(_, it)| *it == text) {
+                match is_unreadable {
+                    true => engine.disk.spoil_sector(&path, at),
+                    false => engine.disk.flip_bit(&path, 8 * at),
+                }
+            }
+        }
+    }
+
+    /// From now on no read on `node` may fail, and it need not be refilled.
+    pub fn expect_engine_mended(&mut self, node: NodeId) {
+        self.machines[node].data.engine.is_damaged = false;
     }
 
     /// As if a read of the shard's state had just failed on `node`.

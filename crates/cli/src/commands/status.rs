@@ -113,6 +113,8 @@ fn notes(node: &NodeStatus) -> String {
             Some(format!("leader capacity {}/16 ({reason})", it.capacity_sixteenths))
         }),
         (node.stopped_replicas > 0).then(|| format!("{} replicas stopped", node.stopped_replicas)),
+        (node.log_only_replicas > 0)
+            .then(|| format!("{} replicas log-only", node.log_only_replicas)),
         skew(node.clock_skew_ms).map(|skew| format!("clock {skew} its neighbours'")),
         (node.replicas != node.target_replicas)
             .then(|| format!("moving to {} replicas", node.target_replicas)),

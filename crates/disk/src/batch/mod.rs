@@ -117,7 +117,10 @@ impl ReadBatch {
         match &read.outcome {
             None => Err(ErrorKind::WouldBlock.into()),
             Some(Ok(())) => Ok(self.buffers[read.buffer].1.slice(read.wanted())),
-            Some(Err(error)) => Err(io::Error::new(error.kind(), error.to_string())),
+            Some(Err(error)) => Err(match error.raw_os_error() {
+                Some(code) => io::Error::from_raw_os_error(code),
+                None => io::Error::new(error.kind(), error.to_string()),
+            }),
         }
     }
 

@@ -34,6 +34,8 @@ struct State {
     operations: u64,
     cut_power_at: Option<u64>,
     fail_at: Option<u64>,
+    /// Bytes that cannot be read until they have been written again.
+    bad_sectors: Vec<(Inode, usize)>,
     fill_at: Option<u64>,
     /// The first write from this operation on goes wrong in this way.
     stray: Option<(u64, Stray)>,
@@ -68,6 +70,7 @@ impl SimDisk {
             operations: 0,
             cut_power_at: None,
             fail_at: None,
+            bad_sectors: Vec::new(),
             fill_at: None,
             stray: None,
             powered: true,
@@ -147,6 +150,17 @@ impl SimDisk {
     /// Damage: flips one bit of a file, counted from its start.
     pub fn flip_bit(&self, path: &str, bit: u64) {
         self.damage(path, |contents| contents.cached[(bit / 8) as usize] ^= 1 << (bit % 8));
+    }
+
+    /// Damage: any read that includes this byte fails with `EIO`, until it is written or [mended](Self::mend_sectors).
+    pub fn spoil_sector(&self, path: &str, byte: u64) {
+        let mut state = self.0.lock();
+        let inode = state.names.find(path).expect("the file to damage exists");
+        state.bad_sectors.push((inode, byte as usize));
+    }
+
+    pub fn mend_sectors(&self) {
+        self.0.lock().bad_sectors.clear();
     }
 
     /// Damage: cuts a file short.
@@ -328,6 +342,9 @@ impl File for SimFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let mut state = self.state()?;
         let range = offset as usize..offset as usize + buffer.len();
+        if state.bad_sectors.iter().any(|(inode, at)| *inode == self.inode && range.contains(at)) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let bytes = state.contents(self.inode).cached.get(range);
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())
@@ -339,6 +356,8 @@ impl File for SimFile {
         }
         let mut state = self.state()?;
         state.check_space(self.inode, &(offset as usize..offset as usize + bytes.len()))?;
+        let range = offset as usize..offset as usize + bytes.len();
+        state.bad_sectors.retain(|(inode, at)| *inode != self.inode || !range.contains(at));
         let operation = state.operations;
         let outcome = state.count_operation();
         if let Some((_, how)) = state.stray.take_if(|(from, _)| *from <= operation) {

@@ -100,6 +100,9 @@ impl Compaction {
                     self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
                     return self.install(shared).map(Some);
                 }
+                Err(Error::Damaged(damage)) if shared.context.waits_for(&damage, self.began_at) => {
+                    return Err(Error::Damaged(damage));
+                }
                 Err(Error::Damaged(damage)) => {
                     // Keys that were dropped from that run are no loss.
                     let span = self.merge.failed().span();

@@ -65,6 +65,7 @@ impl Job {
             match self.advance(task, &mut reader, &mut step) {
                 Ok(next) => self.task = next,
                 Err(Error::Full) => self.outcome.met_full_disk = true,
+                Err(Error::Damaged(it)) if it.is_unreadable => self.outcome.met_bad_sector = true,
                 Err(error) => return Err(error),
             }
             step.read_bytes = reader.read_bytes;

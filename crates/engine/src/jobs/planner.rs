@@ -68,6 +68,7 @@ pub(super) struct Outcome {
     /// If a compaction ended.
     pub freed_bytes: Option<u64>,
     pub met_full_disk: bool,
+    pub met_bad_sector: bool,
 }
 
 impl Planner {
@@ -109,7 +110,7 @@ impl Planner {
         }
         status.garbage_bytes =
             status.garbage_bytes.saturating_sub(outcome.freed_bytes.unwrap_or(0));
-        if outcome.met_full_disk {
+        if outcome.met_full_disk || outcome.met_bad_sector {
             status.resume_at = now + interval / 4;
         }
     }

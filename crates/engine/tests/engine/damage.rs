@@ -54,6 +54,31 @@ fn a_bad_block_fails_only_its_own_keys_and_never_uncovers_older_values() {
 }
 
 #[test]
+fn a_block_that_cannot_be_read_is_damage_but_no_compaction_gives_it_up_at_once() {
+    let mut rig = Rig::new(1);
+    let (mut changes, victim) = (puts(PLAIN, 0..500, b"new"), key(PLAIN, 7));
+    changes.insert(victim.clone(), Some(MARKER.into()));
+    rig.commit(&[], &changes).unwrap();
+    let (path, at) = &rig.find(MARKER)[0];
+    rig.disk.spoil_sector(path, *at as u64);
+    for round in 1..20 {
+        rig.commit(&[], &puts(PLAIN, 10 * round..10 * round + 500, b"later")).unwrap();
+        rig.idle(1);
+    }
+    assert!(
+        rig.store.damage().iter().any(|it| it
+            .keys
+            .clone()
+            .unwrap()
+            .contains(&Key::from_slice(&victim)))
+    );
+    damaged_keys(rig.store.snapshot().get(&victim, None));
+
+    rig.disk.mend_sectors();
+    assert_eq!(rig.store.snapshot().get(&victim, None).unwrap().unwrap(), MARKER);
+}
+
+#[test]
 fn a_mirrored_family_outlasts_damage_to_either_copy() {
     for copy in 0..2 {
         let rig = Rig::new(1);

@@ -19,7 +19,7 @@ use crate::membership::Membership;
 use crate::multi_append::MultiAppends;
 use crate::replica::Event;
 use crate::throttle::Verdict;
-use crate::{Channel, Done, Input, Operation, ReadFailure, Release, Request, StopReason};
+use crate::{Channel, Done, Input, Operation, Release, Request};
 
 impl Host {
     /// Queues `input` for the next [`Self::turn`].
@@ -179,16 +179,6 @@ impl Host {
         outcome
     }
 
-    /// A compaction cannot say whose data it failed to read. That replica will find out by itself.
-    fn on_read_failed(&mut self, ReadFailure { shard, reason, .. }: ReadFailure) {
-        if let Some(shard) = shard {
-            self.push(shard, Event::Stop(reason));
-        }
-        if reason == StopReason::Damaged {
-            self.refill.on_damage(self.vitals.now.moment);
-        }
-    }
-
     fn on_done(&mut self, Done { finished, failure }: Done) {
         if let Some(failure) = failure {
             self.on_read_failed(failure);
@@ -202,7 +192,10 @@ impl Host {
             }
             Finished::Digest(shard, index, step) => self.push(shard, Event::Digested(index, step)),
             Finished::Tail(shard, to, found) => self.push(shard, Event::TailRead(to, found)),
-            Finished::Checkpoint(view) => self.on_checkpoint(view),
+            Finished::Checkpoint(view, damage) => {
+                damage.into_iter().for_each(|it| self.on_damage(it));
+                self.on_checkpoint(view)
+            }
             Finished::CatchUp(peer, number, done) => {
                 if let Some(session) = self.sessions.get_mut(&peer).filter(|it| it.number == number)
                 {

@@ -6,6 +6,7 @@
 
 mod beat;
 mod capacity;
+mod damage;
 mod gate;
 mod inputs;
 mod outputs;
@@ -17,7 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
-use flotilla_shard::View;
+use flotilla_shard::{Damage, View};
 use flotilla_types::{Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
@@ -55,6 +56,7 @@ pub struct Host {
     healing: Healing,
     stoppable: StoppableCheck,
     refill: Refill,
+    bad_blocks: Vec<Damage>,
     peers: Peers,
     sessions: Map<NodeId, Session>,
     sessions_begun: u64,
@@ -124,6 +126,7 @@ impl Host {
             healing: Healing::Underway { check_at: now.moment },
             stoppable: StoppableCheck::default(),
             refill: Refill::NotNeeded,
+            bad_blocks: Vec::new(),
             peers: Peers::default(),
             sessions: Map::default(),
             sessions_begun: 0,

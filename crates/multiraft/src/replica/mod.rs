@@ -48,7 +48,7 @@ use std::hash::BuildHasher;
 use std::mem::offset_of;
 use std::time::Duration;
 
-use flotilla_shard::{Fetched, Shard, Slot};
+use flotilla_shard::{Fetched, Shard, Slot, SlotRange};
 use flotilla_types::prefetch::{Reach, prefetch, prefetch_start};
 use flotilla_types::{Epoch, Moment, ShardId};
 
@@ -386,6 +386,10 @@ impl Replica {
 
     pub fn membership(&self) -> &Membership {
         &self.membership
+    }
+
+    pub fn slot_range(&self) -> SlotRange {
+        self.state.slot_range()
     }
 
     pub fn state(&mut self) -> &mut Shard {

@@ -36,8 +36,8 @@ impl Replica {
             leads: self.role.leads(),
             leaderless: self.consensus.leader().is_none(),
             rejoining: self.rejoin.is_some(),
-            stopped: self.stopped.is_some(),
-            log_only: self.log_only().is_some(),
+            stopped: self.stopped.as_ref().is_some_and(|it| !it.stores_entries()),
+            log_only: self.stopped.as_ref().is_some_and(|it| it.stores_entries()),
             stopped_bytes: (self.stopped.as_ref().filter(|it| !it.stores_entries()))
                 .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
             quarantined: self.is_quarantined(),

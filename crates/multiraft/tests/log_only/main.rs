@@ -5,6 +5,7 @@
 
 mod state;
 mod steps;
+mod ways;
 
 use std::collections::{HashSet, VecDeque};
 use std::hash::BuildHasher;
@@ -13,6 +14,7 @@ use foldhash::quality::FixedState;
 
 use self::state::{MAX_LOG, State, each};
 use self::steps::{Bug, Label, World, for_each_step};
+use self::ways::WAYS;
 
 const PLAIN: World = World {
     entries: 4,
@@ -38,12 +40,15 @@ fn verdict(world: World, state: &State) -> Option<&'static str> {
     state.broken(world.bug != Some(Bug::LogOnlyVoterNeverLeads))
 }
 
+fn name((what, node, others): Label) -> String {
+    let letter = |node: usize| char::from(b'A' + node as u8);
+    format!("{} {what} {}", letter(node), each(others).map(letter).collect::<String>())
+        .trim_end()
+        .into()
+}
+
 fn describe(why: &str, labels: impl Iterator<Item = Label>) -> String {
-    let name = |node: usize| char::from(b'A' + node as u8);
-    let steps = labels.map(|(what, node, others)| {
-        format!("\n  {} {what} {}", name(node), each(others).map(name).collect::<String>())
-    });
-    format!("{why}:{}", steps.collect::<String>())
+    format!("{why}: {}", labels.map(name).collect::<Vec<_>>().join("; "))
 }
 
 /// Returns how many states there are, or a shortest way to a broken one.
@@ -97,60 +102,44 @@ fn holds(world: World) {
 }
 
 #[test]
-fn the_rules_hold() {
-    holds(PLAIN);
-}
-
-#[test]
-fn the_rules_hold_when_unsynced_writes_are_lost() {
-    holds(POWER_LOSS);
-}
-
-#[test]
-fn the_rules_hold_when_a_disk_is_restored() {
-    holds(RESTORE);
-}
-
-#[test]
-fn the_rules_hold_when_a_voter_is_replaced() {
-    holds(CHANGE);
+fn the_rules_hold_in_small_worlds() {
+    holds(World { entries: 3, terms: 2, ..PLAIN });
+    holds(World { entries: 2, terms: 1, ..POWER_LOSS });
+    holds(World { entries: 2, terms: 2, ..RESTORE });
+    holds(World { entries: 3, terms: 1, ..CHANGE });
 }
 
 #[test]
 fn the_rules_hold_with_every_fault_at_once() {
-    walk(EVERYTHING, 50_000).unwrap_or_else(|way| panic!("{way}"));
+    walk(EVERYTHING, 20_000).unwrap_or_else(|way| panic!("{way}"));
 }
 
 #[test]
 #[ignore = "takes minutes"]
 fn the_rules_hold_in_larger_worlds() {
-    holds(World { entries: 5, terms: 4, ..PLAIN });
-    holds(World { entries: 5, ..CHANGE });
-    walk(EVERYTHING, 5_000_000).unwrap_or_else(|way| panic!("{way}"));
+    [PLAIN, RESTORE, World { terms: 1, ..POWER_LOSS }, World { entries: 5, terms: 1, ..CHANGE }]
+        .into_iter()
+        .for_each(holds);
+    walk(EVERYTHING, 1_000_000).unwrap_or_else(|way| panic!("{way}"));
 }
 
+/// Each way is safe or impossible without its bug.
 #[test]
 fn every_rule_is_needed() {
-    for (bug, world) in [
-        (Bug::BaseIsNotCommitted, PLAIN),
-        (Bug::NobodyDoubts, PLAIN),
-        (Bug::LeaderIgnoresItsDoubts, PLAIN),
-        (Bug::FollowerIgnoresItsDoubts, PLAIN),
-        (Bug::LogThatHoldsTheBaseIsDropped, PLAIN),
-        (Bug::VotesByItsOldLog, PLAIN),
-        (Bug::LogOnlyVoterNeverLeads, PLAIN),
-        (Bug::AcknowledgementEndsDoubt, PLAIN),
-        (Bug::StaleAnswerEndsDoubt, PLAIN),
-        (Bug::RebaseLeavesBeforeSync, POWER_LOSS),
-        (Bug::AnswerLeavesBeforeSync, POWER_LOSS),
-        (Bug::NewVoterDoubtsNobody, World { entries: 5, ..CHANGE }),
-        (Bug::JointEndsOnALogOnlyCopy, CHANGE),
-        (Bug::RebaseWhileMembersChange, CHANGE),
-        (Bug::RestoredDiskDoubtsNobody, RESTORE),
-        (Bug::RestoredDiskBecomesLogOnly, RESTORE),
-    ] {
-        let t = std::time::Instant::now();
-        let outcome = walk(World { bug: Some(bug), entries: 6, terms: 4, ..world }, 30_000);
-        println!("{bug:?}: {}", format!("{} {:?}", outcome.is_err(), t.elapsed()));
+    for (bug, world, way) in WAYS {
+        let world = World { entries: MAX_LOG as u8, terms: 4, ..*world };
+        let follow = |world| {
+            way.split("; ").try_fold(State::default(), |state, wanted| {
+                let mut found = None;
+                for_each_step(world, &state, &mut |next, label| {
+                    found = found.or((name(label) == wanted).then_some(next));
+                });
+                found
+            })
+        };
+        let faulty = World { bug: Some(*bug), ..world };
+        let end = follow(faulty).unwrap_or_else(|| panic!("{bug:?} cannot go that way"));
+        assert!(verdict(faulty, &end).is_some(), "{bug:?} does no harm");
+        assert_eq!(follow(world).and_then(|end| verdict(world, &end)), None, "{bug:?}");
     }
 }

@@ -109,7 +109,8 @@ pub struct State {
     pub rebase: Option<Rebase>,
     /// A copy of B's disk.
     pub backup: Option<Replica>,
-    /// What B's disk held before it was restored. It stands in for B until B has caught up.
+    /// What B's disk held before it was restored. It stands in for B until B has caught up, or has
+    /// skipped entries in place of that.
     pub lost: Option<Replica>,
     pub was_restored: bool,
     pub committed: Log,

@@ -284,6 +284,7 @@ impl Steps<'_> {
         {
             self.step(("becomes log-only", node, 0), |it| {
                 it.follow(node, term);
+                it.lost.take_if(|_| node == RESTORED && me.is_rejoining);
                 let me = &mut it.memory[node];
                 me.take_log(&log, base);
                 (me.base, me.commit, it.rebase) = (base, base, None);

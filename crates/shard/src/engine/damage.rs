@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 
+use crate::header::Header;
 use crate::keys::{self, Key, Space};
-use crate::{EngineError, SlotRange};
+use crate::{Direction, EngineError, SlotRange, View};
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{why}")]
 pub struct Damage {
     keys: Range<Key>,
     why: String,
@@ -35,7 +37,24 @@ impl Damage {
     }
 
     pub fn error(&self) -> EngineError {
-        EngineError::Damaged(self.why.clone())
+        EngineError::Damaged(self.clone().into())
+    }
+
+    pub fn includes(&self, other: &Damage) -> bool {
+        self.keys.start <= other.keys.start && other.keys.end <= self.keys.end
+    }
+
+    /// False if all the replicas that it touched have been dropped. Waits for the disk.
+    pub fn matters(&self, view: &dyn View) -> bool {
+        let mut matters = self.touches_host();
+        let scan = view.scan(&Space::Headers.range(), Direction::Forward, &mut |key, value| {
+            if keys::is_header(key) {
+                let (slot, tokens) = (keys::slot_of(key)?, Header::decode_stored(value)?.0.tokens);
+                matters |= self.touches(SlotRange { slot, tokens });
+            }
+            Ok(!matters)
+        });
+        matters || scan.is_err()
     }
 
     fn overlaps(&self, keys: &Range<Key>) -> bool {

@@ -150,7 +150,10 @@ impl Direction {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     #[error("the stored state is damaged, and must be refilled from other replicas: {0}")]
-    Damaged(String),
+    Damaged(Box<Damage>),
+    /// The disk refused a read. That may pass, so it is no reason to give up more than those keys.
+    #[error("the stored state could not be read; check the disk: {0}")]
+    Unreadable(Box<Damage>),
     /// It passed its checksum, so the disk is not to blame, and other replicas may hold the same.
     #[error("the stored state cannot be decoded, which is a bug: {0}")]
     Malformed(#[from] Malformed),

@@ -148,3 +148,37 @@ fn a_shard_that_no_replica_can_read_costs_no_node_its_data() {
         assert_eq!(sim.read_log(ShardId(1)), ["old"]);
     }
 }
+
+#[test]
+fn one_bad_block_costs_only_its_own_shards_and_no_restart() {
+    // Nothing that compression could shorten.
+    let noise = |shard: ShardId| -> Vec<u8> {
+        let mut state = u64::from(shard.0) + 1;
+        let next = |_| {
+            state = state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+            (state >> 56) as u8
+        };
+        (0..6000).map(next).collect()
+    };
+    let mut shape = Shape::plain(3, 8);
+    shape.config.scrub_interval = Some(secs(30));
+    for (place, is_unreadable) in [(0, false), (1, false), (0, true), (1, true)] {
+        tell(shape.clone(), |sim| {
+            for shard in sim.map().clone().shards() {
+                let write = sim.new_append(shard, noise(shard));
+                sim.call(write).unwrap();
+            }
+            sim.run_for(secs(40));
+            let victim = cast(sim, ROOM)[place];
+            sim.damage_block(victim, &noise(ROOM)[3000..3020], is_unreadable);
+            assert_eq!(sim.read_log(ROOM), [noise(ROOM)]);
+            sim.run_for(secs(90));
+
+            let counters = sim.host(victim).unwrap().counters();
+            assert_eq!((counters.bad_blocks, counters.stopped, refills(sim)), (1, 0, 0));
+            assert!((1..=2).contains(&counters.snapshots_installed), "{counters:?}");
+            sim.expect_engine_mended(victim);
+            sim.run_for(secs(60));
+        });
+    }
+}

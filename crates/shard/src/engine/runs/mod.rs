@@ -101,11 +101,7 @@ impl Engine for RunsEngine {
     }
 
     fn damage(&self) -> Vec<Damage> {
-        let convert = |flotilla_engine::Damage { keys, detail }| match keys {
-            Some(keys) => Damage::within(&keys.start..&keys.end, detail),
-            None => Damage::everywhere(detail),
-        };
-        self.store.damage().into_iter().map(convert).collect()
+        self.store.damage().into_iter().map(locate).collect()
     }
 
     fn purge(&self, within: Duration) {
@@ -157,10 +153,18 @@ fn through_store(
     })
 }
 
+fn locate(flotilla_engine::Damage { keys, detail, .. }: flotilla_engine::Damage) -> Damage {
+    match keys {
+        Some(keys) => Damage::within(&keys.start..&keys.end, detail),
+        None => Damage::everywhere(detail),
+    }
+}
+
 impl From<Error> for EngineError {
     fn from(error: Error) -> EngineError {
         match error {
-            Error::Damaged(damage) => EngineError::Damaged(damage.detail),
+            Error::Damaged(it) if it.is_unreadable => EngineError::Unreadable(locate(*it).into()),
+            Error::Damaged(damage) => EngineError::Damaged(locate(*damage).into()),
             Error::Malformed(malformed) => EngineError::Malformed(malformed),
             Error::WouldBlock => EngineError::WouldBlock,
             Error::Full | Error::Io(_) => EngineError::Io(error.to_string()),
