@@ -61,10 +61,9 @@ fn a_block_that_cannot_be_read_is_damage_but_no_compaction_gives_it_up_at_once()
     rig.commit(&[], &changes).unwrap();
     let (path, at) = &rig.find(MARKER)[0];
     rig.disk.spoil_sector(path, *at as u64);
-    for round in 1..20 {
-        rig.commit(&[], &puts(PLAIN, 10 * round..10 * round + 500, b"later")).unwrap();
-        rig.idle(1);
-    }
+    rig.commit(&[], &puts(PLAIN, 10..500, b"later")).unwrap();
+    rig.store.purge(Duration::ZERO);
+    rig.idle(1);
     assert!(
         rig.store.damage().iter().any(|it| it
             .keys

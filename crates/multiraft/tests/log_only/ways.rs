@@ -84,10 +84,11 @@ pub const WAYS: &[(Bug, World, &str)] = &[
         Bug::NewVoterDoubtsNobody,
         CHANGE,
         "A is elected by AB; A appends to B; A commits with AB; A sends a rebase to C; \
-         C becomes log-only; B is elected by AB; B appends to C; B commits with BC; \
-         B changes the members; B appends to C; B commits with BC; B appends to D; \
-         B appends to D; B appends to D; B changes the members; B appends to C; B appends to D; \
-         B commits with BCD; B pings D; D is elected by CD; D appends to C; D commits with CD; \
+         C becomes log-only; B is elected by AB; B appends to A; B commits with AB; \
+         B changes the members; B appends to A; B commits with AB; B changes the members; \
+         B appends to A; B appends to D; B appends to D; B appends to D; B appends to D; \
+         B commits with ABD; B pings D; B appends to C; B appends to C; B appends to C; \
+         C is elected by CD; C appends to D; C commits with CD; C pings D; D is elected by BD; \
          D sends a rebase to B; B becomes log-only",
     ),
     (
@@ -116,7 +117,6 @@ pub const WAYS: &[(Bug, World, &str)] = &[
         Bug::RestoredDiskBecomesLogOnly,
         RESTORE,
         "B is copied; A is elected by AB; A appends to B; A commits with AB; B is restored; \
-         A sends a rebase to B; B becomes log-only; B has rejoined; A writes; A appends to B; \
-         A commits with AB",
+         B ends its doubt of C; A sends a rebase to B; B becomes log-only",
     ),
 ];
