@@ -65,6 +65,7 @@ test-faults: faults-tool
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only clone-across-a-cut'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only unsynced-majority'
+	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only far-behind,bad-block'
 	$(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.

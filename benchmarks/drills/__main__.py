@@ -11,13 +11,14 @@ sys.dont_write_bytecode = True
 
 import catch_up
 import failover
+import far_behind
 import harness
 import leadership
 import overload
 import restarts
 import storage
 
-MODULES = restarts, catch_up, failover, leadership, overload, storage
+MODULES = restarts, catch_up, failover, far_behind, leadership, overload, storage
 DRILLS = {drill.__name__.replace("_", "-"): drill for module in MODULES for drill in module.DRILLS}
 
 

@@ -65,6 +65,7 @@ var Catalogue = []Fault{
 	{"old-files", restoreOldFiles, grave},
 	{"old-blocks", restoreOldBlocks, rigged | grave},
 	{"damaged-disk", damageDisk, grave},
+	{"bad-block", badBlock, grave | extra},
 	{"damage-in-refill", damageDuringRefill, grave | extra},
 	{"forgetful-majority", forgetfulMajority, rigged | grave},
 	{"rolled-back-majority", rolledBackMajority, rigged | grave},
@@ -76,6 +77,8 @@ var Catalogue = []Fault{
 	{"restore-all", restoreAll, rigged | grave | extra},
 	{"clone", cloneNode, grave},
 	{"clone-across-a-cut", cloneAcrossACut, rigged | grave | extra},
+
+	{"far-behind", farBehind, grave | extra},
 
 	{"drain", drain, 0},
 	{"replace-node", replaceNode, grave},

@@ -36,6 +36,20 @@ func damageDisk(t *turn) {
 	t.replaceDamagedDisk()
 }
 
+// badBlock spoils a single value under a running node.
+func badBlock(t *turn) {
+	t.plantMarkers()
+	harm := doubtful(t.victim)
+	t.note(harm, "pausing %v", t.victim)
+	t.victim.Pause()
+	for _, place := range t.placesOf(t.markers[markersPerFault-1:]) {
+		t.flipBit(harm, place.path, place.offset)
+	}
+	t.victim.Signal(syscall.SIGCONT)
+	t.hold()
+	t.replaceDamagedDisk()
+}
+
 // damageDuringRefill gives a neighbour an empty disk, whose refill reads the victim's bad blocks.
 // The neighbour is down first, or the victim might rightly give up its own data just before.
 func damageDuringRefill(t *turn) {
