@@ -64,13 +64,7 @@ fn a_block_that_cannot_be_read_is_damage_but_no_compaction_gives_it_up_at_once()
     rig.commit(&[], &puts(PLAIN, 10..500, b"later")).unwrap();
     rig.store.purge(Duration::ZERO);
     rig.idle(1);
-    assert!(
-        rig.store.damage().iter().any(|it| it
-            .keys
-            .clone()
-            .unwrap()
-            .contains(&Key::from_slice(&victim)))
-    );
+    assert!(rig.store.damage()[0].is_unreadable);
     damaged_keys(rig.store.snapshot().get(&victim, None));
 
     rig.disk.mend_sectors();

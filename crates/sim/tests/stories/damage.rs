@@ -170,7 +170,11 @@ fn one_bad_block_costs_only_its_own_shards_and_no_restart() {
             }
             sim.run_for(secs(40));
             let victim = cast(sim, ROOM)[place];
+            // Or the engine might have the block in its cache.
+            let stop = sim.inject(Fault::Kill(victim));
             sim.damage_block(victim, &noise(ROOM)[3000..3020], is_unreadable);
+            sim.heal(&stop);
+            sim.run_for(secs(10));
             assert_eq!(sim.read_log(ROOM), [noise(ROOM)]);
             sim.run_for(secs(90));
 
