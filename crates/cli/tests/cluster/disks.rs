@@ -256,8 +256,12 @@ async fn the_scrub_finds_a_flipped_bit_that_no_client_reads() {
         live_offsets(&file).into_iter().for_each(|at| flip_a_bit(&file, at));
     }
     cluster.restart(B);
-    eventually("the damage is found", async || lives_of_b(&cluster) > 1).await;
+    let count = async |name: &str| cluster.metric(B, &format!("flotilla_{name}_total")).await;
+    eventually("the damage is found", async || cluster.log_text(B).contains("fails its checksum"))
+        .await;
+    eventually("it is refilled", async || count("snapshots_installed").await > 0).await;
     await_healed(&cluster).await;
+    assert_eq!((count("bad_blocks").await, lives_of_b(&cluster)), (1, 1));
     cluster.kill([A]);
     acknowledged.verify(&cluster).await;
 }
