@@ -75,7 +75,11 @@ func damageDuringRefill(t *turn) {
 // no promise covers. So once it has had its chance to spread, the disk is replaced.
 func (t *turn) replaceDamagedDisk() {
 	t.awaitWhole()
+	t.readMarkers()
+	t.awaitWhole()
 	emptyDisk(t)
+	t.awaitWhole()
+	t.readMarkers()
 }
 
 func (t *turn) cutFile(harm history.Harm) {

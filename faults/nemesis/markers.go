@@ -33,7 +33,7 @@ func (t *turn) plantMarkers() {
 		if slices.Contains(t.Load.Replicas(t.Load.ShardOf(room)), t.victim.Addr) {
 			_, err := t.Cluster.Command("put", room, "marker", marker, "--timeout", "60s")
 			t.must(err)
-			t.markers = append(t.markers, marker)
+			t.markers, t.markerRooms = append(t.markers, marker), append(t.markerRooms, room)
 		}
 	}
 	// Writing root-b is a checkpoint's last step.
@@ -51,6 +51,17 @@ func (t *turn) plantMarkers() {
 		}
 	}
 	t.must(fmt.Errorf("no checkpoint of %v holds the markers", t.victim))
+}
+
+// readMarkers fails unless each is still there, as it was written.
+func (t *turn) readMarkers() {
+	for i, room := range t.markerRooms {
+		value, err := t.Cluster.Command("get", room, "marker", "--timeout", "60s")
+		t.must(err)
+		if strings.TrimSpace(value) != t.markers[i] {
+			t.must(fmt.Errorf("%s holds %q, and not the marker %s", room, value, t.markers[i]))
+		}
+	}
 }
 
 // placesOf finds every copy in the victim's heap, in the order of each file.

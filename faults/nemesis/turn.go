@@ -23,7 +23,7 @@ type turn struct {
 	dice   *rand.Rand
 	err    error
 	// Values that the victim's engine is known to hold.
-	markers []string
+	markers, markerRooms []string
 }
 
 func (n *Nemesis) newTurn(name string, victim *cluster.Node) *turn {
