@@ -17,17 +17,9 @@ pub trait Encode {
 }
 
 impl Encode for Vec<u8> {
-    #[inline]
+    #[inline(always)]
     fn varint(&mut self, value: u64) {
-        match value {
-            0..0x80 => self.push(value as u8),
-            0x80..0x4000 => self.extend_from_slice(&[value as u8 | 0x80, (value >> 7) as u8]),
-            0x4000..0x20_0000 => {
-                let bytes = [value as u8 | 0x80, (value >> 7) as u8 | 0x80, (value >> 14) as u8];
-                self.extend_from_slice(&bytes)
-            }
-            _ => long_varint(self, value),
-        }
+        if value < 0x80 { self.push(value as u8) } else { long_varint(self, value) }
     }
 
     #[inline]
@@ -42,12 +34,19 @@ impl Encode for Vec<u8> {
     }
 }
 
-fn long_varint(out: &mut Vec<u8>, mut value: u64) {
-    while value >= 0x80 {
+/// With no branch on the length, which cannot be predicted.
+fn long_varint(out: &mut Vec<u8>, value: u64) {
+    if value >= 1 << 56 {
         out.push(value as u8 | 0x80);
-        value >>= 7;
+        return long_varint(out, value >> 7);
     }
-    out.push(value as u8);
+    let spread = |bits: u64, low: u64, gap: u32| bits & low | (bits & !low) << gap;
+    let halves = spread(value, 0x0fff_ffff, 4);
+    let groups = spread(spread(halves, 0x0000_3fff_0000_3fff, 2), 0x007f_007f_007f_007f, 1);
+    let (start, length) = (out.len(), groups.ilog2() / 8 + 1);
+    let continues = 0x0080_8080_8080_8080 >> (64 - 8 * length);
+    out.extend_from_slice(&(groups | continues).to_le_bytes());
+    out.truncate(start + length as usize);
 }
 
 /// Consumes a slice from the front.
@@ -82,25 +81,18 @@ impl<'a> Decoder<'a> {
             [low, high @ ..0x80, ref rest @ ..] => {
                 (u64::from(low & 0x7f) | u64::from(high) << 7, rest)
             }
-            _ => return self.long_varint(),
+            [low, middle, high @ ..0x80, ref rest @ ..] => {
+                let low = u64::from(low & 0x7f) | u64::from(middle & 0x7f) << 7;
+                (low | u64::from(high) << 14, rest)
+            }
+            // By value, so that the caller's decoder can stay in registers.
+            _ => long_varint_in(self.0)?,
         };
         self.0 = rest;
         Ok(value)
     }
 
-    fn long_varint(&mut self) -> Result<u64, Malformed> {
-        let mut value = 0;
-        for shift in (0..64).step_by(7) {
-            let byte = self.byte()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return Ok(value);
-            }
-        }
-        Err(Malformed("an integer is too long"))
-    }
-
-    #[inline]
+    #[inline(always)]
     pub fn varint32(&mut self) -> Result<u32, Malformed> {
         self.varint()?.try_into().map_err(|_| Malformed("an integer is too large"))
     }
@@ -110,16 +102,41 @@ impl<'a> Decoder<'a> {
         self.array().map(u64::from_le_bytes)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn blob(&mut self) -> Result<&'a [u8], Malformed> {
         let length = self.varint32()?;
         self.take(length as usize)
     }
 }
 
+/// With the bytes that follow it.
+fn long_varint_in(bytes: &[u8]) -> Result<(u64, &[u8]), Malformed> {
+    let (mut input, mut value) = (Decoder(bytes), 0);
+    for shift in (0..64).step_by(7) {
+        let byte = input.byte()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok((value, input.0));
+        }
+    }
+    Err(Malformed("an integer is too long"))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_integer_of_each_length_takes_its_shortest_form() {
+        for value in
+            (0..64).flat_map(|bits| [1u64 << bits, u64::MAX >> bits, 0x5a5a_a5a5_c3c3_3c3c >> bits])
+        {
+            let mut bytes = Vec::new();
+            bytes.varint(value);
+            assert_eq!(bytes.len() as u32, (value | 1).ilog2() / 7 + 1);
+            assert_eq!(Decoder(&bytes).varint(), Ok(value));
+        }
+    }
 
     #[test]
     fn values_round_trip_and_every_prefix_is_refused() {
