@@ -267,6 +267,19 @@ pub(crate) enum Change<'a> {
     DropPartition,
 }
 
+impl<'a> Batch<'a> {
+    /// Most batches are one put or append, whose outcome depends on nothing that is stored.
+    #[inline]
+    pub fn blind_change(&self) -> Option<(&'a [u8], Change<'a>)> {
+        match self.changes[..] {
+            [only @ (_, Change::Put(..) | Change::Append(_))] if self.guards.is_empty() => {
+                Some(only)
+            }
+            _ => None,
+        }
+    }
+}
+
 impl Change<'_> {
     #[inline]
     pub fn takes_a_version(self) -> bool {

@@ -27,9 +27,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use flotilla_types::codec::{Decoder, Malformed};
+use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Token, TokenRange, WallTime, limits};
-use smallvec::SmallVec;
+use smallvec::{SmallVec, smallvec};
 
 use crate::View;
 use crate::scoped_id::ScopedId;
@@ -193,9 +193,7 @@ impl<'a> Partition<'a> {
     /// What all its keys in `space` begin with.
     #[inline]
     pub fn prefix(self, space: Space) -> Key {
-        let mut key = space.at(self.slot, self.token);
-        push_name(&mut key, self.name);
-        key
+        self.key(space, [])
     }
 
     pub fn keys(self, space: Space) -> Range<Key> {
@@ -204,43 +202,84 @@ impl<'a> Partition<'a> {
 
     #[inline]
     pub fn item(self, name: &[u8]) -> Key {
-        let mut key = self.of_kind(Kind::Item);
-        key.extend_from_slice(name);
-        key
+        self.key(Space::Items, [Piece::Kind(Kind::Item), Piece::Rest(name)])
     }
 
     /// The key of the log's state, from which those of its records and erasures are made.
     #[inline]
     pub fn log(self, name: &[u8]) -> Key {
-        let mut key = self.of_kind(Kind::Log);
-        push_name(&mut key, name);
-        key
+        self.key(Space::Items, [Piece::Kind(Kind::Log), Piece::Name(name)])
     }
 
     /// The same as [`record`] of its [`log`](Self::log), with less copying.
     #[inline]
     pub fn record(self, log: &[u8], position: u64) -> Key {
-        let mut key = self.log(log);
-        key[0] = Space::Records as u8;
-        key.extend_from_slice(&(!position).to_be_bytes());
-        key
+        let position = (!position).to_be_bytes();
+        self.key(Space::Records, [Piece::Kind(Kind::Log), Piece::Name(log), Piece::Rest(&position)])
     }
 
     pub fn logs_dropped(self) -> Key {
-        self.of_kind(Kind::LogsDropped)
+        self.key(Space::Items, [Piece::Kind(Kind::LogsDropped)])
     }
 
     pub fn keys_dropped(self, prefix: &[u8]) -> Key {
-        let mut key = self.of_kind(Kind::KeysDropped);
-        key.extend_from_slice(prefix);
-        key
+        self.key(Space::Items, [Piece::Kind(Kind::KeysDropped), Piece::Rest(prefix)])
     }
 
-    #[inline]
-    fn of_kind(self, kind: Kind) -> Key {
-        let mut key = self.prefix(Space::Items);
-        key.push(kind as u8);
+    /// Sized once and then filled, which costs a third of growing it piece by piece.
+    #[inline(always)]
+    fn key<const N: usize>(self, space: Space, pieces: [Piece; N]) -> Key {
+        let name = Piece::Name(self.name);
+        let length = NAME_AT + name.len() + pieces.iter().map(Piece::len).sum::<usize>();
+        let mut key = match length <= Key::new().inline_size() {
+            true => Key::from_buf_and_len([0; _], length),
+            false => smallvec![0; length],
+        };
+        let (head, rest) = key.split_at_mut(NAME_AT);
+        head[0] = space as u8;
+        head[1..HEAD].copy_from_slice(&self.slot.0.to_be_bytes());
+        head[HEAD..].copy_from_slice(&self.token.0.to_be_bytes());
+        pieces.into_iter().fold(name.write(rest), |rest, piece| piece.write(rest));
         key
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Piece<'a> {
+    Kind(Kind),
+    /// Written as a blob.
+    Name(&'a [u8]),
+    Rest(&'a [u8]),
+}
+
+impl Piece<'_> {
+    #[inline(always)]
+    fn len(&self) -> usize {
+        match self {
+            Piece::Kind(_) => 1,
+            Piece::Name(name) => (name.len() | 1).ilog2() as usize / 7 + 1 + name.len(),
+            Piece::Rest(bytes) => bytes.len(),
+        }
+    }
+
+    /// Returns the room that is left.
+    #[inline(always)]
+    fn write(self, room: &mut [u8]) -> &mut [u8] {
+        let (room, rest) = room.split_at_mut(self.len());
+        match self {
+            Piece::Kind(kind) => room[0] = kind as u8,
+            Piece::Name(name) if name.len() < 0x80 => {
+                room[0] = name.len() as u8;
+                room[1..].copy_from_slice(name);
+            }
+            Piece::Name(name) => {
+                let mut blob = Vec::new();
+                blob.blob(name);
+                room.copy_from_slice(&blob);
+            }
+            Piece::Rest(bytes) => room.copy_from_slice(bytes),
+        }
+        rest
     }
 }
 
@@ -424,15 +463,4 @@ pub(crate) fn decode_name<'a>(decoder: &mut Decoder<'a>) -> Result<&'a [u8], Mal
         return Err(Malformed("a name is too long"));
     }
     Ok(name)
-}
-
-#[inline]
-fn push_name(key: &mut Key, name: &[u8]) {
-    let mut length = name.len();
-    while length >= 0x80 {
-        key.push(length as u8 | 0x80);
-        length >>= 7;
-    }
-    key.push(length as u8);
-    key.extend_from_slice(name);
 }

@@ -23,6 +23,10 @@ impl Shard {
     ) {
         let mut steps = steps.into_iter();
         for (&(name, change), effect) in batch.changes.iter().zip(effects) {
+            if matches!(change, Change::Put(..) | Change::Append(_)) {
+                self.change_blindly(partition, name, change, tell);
+                continue;
+            }
             self.header.counter += u64::from(change.takes_a_version());
             let version = self.header.counter;
             let step = match change {
@@ -33,14 +37,6 @@ impl Shard {
                 _ => None,
             };
             match (change, step) {
-                (Change::Append(value), _) => {
-                    self.append(partition, name, RecordKind::Data, value, tell);
-                }
-                (Change::Put(value, None), _) => self.put(partition, name, ShardTime::NEVER, value),
-                (Change::Put(value, Some(ttl)), _) => {
-                    self.header.lifetimes.get_or_insert_default().note_ttl(ttl, self.header.time);
-                    self.put(partition, name, self.header.expiry_after(ttl), value);
-                }
                 (Change::Delete, _) => self.change().active.delete(&partition.item(name)),
                 (_, Some(Step::Expiry(expiry))) => {
                     let value = effect.counter.expect("an increment has a result").to_string();
@@ -66,6 +62,28 @@ impl Shard {
                 _ => unreachable!("each change that reads was planned a step"),
             }
         }
+    }
+
+    /// Makes a put or an append, and returns its version.
+    #[inline]
+    pub(super) fn change_blindly(
+        &mut self,
+        partition: Partition,
+        name: &[u8],
+        change: Change,
+        tell: &mut Listener,
+    ) -> u64 {
+        self.header.counter += 1;
+        match change {
+            Change::Append(value) => self.append(partition, name, RecordKind::Data, value, tell),
+            Change::Put(value, None) => self.put(partition, name, ShardTime::NEVER, value),
+            Change::Put(value, Some(ttl)) => {
+                self.header.lifetimes.get_or_insert_default().note_ttl(ttl, self.header.time);
+                self.put(partition, name, self.header.expiry_after(ttl), value);
+            }
+            _ => unreachable!("the others are planned"),
+        }
+        self.header.counter
     }
 
     #[inline]

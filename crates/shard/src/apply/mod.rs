@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_types::codec::Malformed;
-use flotilla_types::{Effects, Error, MaxAgeRules, Record};
+use flotilla_types::{Effect, Effects, Error, MaxAgeRules, Record};
 
 use crate::cache::has_no_marks;
 use crate::cache::items::{self, Asker};
@@ -161,7 +161,16 @@ impl Shard {
             self.observe(stamp);
             return Ok(Err(error));
         }
-        let mut facts = Facts::new(batch.id.and_then(|id| self.recent_outcome(id)), time);
+        let first_outcome = batch.id.and_then(|id| self.recent_outcome(id));
+        let is_new = first_outcome.is_none()
+            && batch.id.is_none_or(|id| !self.evicted_ids.contains(id.time()));
+        if let Some((name, change)) = batch.blind_change().filter(|_| is_new) {
+            self.observe(stamp);
+            let version = self.change_blindly(self.partition_of(batch), name, change, tell);
+            self.remember(batch, Remembered::Version(version));
+            return Ok(Ok([Effect { version, counter: None }].into()));
+        }
+        let mut facts = Facts::new(first_outcome, time);
         match supplied {
             Some(fetched) if fetched.is_complete() => facts = *fetched.facts,
             Some(fetched) => return Err(self.fetch(*fetched, view)),
@@ -261,11 +270,16 @@ impl Shard {
         if let Ok(effects) = &outcome {
             self.carry_out(partition, batch, effects, steps, tell);
         }
+        self.remember(batch, Remembered::new(&outcome, &mut Vec::new()));
+        outcome
+    }
+
+    #[inline(always)]
+    fn remember(&mut self, batch: &Batch, outcome: Remembered) {
         if let Some(id) = batch.id {
             self.header.ids.remember(id.time());
-            self.change().ids.insert(id, Remembered::new(&outcome, &mut Vec::new()));
+            self.change().ids.insert(id, outcome);
         }
-        outcome
     }
 }
 

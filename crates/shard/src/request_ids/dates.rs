@@ -44,6 +44,16 @@ impl Dates {
     /// to make room.
     #[inline]
     pub fn insert(&mut self, new: Range<WallTime>, join: Duration, now: WallTime) {
+        if let [only] = &mut self.0[..]
+            && (only.start..=only.end + join).contains(&new.start)
+        {
+            only.end = only.end.max(new.end);
+        } else {
+            self.insert_anywhere(new, join, now);
+        }
+    }
+
+    fn insert_anywhere(&mut self, new: Range<WallTime>, join: Duration, now: WallTime) {
         let first = self.0.partition_point(|range| range.end + join < new.start);
         let end = self.0.partition_point(|range| range.start <= new.end + join);
         if first == end {
@@ -60,6 +70,7 @@ impl Dates {
     }
 
     /// Removes and returns the first range, or as much of it as lies before `limit`.
+    #[inline]
     pub fn pop_before(&mut self, limit: WallTime) -> Option<Range<WallTime>> {
         let first = self.0.first_mut().filter(|first| first.start < limit)?;
         if first.end <= limit {
