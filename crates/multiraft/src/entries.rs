@@ -127,8 +127,10 @@ impl Entries {
 
     #[inline]
     pub fn id_at(&self, index: LogIndex) -> Option<EntryId> {
-        let mut starts = [&self.last_term].into_iter().chain(self.earlier_terms.iter().rev());
-        let start = starts.find(|start| start.index <= index)?;
+        let start = match self.last_term.index <= index {
+            true => &self.last_term,
+            false => self.earlier_terms.iter().rfind(|start| start.index <= index)?,
+        };
         (index <= self.last()).then_some(EntryId { term: start.term, index })
     }
 

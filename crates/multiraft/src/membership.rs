@@ -87,13 +87,21 @@ impl Membership {
     /// `None` unless there are exactly three voters, `me` is one, and the configuration is not joint.
     #[inline]
     pub fn other_two_voters(&self, me: ReplicaId) -> Option<[ReplicaId; 2]> {
+        let [a, b, c] = match &self.members[..] {
+            [a, b, c] if [a.role, b.role, c.role] == [MemberRole::Voter; 3] => [a.id, b.id, c.id],
+            _ => self.three_voters()?,
+        };
+        [(a, [b, c]), (b, [c, a]), (c, [a, b])].into_iter().find(|it| it.0 == me).map(|it| it.1)
+    }
+
+    #[cold]
+    fn three_voters(&self) -> Option<[ReplicaId; 3]> {
         let mut voters = self.voters().map(|voter| voter.id);
         let three = [voters.next()?, voters.next()?, voters.next()?];
         if voters.next().is_some() || self.is_joint() {
             return None;
         }
-        let place = three.iter().position(|&id| id == me)?;
-        Some([three[(place + 1) % 3], three[(place + 2) % 3]])
+        Some(three)
     }
 
     /// Whether `id` once belonged and never will again.

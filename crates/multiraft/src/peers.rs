@@ -32,6 +32,8 @@ pub struct Peers {
     peers: Map<NodeId, Peer>,
     /// Something that replicas act on has changed since they last looked.
     changed: bool,
+    /// The latest that any peer has had.
+    backlog_until: Moment,
 }
 
 #[derive(Debug)]
@@ -75,8 +77,13 @@ impl Peers {
         self.peers.get(&node).is_some_and(|peer| now < peer.backlog_until)
     }
 
+    pub fn any_may_be_stale(&self, now: Moment) -> bool {
+        now < self.backlog_until
+    }
+
     /// This process did not run for a while.
     pub fn on_waking(&mut self, now: Moment) {
+        self.backlog_until = now + BACKLOG_TIME;
         self.peers.values_mut().for_each(|peer| peer.backlog_until = now + BACKLOG_TIME);
     }
 
@@ -118,6 +125,7 @@ impl Peers {
         let Some(peer) = self.peers.get_mut(&node) else { return false };
         if !peer.heard && header.number > 1 {
             peer.backlog_until = now + BACKLOG_TIME;
+            self.backlog_until = peer.backlog_until;
         }
         let was_up = peer.up_since.is_some();
         self.changed |= was_up != header.hears_you || peer.beat.health != header.beat.health;

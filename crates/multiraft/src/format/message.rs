@@ -11,7 +11,7 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
-use super::run::Run;
+use super::run::{Entry, Run};
 use crate::entries::EntryId;
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
@@ -331,8 +331,9 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: Term) -> Result<Bod
 /// For an append from the leader of `term`.
 #[inline]
 pub fn check_terms(previous: EntryId, entries: Run<&[u8]>, term: Term) -> Result<(), Malformed> {
-    let terms = entries.iter().map(|entry| entry.term);
-    let is_sorted = [Term::FIRST, previous.term].into_iter().chain(terms).chain([term]).is_sorted();
+    let rise = |before: Term, entry: Entry| (before <= entry.term).then_some(entry.term);
+    let last = entries.iter().try_fold(previous.term, rise);
+    let is_sorted = Term::FIRST <= previous.term && last.is_some_and(|last| last <= term);
     is_sorted.then_some(()).ok_or(Malformed("an append's terms are out of order"))
 }
 

@@ -68,7 +68,7 @@ impl Address {
         ReplicaId { node, serial: self.follower_serial }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.shard.0.into());
         out.varint(self.leader_serial.into());
@@ -76,7 +76,7 @@ impl Address {
         self.term.encode(out);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn decode(input: &mut Decoder) -> Result<Address, Malformed> {
         Ok(Address {
             shard: ShardId(input.varint32()?),
@@ -133,12 +133,23 @@ pub fn decode_list<'a, T>(
     section: &'a [u8],
     decode: impl Fn(&mut Decoder<'a>) -> Result<T, Malformed>,
 ) -> Result<(Number, Vec<T>), Malformed> {
+    let mut items = Vec::new();
+    decode_each(section, decode, |item| items.push(item)).map(|number| (number, items))
+}
+
+/// If it fails, the caller must forget the items that it was given.
+#[inline]
+pub fn decode_each<'a, T>(
+    section: &'a [u8],
+    decode: impl Fn(&mut Decoder<'a>) -> Result<T, Malformed>,
+    mut take: impl FnMut(T),
+) -> Result<Number, Malformed> {
     let mut input = Decoder(section);
-    let (number, mut items) = (Number(input.varint()?), Vec::with_capacity(32));
+    let number = Number(input.varint()?);
     while !input.is_empty() {
-        items.push(decode(&mut input)?);
+        take(decode(&mut input)?);
     }
-    Ok((number, items))
+    Ok(number)
 }
 
 impl ListReply {

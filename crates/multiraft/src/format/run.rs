@@ -41,7 +41,7 @@ impl<'a> Entry<'a> {
         out.blob(self.data);
     }
 
-    #[inline]
+    #[inline(always)]
     fn decode(input: &mut Decoder<'a>) -> Result<Entry<'a>, Malformed> {
         let tag = input.varint()?;
         let kind = match tag & 3 {
@@ -71,7 +71,7 @@ impl<'a> Run<&'a [u8]> {
         Ok(Run { count, bytes: &start[..start.len() - input.0.len()] })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.count as u64);
         out.extend_from_slice(self.bytes);

@@ -34,7 +34,7 @@ impl Lane {
         let outcome = act(&mut seat.replica, &mut self.out);
         self.agenda.note(shard, seat, before, seat.replica.tick_at(), &mut self.changes, env);
         if seat.replica.progress().applied != before.applied || seat.has_evicted() {
-            seat.recount(&mut self.out.counters);
+            seat.recount_bytes(&mut self.out.counters);
         }
         match outcome {
             Outcome::Done => {}

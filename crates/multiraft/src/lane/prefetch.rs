@@ -40,44 +40,48 @@ pub fn for_each_prefetched_with<T>(
     also: impl Fn(&Replica, &T, Reach),
     mut act: impl FnMut(&mut Lane, T),
 ) {
-    let (count, mut done) = (items.len(), 0);
+    let count = items.len();
     let mut rest = items.drain(..);
-    let last = if count == 0 { 0 } else { count + 4 * DISTANCE };
-    for newest in 0..last {
-        for stage in 0..4 {
-            let place = newest.wrapping_sub(done + stage * DISTANCE);
-            if let Some(item) = rest.as_slice().get(place) {
-                let (shard, need) = need(item);
-                lane(lanes, shard).prefetch(shard, need, stage, |it, reach| also(it, item, reach));
-            }
+    // The first few steps have nothing to act on yet.
+    let lead = if count == 0 { 0 } else { 4 * DISTANCE };
+    for step in 0..lead + count {
+        let ahead = |stage| {
+            let place = step.min(lead).wrapping_sub(stage * DISTANCE);
+            rest.as_slice().get(place).map(|item| (item, need(item)))
+        };
+        fetch::<T, 0>(lanes, ahead(0), &also);
+        fetch::<T, 1>(lanes, ahead(1), &also);
+        fetch::<T, 2>(lanes, ahead(2), &also);
+        fetch::<T, 3>(lanes, ahead(3), &also);
+        if step < lead {
+            continue;
         }
-        if newest >= 4 * DISTANCE {
-            let item = rest.next().expect("it has passed through every stage");
-            act(lane(lanes, need(&item).0), item);
-            done += 1;
-        }
+        let item = rest.next().expect("they were counted");
+        act(lane(lanes, need(&item).0), item);
     }
 }
 
-impl Lane {
-    #[inline(always)]
-    fn prefetch(&self, shard: ShardId, need: Need, stage: usize, also: impl Fn(&Replica, Reach)) {
-        if stage == 0 {
-            return self.seats.prefetch(shard);
-        }
-        let Some(seat) = self.seats.get(shard) else { return };
-        match stage {
-            1 => {
-                if need > Need::Members {
-                    prefetch(&seat.wake_at);
-                }
-                seat.replica.prefetch_fields(need);
-            }
-            _ => {
-                let reach = if stage == 2 { Reach::Near } else { Reach::Far };
-                seat.replica.prefetch(need, reach);
-                also(&seat.replica, reach);
-            }
-        }
+#[inline(always)]
+fn fetch<T, const STAGE: usize>(
+    lanes: &mut [Lane],
+    item: Option<(&T, (ShardId, Need))>,
+    also: &impl Fn(&Replica, &T, Reach),
+) {
+    let Some((item, (shard, need))) = item.filter(|(_, (_, need))| STAGE < need.stages()) else {
+        return;
+    };
+    let seats = &lane(lanes, shard).seats;
+    if STAGE == 0 {
+        return seats.prefetch(shard);
     }
+    let Some(seat) = seats.get(shard) else { return };
+    if STAGE == 1 {
+        if need > Need::Members {
+            prefetch(&seat.wake_at);
+        }
+        return seat.replica.prefetch_fields(need);
+    }
+    let reach = if STAGE == 2 { Reach::Near } else { Reach::Far };
+    seat.replica.prefetch(need, reach);
+    also(&seat.replica, item, reach);
 }

@@ -34,6 +34,16 @@ impl Seat {
         self.footprint = footprint;
     }
 
+    /// Enough after the fast path, which changes nothing else without asking for a visit.
+    #[inline]
+    pub fn recount_bytes(&mut self, gauges: &mut Counters) {
+        let (buffered_bytes, cached_bytes) =
+            (self.replica.buffered_bytes(), self.replica.cached_bytes());
+        let footprint = Footprint { buffered_bytes, cached_bytes, ..self.footprint };
+        account(gauges, self.footprint, footprint);
+        self.footprint = footprint;
+    }
+
     #[inline]
     pub fn has_evicted(&self) -> bool {
         self.replica.cached_bytes() != self.footprint.cached_bytes
@@ -53,7 +63,7 @@ impl Seat {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     let change =
         |gauge: &mut u64, old: usize, new: usize| *gauge = *gauge + new as u64 - old as u64;

@@ -1,15 +1,19 @@
 //! The follower's check of each item in a turn's lists, from all its leaders together.
 
 use bytes::Bytes;
+use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
 use super::deal;
 use crate::Channel;
 use crate::entries::EntryId;
 use crate::env::Env;
-use crate::format::multi_append::{Address, Append, Number, READS, decode_list};
+use crate::format::multi_append::{Address, Append, Number, READS, decode_each};
 use crate::lane::{Lane, for_each_prefetched};
 use crate::replica::{Event, Need, Outcome, Step};
+
+/// Room is made for this many of a list's items at once.
+const LIKELY_ITEMS: usize = 256;
 
 /// A list of appends or of reads, as it came.
 pub struct List {
@@ -47,17 +51,9 @@ impl<'a> Check<'a> {
     /// Also returns each list's number, or `None` if it is malformed and is to be ignored.
     pub fn of(lists: &'a [List]) -> (Check<'a>, Vec<Option<Number>>) {
         let mut check = Check::default();
-        let numbers = lists.iter().zip(0..).map(|(List { tag, section, .. }, list)| {
-            let places = (0..).map(|position| Place { list, position });
-            if *tag == READS {
-                let (number, reads) = decode_list(section, Address::decode).ok()?;
-                check.reads.extend(places.zip(reads));
-                Some(number)
-            } else {
-                let (number, appends) = decode_list(section, Append::decode).ok()?;
-                check.appends.extend(places.zip(appends));
-                Some(number)
-            }
+        let numbers = lists.iter().zip(0..).map(|(List { tag, section, .. }, list)| match *tag {
+            READS => add_list(&mut check.reads, list, section, Address::decode),
+            _ => add_list(&mut check.appends, list, section, Append::decode),
         });
         let numbers = numbers.collect();
         (check, numbers)
@@ -124,4 +120,22 @@ impl<'a> Check<'a> {
             verdicts[accepted[0].0 as usize].entries.extend(entries);
         }
     }
+}
+
+/// Adds all of a list's items or none, and returns its number.
+#[inline]
+fn add_list<'a, T>(
+    items: &mut Vec<(Place, T)>,
+    list: u32,
+    section: &'a [u8],
+    decode: impl Fn(&mut Decoder<'a>) -> Result<T, Malformed>,
+) -> Option<Number> {
+    let first = items.len();
+    items.reserve((section.len() / 4).min(LIKELY_ITEMS));
+    let add = |item| items.push((Place { list, position: (items.len() - first) as u32 }, item));
+    let number = decode_each(section, decode, add).ok();
+    if number.is_none() {
+        items.truncate(first);
+    }
+    number
 }

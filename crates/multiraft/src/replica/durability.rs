@@ -224,9 +224,14 @@ impl Replica {
     /// The batch whose sync would commit something. Any other sync can wait to be noticed at the
     /// next visit: a leader's usually ends before its followers answer, and a follower's
     /// acknowledgements are released by the link.
+    #[inline]
     pub fn awaited_sync(&self) -> Option<BatchNo> {
         let &(batch, _) = self.disk.unsynced.first().filter(|_| self.role.leads())?;
         let commit = self.consensus.commit();
+        let is_any_ahead = self.consensus.followers().iter().any(|it| it.matched > commit);
+        if !is_any_ahead && self.membership.other_two_voters(self.id).is_some() {
+            return None;
+        }
         let is_ahead = |id| id == self.id || self.consensus.follower(id).matched > commit;
         self.membership.has_quorum(|voter| is_ahead(voter.id)).then_some(batch)
     }

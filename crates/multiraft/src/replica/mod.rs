@@ -143,6 +143,18 @@ pub enum Need {
     Everything,
 }
 
+impl Need {
+    /// The dependent misses that it takes to reach.
+    #[inline(always)]
+    pub fn stages(self) -> usize {
+        match self {
+            Need::Term => 2,
+            Need::Members | Need::Log => 3,
+            Need::Read | Need::Apply | Need::Everything => 4,
+        }
+    }
+}
+
 impl Replica {
     fn new(shard: ShardId, id: ReplicaId, image: Image, state: Shard, disk: Durability) -> Self {
         let Image { vote, commit, membership, entries, doubts, log_only, .. } = image;
@@ -183,9 +195,6 @@ impl Replica {
 
     #[inline(always)]
     pub fn prefetch(&self, need: Need, reach: Reach) {
-        if need < Need::Log {
-            return;
-        }
         let entries = self.consensus.entries();
         let will_apply = need >= Need::Apply && entries.applied() < entries.last();
         if will_apply || need == Need::Read {
@@ -201,8 +210,10 @@ impl Replica {
                     self.consensus.prefetch_raft();
                 }
             }
-            (Reach::Far, Some(lead)) => lead.proposals.front().into_iter().for_each(prefetch),
-            (Reach::Far, None) => {}
+            (Reach::Far, Some(lead)) if will_apply => {
+                lead.proposals.front().into_iter().for_each(prefetch)
+            }
+            (Reach::Far, _) => {}
         }
     }
 

@@ -41,9 +41,14 @@ impl Replica {
             stopped_bytes: (self.stopped.as_ref().filter(|it| !it.stores_entries()))
                 .map_or(0, |_| self.consensus.entries().unapplied_bytes()),
             quarantined: self.is_quarantined(),
-            buffered_bytes: self.state.buffered_bytes(),
+            buffered_bytes: self.buffered_bytes(),
             cached_bytes: self.cached_bytes(),
         }
+    }
+
+    #[inline]
+    pub fn buffered_bytes(&self) -> usize {
+        self.state.buffered_bytes()
     }
 
     #[inline]

@@ -87,6 +87,14 @@ impl Replica {
             true => Some(env.wall),
             false => env.peers.holding(voter).map(|peer| peer.beat.wall),
         };
+        if let [a, b, c] = &self.membership.members[..]
+            && a.votes() & b.votes() & c.votes()
+            && let (Some(a), Some(b), Some(c)) = (clock(a), clock(b), clock(c))
+            && !env.peers.any_may_be_stale(env.now)
+        {
+            let median = a.min(b).max(a.max(b).min(c));
+            return WallBounds { earliest: median, latest: median };
+        }
         let mut clocks: SmallVec<[WallTime; 4]> =
             self.membership.voters().filter_map(clock).collect();
         clocks.sort_unstable_by(|a, b| b.cmp(a));
