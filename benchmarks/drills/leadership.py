@@ -94,8 +94,9 @@ def link_loss():
 def slow_voter():
     """One node is dead, and another takes 1.2 s to sync."""
     for victim in (0, 1):
-        with Cluster(3, 400) as cluster:
-            load = cluster.load(500, 25, "--timeout", "20s")
+        # With more, the probes alone would fill admission while each takes two syncs.
+        with Cluster(3, 48) as cluster:
+            load = cluster.load(200, 25, "--timeout", "20s")
             cluster.nodes[2].delay_syncs(1200)
             time.sleep(5)
             cluster.nodes[victim].kill()

@@ -71,7 +71,7 @@ pub enum Input {
     /// The share of its cores that the process has used lately, from 0 to 1.
     CpuUsed {
         share: f64,
-        /// The same for the host's own thread and one core.
+        /// The share of the time that the host has spent in turns.
         host_share: f64,
     },
     /// Wanted every second or so, and more often while there are writes.

@@ -159,7 +159,7 @@ impl Peers {
     /// that a leader needs. One slow link is the peer's trouble, and many are this node's.
     pub fn judge_progress(&mut self, awake: Moment, config: &Config) -> Duration {
         let mut lags = Vec::new();
-        for peer in self.peers.values_mut().filter(|peer| peer.up_since.is_some()) {
+        for peer in self.peers.values_mut().filter(|peer| peer.heard) {
             peer.lag = (awake - peer.echoed).saturating_sub(IDLE_ECHO_BEATS * config.beat_interval);
             // A leader whose disk stalls first has time to transfer its shards.
             let has_hung =
@@ -178,8 +178,8 @@ impl Peers {
         lags.get(lags.len().saturating_sub(1) / 2).copied().unwrap_or_default()
     }
 
-    pub fn all_up(&self) -> impl Iterator<Item = &Peer> {
-        self.peers.values().filter(|peer| peer.up_since.is_some())
+    pub fn all_heard(&self) -> impl Iterator<Item = &Peer> {
+        self.peers.values().filter(|peer| peer.heard)
     }
 
     /// Whether any that is up has requests from clients.

@@ -92,23 +92,17 @@ pub fn cpu_seconds() -> f64 {
 pub struct CpuMeter {
     cores: usize,
     seconds: f64,
-    thread_seconds: f64,
 }
 
 impl CpuMeter {
     pub fn start() -> CpuMeter {
-        CpuMeter { cores: cores(), seconds: cpu_seconds(), thread_seconds: 0.0 }
+        CpuMeter { cores: cores(), seconds: cpu_seconds() }
     }
 
-    /// How much of its cores the process has used in the `elapsed` since the last call, and how much
-    /// of one the calling thread has.
-    pub fn shares_of(&mut self, elapsed: std::time::Duration) -> (f64, f64) {
+    /// How much of its cores the process has used in the `elapsed` since the last call.
+    pub fn share_of(&mut self, elapsed: std::time::Duration) -> f64 {
         let before = std::mem::replace(&mut self.seconds, cpu_seconds());
-        let thread = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
-        let thread = thread.tv_sec as f64 + thread.tv_nsec as f64 / 1e9;
-        let thread_before = std::mem::replace(&mut self.thread_seconds, thread);
-        let share = |seconds: f64| seconds / elapsed.as_secs_f64();
-        (share(self.seconds - before) / self.cores as f64, share(thread - thread_before))
+        (self.seconds - before) / elapsed.as_secs_f64() / self.cores as f64
     }
 }
 

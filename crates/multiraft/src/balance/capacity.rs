@@ -22,9 +22,11 @@ const LEAST_LOSS: Duration = Duration::from_millis(250);
 /// No neighbour is loaded beyond this utilisation.
 const FULL: f64 = 0.85;
 const LARGEST_CUT: u8 = 8;
-/// In steps. A node is tried again sooner if a relapse would hurt few, or its neighbours need it.
-const LONGEST_HOLD: u32 = 40;
-const LONGEST_SHORT_HOLD: u32 = 12;
+/// The steps before capacity is restored. After a relapse they are many, so that it cannot flap,
+/// though fewer if another would hurt few clients, or the neighbours need the help.
+const FIRST_HOLD: u32 = 2;
+const SHORT_HOLD: u32 = 12;
+const LONG_HOLD: u32 = 40;
 /// After this many steps at full capacity, earlier lapses are forgotten.
 const MEMORY: u32 = 60;
 
@@ -81,7 +83,7 @@ pub struct Controller {
     pub reason: Reason,
     was_slow: bool,
     was_stalled: bool,
-    /// Spells of trouble. Each lengthens the hold before capacity is restored, so that it cannot flap.
+    /// Recent spells of trouble.
     lapses: u32,
     /// Steps since the last.
     calm: u32,
@@ -131,8 +133,8 @@ impl Controller {
 
     fn restore(&mut self, may_wait_long: bool) {
         self.calm = self.calm.saturating_add(1);
-        let longest = if may_wait_long { LONGEST_HOLD } else { LONGEST_SHORT_HOLD };
-        let hold = (4u32.saturating_pow(self.lapses) / 2).min(longest);
+        let after_relapse = if may_wait_long { LONG_HOLD } else { SHORT_HOLD };
+        let hold = if self.lapses > 1 { after_relapse } else { FIRST_HOLD };
         if self.calm >= hold {
             self.capacity = Capacity(self.capacity.0 + 1).min(Capacity::FULL);
         }

@@ -102,6 +102,7 @@ pub fn choose(group: &Group, me: &Voter, others: &[Voter]) -> Choice {
     };
     // A shard that is much of a node's load would take the slowness with it.
     let must_go = !me.capacity.covers(group.shard) && group.load < BUSY_LOAD.max(me.load / 4);
+    let is_crowded = |it: &Voter| it.leaders as f64 >= 1.75 * group.even_share.max(2.0);
     let is_hot = me.load >= BUSY_LOAD && group.load * 50 >= me.load;
     // Load moves leaders only while each node stays within a tenth of an even share, or one.
     let is_even = |leaders: u64| {
@@ -119,7 +120,7 @@ pub fn choose(group: &Group, me: &Voter, others: &[Voter]) -> Choice {
             && is_even(it.leaders + 1)
             && is_even(me.leaders.saturating_sub(1))
     };
-    best(group.cut_for, &|it| must_go && can_take(it))
+    best(group.cut_for, &|it| must_go && can_take(it) && !is_crowded(it))
         .or_else(|| {
             best(Reason::Preferred, &|it| it.place == Some(0) && can_take(it) && may_return(it))
         })

@@ -99,7 +99,7 @@ impl Host {
             stall: meter.stall.take(),
         };
         let had_some = meter.controller.capacity > Capacity::NONE;
-        meter.controller.step(signs, neighbours(self.peers.all_up(), &self.config));
+        meter.controller.step(signs, neighbours(self.peers.all_heard(), &self.config));
         // Until then a shard leaves only when it is used.
         self.needs_review |= had_some && meter.controller.capacity == Capacity::NONE;
     }

@@ -48,6 +48,8 @@ pub struct HostThread {
     pub crew: Crew,
     pub alarm: Alarm,
     pub cpu: CpuMeter,
+    /// Since the last upkeep. Unlike processor time, it counts what a busy machine takes away.
+    pub in_turns: Duration,
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
     pub chronicle: Chronicle,
@@ -83,7 +85,9 @@ impl HostThread {
             if callers.are_owed() {
                 callers.deliver(&self.handle);
             }
-            self.metrics.turn_seconds.observe(began.elapsed().as_secs_f64());
+            let took = began.elapsed();
+            self.in_turns += took;
+            self.metrics.turn_seconds.observe(took.as_secs_f64());
             // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
             std::thread::sleep(clock::until(self.host.rests_until()));
         }
@@ -141,7 +145,8 @@ impl HostThread {
     fn do_upkeep(&mut self, began: Instant, elapsed: Duration, now: Now, callers: &mut Callers) {
         self.links.tend(began);
         callers.ledger.adapt(elapsed, self.host.map());
-        let (share, host_share) = self.cpu.shares_of(elapsed);
+        let share = self.cpu.share_of(elapsed);
+        let host_share = std::mem::take(&mut self.in_turns).div_duration_f64(elapsed);
         self.host.handle(now, Input::CpuUsed { share, host_share });
         let status = Status::of(&self.host);
         for (class, urgency) in status.condition.urgencies() {

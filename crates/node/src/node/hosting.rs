@@ -73,6 +73,7 @@ impl Node {
         Ok(HostThread {
             handle: self.host.clone(),
             cpu: process::CpuMeter::start(),
+            in_turns: Default::default(),
             alarm: Alarm::new(poll.registry())?,
             admission: self.admission.clone(),
             metrics: self.metrics.clone(),
