@@ -163,7 +163,6 @@ impl Sim {
         let has_room = members.iter().all(|node| self.free_bytes(*node) >= reserve);
         let can_spare_one = self.shape.nodes >= 3;
         has_room
-            && !self.leaders(shard).any(|node| self.may_stall_its_shards(node))
             && !self.are_behind(members.iter().copied())
             && !self.has_lossy_leader(shard)
             && (works_without(None)
