@@ -33,6 +33,7 @@ func (image Image) set(number int64, data block) {
 // Health is how a drive misbehaves. The zero value is a healthy drive.
 type Health struct {
 	FlushDelay time.Duration
+	ReadDelay  time.Duration
 	Hung       bool // Writes and flushes wait.
 	Failing    bool // Writes and flushes fail.
 }
@@ -84,6 +85,11 @@ func (d *Device) load(image Image) {
 func (d *Device) read(into []byte, offset int64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if delay := d.health.ReadDelay; delay > 0 {
+		d.mu.Unlock()
+		time.Sleep(delay)
+		d.mu.Lock()
+	}
 	for len(into) > 0 {
 		data := d.contents(offset / blockSize)
 		n := copy(into, data[offset%blockSize:])

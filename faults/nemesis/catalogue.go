@@ -51,6 +51,12 @@ var Catalogue = []Fault{
 	{"slow-node", slowNode, rigged | extra},
 	{"churn", churn, rigged | extra},
 
+	{"crawling-link", crawlingLink, rigged | extra},
+	{"lossy-link", lossyLink, rigged | extra},
+	{"slow-voter", slowVoter, rigged | extra},
+	{"slow-applier", slowApplier, rigged | extra},
+	{"rolling-restart", rollingRestart, extra},
+
 	{"power-loss", cutPower, rigged | mixes},
 	{"power-loss-all", cutAllPower, rigged},
 	{"power-loss-in-recovery", cutPowerInRecovery, rigged},

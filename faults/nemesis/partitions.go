@@ -34,6 +34,13 @@ func (l links) pairs() (pairs []history.Pair) {
 	return pairs
 }
 
+func (l links) addresses() (all []network.Link) {
+	for _, link := range l {
+		all = append(all, network.Link{From: link[0].IP, To: link[1].IP})
+	}
+	return all
+}
+
 func (t *turn) alone() []*cluster.Node { return []*cluster.Node{t.victim} }
 
 func isolate(t *turn) { t.partition(bothWays(t.alone(), t.others()), t.hold) }
@@ -116,9 +123,7 @@ func (t *turn) partition(cut links, meanwhile func()) {
 }
 
 func (t *turn) apply(spoiled links, rule network.Rule) (lift func()) {
-	for _, link := range spoiled {
-		rule.Links = append(rule.Links, network.Link{From: link[0].IP, To: link[1].IP})
-	}
+	rule.Links = spoiled.addresses()
 	undo, err := t.Network.Apply(rule)
 	t.must(err)
 	return func() { t.must(undo()) }
