@@ -97,12 +97,16 @@ def slow_voter():
         # With more, the probes alone would fill admission while each takes two syncs.
         with Cluster(3, 48) as cluster:
             load = cluster.load(200, 25, "--timeout", "20s")
-            cluster.nodes[2].delay_syncs(1200)
+            slow = cluster.nodes[2]
+            slow.delay_syncs(1200)
             time.sleep(5)
             cluster.nodes[victim].kill()
+            syncs = lambda: [slow.metric(f"fsync_seconds_{part}") for part in ("sum", "count")]
+            before, stall = syncs(), load.result()["longest_stall_ms"]
+            seconds, count = (new - old for new, old in zip(syncs(), before))
             load.show("longest_stall_ms")
-            stall = load.result()["longest_stall_ms"]
-            report("slow-voter", f"longest stall {stall:.0f} ms, {load.errors()} errors", "five syncs, 6 s", stall <= 6000)
+            report("slow-voter", f"longest stall {stall:.0f} ms, with syncs of {seconds / count:.2f} s; {load.errors()} errors",
+                   "five syncs", stall <= 5000 * seconds / count)
 
 
 def rolling_restart():

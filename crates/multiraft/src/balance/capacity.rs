@@ -23,7 +23,7 @@ const LEAST_LOSS: Duration = Duration::from_millis(250);
 const FULL: f64 = 0.85;
 const LARGEST_CUT: u8 = 8;
 /// The steps before capacity is restored. After a relapse they are many, so that it cannot flap,
-/// though fewer if another would hurt few clients, or the neighbours need the help.
+/// though fewer if another would hurt few clients, or the neighbours need what help it can give.
 const FIRST_HOLD: u32 = 2;
 const SHORT_HOLD: u32 = 12;
 const LONG_HOLD: u32 = 40;
@@ -120,7 +120,7 @@ impl Controller {
             let least = self.capacity.0.min(1);
             self.lapse(Reason::SlowCommits, self.capacity.0.saturating_sub(cut).max(least));
         } else if room == 0 || (!is_slow && times_usual < RECOVERED) {
-            self.restore(neighbours.are_busy && room > 0);
+            self.restore(neighbours.are_busy && (room > 0 || self.reason.is_stall()));
         }
     }
 
