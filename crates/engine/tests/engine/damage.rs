@@ -123,10 +123,11 @@ fn no_page_that_is_flipped_stale_or_misplaced_gives_a_wrong_answer_or_an_older_c
 
 #[test]
 fn a_store_that_has_lost_both_roots_or_its_heap_does_not_pass_for_a_new_one() {
-    for names in [&["root-a", "root-b"][..], &["00000.heap"]] {
+    for kind in ["root-", ".heap"] {
         let rig = Rig::new(1);
         rig.commit(&[], &puts(PLAIN, 0..1, b"x")).unwrap();
-        names.iter().for_each(|name| rig.disk.remove(&format!("state/{name}")).unwrap());
+        let lost = files(&rig.disk).into_iter().filter(|(path, _)| path.contains(kind));
+        lost.for_each(|(path, _)| rig.disk.remove(&path).unwrap());
         assert!(matches!(rig.reopen(), Err(Error::Damaged(_))));
     }
 }
