@@ -1,4 +1,4 @@
-//! Bytes that are written once, to one extent or mirrored in two, and read a block at a time.
+//! Bytes that are written once, to one extent or mirrored in two files, and read a block at a time.
 //!
 //! ```text
 //! blob    block*, padded to a whole page
@@ -160,8 +160,11 @@ impl BlobWriter {
         let (id, len) = (std::mem::replace(&mut self.id, self.storage.new_id()), self.len());
         assert!(u32::try_from(len).is_ok(), "a blob of {len} bytes is too long");
         self.pages.pad_to_page();
-        let write = |_| self.storage.heap.write(&self.pages, self.purpose, self.epoch);
-        let copies = (0..=u8::from(mirrored)).map(write).collect::<Result<_>>();
+        let (heap, pages) = (&self.storage.heap, &self.pages);
+        let copies = heap.write(pages, self.purpose, self.epoch).and_then(|first| {
+            let second = mirrored.then(|| heap.mirror(&first, pages, self.purpose)).transpose()?;
+            Ok([first].into_iter().chain(second).collect())
+        });
         self.pages.clear();
         let blob = Blob { id, len, copies: copies? };
         self.written_bytes += blob.disk_bytes();

@@ -17,7 +17,7 @@ use flotilla_disk::{AlignedBuf, Disk, File, PAGE_BYTES};
 use flotilla_types::codec::Malformed;
 use parking_lot::Mutex;
 
-use self::space::{Space, Vacancy};
+use self::space::{Need, Space, Vacancy};
 use crate::{Error, Options, Result};
 
 /// An address is a file's number, followed by this many bits of offset.
@@ -72,7 +72,7 @@ impl Extent {
     }
 
     pub fn file_name(&self) -> String {
-        self.heap.path(self.addresses.start >> OFFSET_BITS)
+        self.heap.path(file_of(self.addresses.start))
     }
 }
 
@@ -84,6 +84,10 @@ impl Drop for Extent {
         space.extents.retain(|_, extents| *extents > 0);
         space.put(self.addresses.clone(), Vacancy::Freed(self.epoch));
     }
+}
+
+fn file_of(address: u64) -> u64 {
+    address >> OFFSET_BITS
 }
 
 fn offset_of(address: u64) -> u64 {
@@ -140,7 +144,7 @@ impl Heap {
 
     /// Says, at a start, that an extent is in use. If its file is missing or short, reads will fail.
     pub fn claim(self: &Arc<Self>, address: u64, len: u64) -> Result<Extent> {
-        let number = address >> OFFSET_BITS;
+        let number = file_of(address);
         let fits = len > 0 && offset_of(address) + len + PAGE < 1 << OFFSET_BITS;
         if !fits || !address.is_multiple_of(PAGE) || number > u16::MAX.into() {
             return Err(Malformed("an extent is out of bounds").into());
@@ -166,13 +170,39 @@ impl Heap {
         purpose: Purpose,
         epoch: u32,
     ) -> Result<Extent> {
+        self.write_outside(None, pages, purpose, epoch)
+    }
+
+    /// Writes a second copy to another file, so that neither one bad region nor the loss of a file
+    /// takes both. Only on a full disk may it have to share the first one's.
+    pub fn mirror(
+        self: &Arc<Self>,
+        first: &Extent,
+        pages: &AlignedBuf,
+        purpose: Purpose,
+    ) -> Result<Extent> {
+        let file = file_of(first.addresses.start);
+        match self.write_outside(Some(file), pages, purpose, first.epoch) {
+            Err(Error::Full) => self.write(pages, purpose, first.epoch),
+            outcome => outcome,
+        }
+    }
+
+    fn write_outside(
+        self: &Arc<Self>,
+        shunned: Option<u64>,
+        pages: &AlignedBuf,
+        purpose: Purpose,
+        epoch: u32,
+    ) -> Result<Extent> {
+        let need = Need { len: pages.len() as u64, shunned };
         let owned = |(used_bytes, spare_bytes): (u64, u64)| used_bytes + spare_bytes;
         loop {
             let owned_before = owned(self.bytes());
-            let extent = self.allocate(pages.len() as u64, purpose, epoch)?;
+            let extent = self.allocate(need, purpose, epoch)?;
             let outcome = extent.file.write_at(extent.offset(), pages).map_err(Error::from);
             if outcome != Err(Error::Full) {
-                let number = extent.addresses.start >> OFFSET_BITS;
+                let number = file_of(extent.addresses.start);
                 self.unsynced.lock().insert(number, extent.file.clone());
                 return outcome.map(|()| extent);
             }
@@ -201,12 +231,12 @@ impl Heap {
         (used / 32).clamp((used / 2).min(4), 256)
     }
 
-    fn allocate(self: &Arc<Self>, len: u64, purpose: Purpose, epoch: u32) -> Result<Extent> {
+    fn allocate(self: &Arc<Self>, need: Need, purpose: Purpose, epoch: u32) -> Result<Extent> {
         let reuse = |reserve_halves: u64| {
             let mut space = self.space.lock();
             let kept = self.reserve(&space) * reserve_halves / 2;
             let is_allowed = space.has_room_for(kept, self.segment_bytes);
-            let addresses = space.first_fit(len).filter(|_| is_allowed)?;
+            let addresses = space.first_fit(need).filter(|_| is_allowed)?;
             space.take(addresses.clone());
             Some(self.extent(&mut space, addresses, epoch))
         };
@@ -221,7 +251,7 @@ impl Heap {
             }
             let must_spare =
                 purpose == Purpose::Compaction && self.free_bytes() < self.spared_disk_bytes;
-            match if must_spare { Err(Error::Full) } else { self.grow(len) } {
+            match if must_spare { Err(Error::Full) } else { self.grow(need) } {
                 Ok(()) => {}
                 Err(Error::Full) => return reuse(at_least).ok_or(Error::Full),
                 Err(error) => return Err(error),
@@ -236,18 +266,18 @@ impl Heap {
         Extent { heap: self.clone(), file, addresses, epoch }
     }
 
-    /// Takes more from the file system, where it helps to make room for `len` bytes.
-    fn grow(&self, len: u64) -> Result<()> {
+    /// Takes more from the file system, where it helps to meet `need`.
+    fn grow(&self, need: Need) -> Result<()> {
         let stride = (self.bytes().0 / 64).min(16 * self.segment_bytes) / PAGE * PAGE;
-        match self.fill_hole(len, stride.max(len)) {
-            Err(Error::Full) if stride > len => self.fill_hole(len, len),
+        match self.fill_hole(need, stride.max(need.len)) {
+            Err(Error::Full) if stride > need.len => self.fill_hole(need, need.len),
             outcome => outcome,
         }
     }
 
-    fn fill_hole(&self, len: u64, most_bytes: u64) -> Result<()> {
-        let room = len.max(self.segment_bytes);
-        let Some(hole) = self.space.lock().first_hole(room) else {
+    fn fill_hole(&self, need: Need, most_bytes: u64) -> Result<()> {
+        let room = need.len.max(self.segment_bytes);
+        let Some(hole) = self.space.lock().first_hole(Need { len: room, ..need }) else {
             let unused = (0..).find(|number| !self.files.lock().contains_key(number));
             return self.create(unused.expect("numbers do not run out"), room);
         };
@@ -279,7 +309,7 @@ impl Heap {
     }
 
     fn file(&self, address: u64) -> Arc<dyn File> {
-        self.files.lock()[&(address >> OFFSET_BITS)].clone()
+        self.files.lock()[&file_of(address)].clone()
     }
 
     fn path(&self, number: u64) -> String {

@@ -6,7 +6,7 @@ use std::ops::Range;
 use flotilla_disk::AlignedBuf;
 
 use super::space::{Space, Vacancy};
-use super::{Extent, Heap, OFFSET_BITS, PAGE, offsets_of};
+use super::{Extent, Heap, PAGE, file_of, offsets_of};
 use crate::Result;
 
 impl Heap {
@@ -88,13 +88,13 @@ impl Heap {
             }
             outcome => outcome?,
         }
-        self.unsynced.lock().insert(addresses.start >> OFFSET_BITS, file);
+        self.unsynced.lock().insert(file_of(addresses.start), file);
         Ok(())
     }
 
     /// If the hole at `address` is the end of its file, cuts it off. If it is all, deletes the file.
     fn shorten(&self, address: u64) -> Result<()> {
-        let (file, number) = (self.file(address), address >> OFFSET_BITS);
+        let (file, number) = (self.file(address), file_of(address));
         let hole = self.space.lock().hole_at(address).expect("only a resize fills a hole");
         let offsets = offsets_of(&hole);
         if hole.end < self.space.lock().file_ends[&number] {

@@ -5,6 +5,22 @@ use std::ops::Range;
 
 use rangemap::RangeMap;
 
+use super::file_of;
+
+/// Adjacent bytes that are wanted.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Need {
+    pub len: u64,
+    /// The number of a file that will not do.
+    pub shunned: Option<u64>,
+}
+
+impl Need {
+    fn is_met_by(self, stretch: &Range<u64>) -> bool {
+        stretch.end - stretch.start >= self.len && self.shunned != Some(file_of(stretch.start))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Vacancy {
     /// The file system has it, and may be out of space when we want it.
@@ -45,10 +61,10 @@ impl Space {
         })
     }
 
-    /// The lowest `len` adjacent bytes that are spare.
-    pub fn first_fit(&self, len: u64) -> Option<Range<u64>> {
-        let stretch = self.stretches(false).find(|stretch| stretch.end - stretch.start >= len)?;
-        Some(stretch.start..stretch.start + len)
+    /// The lowest spare bytes that meet `need`.
+    pub fn first_fit(&self, need: Need) -> Option<Range<u64>> {
+        let stretch = self.stretches(false).find(|stretch| need.is_met_by(stretch))?;
+        Some(stretch.start..stretch.start + need.len)
     }
 
     /// Whether the spare space has room for this many pieces of `len` bytes.
@@ -61,9 +77,9 @@ impl Space {
             })
     }
 
-    /// The lowest hole that is part of `len` adjacent vacant bytes.
-    pub fn first_hole(&self, len: u64) -> Option<Range<u64>> {
-        let mut long = self.stretches(true).filter(|stretch| stretch.end - stretch.start >= len);
+    /// The lowest hole that is part of vacant bytes that meet `need`.
+    pub fn first_hole(&self, need: Need) -> Option<Range<u64>> {
+        let mut long = self.stretches(true).filter(|stretch| need.is_met_by(stretch));
         let is_hole = |(_, vacancy): &(_, &Vacancy)| **vacancy == Vacancy::Hole;
         long.find_map(|stretch| Some(self.vacant.overlapping(stretch).find(is_hole)?.0.clone()))
     }
@@ -129,8 +145,10 @@ mod tests {
         space.put(2..4, Vacancy::Hole);
         space.put(4..6, Vacancy::Zeroed);
         space.put(6..8, Vacancy::Freed(1));
-        assert_eq!((space.first_fit(3), space.first_fit(5)), (Some(4..7), None));
-        assert_eq!((space.first_hole(8), space.first_hole(9)), (Some(2..4), None));
+        let any = |len| Need { len, shunned: None };
+        assert_eq!((space.first_fit(any(3)), space.first_fit(any(5))), (Some(4..7), None));
+        assert_eq!((space.first_hole(any(8)), space.first_hole(any(9))), (Some(2..4), None));
+        assert_eq!(space.first_fit(Need { len: 1, shunned: Some(0) }), None);
         assert!(space.has_room_for(3, 2) && !space.has_room_for(2, 3));
         space.take(1..5);
         assert_eq!(space.spare_bytes, 4);

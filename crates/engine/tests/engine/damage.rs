@@ -82,6 +82,23 @@ fn a_mirrored_family_outlasts_damage_to_either_copy() {
 }
 
 #[test]
+fn the_manifest_and_a_mirrored_family_outlast_the_loss_of_any_one_file() {
+    let mut rig = Rig::new(1);
+    for round in 0..30 {
+        let mut changes = puts(PLAIN, 500 * round..500 * round + 500, &[1; 100]);
+        changes.extend(puts(MIRRORED, 10 * round..10 * round + 50, &[round as u8; 20]));
+        rig.commit(&[], &changes).unwrap();
+        rig.idle(1);
+    }
+    let mirrored = |rig: &Rig| contents(&rig.store.snapshot(), &[MIRRORED]..&[MIRRORED + 1]);
+    for (path, _) in files(&rig.disk) {
+        let disk = rig.disk.image();
+        disk.remove(&path).unwrap();
+        assert_eq!(mirrored(&Rig::open(Arc::new(disk)).unwrap()), mirrored(&rig), "{path}");
+    }
+}
+
+#[test]
 fn no_page_that_is_flipped_stale_or_misplaced_gives_a_wrong_answer_or_an_older_checkpoint() {
     let mut rig = Rig::new(1);
     let mut earlier = Vec::new();

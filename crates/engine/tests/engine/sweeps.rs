@@ -118,28 +118,23 @@ fn a_disk_that_fills_at_any_operation_loses_nothing_and_works_when_space_returns
     });
 }
 
-fn check_harm(history: &mut History, outcome: Result<()>, may_stop_it: bool) {
-    match outcome.and_then(|()| history.reopen()) {
-        // It took both copies of a record of the manifest.
-        Err(Error::Damaged(damage)) if may_stop_it && damage.keys.is_none() => {}
-        outcome => {
-            outcome.and_then(|()| history.check_keys()).unwrap();
-            history.work().and_then(|()| history.repair()).unwrap();
-            assert_eq!(history.check_all(), Ok(Vec::new()));
-        }
-    }
+/// The harm was to one file, so it has left a copy of the manifest.
+fn check_harm(history: &mut History, outcome: Result<()>) {
+    outcome.and_then(|()| history.reopen()).and_then(|()| history.check_keys()).unwrap();
+    history.work().and_then(|()| history.repair()).unwrap();
+    assert_eq!(history.check_all(), Ok(Vec::new()));
 }
 
 #[test]
 fn any_write_that_is_lost_costs_only_the_keys_that_are_named() {
     let lose = |disk: &SimDisk, after| disk.stray_after(after, Stray::Lost);
-    sweep(true, lose, |history, outcome| check_harm(history, outcome, false));
+    sweep(true, lose, check_harm);
 }
 
 #[test]
 fn any_write_that_is_misdirected_gives_no_wrong_answer_and_no_older_checkpoint() {
     let misdirect = |disk: &SimDisk, after| disk.stray_after(after, Stray::Misdirected);
-    sweep(true, misdirect, |history, outcome| check_harm(history, outcome, true));
+    sweep(true, misdirect, check_harm);
 }
 
 /// Few bytes, in every kind of block: both roots, a chain of records, filters, indexes and entries.
@@ -203,7 +198,7 @@ fn a_file_that_is_missing_old_or_cut_short_gives_no_wrong_answer_and_no_older_ch
                     None => disk.remove(&path).unwrap(),
                 }
                 history.is_harmed = true;
-                check_harm(&mut history, Ok(()), path.ends_with(".heap"));
+                check_harm(&mut history, Ok(()));
             }
         }
     });
