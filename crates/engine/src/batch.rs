@@ -10,7 +10,6 @@ use crate::heap::Purpose;
 use crate::key::owned;
 use crate::run::{Run, RunWriter};
 use crate::store::Shared;
-use crate::version::Version;
 use crate::{Key, Result, Snapshot};
 
 /// Changes that take effect together. They go to the disk as they come, a segment at a time.
@@ -19,8 +18,9 @@ use crate::{Key, Result, Snapshot};
 pub struct Batch<'a> {
     shared: &'a Shared,
     _turn: MutexGuard<'a, ()>,
-    /// Says where the partitions end.
-    base: Arc<Version>,
+    checkpoint: u64,
+    /// Of the partitions. The version itself would keep whatever compactions replace meanwhile.
+    ends: Vec<Key>,
     /// For each family that has been written to.
     outputs: Vec<Output>,
     runs: Vec<Run>,
@@ -40,11 +40,13 @@ struct Output {
 impl<'a> Batch<'a> {
     pub(crate) fn new(shared: &'a Shared) -> Batch<'a> {
         let _turn = shared.committing.lock();
+        let base = shared.version();
         let (outputs, runs, dropped, prepended, written_bytes) = Default::default();
         Batch {
             shared,
             _turn,
-            base: shared.version(),
+            checkpoint: base.checkpoint + 1,
+            ends: base.partitions.iter().map(|it| it.keys.end.clone()).collect(),
             outputs,
             runs,
             dropped,
@@ -61,8 +63,8 @@ impl<'a> Batch<'a> {
         let output = &mut self.outputs[at];
         let before = output.writer.written_bytes();
         if key >= &output.end[..] {
-            self.runs.extend(output.writer.finish(self.base.checkpoint + 1)?);
-            output.end = self.base.partitions[self.base.position(key)].keys.end.clone();
+            self.runs.extend(output.writer.finish(self.checkpoint)?);
+            output.end = self.ends[self.ends.partition_point(|end| &end[..] <= key)].clone();
         }
         output.writer.push(key, value)?;
         self.written_bytes += output.writer.written_bytes() - before;
@@ -89,7 +91,7 @@ impl<'a> Batch<'a> {
     /// may or may not be, and the store must be opened again.
     pub fn commit(mut self) -> Result<Arc<Snapshot>> {
         for output in &mut self.outputs {
-            self.runs.extend(output.writer.finish(self.base.checkpoint + 1)?);
+            self.runs.extend(output.writer.finish(self.checkpoint)?);
         }
         // The long sync, before anyone is kept waiting for the manifest.
         self.shared.context.storage.heap.sync()?;

@@ -1,6 +1,6 @@
 //! What a store is told of its keys, and how large its parts may be.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,13 +17,14 @@ pub struct Options {
     /// A step of a compaction reads about a quarter of this.
     pub segment_bytes: usize,
     pub file_bytes: u64,
-    /// A partition is meant to hold a thirty-second of the store, but within these limits.
+    /// A partition is meant to hold a thirty-second of the store, but within these limits. It
+    /// holds less if the disk has little room in which to compact it.
     pub partition_bytes: RangeInclusive<u64>,
     /// How often garbage is looked for in each partition, and spare space is given back.
     pub survey_interval: Duration,
-    /// Compactions leave this much of the file system free for others, and garbage is collected
-    /// eagerly once there is only a few times as much room.
-    pub spared_disk_bytes: u64,
+    /// As the room on the disk falls through this range, garbage is collected ever more eagerly.
+    /// Compactions leave three eighths of its start free for others.
+    pub scarce_disk_bytes: Range<u64>,
 }
 
 impl Default for Options {
@@ -36,7 +37,7 @@ impl Default for Options {
             file_bytes: 256 << 20,
             partition_bytes: 8 << 20..=1 << 30,
             survey_interval: Duration::from_secs(15),
-            spared_disk_bytes: 0,
+            scarce_disk_bytes: 0..0,
         }
     }
 }

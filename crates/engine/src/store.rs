@@ -28,6 +28,9 @@ pub struct Store(Arc<Shared>);
 pub struct Stats {
     /// In extents that a snapshot, a job or the manifest needs.
     pub used_bytes: u64,
+    /// The part of that which the newest snapshot does not need: runs that are being written, and
+    /// those that have been replaced.
+    pub borrowed_bytes: u64,
     /// In the files, and free for reuse.
     pub spare_bytes: u64,
     /// An estimate of how much compacting everything would free.
@@ -65,12 +68,14 @@ impl Store {
         {
             return Err(Error::Io(format!("{dir} holds the unknown family {}", it.keys.start[0])));
         }
+        let signals = Signals::default();
+        signals.on_published(&context, &version);
         Ok(Store(Arc::new(Shared {
             committing: Mutex::default(),
             planner: Mutex::default(),
             manifest: Mutex::new(manifest),
             current: Mutex::new(Snapshot::new(context.clone(), version)),
-            signals: Signals::default(),
+            signals,
             context,
         })))
     }
@@ -114,20 +119,9 @@ impl Store {
         damage
     }
 
-    /// Never waits for the disk.
+    /// Takes next to no time, however large the store.
     pub fn stats(&self) -> Stats {
-        let (version, storage) = (self.0.version(), &self.0.context.storage);
-        let (used_bytes, spare_bytes) = storage.heap.bytes();
-        let runs = || version.partitions.iter().map(|partition| partition.runs.len());
-        Stats {
-            used_bytes,
-            spare_bytes,
-            partitions: version.partitions.len(),
-            runs: runs().sum(),
-            most_runs: runs().max().unwrap_or(0),
-            cache_bytes: storage.cached_bytes(),
-            ..self.0.signals.stats(&self.0.context, &version)
-        }
+        self.0.signals.stats(&self.0.context.storage)
     }
 }
 
@@ -248,6 +242,7 @@ impl Shared {
     }
 
     fn publish(&self, version: Arc<Version>) -> Arc<Snapshot> {
+        self.signals.on_published(&self.context, &version);
         let snapshot = Snapshot::new(self.context.clone(), version);
         // Freeing its runs may take a while, so the lock is let go first.
         let _previous = std::mem::replace(&mut *self.current.lock(), snapshot.clone());

@@ -1,5 +1,6 @@
 //! The host's settings.
 
+use std::ops::Range;
 use std::time::Duration;
 
 #[derive(Clone, Debug)]
@@ -48,6 +49,11 @@ impl Config {
     /// Whether a node that has waited this long is well short of a stall.
     pub(crate) fn is_prompt(&self, wait: Duration) -> bool {
         wait < self.disk_stall_after / 2
+    }
+
+    /// Storage pressure goes from 0 to 1 as the room on the disk falls through this range.
+    pub fn scarce_disk_bytes(&self) -> Range<u64> {
+        self.disk_reserve_bytes..self.disk_reserve_bytes + 32 * self.checkpoint_bytes as u64
     }
 
     /// As checkpoints fall behind, a node gives up three things in turn. With this much unflushed,

@@ -18,8 +18,6 @@ use crate::Config;
 pub const THROTTLED: f64 = 0.5;
 /// Above this, writers get less than they have been getting.
 pub const SLOWED: f64 = 0.75;
-/// Free space begins to count when this many checkpoints would use up all but the reserve.
-const CHECKPOINTS_OF_WARNING: f64 = 32.0;
 
 /// What the driver measures.
 #[derive(Clone, Copy, Debug)]
@@ -31,9 +29,11 @@ pub struct Storage {
 }
 
 impl Storage {
-    /// The WAL cannot use the engine's spare room, so that may only double what is really free.
+    /// What a compaction has borrowed counts, so that writers feel only what they have taken. But the
+    /// WAL cannot use the engine's room, so a third of it all must be really free.
     pub(crate) fn usable_bytes(&self) -> u64 {
-        self.free_bytes.saturating_add(self.debt.reusable_bytes.min(self.free_bytes))
+        self.free_bytes
+            .saturating_add(self.debt.reusable_bytes.min(self.free_bytes.saturating_mul(2)))
     }
 }
 
@@ -46,14 +46,14 @@ pub struct Pressure {
 
 impl Pressure {
     pub(crate) fn of(unflushed_bytes: usize, storage: Storage, config: &Config) -> Pressure {
-        let checkpoint_bytes = config.checkpoint_bytes as f64;
-        let until_stop = config.backlogged_bytes().saturating_sub(unflushed_bytes) as f64;
-        let until_reserve = storage.usable_bytes().saturating_sub(config.disk_reserve_bytes) as f64;
-        let nearness = |room: f64, checkpoints| 1.0 - room / (checkpoints * checkpoint_bytes);
+        let scarce = config.scarce_disk_bytes();
+        let until_stop = config.backlogged_bytes().saturating_sub(unflushed_bytes) as u64;
+        let until_reserve = storage.usable_bytes().saturating_sub(scarce.start);
+        let nearness = |room: u64, warning: u64| (1.0 - room as f64 / warning as f64).max(0.0);
         Pressure {
-            checkpoints: nearness(until_stop, 1.0).max(0.0),
+            checkpoints: nearness(until_stop, config.checkpoint_bytes as u64),
             compaction: storage.debt.compaction.clamp(0.0, 1.0).into(),
-            space: nearness(until_reserve, CHECKPOINTS_OF_WARNING).max(0.0),
+            space: nearness(until_reserve, scarce.end - scarce.start),
         }
     }
 
@@ -105,7 +105,8 @@ mod tests {
             (0, 0.0, 1800, 0, [0.0, 0.0, 0.75]),
             (0, 0.0, 1800, 800, [0.0, 0.0, 0.5]),
             (0, 0.0, 1000, 0, [0.0, 0.0, 1.0]),
-            (0, 0.0, 400, 9000, [0.0, 0.0, 1.0]),
+            (0, 0.0, 600, 9000, [0.0, 0.0, 0.75]),
+            (0, 0.0, 330, 9000, [0.0, 0.0, 1.0]),
         ];
         for (unflushed, compaction, free_bytes, reusable_bytes, parts) in table {
             let debt = Debt { compaction, reusable_bytes };

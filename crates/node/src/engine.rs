@@ -17,7 +17,6 @@ pub fn open(
     let threads = (process::cores() / 4).clamp(2, 4);
     let cache_bytes = config.engine_cache_bytes();
     let mut options = RunsOptions { threads, scheduler, ..RunsOptions::new(cache_bytes) };
-    // More than the quarter of the reserve below which the node is left behind.
-    options.store.spared_disk_bytes = config.host().disk_reserve_bytes.min(1 << 30) / 8 * 3;
+    options.store.scarce_disk_bytes = config.host().scarce_disk_bytes();
     Ok(Arc::new(RunsEngine::open(disk.clone(), ENGINE, options)?))
 }

@@ -23,7 +23,6 @@ use crate::{Error, Options, Result};
 /// An address is a file's number, followed by this many bits of offset.
 const OFFSET_BITS: u32 = 36;
 const PAGE: u64 = PAGE_BYTES as u64;
-const TIGHT_IN_SPARED: u64 = 7;
 const SUFFIX: &str = ".heap";
 
 #[derive(Debug)]
@@ -106,7 +105,7 @@ impl Heap {
             dir: dir.into(),
             file_bytes: options.file_bytes.next_multiple_of(PAGE),
             segment_bytes: (options.segment_bytes as u64).next_multiple_of(PAGE),
-            spared_disk_bytes: options.spared_disk_bytes,
+            spared_disk_bytes: options.scarce_disk_bytes.start / 8 * 3,
             resizing: Mutex::default(),
             syncing: Mutex::new(Ok(())),
             files: Mutex::default(),
@@ -131,13 +130,8 @@ impl Heap {
         (space.used_bytes, space.spare_bytes)
     }
 
-    /// Whether room is so short that garbage should not wait until it is cheap to collect.
-    pub fn is_tight(&self) -> bool {
-        self.free_bytes().saturating_add(self.bytes().1) < TIGHT_IN_SPARED * self.spared_disk_bytes
-    }
-
     /// Of the file system. It is not asked if nothing is to be spared.
-    fn free_bytes(&self) -> u64 {
+    pub fn free_bytes(&self) -> u64 {
         let answer = (self.spared_disk_bytes > 0).then(|| self.disk.free_bytes().ok());
         answer.flatten().unwrap_or(u64::MAX)
     }
@@ -238,6 +232,7 @@ impl Heap {
             let is_allowed = space.has_room_for(kept, self.segment_bytes);
             let addresses = space.first_fit(need).filter(|_| is_allowed)?;
             space.take(addresses.clone());
+            space.written_bytes += need.len;
             Some(self.extent(&mut space, addresses, epoch))
         };
         let at_least = u64::from(purpose == Purpose::Checkpoint);

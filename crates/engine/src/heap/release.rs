@@ -10,14 +10,16 @@ use super::{Extent, Heap, PAGE, file_of, offsets_of};
 use crate::Result;
 
 impl Heap {
-    /// The spare space that was never needed since the last call, less the reserve and a margin, so
-    /// that the usual ebb and flow discards nothing.
-    pub fn take_surplus(&self) -> u64 {
+    /// The spare space that was never needed since the last call, less the reserve. A store that
+    /// is being written keeps a margin too, if it may, so that its ebb and flow discards nothing.
+    pub fn take_surplus(&self, may_keep_margin: bool) -> u64 {
         let mut space = self.space.lock();
         let unneeded =
             space.least_spare_bytes.saturating_sub(self.reserve(&space) * self.segment_bytes);
         space.least_spare_bytes = space.spare_bytes;
-        unneeded.saturating_sub(space.used_bytes / 16 + 16 * PAGE)
+        let written_bytes = std::mem::take(&mut space.written_bytes);
+        let margin = written_bytes.min(space.used_bytes / 16 + 16 * PAGE);
+        unneeded.saturating_sub(if may_keep_margin { margin } else { 0 })
     }
 
     pub fn epoch(&self) -> u32 {

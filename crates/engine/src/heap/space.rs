@@ -43,6 +43,8 @@ pub(super) struct Space {
     pub spare_bytes: u64,
     /// The least that `spare_bytes` has been since this was last reset.
     pub least_spare_bytes: u64,
+    /// Given to new extents since then.
+    pub written_bytes: u64,
     /// Rises with each purge.
     pub epoch: u32,
 }

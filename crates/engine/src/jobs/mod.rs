@@ -4,6 +4,7 @@ mod compaction;
 mod filters;
 mod planner;
 mod policy;
+mod room;
 mod signals;
 mod survey;
 

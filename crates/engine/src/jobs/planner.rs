@@ -8,6 +8,7 @@ use std::time::Duration;
 use foldhash::HashSet;
 
 use super::compaction::Compaction;
+use super::room::Room;
 use super::survey::Survey;
 use super::{Job, Task, filters, policy};
 use crate::Key;
@@ -17,8 +18,10 @@ use crate::version::Version;
 
 /// Tiers that are this far overdue come before garbage and purges.
 const OVERDUE: f64 = 1.5;
-/// On a tight disk, surveys and shrinking come this many times as often.
-const TIGHT_HASTE: u32 = 8;
+/// Where room is scarce, surveys and shrinking come this many times as often.
+const SCARCE_HASTE: u32 = 8;
+/// A routine survey leaves its partition alone if another is known to be this much richer.
+const RICHER: f64 = 1.3;
 
 #[derive(Debug, Default)]
 pub(crate) struct Planner {
@@ -36,7 +39,7 @@ pub(crate) struct Planner {
     fitted: Weak<Version>,
     /// When a job last found the disk full.
     full_at: Option<Duration>,
-    is_tight: bool,
+    room: Room,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -74,12 +77,13 @@ pub(super) struct Outcome {
 impl Planner {
     pub fn next_job(&mut self, shared: &Arc<Shared>, now: Duration) -> Option<Job> {
         self.now = self.now.max(now);
-        self.is_tight = shared.context.storage.heap.is_tight();
+        self.room = Room::measure(shared);
         while self.reshape(shared) {}
         let version = shared.version();
         self.sum_garbage(shared, &version);
         let (claim, task) = match self.upkeep(shared, &version) {
             Some(task) => (Claim::Upkeep, task),
+            None if !self.room.may_lend(always_lent(shared)) => return None,
             None => self.partition_task(shared, &version)?,
         };
         match &claim {
@@ -132,7 +136,8 @@ impl Planner {
     }
 
     fn survey_interval(&self, shared: &Shared) -> Duration {
-        shared.context.options.survey_interval / if self.is_tight { TIGHT_HASTE } else { 1 }
+        shared.context.options.survey_interval
+            / if self.room.is_scarce() { SCARCE_HASTE } else { 1 }
     }
 
     fn has_met_full_disk(&self, within: Duration) -> bool {
@@ -143,7 +148,7 @@ impl Planner {
     fn reshape(&mut self, shared: &Shared) -> bool {
         let (version, options) = (shared.version(), &shared.context.options);
         let sizes: Vec<u64> = version.partitions.iter().map(|it| it.bytes()).collect();
-        let target = policy::partition_bytes(sizes.iter().sum(), options);
+        let target = policy::partition_bytes(sizes.iter().sum(), self.room, options);
         let may_join = !self.has_met_full_disk(4 * options.survey_interval);
         for (at, partition) in version.partitions.iter().enumerate() {
             let status = self.status(&partition.keys.start);
@@ -226,10 +231,10 @@ impl Planner {
         let blobs: HashSet<u64> =
             version.runs().flat_map(|run| run.blobs()).map(|it| it.id).collect();
         shared.context.storage.cache_only(|blob| blobs.contains(&blob));
-        Some(heap.take_surplus()).filter(|&bytes| bytes > 0).map(Task::Shrink)
+        Some(heap.take_surplus(!self.room.is_scarce())).filter(|&bytes| bytes > 0).map(Task::Shrink)
     }
 
-    /// Commits save the manifest, so this is seldom so while they keep coming.
+    /// Commits save the manifest too, but the runs of a large compaction do not wait for one.
     fn is_save_due(&mut self, shared: &Shared, version: &Arc<Version>) -> bool {
         let interval = shared.context.options.survey_interval;
         let newest_purge = shared.signals.purges.lock().last().map_or(0, |purge| purge.epoch);
@@ -243,7 +248,10 @@ impl Planner {
         {
             self.unsaved_since = None;
         }
-        if !is_unsaved || self.now < *self.unsaved_since.get_or_insert(self.now) + interval / 8 {
+        let is_pressing = !self.has_met_full_disk(interval / 8)
+            && self.room.is_repayment_due(always_lent(shared), shared.signals.data_bytes());
+        let delay = if is_pressing { Duration::ZERO } else { interval / 8 };
+        if !is_unsaved || self.now < *self.unsaved_since.get_or_insert(self.now) + delay {
             return false;
         }
         self.unsaved_since = None;
@@ -302,10 +310,9 @@ impl Planner {
         free: &[&Arc<Partition>],
     ) -> Option<(Claim, Task)> {
         let (interval, now) = (self.survey_interval(shared), self.now);
-        let bytes: u64 = version.partitions.iter().map(|partition| partition.bytes()).sum();
         let garbage_bytes = shared.signals.garbage_bytes.load(Relaxed);
-        let garbage = if self.is_tight { 1.0 } else { garbage_bytes as f64 / bytes.max(1) as f64 };
-        let least_share = policy::least_share(garbage);
+        let garbage = garbage_bytes as f64 / shared.signals.data_bytes().max(1) as f64;
+        let mut least_share = policy::least_share(garbage, self.room.scarcity);
         let candidates =
             free.iter().filter(|partition| partition.bytes() >= least_surveyed(shared));
         let candidates =
@@ -322,6 +329,8 @@ impl Planner {
         let richest = richest.max_by(|a, b| a.1.best_share.total_cmp(&b.1.best_share));
         let (partition, is_routine) = (stalest.or(richest)?.0, stalest.is_some());
         if is_routine {
+            least_share =
+                richest.map_or(least_share, |it| least_share.max(it.1.best_share / RICHER));
             let gap = interval / version.partitions.len() as u32;
             let earliest = now.saturating_sub(interval / 8);
             self.next_survey_at = self.next_survey_at.max(earliest) + gap;
@@ -330,6 +339,11 @@ impl Planner {
         let survey = Survey::new(partition.clone(), version.checkpoint, !is_routine);
         Some((Claim::Partition(partition.keys.start.clone()), Task::Survey { survey, least_share }))
     }
+}
+
+/// Padding and the manifest may come to this, with no compaction under way.
+fn always_lent(shared: &Shared) -> u64 {
+    16 * shared.context.options.segment_bytes as u64 + shared.signals.data_bytes() / 256
 }
 
 /// A smaller partition is mostly padding.

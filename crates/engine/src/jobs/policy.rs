@@ -5,11 +5,14 @@ use std::sync::Arc;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use super::room::Room;
 use crate::partition::Partition;
 use crate::{Family, Key, Options};
 
 /// A partition is meant to hold this fraction of the store.
 const PARTITIONS: u64 = 32;
+/// Or as little as this, for want of room.
+const MOST_PARTITIONS: u64 = 1024;
 /// More range tombstones than this are cleared by compacting the whole partition.
 const MOST_TOMBSTONES: usize = 256;
 /// In fan-ins. Beyond this many runs, sizes so uneven that no tier forms are compacted anyway.
@@ -76,9 +79,9 @@ pub(super) fn debt(due: &Due) -> f32 {
 }
 
 /// How much of some runs must be garbage for them to be compacted, when `garbage` of the store is.
-/// Waiting makes a compaction cheaper, so the bar falls only as space is wasted.
-pub(super) fn least_share(garbage: f64) -> f64 {
-    (1.0 - 3.2 * garbage).clamp(0.2, 0.8)
+/// Waiting makes a compaction cheaper, so the bar falls only as space is wasted, or grows scarce.
+pub(super) fn least_share(garbage: f64, scarcity: f64) -> f64 {
+    (1.0 - 3.2 * garbage).max(0.2).min(0.8 - 1.4 * scarcity).max(0.1)
 }
 
 /// Up to a half, which hurries compaction and slows no writer.
@@ -87,9 +90,10 @@ pub(super) fn garbage_debt(garbage: f64) -> f32 {
 }
 
 /// A partition is split at one and a half times this, and two are joined if they hold half of it.
-pub(super) fn partition_bytes(store_bytes: u64, options: &Options) -> u64 {
+pub(super) fn partition_bytes(store_bytes: u64, room: Room, options: &Options) -> u64 {
     let limits = &options.partition_bytes;
-    (store_bytes / PARTITIONS).clamp(*limits.start(), *limits.end())
+    let affordable = room.partition_bytes().max(store_bytes / MOST_PARTITIONS);
+    affordable.min(store_bytes / PARTITIONS).clamp(*limits.start(), *limits.end())
 }
 
 /// Halves that share little, if it can be cut into such between two segments.

@@ -42,7 +42,8 @@ impl Workload {
             partition_bytes: self.pick(&[16, 32, 64, 256]) << 10..=1 << 20,
             ..options()
         };
-        options.spared_disk_bytes = if options.cache_bytes == 0 { 0 } else { 32 << 10 };
+        options.scarce_disk_bytes =
+            if options.cache_bytes == 0 { 0..0 } else { 86 << 10..224 << 10 };
         for family in &mut options.families {
             (family.block_bytes, family.fan_in) = (self.pick(&[64, 512]), self.pick(&[2, 4, 8]));
             family.compressed = self.rng.random_ratio(1, 4);

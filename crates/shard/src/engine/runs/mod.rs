@@ -97,7 +97,7 @@ impl Engine for RunsEngine {
 
     fn debt(&self) -> Debt {
         let stats = self.store.stats();
-        Debt { compaction: stats.debt, reusable_bytes: stats.spare_bytes }
+        Debt { compaction: stats.debt, reusable_bytes: stats.spare_bytes + stats.borrowed_bytes }
     }
 
     fn damage(&self) -> Vec<Damage> {
