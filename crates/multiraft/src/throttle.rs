@@ -19,9 +19,10 @@ const MEMORY: Duration = Duration::from_secs(3);
 /// Or this long while writers are slowed, since a compaction may take that to show any effect.
 const LIMITED_MEMORY: Duration = Duration::from_secs(15);
 const LEAST_USUAL_BYTES_PER_S: f64 = 1e6;
-/// Pressure falls in steps, as checkpoints and compactions end. The limit stays for this long, or
-/// writers would rush in after each step and be stopped before the next.
-const LINGER: Duration = Duration::from_secs(5);
+/// Pressure falls in steps, as checkpoints and compactions end. What writers feel of it falls at once
+/// only to this, and then slowly, or they would rush in after each step and be stopped before the next.
+const AFTER_A_STEP: f64 = 0.8;
+const EASING_PER_S: f64 = 0.1;
 /// Of unused allowance, so that a turn can take several writes.
 const BURST: Duration = Duration::from_millis(10);
 const LONGEST_WAIT: Duration = Duration::from_millis(500);
@@ -34,7 +35,8 @@ pub struct Throttle<T> {
     recent_bytes: usize,
     revised_at: Moment,
     limit_bytes_per_s: Option<f64>,
-    lingers_until: Moment,
+    /// The pressure that the limit goes by. At 0 there is none.
+    felt: f64,
     /// When all that has been let through is paid for.
     paid_at: Moment,
     /// Each with its size and its arrival.
@@ -54,7 +56,7 @@ impl<T> Throttle<T> {
             recent_bytes: 0,
             revised_at: now,
             limit_bytes_per_s: None,
-            lingers_until: now,
+            felt: 0.0,
             paid_at: now,
             waiting: VecDeque::new(),
         }
@@ -64,6 +66,8 @@ impl<T> Throttle<T> {
     pub fn revise(&mut self, now: Moment, pressure: f64) {
         let elapsed = now - std::mem::replace(&mut self.revised_at, now);
         let recent_bytes = std::mem::take(&mut self.recent_bytes) as f64;
+        let eased = self.felt.min(AFTER_A_STEP) - EASING_PER_S * elapsed.as_secs_f64();
+        self.felt = eased.max(if pressure > THROTTLED { pressure } else { 0.0 });
         if pressure >= 1.0 {
             self.limit_bytes_per_s = None;
             return;
@@ -73,12 +77,8 @@ impl<T> Throttle<T> {
         let kept = self.usual_bytes_per_s * (1.0 - elapsed.div_duration_f64(memory)).max(0.0);
         self.usual_bytes_per_s =
             LEAST_USUAL_BYTES_PER_S.max(kept + recent_bytes / memory.as_secs_f64());
-        if pressure > THROTTLED {
-            self.lingers_until = now + LINGER;
-        }
-        let multiple = ((1.0 - pressure) / (1.0 - SLOWED)).clamp(LEAST_MULTIPLE, MOST_MULTIPLE);
-        self.limit_bytes_per_s =
-            (now < self.lingers_until).then_some(self.usual_bytes_per_s * multiple);
+        let multiple = ((1.0 - self.felt) / (1.0 - SLOWED)).clamp(LEAST_MULTIPLE, MOST_MULTIPLE);
+        self.limit_bytes_per_s = (self.felt > 0.0).then_some(self.usual_bytes_per_s * multiple);
     }
 
     /// `None` if the write has been queued.
@@ -204,7 +204,7 @@ mod tests {
         let mut flood = Flood::at_full_rate();
         assert!(flood.mb_per_s(20_000, 0.99) < 5);
         assert!(flood.mb_per_s(1_000, 0.0) < 40);
-        flood.mb_per_s(4_010, 0.0);
+        flood.mb_per_s(7_010, 0.0);
         assert_eq!(flood.mb_per_s(100, 0.0), 50);
     }
 }
