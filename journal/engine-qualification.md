@@ -48,7 +48,7 @@ They pass now. The `engine` fuzzer is slow, and deserves hours.
 
 - A read that fails with `EIO` stops the node, as any I/O error does. It names no range, and a mirror is not tried. A compaction will meet it again
   after a restart. Calling it damage would let a passing fault of the device record keys as lost.
-- The two copies of a mirrored blob usually lie side by side in one file. One large misdirected write, or the loss of that file, takes both, and the node is refilled whole.
+- The two copies of a mirrored blob are now in different files, as the two roots are. But the file system decides where files lie, and may put two small ones side by side.
 - Two faults can give an older checkpoint: a lost write to one root, and then a tear of the other. Only the node's check against its WAL notices that.
 - A purge removes values. A deleted key's name can stay in the manifest, as the bound of a partition.
 - After a start, holes in the files count as spare space until they are needed or given back, so the reserve for a full disk may be smaller than it seems.

@@ -35,6 +35,6 @@ pub use batch::Batch;
 pub use error::{Damage, Error, Result};
 pub use jobs::{Job, Step};
 pub use key::{Direction, Key};
-pub use options::{Family, Grouping, Options, Rewriter, Rule, Sink};
+pub use options::{Dating, Family, Grouping, Options, Rewriter, Rule, Sink};
 pub use snapshot::{Scan, Snapshot};
 pub use store::{Stats, Store};

@@ -62,6 +62,9 @@ pub struct Family {
     /// older values, and filters need not hold whole keys.
     pub overwrites: bool,
     pub rule: Option<Rule>,
+    /// If its entries expire by date. Each run then knows its latest, and once the rule condemns
+    /// all up to that, the run is dropped without being read.
+    pub date: Option<Dating>,
 }
 
 impl Family {
@@ -75,12 +78,16 @@ impl Family {
             mirrored: false,
             overwrites: true,
             rule: None,
+            date: None,
         }
     }
 }
 
 /// Returns a prefix of the key. Given only the start of a key, it returns the same if that is within it.
 pub type Grouping = fn(&[u8]) -> &[u8];
+
+/// The date of an entry, in any unit.
+pub type Dating = fn(&[u8], Option<&[u8]>) -> u64;
 
 /// Makes a rewriter, which knows what is garbage though it has been neither overwritten nor deleted.
 /// Only readers of that snapshot, and of later ones, will see its output.
@@ -92,6 +99,11 @@ pub type Rule = fn(Arc<Snapshot>) -> Box<dyn Rewriter>;
 /// part of a group. It must emit keys in order, and none outside the span of those it was given.
 pub trait Rewriter: Send {
     fn push(&mut self, key: &[u8], value: Option<&[u8]>, output: &mut Sink) -> Result<()>;
+
+    /// Whether every entry within `keys` that is [dated](Family::date) no later than this is garbage.
+    fn condemns_all(&self, _keys: Range<&[u8]>, _date: u64) -> bool {
+        false
+    }
 
     /// Emits whatever it has held back.
     fn finish(self: Box<Self>, _output: &mut Sink) -> Result<()> {

@@ -23,8 +23,17 @@ pub(crate) struct Partition {
     /// Keys whose newest entries may have been in a block that a compaction could not read.
     /// Reading them is an error until they are dropped.
     pub lost: RangeSet<Key>,
+    /// If its runs have been seen to die young. A restart forgets it.
+    pub lifetime: Option<Lifetime>,
     /// For each run. They are kept side by side, so that a lookup need not visit the runs.
     filters: Vec<Option<Resident>>,
+}
+
+/// The age, in checkpoints, at which runs were last found to be mostly garbage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Lifetime {
+    pub checkpoints: u64,
+    pub seen_at: u64,
 }
 
 impl Partition {
@@ -81,6 +90,7 @@ impl Partition {
             runs: self.runs.iter().filter_map(|run| run.clip(&keys)).collect(),
             dropped: dropped.collect(),
             lost: self.lost.iter().filter_map(clip).collect(),
+            lifetime: self.lifetime,
             ..Partition::new(keys.clone())
         }
     }

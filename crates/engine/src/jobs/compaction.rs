@@ -8,6 +8,7 @@ use std::sync::{Arc, Weak};
 
 use rangemap::RangeSet;
 
+use super::policy;
 use crate::heap::Purpose;
 use crate::key::{borrowed, intersection, owned};
 use crate::merge::Merge;
@@ -67,6 +68,21 @@ impl Compaction {
             writer,
             lost: RangeSet::new(),
         }
+    }
+
+    /// The same for the oldest runs, if there are some whose dates show that they are all garbage.
+    /// It reads none of them. Nothing lies beneath them, so they need leave no tombstone.
+    pub fn of_expired(shared: &Shared, start: &[u8]) -> Option<Compaction> {
+        let family = shared.context.family_of(start).filter(|it| it.date.is_some())?;
+        let snapshot = shared.snapshot();
+        let rewriter = family.rule?(snapshot.clone());
+        let has_expired = |run: &&Arc<Run>| {
+            run.date.is_some_and(|date| rewriter.condemns_all(borrowed(&run.keys), date))
+        };
+        let count =
+            snapshot.version.partition_of(start)?.runs.iter().take_while(has_expired).count();
+        let merge = Merge::new(Vec::new(), Direction::Forward);
+        (count > 0).then(|| Compaction { merge, ..Compaction::new(shared, start, 0..count) })
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -130,6 +146,11 @@ impl Compaction {
                 "a partition was reshaped while it was compacted"
             );
             let lost = std::mem::take(&mut self.lost);
+            if freed > self.input_bytes / 2 {
+                let (family, now) = (shared.context.family(&partition), version.checkpoint);
+                let age = now - partition.runs[self.inputs.end - 1].checkpoint;
+                partition.lifetime = policy::lifetime(partition.lifetime, age, now, family);
+            }
             partition.replace(self.inputs.clone(), output, lost, self.began_at);
             partitions[at] = partition.seal();
         });

@@ -97,9 +97,9 @@ impl Job {
                 let best_share = best.as_ref().map_or(0.0, |best| best.share);
                 self.outcome.surveyed = Some((survey.garbage_bytes(), best_share));
                 let best = best.filter(|_| best_share >= least_share);
-                best.map(|best| {
-                    Task::Compact(Box::new(Compaction::new(shared, survey.start(), best.runs)))
-                })
+                Compaction::of_expired(shared, survey.start())
+                    .or_else(|| Some(Compaction::new(shared, survey.start(), best?.runs)))
+                    .map(|compaction| Task::Compact(Box::new(compaction)))
             }
             Task::Save => {
                 let mut manifest = shared.manifest.lock();

@@ -312,7 +312,13 @@ impl Planner {
         let (interval, now) = (self.survey_interval(shared), self.now);
         let garbage_bytes = shared.signals.garbage_bytes.load(Relaxed);
         let garbage = garbage_bytes as f64 / shared.signals.data_bytes().max(1) as f64;
-        let mut least_share = policy::least_share(garbage, self.room.scarcity);
+        let usual = policy::least_share(garbage, self.room.scarcity);
+        let bar = |it: &Partition, status: &Status| match shared.context.family(it).date {
+            Some(_) => {
+                policy::least_share_if_dated(usual, status.garbage_bytes as f64 / it.bytes() as f64)
+            }
+            None => usual,
+        };
         let candidates =
             free.iter().filter(|partition| partition.bytes() >= least_surveyed(shared));
         let candidates =
@@ -325,9 +331,10 @@ impl Planner {
                     .is_none_or(|(at, of)| of < version.checkpoint && at + interval <= now)
         };
         let stalest = candidates.clone().filter(|it| is_stale(it.1)).min_by_key(|it| it.1.surveyed);
-        let richest = candidates.filter(|(_, status)| status.best_share >= least_share);
+        let richest = candidates.filter(|(it, status)| status.best_share >= bar(it, status));
         let richest = richest.max_by(|a, b| a.1.best_share.total_cmp(&b.1.best_share));
-        let (partition, is_routine) = (stalest.or(richest)?.0, stalest.is_some());
+        let ((partition, status), is_routine) = (stalest.or(richest)?, stalest.is_some());
+        let mut least_share = bar(partition, status);
         if is_routine {
             least_share =
                 richest.map_or(least_share, |it| least_share.max(it.1.best_share / RICHER));
@@ -336,7 +343,8 @@ impl Planner {
             self.next_survey_at = self.next_survey_at.max(earliest) + gap;
         }
         self.status(&partition.keys.start).surveyed = Some((now, version.checkpoint));
-        let survey = Survey::new(partition.clone(), version.checkpoint, !is_routine);
+        let expects_garbage = !is_routine || partition.lifetime.is_some();
+        let survey = Survey::new(partition.clone(), version.checkpoint, expects_garbage);
         Some((Claim::Partition(partition.keys.start.clone()), Task::Survey { survey, least_share }))
     }
 }

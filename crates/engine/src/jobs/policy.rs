@@ -6,7 +6,8 @@ use std::sync::Arc;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::room::Room;
-use crate::partition::Partition;
+use crate::partition::{Lifetime, Partition};
+use crate::run::Run;
 use crate::{Family, Key, Options};
 
 /// A partition is meant to hold this fraction of the store.
@@ -39,16 +40,20 @@ pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> 
     }
     // Below some size, rewriting a run costs next to nothing, so all such runs count as equal.
     let least = options.segment_bytes as u64 / 32;
-    let sizes: Vec<u64> = partition.runs.iter().map(|run| run.bytes.max(least)).collect();
+    let survivors = survivors(partition, family);
+    // What outlives its run is little, and cheap to merge more often.
+    let fan_in =
+        if survivors.len() < all.len() { (family.fan_in / 2).max(2) } else { family.fan_in };
+    let sizes: Vec<u64> = survivors.iter().map(|run| run.bytes.max(least)).collect();
     // Every partition gains a run at each checkpoint. Without jitter all would come due together.
     let jitter = |run: usize| {
         let random = xxh3_64_with_seed(&partition.keys.start, partition.runs[run].checkpoint);
         0.75 + 0.5 * (random as f64 / u64::MAX as f64)
     };
-    let most_runs = MOST_RUNS * family.fan_in as usize;
+    let most_runs = MOST_RUNS * fan_in as usize;
     let is_crowded = sizes.len() > most_runs;
     let tiers = tiers(&sizes).filter(|(runs, _)| runs.len() > 1).map(|(runs, growth)| {
-        let urgency = growth / (f64::from(family.fan_in) * jitter(runs.start));
+        let urgency = growth / (f64::from(fan_in) * jitter(runs.start));
         Due { runs, urgency }
     });
     let best = tiers.max_by(|a, b| a.urgency.total_cmp(&b.urgency))?;
@@ -58,6 +63,28 @@ pub(super) fn due(partition: &Partition, family: &Family, options: &Options) -> 
         }
         false => Some(best).filter(|best| best.urgency >= 1.0),
     }
+}
+
+/// The runs that are worth merging. The younger ones are expected to die as they are, as those
+/// before them did. Merging them would waste a rewrite, and tie garbage to live data.
+fn survivors<'a>(partition: &'a Partition, family: &Family) -> &'a [Arc<Run>] {
+    let now = partition.runs.last().map_or(0, |run| run.checkpoint);
+    let is_recent = |it: &Lifetime| now <= it.seen_at + it.checkpoints + u64::from(family.fan_in);
+    let lifetime = partition.lifetime.filter(is_recent).map_or(0, |it| it.checkpoints);
+    &partition.runs[..partition.runs.partition_point(|run| run.checkpoint + lifetime <= now)]
+}
+
+/// What to expect, now that runs of `age` checkpoints were mostly garbage. Waiting for a long
+/// lifetime would leave reads too many runs. Overwritten values go only by being merged.
+pub(super) fn lifetime(
+    before: Option<Lifetime>,
+    age: u64,
+    now: u64,
+    family: &Family,
+) -> Option<Lifetime> {
+    // A merged run dies before its newest entries do, so the first estimate is a low one.
+    let most = u64::from(family.fan_in) * if before.is_some() { 4 } else { 2 };
+    (!family.overwrites && age <= most).then_some(Lifetime { checkpoints: age, seen_at: now })
 }
 
 /// For each run: the adjacent runs among which it is the largest, and their size as a multiple of its.
@@ -82,6 +109,12 @@ pub(super) fn debt(due: &Due) -> f32 {
 /// Waiting makes a compaction cheaper, so the bar falls only as space is wasted, or grows scarce.
 pub(super) fn least_share(garbage: f64, scarcity: f64) -> f64 {
     (1.0 - 3.2 * garbage).max(0.2).min(0.8 - 1.4 * scarcity).max(0.1)
+}
+
+/// The same for dated runs, when `garbage` of their partition is. They go for nothing once they have
+/// wholly expired, which is worth a wait that wastes little.
+pub(super) fn least_share_if_dated(usual: f64, garbage: f64) -> f64 {
+    if usual > 0.4 && garbage < 0.2 { 0.95 } else { usual }
 }
 
 /// Up to a half, which hurries compaction and slows no writer.

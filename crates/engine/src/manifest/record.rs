@@ -3,7 +3,7 @@
 //! ```text
 //! record      [run, blob] │ checkpoint │ [partition]
 //! partition   keys │ [number of a run] │ [keys dropped │ checkpoint] │ [keys lost]
-//! run         checkpoint │ whether it prepends u8 │ keys │ [filter] │ [segment]
+//! run         checkpoint │ 1 if it prepends + 2 if a date follows, u8 │ date │ keys │ [filter] │ [segment]
 //! filter      whether it holds whole keys u8 │ handle
 //! segment     keys │ offset of its index │ handle
 //! keys        start, blob │ end, blob
@@ -25,6 +25,9 @@ use crate::partition::Partition;
 use crate::run::{Filter, Run, Segment};
 use crate::version::Version;
 use crate::{Key, Result};
+
+const PREPENDS: u8 = 1;
+const DATED: u8 = 2;
 
 /// The number of each run, by its address. The weak pointer keeps that from being reused.
 pub(super) type Definitions = HashMap<usize, (u64, Weak<Run>)>;
@@ -59,7 +62,8 @@ pub(super) fn encode(version: &Version, defined: &mut Definitions) -> Vec<u8> {
 
 fn encode_run(out: &mut Vec<u8>, run: &Run) {
     out.varint(run.checkpoint);
-    out.push(run.prepends.into());
+    out.push(u8::from(run.prepends) * PREPENDS + u8::from(run.date.is_some()) * DATED);
+    run.date.into_iter().for_each(|date| out.varint(date));
     encode_keys(out, &run.keys);
     list(out, &run.filter, |out, filter| {
         out.push(filter.has_keys.into());
@@ -124,12 +128,14 @@ impl Loader<'_> {
     }
 
     fn run(&mut self, decoder: &mut Decoder) -> Result<Arc<Run>> {
-        let (checkpoint, prepends) = (decoder.varint()?, decoder.byte()? == 1);
+        let (checkpoint, flags) = (decoder.varint()?, decoder.byte()?);
+        let prepends = flags & PREPENDS != 0;
+        let date = (flags & DATED != 0).then(|| decoder.varint()).transpose()?;
         let keys = decode_keys(decoder)?;
         let filter = unlist(decoder, |decoder| self.filter(decoder))?.pop();
         let segments = unlist(decoder, |decoder| self.segment(decoder))?;
         check_order(segments.iter().map(|segment| &segment.keys))?;
-        Ok(Arc::new(Run { prepends, ..Run::new(checkpoint, keys, segments, filter) }))
+        Ok(Arc::new(Run { prepends, date, ..Run::new(checkpoint, keys, segments, filter) }))
     }
 
     fn filter(&mut self, decoder: &mut Decoder) -> Result<Arc<Filter>> {

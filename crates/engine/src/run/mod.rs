@@ -34,6 +34,8 @@ pub(crate) struct Run {
     pub filter: Option<Arc<Filter>>,
     /// Within each group, its keys come before those of every older run.
     pub prepends: bool,
+    /// The latest of its entries', if its family dates them.
+    pub date: Option<u64>,
     /// Of its segments, on disk.
     pub bytes: u64,
 }
@@ -46,12 +48,12 @@ impl Run {
         filter: Option<Arc<Filter>>,
     ) -> Run {
         let bytes = segments.iter().map(|segment| segment.blob.disk_bytes()).sum();
-        Run { checkpoint, keys, segments, filter, prepends: false, bytes }
+        Run { checkpoint, keys, segments, filter, prepends: false, date: None, bytes }
     }
 
     fn part(&self, keys: Range<Key>, segments: Vec<Arc<Segment>>) -> Arc<Run> {
         let part = Run::new(self.checkpoint, keys, segments, self.filter.clone());
-        Arc::new(Run { prepends: self.prepends, ..part })
+        Arc::new(Run { prepends: self.prepends, date: self.date, ..part })
     }
 
     /// The part of it that is within `range`, if any.

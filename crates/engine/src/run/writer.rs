@@ -26,6 +26,7 @@ pub(crate) struct RunWriter {
     /// Empty before the first entry.
     last_key: Vec<u8>,
     last_group_len: usize,
+    date: Option<u64>,
     segment_start: Key,
     segments: Vec<Arc<Segment>>,
     filter: FilterBuilder,
@@ -47,6 +48,7 @@ impl RunWriter {
             index: IndexBuilder::default(),
             last_key: Vec::new(),
             last_group_len: 0,
+            date: None,
             segment_start: Key::new(),
             segments: Vec::new(),
             filter: FilterBuilder::default(),
@@ -76,6 +78,9 @@ impl RunWriter {
         if self.family.overwrites && self.family.group.is_some() {
             self.filter.add_key(key);
         }
+        if let Some(date) = self.family.date {
+            self.date = self.date.max(Some(date(key, value)));
+        }
         // A group that stays in one block takes one read, and a large value is not read with others.
         let limit = self.family.block_bytes * if is_new_group { 1 } else { 2 };
         if self.last_key.is_empty() {
@@ -103,7 +108,8 @@ impl RunWriter {
         let filter = filter.transpose()?.map(Arc::new);
         self.last_key.clear();
         let segments = std::mem::take(&mut self.segments);
-        Ok(Some(Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter)))
+        let run = Run::new(checkpoint, segments[0].keys.start.clone()..end, segments, filter);
+        Ok(Some(Run { date: self.date.take(), ..run }))
     }
 
     fn end_block(&mut self, fence: &[u8], is_last: bool) -> Result<()> {

@@ -52,6 +52,16 @@ pub fn options() -> Options {
     }
 }
 
+pub fn roomy_options() -> Options {
+    let (segment_bytes, file_bytes, partition_bytes) = (64 << 10, 4 << 20, 2 << 20..=4 << 20);
+    Options { segment_bytes, file_bytes, partition_bytes, ..options() }
+}
+
+/// For [`EXPIRING`].
+pub fn date(_: &[u8], value: Option<&[u8]>) -> u64 {
+    value.and_then(<[u8]>::first).map_or(0, |&date| date.into())
+}
+
 /// Holds the floor.
 struct Expiry(Option<u8>);
 
@@ -64,12 +74,17 @@ impl Rewriter for Expiry {
     fn push(&mut self, key: &[u8], value: Option<&[u8]>, output: &mut Sink) -> Result<()> {
         output(key, value.filter(|value| value.first().copied() >= self.0))
     }
+
+    fn condemns_all(&self, _: Range<&[u8]>, date: u64) -> bool {
+        self.0.is_some_and(|floor| date < floor.into())
+    }
 }
 
 pub struct Rig {
     pub disk: Arc<SimDisk>,
     pub store: Store,
     pub now: Duration,
+    pub read_bytes: u64,
     pub written_bytes: u64,
     pub released_bytes: u64,
 }
@@ -89,14 +104,19 @@ impl Rig {
     }
 
     pub fn roomy_on(disk: Arc<SimDisk>) -> Rig {
-        let (segment_bytes, file_bytes, partition_bytes) = (64 << 10, 4 << 20, 2 << 20..=4 << 20);
-        let options = Options { segment_bytes, file_bytes, partition_bytes, ..options() };
-        Rig::open_with(disk, options).unwrap()
+        Rig::open_with(disk, roomy_options()).unwrap()
     }
 
     pub fn open_with(disk: Arc<SimDisk>, options: Options) -> Result<Rig> {
         let store = Store::open(disk.clone(), "state", options)?;
-        Ok(Rig { disk, store, now: Duration::ZERO, written_bytes: 0, released_bytes: 0 })
+        Ok(Rig {
+            disk,
+            store,
+            now: Duration::ZERO,
+            read_bytes: 0,
+            written_bytes: 0,
+            released_bytes: 0,
+        })
     }
 
     pub fn commit(&self, dropped: &[Range<Vec<u8>>], changes: &Changes) -> Result<Arc<Snapshot>> {
@@ -110,6 +130,7 @@ impl Rig {
             while let Some(mut job) = self.store.next_job(self.now) {
                 loop {
                     let step = job.step().unwrap();
+                    self.read_bytes += step.read_bytes;
                     self.written_bytes += step.written_bytes;
                     self.released_bytes += step.released_bytes;
                     if step.is_last {

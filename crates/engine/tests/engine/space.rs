@@ -1,6 +1,8 @@
+use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_engine::{Direction, Error, Scan};
+use flotilla_disk::{Disk, SimDisk};
+use flotilla_engine::{Dating, Direction, Error, Family, Options, Scan};
 
 use crate::rig::*;
 
@@ -46,6 +48,63 @@ fn space_comes_back_when_most_data_expires_while_writes_go_on() {
         rig.idle(1);
     }
     assert!(rig.disk.used_bytes() < 15 * COMMIT_BYTES, "{:?}", rig.store.stats());
+}
+
+/// Like [`Rig::roomy`], with a family that is only added to, as logs and request ids are.
+fn appending(fan_in: u32, date: Option<Dating>) -> Options {
+    let mut options = roomy_options();
+    let family = options.families.iter_mut().find(|it| it.prefix == EXPIRING).unwrap();
+    *family = Family { overwrites: false, fan_in, date, ..*family };
+    Options { survey_interval: Duration::from_secs(2), ..options }
+}
+
+#[test]
+fn runs_that_die_young_are_not_merged_first() {
+    const LIFETIME: u32 = 14;
+    let mut rig = Rig::open_with(Arc::new(SimDisk::new(1)), appending(8, None)).unwrap();
+    for round in 0..200 {
+        let mut changes =
+            puts(EXPIRING, round * 500..(round + 1) * 500, &[round as u8; VALUE_BYTES]);
+        changes.insert(FLOOR.to_vec(), Some(vec![round.saturating_sub(LIFETIME) as u8]));
+        rig.commit(&[], &changes).unwrap();
+        rig.idle(1);
+        if round == 100 {
+            rig.written_bytes = 0;
+        }
+    }
+    assert!(rig.written_bytes < 40 * COMMIT_BYTES, "{}", rig.written_bytes);
+}
+
+#[test]
+fn a_run_whose_dates_have_all_passed_is_dropped_unread_even_after_a_restart() {
+    let disk = Arc::new(SimDisk::new(1));
+    let open = || Rig::open_with(disk.clone(), appending(32, Some(date))).unwrap();
+    let mut rig = open();
+    rig.fill(0..20, |number| (number / 250) as u8);
+    drop(rig);
+    let mut rig = open();
+    // The sixteenth run is half alive.
+    rig.raise_floor(31);
+    rig.idle(10);
+    let left = contents(&rig.store.snapshot(), &[EXPIRING]..&[EXPIRING + 1]).unwrap();
+    assert_eq!(left.values().filter(|value| value[0] >= 31).count(), 9 * 250);
+    assert!(left.len() <= 10 * 250 && rig.read_bytes < 3 * COMMIT_BYTES, "{}", rig.read_bytes);
+}
+
+#[test]
+fn compactions_borrow_only_part_of_the_room_while_an_old_snapshot_keeps_their_inputs() {
+    let disk = Arc::new(SimDisk::new(1));
+    let options = Options { scarce_disk_bytes: 4 << 20..40 << 20, ..roomy_options() };
+    let mut rig = Rig::open_with(disk.clone(), options).unwrap();
+    rig.fill(0..100, |number| (number % 2) as u8);
+    disk.set_capacity(disk.used_bytes() + (24 << 20));
+    let old = rig.store.snapshot();
+    rig.raise_floor(1);
+    rig.idle(60);
+    assert!(disk.free_bytes().unwrap() > 12 << 20, "{:?}", rig.store.stats());
+    drop(old);
+    rig.idle(45);
+    assert!(disk.used_bytes() < 75 * COMMIT_BYTES, "{:?}", rig.store.stats());
 }
 
 #[test]

@@ -48,6 +48,9 @@ impl Workload {
             (family.block_bytes, family.fan_in) = (self.pick(&[64, 512]), self.pick(&[2, 4, 8]));
             family.compressed = self.rng.random_ratio(1, 4);
             family.overwrites = self.rng.random_ratio(3, 4);
+            if family.prefix == EXPIRING && options.filter_bytes > 0 {
+                family.date = Some(date);
+            }
         }
         options
     }

@@ -9,13 +9,17 @@ mod sieve;
 #[cfg(test)]
 mod tests;
 
+use std::ops::Range;
 use std::sync::Arc;
+
+use flotilla_types::WallTime;
 
 pub(crate) use self::sieve::{Sieve, Verdict};
 use crate::checkpoint::Store;
-use crate::keys::Space;
+use crate::header::Header;
+use crate::keys::{self, Space};
 use crate::pack::Joiner;
-use crate::{EngineError, View};
+use crate::{Direction, EngineError, View};
 
 /// A [`Sieve`] that also joins each log's packs. So the runs must be neighbours in age: none that
 /// was left out may have been written between two of them.
@@ -53,6 +57,26 @@ impl Compaction {
             }
             _ => self.joiner.flush(out).and_then(|()| out(key, left)),
         }
+    }
+
+    /// Whether the replicas of all the slots that `packs` reaches have forgotten their ids of `date`
+    /// and before. A header is saved with its ids, so it covers every one that the view holds.
+    pub fn has_forgotten_ids(
+        &self,
+        packs: Range<&[u8]>,
+        date: WallTime,
+    ) -> Result<bool, EngineError> {
+        let headers_of = |pack| keys::slot_of(pack).map(|slot| Space::Headers.slot_range(slot));
+        let headers = headers_of(packs.start)?.start..headers_of(packs.end)?.end;
+        let mut has_forgotten = true;
+        self.view.scan(&headers, Direction::Forward, &mut |key, stored| {
+            if keys::is_header(key) {
+                let (header, _) = Header::decode_stored(stored)?;
+                has_forgotten = header.ids.remembered().first().is_none_or(|it| date < it.start);
+            }
+            Ok(has_forgotten)
+        })?;
+        Ok(has_forgotten)
     }
 
     pub fn finish(mut self, out: &mut Store) -> Result<(), EngineError> {

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::SimDisk;
-use flotilla_shard::{Checkpoint, Engine, EngineError, RunsEngine, RunsOptions, View};
+use flotilla_shard::{
+    Checkpoint, Direction, Engine, EngineError, RunsEngine, RunsOptions, Shard, Slot, View,
+};
 
-use crate::replica::{Replica, append, chunks, put};
+use crate::replica::{Replica, WINDOW, append, chunks, put};
 
 /// Runs every job that is due, after each commit.
 pub struct Compacting(RunsEngine);
@@ -56,6 +58,41 @@ fn a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks(
         engine.run_jobs();
         chunks(reader, 1).iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
         assert_eq!(copy.positions().len(), 8);
+    }
+}
+
+#[test]
+fn a_run_of_request_ids_is_dropped_unread_only_once_every_shard_has_forgotten_its_own() {
+    for laggard in [None, Some(0), Some(1), Some(2)] {
+        let mut replica = Replica::new(Compacting::new(32).0);
+        let shards = (0..3).map(|slot| {
+            replica.shard = Shard::new(Slot(slot));
+            (0..20).for_each(|_| _ = replica.write(put("key", 1)));
+            std::mem::replace(&mut replica.shard, Shard::new(Slot(9)))
+        });
+        let mut shards = Vec::from_iter(shards);
+        let save = |shards: &mut [Shard], engine: &RunsEngine| {
+            let frozen = shards.iter_mut().filter_map(Shard::freeze).collect();
+            engine.commit(Checkpoint { shards: frozen, ..Checkpoint::default() }).unwrap();
+            shards.iter_mut().for_each(Shard::checkpointed);
+        };
+        save(&mut shards, &replica.engine);
+        for (_, shard) in (0..).zip(&mut shards).filter(|(slot, _)| Some(*slot) != laggard) {
+            std::mem::swap(&mut replica.shard, shard);
+            replica.wait(WINDOW * 2);
+            std::mem::swap(&mut replica.shard, shard);
+        }
+        save(&mut shards, &replica.engine);
+        let engine = Compacting(replica.engine);
+        (0..6).for_each(|_| _ = engine.commit(Checkpoint::default()).unwrap());
+        let has_ids = |slot| {
+            let ids = [3, 0, 0, 0, slot][..].into()..[3, 0, 0, 0, slot + 1][..].into();
+            let mut has_any = false;
+            let visit = &mut |_: &[u8], _: &[u8]| Ok((has_any = true, false).1);
+            engine.view().scan(&ids, Direction::Forward, visit).unwrap();
+            has_any
+        };
+        assert!(laggard.map_or(!(0..3).any(has_ids), has_ids), "{laggard:?}");
     }
 }
 

@@ -40,10 +40,10 @@ fn shrinks_below(bytes: u64, replica: &mut Replica<RunsEngine>) {
     await_engine(replica, |engine| engine.stats().disk_bytes < bytes);
 }
 
-/// Leaves out the spare space that the engine keeps on purpose: its reserve, and a margin.
+/// Leaves out the reserve, with which a store of some megabytes can compact on a full disk.
 fn needs_less_than(bytes: u64, replica: &mut Replica<RunsEngine>) {
     await_engine(replica, |engine| engine.store().stats().used_bytes < bytes);
-    shrinks_below(bytes + bytes / 10 + (bytes / 2).min(4 << 20) + (64 << 10), replica);
+    shrinks_below(bytes + (bytes / 32).max(4 << 20), replica);
 }
 
 #[test]
@@ -51,7 +51,7 @@ fn overwritten_values_give_their_space_back() {
     let (mut replica, _directory) = filled_with(|key| put(key, 4000));
     (0..1000).for_each(|key| _ = replica.write(put(key, 1)));
     replica.checkpoint();
-    needs_less_than(MB / 5, &mut replica);
+    shrinks_below(MB / 5, &mut replica);
 }
 
 #[test]
@@ -59,7 +59,7 @@ fn deleted_keys_give_their_space_back() {
     let (mut replica, _directory) = filled_with(|key| put(key, 4000));
     (0..1000).for_each(|key| _ = replica.write(Mutation::Delete { key: key.to_string().into() }));
     replica.checkpoint();
-    needs_less_than(MB / 5, &mut replica);
+    shrinks_below(MB / 5, &mut replica);
 }
 
 #[test]
@@ -71,7 +71,7 @@ fn trimmed_records_give_their_space_back_even_across_a_restart() {
     drop((replica, reader));
 
     let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
-    needs_less_than(MB / 5, &mut replica);
+    shrinks_below(MB / 5, &mut replica);
     assert_eq!(replica.positions(), Vec::from_iter(991..=1000));
 }
 
@@ -96,7 +96,7 @@ fn a_dropped_slot_gives_its_space_back() {
         filled_with(|n| if n % 2 == 0 { append(4000) } else { put(n, 4000) });
     let dropped = vec![replica.shard.slot_range()];
     replica.view = replica.engine.commit(Checkpoint { dropped, ..Checkpoint::default() }).unwrap();
-    needs_less_than(MB / 5, &mut replica);
+    shrinks_below(MB / 5, &mut replica);
 }
 
 #[test]
@@ -129,7 +129,7 @@ fn expired_request_ids_give_their_space_back() {
     assert!(replica.engine.stats().disk_bytes > MB);
     replica.wait(WINDOW * 2);
     replica.checkpoint();
-    needs_less_than(MB / 20, &mut replica);
+    shrinks_below(MB / 20, &mut replica);
 }
 
 #[test]
