@@ -66,21 +66,9 @@ impl Checkpoint {
         self.dropped.iter().flat_map(|dropped| dropped.key_ranges())
     }
 
-    /// Hands `store` the last change to each key, in key order.
+    /// Hands `store` the last change to each key, in order within each space. It visits each shard's
+    /// memory just once.
     pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
-        self.write_host_records(store)?;
-        let mut value = Vec::new();
-        self.shards.iter().try_for_each(|frozen| frozen.write_header(&mut value, store))?;
-        self.write_ids(store)?;
-        let [marks, items, records] = self.sorted_entries();
-        let entries = [&marks, &items].map(|entries| prefetched(entries, Entry::prefetch));
-        entries.into_iter().flatten().try_for_each(|entry| store(entry.key, entry.value))?;
-        write_records(&records, &mut Joiner::default(), store)?;
-        self.write_tails(store)
-    }
-
-    /// The same, but in order only within each space. It visits each shard's memory just once.
-    pub(crate) fn write_by_shard(&mut self, store: &mut Store) -> Result<(), EngineError> {
         self.write_host_records(store)?;
         let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
         let mut entries = Vec::new();
@@ -98,6 +86,7 @@ impl Checkpoint {
                 write_records(records, &mut joiner, store)?;
                 entries.clear();
             }
+            // The replicas of a slot share its packs.
             let sets = shards.iter().flat_map(|frozen| &frozen.ids);
             packs::write(shards[0].slot, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
         }
@@ -118,33 +107,6 @@ impl Checkpoint {
         self.tails.sort_unstable_by_key(|segment| (segment.replica, segment.first_index));
         let mut records = self.records.iter();
         records.try_for_each(|(number, record)| store(&keys::host(*number), record.as_deref()))
-    }
-
-    /// The replicas of a slot share its packs.
-    fn write_ids(&self, store: &mut Store) -> Result<(), EngineError> {
-        let mut scratch = Default::default();
-        let mut ahead = prefetched(&self.shards, Frozen::prefetch_ids);
-        for shards in self.shards.chunk_by(|a, b| a.slot == b.slot) {
-            let sets = ahead.by_ref().take(shards.len()).flat_map(|frozen| &frozen.ids);
-            packs::write(shards[0].slot, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
-        }
-        Ok(())
-    }
-
-    /// Those of marks, of items and of records. Sorting shard by shard keeps the work in the cache.
-    fn sorted_entries(&self) -> [Vec<Entry<'_>>; 3] {
-        let (mut marks, mut items, mut records) = (Vec::new(), Vec::new(), Vec::new());
-        let mut entries = Vec::new();
-        for frozen in prefetched(&self.shards, Frozen::prefetch_entries) {
-            for entry in frozen.buffer.sorted(&mut entries) {
-                match Space::of(entry.key) {
-                    Some(Space::Marks) => marks.push(entry),
-                    Some(Space::Items) => items.push(entry),
-                    _ => records.push(entry),
-                }
-            }
-        }
-        [marks, items, records]
     }
 }
 

@@ -72,10 +72,11 @@ impl Engine for MemEngine {
     fn commit(&self, mut checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError> {
         let mut current = self.0.lock();
         let mut image = Image(current.0.clone(), Arc::default(), Arc::default());
-        let mut previous = Bytes::new();
+        let mut last_by_space = BTreeMap::new();
         checkpoint.write(&mut |key, value| {
-            assert!(previous < key, "a checkpoint names the key {key:?} twice");
-            previous = Bytes::copy_from_slice(key);
+            let previous: &mut Bytes = last_by_space.entry(key[0]).or_default();
+            assert!(*previous < key, "a checkpoint names the key {key:?} twice, or out of order");
+            *previous = Bytes::copy_from_slice(key);
             match value {
                 Some(value) => image.0.insert(previous.clone(), Bytes::copy_from_slice(value)),
                 None => image.0.remove(key),

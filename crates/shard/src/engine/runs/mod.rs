@@ -63,7 +63,7 @@ impl RunsEngine {
         let (mut batch, mut admitted_bytes) = (self.store.batch(), 0);
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
         promise_prepended(checkpoint, &mut batch);
-        through_store(|store| checkpoint.write_by_shard(store), &mut |key, value| {
+        through_store(|store| checkpoint.write(store), &mut |key, value| {
             batch.put(key, value)?;
             let bytes = batch.written_bytes()
                 - std::mem::replace(&mut admitted_bytes, batch.written_bytes());
