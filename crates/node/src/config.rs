@@ -175,7 +175,7 @@ impl Config {
             cores: crate::process::cores(),
             unsynced_bytes: self.memory_share(16).max(16 << 20),
             entry_cache_bytes: self.memory_share(64),
-            row_cache_bytes: self.memory_share(2),
+            row_cache_bytes: 3 * self.memory_share(4),
             catch_up_bytes_per_s: catch_up_rate.filter(|_| self.catch_up_budget),
             disk_reserve_bytes: self.disk_reserve.map_or(usual_reserve, |r| r.as_u64()),
             ..default
@@ -275,7 +275,7 @@ mod tests {
         let host = config.host();
         let shares = [
             config.engine_cache_bytes(),
-            host.row_cache_bytes / 8,
+            config.memory_share(16),
             3 * host.checkpoint_bytes,
             config.connection_bytes(),
             config.buffer_bytes(),

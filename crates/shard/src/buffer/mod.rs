@@ -24,8 +24,12 @@ use self::page::{Page, Place};
 use crate::drops::Drops;
 use crate::keys::{self, Key, Space};
 
-/// Bounds what a scan looks through on the caller's thread, and what growing a page copies.
-const PAGE_BYTES: usize = 128 << 10;
+/// Up to this size a buffer is one page, which moves as it grows. Then it adds pages.
+const FIRST_PAGE_BYTES: usize = 4 << 10;
+/// Bounds what a scan looks through on the caller's thread.
+const LARGEST_PAGE_BYTES: usize = 128 << 10;
+/// So that a page's end, which is too short for the next entry, wastes little.
+const LEAST_ENTRIES_PER_PAGE: usize = 4;
 /// Room for an entry's preamble and its leading numbers.
 const ENTRY_OVERHEAD: usize = 32;
 
@@ -56,10 +60,10 @@ struct Indexed {
 }
 
 impl Buffer {
-    /// Makes room for about `entries` of `bytes` in all, up to one page.
+    /// Makes room for about `entries` of `bytes` in all, up to the first page.
     pub fn reserve(&mut self, entries: usize, bytes: usize) {
         self.index.reserve(entries, |indexed| widen(indexed.hash));
-        self.open.reserve(bytes.min(PAGE_BYTES));
+        self.open.reserve(bytes.min(FIRST_PAGE_BYTES));
     }
 
     /// Gets ready for [`entries`](Buffer::entries). The processor sees the rest of a long page coming.
@@ -155,13 +159,9 @@ impl Buffer {
     #[inline]
     fn push(&mut self, key: &[u8], value_bytes: usize, write: Option<impl FnOnce(&mut Vec<u8>)>) {
         let bytes = ENTRY_OVERHEAD + key.len() + value_bytes;
-        if self.open.len() + bytes > PAGE_BYTES && self.open.len() > 0 {
-            self.full_bytes += self.open.len();
-            self.full.push(Arc::new(mem::take(&mut self.open)));
-            self.open.reserve(PAGE_BYTES.max(bytes));
+        if bytes > self.open.room() {
+            self.make_room(bytes);
         }
-        self.open.reserve(bytes);
-
         let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
         let hash = short_hash(group_of(key));
         let matches = |indexed: &Indexed| indexed.hash == hash;
@@ -173,6 +173,22 @@ impl Buffer {
             }
         };
         self.open.push(key, previous, write);
+    }
+
+    /// Takes memory in small steps, since no gauge counts what is taken and not yet used.
+    #[inline(never)]
+    fn make_room(&mut self, bytes: usize) {
+        let used = self.open.len();
+        if self.full.is_empty() && used + bytes <= FIRST_PAGE_BYTES {
+            return self.open.reserve((bytes + used / 2).min(FIRST_PAGE_BYTES - used));
+        }
+        let page = mem::take(&mut self.open);
+        self.full.extend((used > 0).then(|| Arc::new(page)));
+        self.full_bytes += used;
+        let wanted = (self.full_bytes / 4).next_power_of_two().max(FIRST_PAGE_BYTES);
+        // A buffer's first large entry may well be its last.
+        let for_more = (LEAST_ENTRIES_PER_PAGE * bytes).min(self.full_bytes);
+        self.open.reserve(wanted.max(for_more).min(LARGEST_PAGE_BYTES).max(bytes));
     }
 }
 
@@ -197,6 +213,20 @@ pub(crate) fn widen(hash: u32) -> u64 {
 mod tests {
     use crate::keys::Partition;
     use crate::{Shard, Slot};
+
+    #[test]
+    fn a_buffer_takes_little_more_memory_than_its_entries() {
+        for value_bytes in [30, 200, 1000, 4096, 50_000, 200_000] {
+            let (mut buffer, value) = (super::Buffer::default(), vec![0; value_bytes]);
+            for number in 0..200u32 {
+                let key = Partition::new(Slot(1), b"room").item(&number.to_be_bytes());
+                buffer.put_sized(&key, value_bytes, |out| out.extend(&value));
+                let pages = buffer.full.iter().map(|page| &**page).chain([&buffer.open]);
+                let unused: usize = pages.map(|page| page.room()).sum();
+                assert!(unused <= buffer.bytes(), "{number} of {value_bytes} bytes");
+            }
+        }
+    }
 
     #[test]
     fn only_a_shard_that_is_still_busy_sets_aside_as_much_as_it_last_took() {

@@ -64,7 +64,12 @@ impl Page {
     }
 
     pub(super) fn reserve(&mut self, bytes: usize) {
-        self.bytes.reserve(bytes);
+        self.bytes.reserve_exact(bytes);
+    }
+
+    #[inline]
+    pub(super) fn room(&self) -> usize {
+        self.bytes.capacity() - self.bytes.len()
     }
 
     #[inline]

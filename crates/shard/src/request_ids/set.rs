@@ -31,7 +31,7 @@ impl IdSet {
     }
 
     pub fn reserve(&mut self, ids: usize) {
-        self.sorted.reserve(ids);
+        self.sorted.reserve_exact(ids);
     }
 
     /// Gets ready for [`iter`](IdSet::iter).
@@ -80,6 +80,10 @@ impl IdSet {
                 DETAILED | offset
             }
         };
+        if self.sorted.len() == self.sorted.capacity() {
+            // Doubling would leave a node's ids in nearly twice the memory that is counted for them.
+            self.reserve(4 + self.sorted.len() / 2);
+        }
         match self.place_near_the_end(id) {
             Some(at) => self.sorted.insert(at, (id, code)),
             None => _ = self.stragglers.insert(id, code),
