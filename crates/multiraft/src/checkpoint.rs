@@ -34,7 +34,7 @@ use crate::{Config, Job, Output};
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Saving and releasing each take as long as the log takes to grow by this share of a checkpoint.
-const SPREAD_OVER_ONE_IN: usize = 3;
+const SPREAD_OVER_ONE_IN: usize = 5;
 /// Replicas for each lane and turn, however little is logged.
 const LEAST_STRIDE: usize = 2;
 /// Once checkpoints have fallen behind, the log may stop growing.
@@ -237,12 +237,13 @@ impl Checkpointer {
         self.stage = Stage::Saving { dropped };
     }
 
-    /// Call once the turn's batch has been issued.
+    /// Call once the turn's batch has been issued. Snapshots and a full disk await a checkpoint's end.
     pub fn advance(
         &mut self,
         lanes: &mut [Lane],
         syncs: &Syncs,
         testimony: &Testimony,
+        is_awaited: bool,
         out: &mut Output,
     ) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
@@ -259,7 +260,8 @@ impl Checkpointer {
         };
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
             stage if self.is_writing_snapshots => stage,
-            Stage::Syncing { through, parts } if through <= syncs.synced => {
+            Stage::Syncing { through, mut parts } if through <= syncs.synced => {
+                parts[0].is_unhurried = !is_awaited;
                 (self.node.replay_from, self.node.must_reach) = (self.began, through);
                 self.commit(parts, out);
                 Stage::Writing

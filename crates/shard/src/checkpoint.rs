@@ -14,7 +14,7 @@ use crate::keys::{self, Key, Space};
 use crate::max_ages::MaxAges;
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
-use crate::{Direction, EngineError, Shard, Slot, SlotRange, TailSegment, View};
+use crate::{Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View};
 
 /// How many shards or entries ahead their memory is fetched.
 const LOOK_AHEAD: usize = 4;
@@ -43,6 +43,30 @@ pub struct Checkpoint {
     /// Data that goes for good, even if it is in `shards` too. Request ids go only with a whole
     /// slot, and otherwise when they are next compacted.
     pub dropped: Vec<SlotRange>,
+    /// Nothing waits for it, so it may take much of the time until the next is due.
+    pub is_unhurried: bool,
+}
+
+/// Counts a checkpoint's work, and lets the engine [give way](Engine::give_way) between steps.
+pub(crate) struct Pacer<'a> {
+    engine: Option<&'a dyn Engine>,
+    bytes: usize,
+}
+
+impl Pacer<'_> {
+    /// Takes a tenth of a millisecond or two.
+    const STEP_BYTES: usize = 48 << 10;
+    /// What the work for a key counts as, besides its value's bytes.
+    const KEY_BYTES: usize = 32;
+
+    #[inline]
+    pub fn count(&mut self, value: Option<&[u8]>) {
+        self.bytes += Self::KEY_BYTES + value.map_or(0, <[u8]>::len);
+        if self.bytes >= Self::STEP_BYTES {
+            let bytes = std::mem::take(&mut self.bytes);
+            self.engine.inspect(|engine| engine.give_way(bytes));
+        }
+    }
 }
 
 /// Takes a key and its value, or `None` to delete it.
@@ -52,13 +76,18 @@ impl Checkpoint {
     pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
         let mut whole = Checkpoint::default();
         whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
-        for Checkpoint { shards, records, tails, dropped } in parts {
+        for Checkpoint { shards, records, tails, dropped, is_unhurried } in parts {
+            whole.is_unhurried |= is_unhurried;
             whole.shards.extend(shards);
             whole.records.extend(records);
             whole.tails.extend(tails);
             whole.dropped.extend(dropped);
         }
         whole
+    }
+
+    pub(crate) fn pacer<'a>(&self, engine: &'a dyn Engine) -> Pacer<'a> {
+        Pacer { engine: self.is_unhurried.then_some(engine), bytes: 0 }
     }
 
     /// The keys to delete. No change lies within them.

@@ -5,6 +5,7 @@
 //! decides; this file adds the clock and the waiting.
 
 mod policy;
+mod timetable;
 
 use std::thread;
 use std::time::{Duration, Instant};
@@ -45,6 +46,15 @@ impl IoScheduler {
     pub fn admit(&self, class: IoClass, bytes: usize) {
         let wait = self.policy.lock().admit(self.began.elapsed(), class, bytes);
         thread::sleep(wait);
+    }
+
+    /// Call it after each tenth of a millisecond or so of work on `bytes`, and with no lock held that
+    /// a request could need. It lets other threads have the core, unless the work is behind.
+    pub fn give_way(&self, class: IoClass, bytes: usize) {
+        let is_ahead = self.policy.lock().is_ahead(self.began.elapsed(), class, bytes);
+        if is_ahead {
+            thread::yield_now();
+        }
     }
 
     /// The WAL has written and synced `bytes`.

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use super::IoClass;
+use super::timetable::Timetable;
 
 /// The budget is revised this often.
 const ROUND: Duration = Duration::from_millis(100);
@@ -21,6 +22,8 @@ const TOLERANCE: Duration = Duration::from_millis(2);
 const CREEP: f64 = 1.002;
 /// A checkpoint is written in about a third of the time that the WAL took to call for it.
 const CHECKPOINT_LEAD: f64 = 3.0;
+/// However busy the cores are, a checkpoint is written in about half of that time.
+const LEAST_CHECKPOINT_LEAD: f64 = 2.0;
 /// Compaction may always read and write again what the WAL has brought, and half as much besides.
 const COMPACTION_LEAD: f64 = 3.0;
 /// A shard may be waiting for its snapshot, and its receiver has a budget of its own.
@@ -54,6 +57,7 @@ struct Class {
     urgency: f64,
     /// When all that it has been admitted is paid for.
     paid_at: Option<Duration>,
+    timetable: Timetable,
 }
 
 impl Default for Policy {
@@ -99,6 +103,16 @@ impl Policy {
         let price = Duration::from_secs_f64(bytes as f64 / self.bytes_per_s(now, class));
         self.classes[class as usize].paid_at = Some(begins_at + price);
         begins_at - now
+    }
+
+    /// Whether a class that has worked through `bytes` more can spare its core.
+    pub fn is_ahead(&mut self, now: Duration, class: IoClass, bytes: usize) -> bool {
+        let lead =
+            if class == IoClass::Checkpoint { LEAST_CHECKPOINT_LEAD } else { COMPACTION_LEAD };
+        let bytes_per_s = (lead * self.wal_bytes_per_s).max(LEAST_BUDGET_BYTES_PER_S);
+        let Class { urgency, timetable, .. } = &mut self.classes[class as usize];
+        let allowed = bytes as f64 / bytes_per_s * (1.0 - *urgency).powi(2);
+        self.quiet_latency.is_some() && timetable.advance(now, Duration::from_secs_f64(allowed))
     }
 
     fn bytes_per_s(&self, now: Duration, class: IoClass) -> f64 {

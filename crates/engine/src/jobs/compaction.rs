@@ -18,6 +18,9 @@ use crate::storage::Reader;
 use crate::store::Shared;
 use crate::{Direction, Error, Key, Result, Rewriter, Rule, Snapshot};
 
+/// A step of small entries would otherwise hold its core for milliseconds.
+const STEP_ENTRIES: usize = 512;
+
 pub(super) struct Compaction {
     /// Of the partition.
     keys: Range<Key>,
@@ -104,7 +107,10 @@ impl Compaction {
             self.rewriter.take().map_or(Ok(()), |it| it.finish(&mut output))?;
             self.rewriter = self.rule.map(|rule| rule(snapshot));
         }
-        while reader.read_bytes <= shared.context.options.segment_bytes as u64 / 4 {
+        for _ in 0..STEP_ENTRIES {
+            if reader.read_bytes > shared.context.options.segment_bytes as u64 / 4 {
+                break;
+            }
             match self.merge.advance(reader) {
                 Ok(true) => match &mut self.rewriter {
                     Some(rewriter) => {

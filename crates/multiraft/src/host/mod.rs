@@ -169,7 +169,8 @@ impl Host {
 
         self.collect(awake, out);
         let testimony = self.gate.check.testimony();
-        self.checkpointer.advance(&mut self.lanes, &self.syncs, testimony, out);
+        let is_awaited = self.vitals.health.catching_up || self.vitals.health.disk_low;
+        self.checkpointer.advance(&mut self.lanes, &self.syncs, testimony, is_awaited, out);
         self.checkpointer.write_snapshots_if_due(now.moment, &mut self.intake, out);
         self.check_healing(out);
         out.refill_due = self.refill == Refill::Due;

@@ -22,8 +22,9 @@ pub use self::readers::Readers;
 use crate::failure;
 use crate::host::HostHandle;
 
+/// Writers wait for a checkpoint that is late, and one that is not gives way of its own accord.
 const CHECKPOINTS: Settings =
-    Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 5 };
+    Settings { name: "checkpoint", max_threads: 1, batch: 1, niceness: 0 };
 const BACKGROUND: Settings = Settings { name: "background", max_threads: 4, batch: 1, niceness: 5 };
 
 pub struct Workers {

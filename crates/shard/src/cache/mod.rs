@@ -73,10 +73,11 @@ impl RowCache {
         checkpoint: Checkpoint,
     ) -> Result<Arc<dyn View>, EngineError> {
         let (before, changes) = (engine.view(), update::Changes::of(&checkpoint));
+        let pacer = checkpoint.pacer(engine);
         // The commit comes first, since it takes long and rows can be admitted meanwhile.
         let view = engine.commit(checkpoint)?;
         let number = self.0.updating.fetch_add(1, SeqCst).strict_add(1);
-        changes.apply(Rows { cache: &self.0, number }, &*before);
+        changes.apply(Rows { cache: &self.0, number }, &*before, pacer);
         Ok(self.in_front_of(view))
     }
 

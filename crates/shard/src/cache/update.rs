@@ -10,7 +10,7 @@ use flotilla_types::prefetch::{Reach, prefetch};
 
 use super::{Rows, items, tail};
 use crate::buffer::{Buffer, Entry, Sorting};
-use crate::checkpoint::prefetched;
+use crate::checkpoint::{Pacer, prefetched};
 use crate::keys::{self, Key, Kind, Parts, Space};
 use crate::values::LogState;
 use crate::{Checkpoint, Slot, View};
@@ -34,6 +34,7 @@ struct Change {
 struct Update<'a> {
     rows: Rows<'a>,
     before: &'a dyn View,
+    pacer: Pacer<'a>,
     sorting: Sorting<'a>,
     entries: Vec<Entry<'a>>,
     changes: Vec<Change>,
@@ -48,7 +49,7 @@ impl Changes {
 
     /// `before` is the view of the checkpoint before. The rows of slots that were dropped are left to
     /// be evicted, since nothing asks for them again.
-    pub fn apply(mut self, rows: Rows, before: &dyn View) {
+    pub fn apply(mut self, rows: Rows, before: &dyn View, pacer: Pacer) {
         self.0.retain(|(slot, buffer)| {
             let state = rows.cache.slots.get(*slot);
             // What a snapshot or a restore brings is not in the order of writing.
@@ -59,7 +60,8 @@ impl Changes {
             is_kept
         });
         let (sorting, entries, changes, items_row, tail_row) = Default::default();
-        let mut update = Update { rows, before, sorting, entries, changes, items_row, tail_row };
+        let mut update =
+            Update { rows, before, pacer, sorting, entries, changes, items_row, tail_row };
         let fetch = |(_, buffer): &(Slot, Arc<Buffer>), reach| match reach {
             Reach::Near => prefetch(&**buffer),
             Reach::Far => buffer.prefetch_entries(),
@@ -104,6 +106,7 @@ impl<'a> Update<'a> {
         let fetch = |change: &Change, reach| rows.prefetch(&change.row_key, reach);
         for Change { row_key, kind, entries, may_add } in prefetched(&self.changes, fetch) {
             let (entries, table) = (&self.entries[entries.clone()], &rows.cache.table);
+            entries.iter().for_each(|entry| self.pacer.count(entry.value));
             match kind {
                 Kind::Item => {
                     let is_new = || *may_add && !before.may_contain(entries[0].key);

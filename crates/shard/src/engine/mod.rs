@@ -26,6 +26,10 @@ pub trait Engine: Send + Sync {
     /// compaction. After an error, the engine must be opened again.
     fn commit(&self, checkpoint: Checkpoint) -> Result<Arc<dyn View>, EngineError>;
 
+    /// Called by the thread that commits, after each short stretch of an
+    /// [unhurried](Checkpoint::is_unhurried) checkpoint. It may let other threads have the core.
+    fn give_way(&self, _bytes: usize) {}
+
     /// Never waits.
     fn debt(&self) -> Debt {
         Debt::default()

@@ -63,8 +63,10 @@ impl RunsEngine {
         let (mut batch, mut admitted_bytes) = (self.store.batch(), 0);
         checkpoint.dropped_ranges().for_each(|range| batch.drop_range(&range.start..&range.end));
         promise_prepended(checkpoint, &mut batch);
+        let mut pacer = checkpoint.pacer(self);
         through_store(|store| checkpoint.write(store), &mut |key, value| {
             batch.put(key, value)?;
+            pacer.count(value);
             let bytes = batch.written_bytes()
                 - std::mem::replace(&mut admitted_bytes, batch.written_bytes());
             if bytes > 0 {
@@ -93,6 +95,10 @@ impl Engine for RunsEngine {
                 outcome => return Ok(outcome?),
             }
         }
+    }
+
+    fn give_way(&self, bytes: usize) {
+        self.scheduler.give_way(IoClass::Checkpoint, bytes);
     }
 
     fn debt(&self) -> Debt {

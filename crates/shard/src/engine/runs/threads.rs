@@ -85,6 +85,7 @@ impl Worker {
                     self.scheduler.admit(class, bytes as usize);
                 }
             }
+            self.scheduler.give_way(IoClass::Compaction, moved_bytes as usize);
             if step.is_last {
                 break;
             }

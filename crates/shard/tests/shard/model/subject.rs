@@ -201,7 +201,12 @@ impl<'a> Subject<'a> {
         }
         self.view = self
             .engine
-            .commit(Checkpoint { shards, records, dropped: vec![old.into()], tails: vec![] })
+            .commit(Checkpoint {
+                shards,
+                records,
+                dropped: vec![old.into()],
+                ..Checkpoint::default()
+            })
             .unwrap();
         (self.shard, self.stage) = (shard, Stage::Committed);
         self.replay_from(applied);
