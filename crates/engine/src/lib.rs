@@ -15,6 +15,7 @@
 //!
 //! docs/engine.md has the design.
 
+mod access;
 mod batch;
 mod blob;
 mod error;
@@ -31,6 +32,7 @@ mod storage;
 mod store;
 mod version;
 
+pub use access::{Access, BlockCache, BlockId};
 pub use batch::Batch;
 pub use error::{Damage, Error, Result};
 pub use jobs::{Job, Step};

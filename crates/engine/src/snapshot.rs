@@ -5,7 +5,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_disk::ReadBatch;
 
 use crate::key::successor;
 use crate::merge::Merge;
@@ -14,7 +13,7 @@ use crate::run::{Probe, ReadAhead};
 use crate::storage::Reader;
 use crate::store::Context;
 use crate::version::Version;
-use crate::{Direction, Error, Result};
+use crate::{Access, Direction, Error, Result};
 
 /// A batched scan opens this many runs at a time, where it need not open all. Fewer would save
 /// reads, and take more trips to the disk.
@@ -23,8 +22,6 @@ const BATCHED_STAGE_RUNS: usize = 4;
 /// What it shows never changes, garbage included: a rewriter may move data from one key to another,
 /// and a reader that saw that happen between two scans would miss the data. So holding it keeps space
 /// from being reused. Whoever holds one for long should swap it for a [refreshed](Self::refreshed) one.
-///
-/// Given a [`ReadBatch`], a read never waits for the disk, and may fail with [`Error::WouldBlock`].
 pub struct Snapshot {
     context: Arc<Context>,
     pub(crate) version: Arc<Version>,
@@ -68,16 +65,16 @@ impl Snapshot {
         later.take_while(is_in_reach).any(|partition| partition.may_hold(probe))
     }
 
-    pub fn get(&self, key: &[u8], batch: Option<&mut ReadBatch>) -> Result<Option<Bytes>> {
+    pub fn get<'a>(&'a self, key: &[u8], access: impl Into<Access<'a>>) -> Result<Option<Bytes>> {
         let version = &self.version;
         let Some(partition) = version.partition_of(key) else { return Ok(None) };
-        let reader = &mut Reader::new(&self.context.storage, batch);
+        let reader = &mut Reader::new(&self.context.storage, access);
         let (end, probe) = (successor(key), self.context.probe_for(key));
         partition.check_not_lost(key..&end)?;
         let mut find = || {
             for run in partition.candidates(key..&end, probe, reader)?.into_iter().rev() {
                 let mut cursor =
-                    partition.cursor(run, key..&end, Direction::Forward, ReadAhead::Growing);
+                    partition.cursor(run, key..&end, Direction::Forward, ReadAhead::Growing(0));
                 if cursor.advance(reader)? {
                     return Ok(cursor.value().map(Bytes::copy_from_slice));
                 }
@@ -88,17 +85,17 @@ impl Snapshot {
     }
 
     /// Visits keys in order until `visit` returns `false`. Its errors end the scan too.
-    pub fn scan<E: From<Error>>(
-        &self,
+    pub fn scan<'a, E: From<Error>>(
+        &'a self,
         Scan { keys, direction, group }: Scan,
-        batch: Option<&mut ReadBatch>,
+        access: impl Into<Access<'a>>,
         mut visit: impl FnMut(&[u8], &[u8]) -> Result<bool, E>,
     ) -> Result<(), E> {
-        let version = &self.version;
-        let is_wide = group.is_none() && batch.is_none();
-        let stage_len = if batch.is_some() { BATCHED_STAGE_RUNS } else { 1 };
-        let read_ahead = if is_wide { ReadAhead::Shared } else { ReadAhead::Growing };
-        let reader = &mut Reader::new(&self.context.storage, batch);
+        let (version, access) = (&self.version, access.into());
+        let (is_batched, expected_bytes) = (access.batch.is_some(), access.expected_bytes as u64);
+        let is_wide = group.is_none() && !is_batched;
+        let stage_len = if is_batched { BATCHED_STAGE_RUNS } else { 1 };
+        let reader = &mut Reader::new(&self.context.storage, access);
         let note = |error: &Error| self.context.note(error, version.checkpoint);
         let partitions = &version.partitions[version.overlapping(keys.clone())];
         for partition in in_order(partitions.iter(), direction) {
@@ -107,8 +104,16 @@ impl Snapshot {
             let is_in_turn = |run: &&usize| group.is_some() && partition.runs[**run].prepends;
             let in_turn = runs.iter().rev().take_while(is_in_turn).count();
             for stage in in_order(stages(&runs, in_turn, stage_len), direction) {
-                let cursor =
-                    |run: &usize| partition.cursor(*run, keys.clone(), direction, read_ahead);
+                let stage_bytes: u64 = stage.iter().map(|run| partition.runs[*run].bytes).sum();
+                let cursor = |run: &usize| {
+                    let share = expected_bytes * partition.runs[*run].bytes / stage_bytes.max(1);
+                    let read_ahead = if is_wide {
+                        ReadAhead::Shared
+                    } else {
+                        ReadAhead::Growing(share as usize)
+                    };
+                    partition.cursor(*run, keys.clone(), direction, read_ahead)
+                };
                 let mut merge = Merge::new(stage.iter().map(cursor).collect(), direction);
                 while merge.advance(reader).inspect_err(note)? {
                     if let Some(value) = merge.value()

@@ -13,7 +13,7 @@ use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::blob::Blob;
 use crate::heap::{Extent, Heap};
-use crate::{Error, Result};
+use crate::{Access, BlockCache, Error, Result};
 
 /// The most that is read at once, unless a block is larger.
 pub(crate) const WINDOW_BYTES: usize = 256 << 10;
@@ -117,12 +117,14 @@ pub(crate) struct Reader<'a> {
     storage: &'a Storage,
     /// Without one, reads wait for the disk.
     batch: Option<&'a mut ReadBatch>,
+    pub blocks: Option<&'a dyn BlockCache>,
     pub read_bytes: u64,
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(storage: &'a Storage, batch: Option<&'a mut ReadBatch>) -> Reader<'a> {
-        Reader { storage, batch, read_bytes: 0 }
+    pub fn new(storage: &'a Storage, access: impl Into<Access<'a>>) -> Reader<'a> {
+        let Access { batch, blocks, .. } = access.into();
+        Reader { storage, batch, blocks, read_bytes: 0 }
     }
 
     /// What the cache holds for this place in `blob`, or else what `load` returns.

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use flotilla_disk::{ReadBatch, ReadMethod};
+use flotilla_engine::Access;
 use parking_lot::Mutex;
 
 use crate::keys::Key;
@@ -117,28 +118,25 @@ impl<L, T: Task> Progress<'_, L, T> {
     }
 }
 
-/// Calls `read` with a view whose gets and scans go through the batch, if there is one.
-pub(crate) fn through<T>(
-    view: &dyn View,
-    batch: Option<&mut ReadBatch>,
+/// Calls `read` with a view whose gets and scans all use `access`.
+pub(crate) fn through<'a, T>(
+    view: &'a dyn View,
+    access: impl Into<Access<'a>>,
     read: impl FnOnce(&dyn View) -> T,
 ) -> T {
-    match batch {
-        Some(batch) => read(&Batched { view, batch: Mutex::new(batch) }),
-        None => read(view),
-    }
+    read(&Through { view, access: Mutex::new(access.into()) })
 }
 
-struct Batched<'a> {
+struct Through<'a> {
     view: &'a dyn View,
     /// Locked during a scan, so a read from within a visitor waits for the disk.
-    batch: Mutex<&'a mut ReadBatch>,
+    access: Mutex<Access<'a>>,
 }
 
-impl View for Batched<'_> {
+impl View for Through<'_> {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
-        match self.batch.try_lock() {
-            Some(mut batch) => self.view.get_batched(key, &mut batch),
+        match self.access.try_lock() {
+            Some(mut access) => self.view.get_with(key, access.reborrow()),
             None => self.view.get(key),
         }
     }
@@ -149,8 +147,8 @@ impl View for Batched<'_> {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        match self.batch.try_lock() {
-            Some(mut batch) => self.view.scan_batched(range, direction, &mut batch, visit),
+        match self.access.try_lock() {
+            Some(mut access) => self.view.scan_with(range, direction, access.reborrow(), visit),
             None => self.view.scan(range, direction, visit),
         }
     }
@@ -164,7 +162,7 @@ impl View for Batched<'_> {
     }
 }
 
-impl std::fmt::Debug for Batched<'_> {
+impl std::fmt::Debug for Through<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
         self.view.fmt(formatter)
     }

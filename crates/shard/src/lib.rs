@@ -40,9 +40,11 @@ mod stored;
 mod tail;
 mod values;
 
+pub use flotilla_engine::Access;
+
 pub use apply::{Appended, Applied};
 pub use batch::{Batcher, DiskReads, Finished, Task};
-pub use cache::{CacheStats, RowCache, Rows};
+pub use cache::{Blocks, CacheStats, RowCache, Rows};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;

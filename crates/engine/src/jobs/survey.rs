@@ -144,8 +144,9 @@ impl Survey {
         }
         let (end, probe) = (successor(key), shared.context.probe_for(key));
         for newer in self.partition.candidates(key..&end, probe, reader)? {
-            let cursor =
-                || self.partition.cursor(newer, key..&end, Direction::Forward, ReadAhead::Growing);
+            let cursor = || {
+                self.partition.cursor(newer, key..&end, Direction::Forward, ReadAhead::Growing(0))
+            };
             if newer > run && cursor().advance(reader)? {
                 return Ok(Some(newer));
             }

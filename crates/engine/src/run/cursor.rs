@@ -10,7 +10,7 @@ use super::segment::Index;
 use super::{BlockCursor, Run, expand};
 use crate::key::{borrowed, intersection, owned};
 use crate::storage::{Cached, Reader, WINDOW_BYTES};
-use crate::{Direction, Error, Key, Result};
+use crate::{BlockId, Direction, Error, Key, Result};
 
 /// How many blocks are cached together by [`ReadAhead::Shared`].
 const CHUNK_BLOCKS: usize = 16;
@@ -20,8 +20,8 @@ pub(crate) type Spans = SmallVec<[Range<Key>; 1]>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum ReadAhead {
-    /// One block at first, and then more each time, since the caller may stop early.
-    Growing,
+    /// This many bytes or one block at first, and then more each time, since the caller may stop early.
+    Growing(usize),
     /// The same, but the first reads go through the cache, and take in blocks beyond the range.
     /// So a series of scans of small, neighbouring ranges reads the disk like one long scan.
     Shared,
@@ -158,21 +158,35 @@ impl Cursor {
     }
 
     fn load_block(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
-        if !self.window_blocks.contains(&block) {
-            self.read_window(block, reader)?;
-        }
-        let segment = &self.run.segments[self.segment];
-        let window = (self.index.place_of(self.window_blocks.clone()).start, &self.window);
-        match segment.blob.check(self.index.place_of(block..block + 1), window, reader) {
-            Ok(contents) => self.entries.reset(expand(contents)?),
-            Err(error) => return Err(self.blame(error, &segment.keys_of(&self.index, block))),
-        }
+        let offset = self.index.place_of(block..block + 1).start as u32;
+        let id = BlockId { blob: self.run.segments[self.segment].blob.id, offset };
+        let entries = match reader.blocks.and_then(|cache| cache.get(id)) {
+            Some(entries) => entries,
+            None => {
+                let entries = self.read_block(block, reader)?;
+                reader.blocks.inspect(|cache| cache.offer(id, &entries));
+                entries
+            }
+        };
+        self.entries.reset(entries);
         if self.direction == Direction::Backward {
             self.entries.reverse()?;
         } else if self.may_start_early {
             self.entries.seek(&self.span.start)?;
         }
         Ok(())
+    }
+
+    fn read_block(&mut self, block: usize, reader: &mut Reader) -> Result<Bytes> {
+        if !self.window_blocks.contains(&block) {
+            self.read_window(block, reader)?;
+        }
+        let segment = &self.run.segments[self.segment];
+        let window = (self.index.place_of(self.window_blocks.clone()).start, &self.window);
+        match segment.blob.check(self.index.place_of(block..block + 1), window, reader) {
+            Ok(contents) => Ok(expand(contents)?),
+            Err(error) => Err(self.blame(error, &segment.keys_of(&self.index, block))),
+        }
     }
 
     fn read_window(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
@@ -199,9 +213,9 @@ impl Cursor {
     /// `block`, and as many of those that remain as are worth reading with it.
     fn blocks_ahead(&self, block: usize) -> Range<usize> {
         let most_bytes = match (self.read_ahead, self.reads) {
-            (ReadAhead::Growing, 0) => 0,
-            (ReadAhead::Growing, 1) => WINDOW_BYTES / 16,
-            (ReadAhead::Growing, 2) => WINDOW_BYTES / 4,
+            (ReadAhead::Growing(first), 0) => first.min(WINDOW_BYTES),
+            (ReadAhead::Growing(first), 1) => (2 * first).clamp(WINDOW_BYTES / 16, WINDOW_BYTES),
+            (ReadAhead::Growing(first), 2) => (4 * first).clamp(WINDOW_BYTES / 4, WINDOW_BYTES),
             _ => WINDOW_BYTES,
         };
         let (mut chosen, mut remaining) = (block..block + 1, self.blocks.clone());

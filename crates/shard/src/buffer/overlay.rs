@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use flotilla_disk::ReadBatch;
+use flotilla_engine::Access;
 
 use super::page::{Entry, Page};
 use crate::batch::through;
 use crate::header::Header;
 use crate::keys::{self, Key, Space};
-use crate::{Direction, EngineError, View, Visitor};
+use crate::{Blocks, Direction, EngineError, View, Visitor};
 
 #[derive(Debug)]
 pub(crate) struct Overlay {
@@ -112,18 +112,18 @@ impl View for Overlay {
         self.scan_over(&*self.base, range, direction, visit)
     }
 
-    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
-        through(&*self.base, Some(batch), |base| self.get_over(base, key))
+    fn get_with(&self, key: &[u8], access: Access) -> Result<Option<Bytes>, EngineError> {
+        through(&*self.base, access, |base| self.get_over(base, key))
     }
 
-    fn scan_batched(
+    fn scan_with(
         &self,
         range: &Range<Key>,
         direction: Direction,
-        batch: &mut ReadBatch,
+        access: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        through(&*self.base, Some(batch), |base| self.scan_over(base, range, direction, visit))
+        through(&*self.base, access, |base| self.scan_over(base, range, direction, visit))
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
@@ -132,6 +132,10 @@ impl View for Overlay {
 
     fn copied_bytes(&self) -> usize {
         self.copied_bytes
+    }
+
+    fn blocks(&self) -> Option<Blocks<'_>> {
+        self.base.blocks()
     }
 }
 

@@ -1,5 +1,6 @@
 //! The row cache: what reads have found, kept up to date by each checkpoint. It stands in front of
-//! any engine, and holds a row for each partition's [items] and for each log's [tail].
+//! any engine, and holds a row for each partition's [items] and for each log's [tail]. Reads that
+//! no row can serve keep their [blocks] in the same memory.
 //!
 //! Invariant: a valid row is as of the last checkpoint that has updated the rows, or of the one
 //! that is updating them. So a row is admitted only from the newest view, and not once the next
@@ -10,6 +11,7 @@
 //! checkpoint's view. A lookup on another thread has no buffers, and trusts rows only while its view
 //! is the newest.
 
+mod blocks;
 pub(crate) mod items;
 mod slots;
 mod table;
@@ -22,9 +24,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
-use flotilla_disk::ReadBatch;
+use flotilla_engine::Access;
 use flotilla_types::prefetch::Reach;
 
+pub use self::blocks::Blocks;
 use self::slots::Slots;
 pub use self::table::CacheStats;
 use self::table::{Entry, Table};
@@ -175,18 +178,18 @@ impl View for CachedView {
         self.view.scan(range, direction, visit)
     }
 
-    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
-        self.view.get_batched(key, batch)
+    fn get_with(&self, key: &[u8], access: Access) -> Result<Option<Bytes>, EngineError> {
+        self.view.get_with(key, access)
     }
 
-    fn scan_batched(
+    fn scan_with(
         &self,
         range: &Range<Key>,
         direction: Direction,
-        batch: &mut ReadBatch,
+        access: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        self.view.scan_batched(range, direction, batch, visit)
+        self.view.scan_with(range, direction, access, visit)
     }
 
     fn may_contain(&self, key: &[u8]) -> bool {
@@ -208,5 +211,9 @@ impl View for CachedView {
 
     fn rows(&self) -> Option<Rows<'_>> {
         Some(Rows { cache: &self.cache, number: self.number })
+    }
+
+    fn blocks(&self) -> Option<Blocks<'_>> {
+        Some(Blocks::new(&self.cache.table))
     }
 }

@@ -11,12 +11,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_disk::ReadBatch;
+use flotilla_engine::Access;
 use flotilla_types::codec::Malformed;
 
 pub use self::damage::Damage;
 use crate::keys::Key;
-use crate::{Checkpoint, Rows};
+use crate::{Blocks, Checkpoint, Rows};
 
 pub trait Engine: Send + Sync {
     /// The last checkpoint.
@@ -91,17 +91,17 @@ pub trait View: Send + Sync + Debug {
         visit: &mut Visitor,
     ) -> Result<(), EngineError>;
 
-    /// Notes in `batch` the blocks that it lacks, and then fails with [`EngineError::WouldBlock`].
-    fn get_batched(&self, key: &[u8], _: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
+    /// Given a batch, it notes there the blocks that it lacks, and then fails with [`EngineError::WouldBlock`].
+    fn get_with(&self, key: &[u8], _: Access) -> Result<Option<Bytes>, EngineError> {
         self.get(key)
     }
 
     /// Likewise. It may have visited some keys by then, and will visit them again at the next try.
-    fn scan_batched(
+    fn scan_with(
         &self,
         range: &Range<Key>,
         direction: Direction,
-        _: &mut ReadBatch,
+        _: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
         self.scan(range, direction, visit)
@@ -128,6 +128,11 @@ pub trait View: Send + Sync + Debug {
 
     /// The row cache, if that stands in front of it. No engine need know of it.
     fn rows(&self) -> Option<Rows<'_>> {
+        None
+    }
+
+    /// The cache's blocks. Unlike rows, they are right for a view that lays changes over the engine's.
+    fn blocks(&self) -> Option<Blocks<'_>> {
         None
     }
 }

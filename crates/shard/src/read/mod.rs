@@ -21,8 +21,11 @@ use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
-use crate::{EngineError, Shard, SlotRange, View, stored};
+use crate::{Access, Blocks, EngineError, Shard, SlotRange, View, stored};
 
+/// A trip to the disk costs as much as reading tens of KiB more, so a scan guesses high.
+const GUESSED_ITEM_BYTES: usize = 2 << 10;
+const MOST_GUESSED_BYTES: usize = 48 << 10;
 const WELL_FORMED: &str = "buffered entries are well formed";
 
 #[derive(Debug)]
@@ -155,8 +158,8 @@ impl Read {
 
 impl Lookup {
     /// May wait for the disk.
-    pub fn run(self) -> Result<Answer, EngineError> {
-        self.plan.run(&*self.view, self.now, self.last_drop)
+    pub fn run(mut self) -> Result<Answer, EngineError> {
+        self.attempt(None)
     }
 }
 
@@ -164,7 +167,17 @@ impl Task for Lookup {
     type Output = Answer;
 
     fn attempt(&mut self, batch: Option<&mut ReadBatch>) -> Result<Answer, EngineError> {
-        through(&*self.view, batch, |view| self.plan.clone().run(view, self.now, self.last_drop))
+        let leaves_a_row = matches!(self.plan, Plan::Get { .. } | Plan::Latest { .. });
+        let blocks = self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
+        let expected_bytes = match &self.plan {
+            Plan::Scan { room, .. } => (room.items * GUESSED_ITEM_BYTES).min(MOST_GUESSED_BYTES),
+            _ => 0,
+        };
+        let access = Access { batch, blocks: blocks.as_ref().map(|it| it as _), expected_bytes };
+        let run = |view: &dyn View| self.plan.clone().run(view, self.now, self.last_drop);
+        let answer = through(&*self.view, access, run)?;
+        blocks.into_iter().for_each(Blocks::admit);
+        Ok(answer)
     }
 
     fn bytes_of(answer: &Answer) -> usize {

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_disk::{Disk, File, ReadBatch, ReadMethod, SimDisk};
+use flotilla_disk::{Disk, File, ReadMethod, SimDisk};
 use flotilla_shard::*;
 use flotilla_types::*;
 
@@ -36,7 +36,8 @@ impl Engine for Cold<MemEngine> {
 }
 
 impl Cold<Arc<dyn View>> {
-    fn need(&self, key: &[u8], value: &[u8], batch: &mut ReadBatch) -> Result<(), EngineError> {
+    fn need(&self, key: &[u8], value: &[u8], access: Access) -> Result<(), EngineError> {
+        let Some(batch) = access.batch else { return Ok(()) };
         let length = value.len().min(1 << 19);
         let block = batch.read(&self.1, 0, self.2.hash_one(key) % (1 << 19), length);
         block.map(drop).or(Err(EngineError::WouldBlock))
@@ -57,19 +58,19 @@ impl View for Cold<Arc<dyn View>> {
         self.0.scan(range, way, visit)
     }
 
-    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
-        self.get(key)?.map(|value| self.need(key, &value, batch).map(|()| value)).transpose()
+    fn get_with(&self, key: &[u8], access: Access) -> Result<Option<Bytes>, EngineError> {
+        self.get(key)?.map(|value| self.need(key, &value, access).map(|()| value)).transpose()
     }
 
-    fn scan_batched(
+    fn scan_with(
         &self,
         range: &Range<Key>,
         way: Direction,
-        batch: &mut ReadBatch,
+        mut access: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
         self.scan(range, way, &mut |key, value| {
-            self.need(key, value, batch)?;
+            self.need(key, value, access.reborrow())?;
             visit(key, value)
         })
     }

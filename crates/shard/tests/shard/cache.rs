@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use flotilla_disk::SimDisk;
 use flotilla_shard::*;
 use flotilla_types::*;
 use parking_lot::Mutex;
 
+use crate::batches::run_together;
 use crate::replica::*;
 
 /// An engine as a host uses it.
@@ -204,4 +206,30 @@ fn lookups_that_race_with_commits_and_evictions_leave_no_stale_row() {
         done.store(true, Ordering::Relaxed);
         assert_eq!(stale, None);
     });
+}
+
+#[test]
+fn scans_old_records_and_large_values_read_the_disk_once_and_still_see_later_writes() {
+    let options = RunsOptions { threads: 0, ..RunsOptions::new(1 << 20) };
+    let engine = RunsEngine::open(Arc::new(SimDisk::new(0)), "state", options).unwrap();
+    let mut replica = Replica::new(Cached::new(engine, 8 << 20));
+    let scan = Query::Scan { partition: ROOM, start: "".into(), end: None, limit: 50 };
+    for bytes in [1000, 1001] {
+        replica.write(put("large", 100 * bytes));
+        (0..60).for_each(|key| _ = [put(key, bytes), append(bytes)].map(|it| replica.write(it)));
+        replica.checkpoint();
+        for query in [scan.clone(), read_log(LogRange::From(0), 100), get("large")] {
+            let [first, second] = [(); 2].map(|()| {
+                let Ok(Read::Deferred(lookup)) = replica.shard.read(query.clone(), &replica.view)
+                else {
+                    panic!("no row answers {query:?}");
+                };
+                let (mut finished, disk) = run_together(vec![((), lookup)]);
+                (finished.remove(0).1.unwrap(), disk.reads)
+            });
+            let uncached = finish(replica.shard.read(query, &replica.engine.engine.view()));
+            assert!(first.1 > 0 && second.1 == 0, "{} reads, then {}", first.1, second.1);
+            assert!(first.0 == second.0 && Ok(first.0) == uncached);
+        }
+    }
 }

@@ -57,6 +57,7 @@ pub(super) struct Table {
     stripes: Box<[Aligned]>,
     hasher: FixedState,
     most_bytes: usize,
+    page_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -109,7 +110,13 @@ impl Table {
             stripes: (0..count).map(|_| Aligned(Mutex::new(stripe()))).collect(),
             hasher,
             most_bytes: bytes,
+            page_bytes,
         }
+    }
+
+    /// Near enough, with its key.
+    pub fn largest_row_bytes(&self) -> usize {
+        self.page_bytes / 16 * 15
     }
 
     pub fn stats(&self) -> CacheStats {

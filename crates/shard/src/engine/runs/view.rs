@@ -2,7 +2,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_disk::ReadBatch;
+use flotilla_engine::Access;
 use flotilla_engine::{Scan, Snapshot};
 
 use crate::keys::{self, Key};
@@ -33,18 +33,18 @@ impl View for RunsView {
         self.0.scan(scan_of(range, direction), None, visit)
     }
 
-    fn get_batched(&self, key: &[u8], batch: &mut ReadBatch) -> Result<Option<Bytes>, EngineError> {
-        Ok(self.0.get(key, Some(batch))?)
+    fn get_with(&self, key: &[u8], access: Access) -> Result<Option<Bytes>, EngineError> {
+        Ok(self.0.get(key, access)?)
     }
 
-    fn scan_batched(
+    fn scan_with(
         &self,
         range: &Range<Key>,
         direction: Direction,
-        batch: &mut ReadBatch,
+        access: Access,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        self.0.scan(scan_of(range, direction), Some(batch), visit)
+        self.0.scan(scan_of(range, direction), access, visit)
     }
 
     fn may_contain(&self, key: &[u8]) -> bool {
