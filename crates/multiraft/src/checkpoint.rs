@@ -81,7 +81,9 @@ impl LaneChanges {
 
     pub fn saved(&mut self, shard: ShardId, record: Vec<u8>, frozen: Option<Frozen>) {
         if self.saved.last().is_none_or(|part| part.records.len() == REPLICAS_PER_PART) {
-            self.saved.push(Checkpoint::default());
+            let (shards, records) =
+                (Vec::with_capacity(REPLICAS_PER_PART), Vec::with_capacity(REPLICAS_PER_PART));
+            self.saved.push(Checkpoint { shards, records, ..Checkpoint::default() });
         }
         let part = self.saved.last_mut().expect("there is one with room");
         part.records.push((shard.0.into(), Some(record)));

@@ -36,6 +36,7 @@ mod restore;
 mod scoped_id;
 mod shard;
 mod snapshot;
+mod spare;
 mod stored;
 mod tail;
 mod values;

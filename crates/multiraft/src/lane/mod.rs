@@ -21,6 +21,7 @@ use self::agenda::Agenda;
 pub use self::births::{Birth, Grave};
 pub use self::fast_path::Ready;
 pub use self::prefetch::for_each_prefetched;
+use self::prefetch::for_each_prefetched_with;
 use self::table::Table;
 use crate::checkpoint::LaneChanges;
 use crate::env::{Env, Review};
@@ -217,13 +218,16 @@ impl Lane {
         );
         let mut releases = self.changes.take_to_release(stride);
         let mut saves = self.changes.take_to_save(stride - releases.len());
-        let need = |&shard: &ShardId| (shard, Need::Read);
-        for_each_prefetched(slice::from_mut(self), &mut releases, need, |lane, shard| {
+        let (lanes, need) = (slice::from_mut(self), |&shard: &ShardId| (shard, Need::Term));
+        let also = |replica: &Replica, _: &ShardId, reach| replica.prefetch_for_release(reach);
+        for_each_prefetched_with(lanes, &mut releases, need, also, |lane, shard| {
             if let Some(seat) = lane.seats.get_mut(shard) {
                 seat.replica.state().checkpointed();
             }
         });
-        for_each_prefetched(slice::from_mut(self), &mut saves, need, |lane, shard| {
+        let need = |&shard: &ShardId| (shard, Need::Read);
+        let also = |replica: &Replica, _: &ShardId, reach| replica.prefetch_for_save(reach);
+        for_each_prefetched_with(lanes, &mut saves, need, also, |lane, shard| {
             lane.save(shard, env)
         });
     }

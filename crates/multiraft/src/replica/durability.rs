@@ -6,6 +6,7 @@
 //!    Its copy counts toward a majority only once synced.
 
 use flotilla_shard::Shard;
+use flotilla_types::prefetch::{Reach, prefetch};
 use flotilla_types::{BatchNo, Error, ShardId};
 use smallvec::SmallVec;
 
@@ -208,6 +209,23 @@ impl Replica {
 
     pub fn records<'a>(&self, out: &'a mut Outbox) -> RecordWriter<'a> {
         RecordWriter { out: &mut out.records, shard: self.shard, serial: self.id.serial }
+    }
+
+    #[inline]
+    pub fn prefetch_for_save(&self, reach: Reach) {
+        self.state.prefetch_for_freeze(reach);
+        if reach == Reach::Near {
+            prefetch(self.consensus.entries().marks());
+        }
+    }
+
+    /// For a caller that has fetched none of the replica's own fields.
+    #[inline]
+    pub fn prefetch_for_release(&self, reach: Reach) {
+        match reach {
+            Reach::Near => prefetch(&self.state),
+            Reach::Far => self.state.prefetch_for_freeze(Reach::Near),
+        }
     }
 
     /// This replica's record for a checkpoint. Call it between visits.

@@ -197,8 +197,10 @@ impl Replica {
     pub fn prefetch(&self, need: Need, reach: Reach) {
         let entries = self.consensus.entries();
         let will_apply = need >= Need::Apply && entries.applied() < entries.last();
-        if will_apply || need == Need::Read {
+        if will_apply {
             self.state.prefetch(reach);
+        } else if need == Need::Read {
+            self.state.prefetch_for_read(reach);
         }
         match (reach, self.role.leader()) {
             (Reach::Near, lead) => {

@@ -25,7 +25,7 @@ use crate::drops::Drops;
 use crate::keys::{self, Key, Space};
 
 /// Up to this size a buffer is one page, which moves as it grows. Then it adds pages.
-const FIRST_PAGE_BYTES: usize = 4 << 10;
+const FIRST_PAGE_BYTES: usize = 8 << 10;
 /// Bounds what a scan looks through on the caller's thread.
 const LARGEST_PAGE_BYTES: usize = 128 << 10;
 /// So that a page's end, which is too short for the next entry, wastes little.
@@ -39,6 +39,7 @@ static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
 #[derive(Debug, Default)]
 pub(crate) struct Buffer {
     index: HashTable<Indexed>,
+    pub filter: GroupFilter,
     open: Page,
     full: Vec<Arc<Page>>,
     full_bytes: usize,
@@ -46,6 +47,32 @@ pub(crate) struct Buffer {
     pub drops: Drops,
     /// Records came from a snapshot, newest first, so their links run the wrong way.
     pub installed: bool,
+}
+
+/// A Bloom filter of a buffer's groups, with one bit for each. Most buffers have about ten.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct GroupFilter([u64; 2]);
+
+#[derive(Clone, Copy)]
+pub(crate) struct GroupHash(u32);
+
+impl GroupFilter {
+    #[inline]
+    pub fn may_hold(self, GroupHash(hash): GroupHash) -> bool {
+        self.0[(hash >> 22 & 1) as usize] >> (hash >> 16 & 63) & 1 == 1
+    }
+
+    #[inline]
+    fn add(&mut self, GroupHash(hash): GroupHash) {
+        self.0[(hash >> 22 & 1) as usize] |= 1 << (hash >> 16 & 63);
+    }
+}
+
+impl GroupHash {
+    #[inline]
+    pub fn of(group: &[u8]) -> GroupHash {
+        GroupHash(HASHER.hash_one(group) as u32)
+    }
 }
 
 /// The memory in which entries are sorted.
@@ -66,6 +93,25 @@ impl Buffer {
         self.open.reserve(bytes.min(FIRST_PAGE_BYTES));
     }
 
+    pub fn has_memory(&self) -> bool {
+        self.open.len() + self.open.room() > 0
+    }
+
+    /// Whether it is one page, of which little would lie unused if it were filled again.
+    pub fn is_small(&self) -> bool {
+        self.full.is_empty() && self.open.len() <= FIRST_PAGE_BYTES
+    }
+
+    /// An empty buffer in the same memory, unless that is far more than the `expected_bytes`.
+    pub fn recycle(self, expected_bytes: usize) -> Buffer {
+        let Buffer { mut index, open, .. } = self;
+        if open.len() + open.room() > 2 * expected_bytes + 512 {
+            return Buffer::default();
+        }
+        index.clear();
+        Buffer { index, open: open.recycle(), ..Buffer::default() }
+    }
+
     /// Gets ready for [`entries`](Buffer::entries). The processor sees the rest of a long page coming.
     #[inline]
     pub fn prefetch_entries(&self) {
@@ -81,8 +127,12 @@ impl Buffer {
     }
 
     #[inline]
-    pub fn prefetch(&self) {
+    pub fn prefetch_end(&self) {
         self.open.prefetch();
+    }
+
+    #[inline]
+    pub fn prefetch_index(&self) {
         // A small index fits in a line or two. In a large one this is the wrong line, but cheap.
         if let Some(last) = self.index.get_bucket(self.index.num_buckets() - 1) {
             prefetch(last);
@@ -116,8 +166,11 @@ impl Buffer {
 
     /// The entries of `group`, newest first.
     #[inline]
-    pub fn history(&self, group: impl AsRef<[u8]>) -> impl Iterator<Item = Entry<'_>> {
-        let hash = short_hash(group.as_ref());
+    pub fn history(
+        &self,
+        group: impl AsRef<[u8]>,
+        GroupHash(hash): GroupHash,
+    ) -> impl Iterator<Item = Entry<'_>> {
         let last = self.index.find(widen(hash), |indexed| indexed.hash == hash);
         let mut next = last.map_or(Place::NOWHERE, |indexed| indexed.place);
         let chain = std::iter::from_fn(move || {
@@ -163,7 +216,8 @@ impl Buffer {
             self.make_room(bytes);
         }
         let place = Place { page: self.full.len() as u32, offset: self.open.len() as u32 };
-        let hash = short_hash(group_of(key));
+        let group @ GroupHash(hash) = GroupHash::of(group_of(key));
+        self.filter.add(group);
         let matches = |indexed: &Indexed| indexed.hash == hash;
         let previous = match self.index.entry(widen(hash), matches, |indexed| widen(indexed.hash)) {
             hash_table::Entry::Occupied(last) => mem::replace(&mut last.into_mut().place, place),
@@ -198,11 +252,6 @@ fn group_of(key: &[u8]) -> &[u8] {
     if Space::of(key) == Some(Space::Records) { keys::without_position(key) } else { key }
 }
 
-#[inline]
-fn short_hash(group: &[u8]) -> u32 {
-    HASHER.hash_one(group) as u32
-}
-
 /// The table takes its buckets from a hash's low bits and its tags from the high ones.
 #[inline]
 pub(crate) fn widen(hash: u32) -> u64 {
@@ -223,9 +272,26 @@ mod tests {
                 buffer.put_sized(&key, value_bytes, |out| out.extend(&value));
                 let pages = buffer.full.iter().map(|page| &**page).chain([&buffer.open]);
                 let unused: usize = pages.map(|page| page.room()).sum();
-                assert!(unused <= buffer.bytes(), "{number} of {value_bytes} bytes");
+                assert!(
+                    unused <= buffer.bytes() + super::FIRST_PAGE_BYTES,
+                    "{number} of {value_bytes} bytes"
+                );
             }
         }
+    }
+
+    #[test]
+    fn a_busy_shard_fills_the_same_two_pages_in_turn() {
+        let mut shard = Shard::new(Slot(1));
+        let key = |number: u8| Partition::new(Slot(1), b"room").item(&[number]);
+        let pages = [0, 1, 2, 3].map(|number| {
+            shard.change().active.delete(&key(number));
+            shard.checkpointed();
+            let held = [0, 1, 2, 3].map(|other| shard.buffered_item(&key(other)).is_some());
+            assert_eq!(held, [0, 1, 2, 3].map(|other| other == number));
+            shard.freeze().unwrap().buffer.entries().next().unwrap().key.as_ptr()
+        });
+        assert_eq!(pages[..2], pages[2..]);
     }
 
     #[test]

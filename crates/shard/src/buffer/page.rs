@@ -60,11 +60,16 @@ impl Page {
 
     #[inline]
     pub(super) fn prefetch(&self) {
-        prefetch_end(&self.bytes, 4);
+        prefetch_end(&self.bytes, 3);
     }
 
     pub(super) fn reserve(&mut self, bytes: usize) {
         self.bytes.reserve_exact(bytes);
+    }
+
+    pub(super) fn recycle(mut self) -> Page {
+        self.bytes.clear();
+        Page { bytes: self.bytes, sorted: OnceLock::new() }
     }
 
     #[inline]

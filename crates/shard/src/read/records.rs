@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use flotilla_types::{Answer, LogPage, LogRange, Record, ShardTime};
 use smallvec::SmallVec;
 
@@ -21,6 +22,8 @@ use crate::{Direction, EngineError, Shard, View, stored};
 
 /// A read of up to this many of a log's latest records leaves them cached.
 const LONGEST_TAIL: u32 = 100;
+/// Records share their row's allocation, unless a few of them could hold on to much.
+const LARGEST_SHARED_ROW_BYTES: usize = 4 << 10;
 
 /// A page of a log in the making.
 #[derive(Clone, Debug)]
@@ -67,14 +70,13 @@ impl Shard {
         let wants_tail = range == LogRange::LATEST && (1..=LONGEST_TAIL).contains(&limit);
         let capacity = limit as u8;
         let row = wants_tail.then(|| tail::recall(&**view, &read.log, capacity)).flatten();
-        let tail = row.as_deref().map(Tail::decode);
-        if tail.is_some_and(|tail| read.take_tail(tail, is_erased)) {
+        if row.as_ref().is_some_and(|row| read.take_tail(row, is_erased)) {
             return Read::Ready(read.finish());
         }
         if has_erasures {
             let view = self.overlay(&[keys::erasures(&read.log, 1..u64::MAX)], view);
             self.defer(view, Plan::Log(read.into()))
-        } else if wants_tail && tail.is_none_or(|tail| tail.capacity < capacity) {
+        } else if wants_tail && row.is_none_or(|row| Tail::decode(&row).capacity < capacity) {
             self.defer(view.clone(), Plan::Latest { read: read.into(), capacity })
         } else {
             self.defer(view.clone(), Plan::Log(read.into()))
@@ -145,13 +147,20 @@ impl LogRead {
         }
     }
 
-    /// Takes what it wants from a tail, and returns whether that was all.
-    fn take_tail(&mut self, tail: Tail, is_erased: impl Fn(&[u8], u64) -> bool) -> bool {
+    /// Takes what it wants from a tail's `row`, and returns whether that was all.
+    fn take_tail(&mut self, row: &Bytes, is_erased: impl Fn(&[u8], u64) -> bool) -> bool {
+        let tail = Tail::decode(row);
+        let own = |value: &[u8]| match row.len() <= LARGEST_SHARED_ROW_BYTES {
+            true => row.slice_ref(value),
+            false => Bytes::copy_from_slice(value),
+        };
         self.learn(tail.state);
         let wanted = self.positions();
         let mut records = tail.records().skip_while(|record| record.position >= wanted.end);
         let wants_more = records.all(|it| {
-            it.position >= wanted.start && self.push_older(it, is_erased(&self.log, it.position))
+            it.position >= wanted.start
+                && self.is_live(it)
+                && self.push_with(it, is_erased(&self.log, it.position), own)
         });
         !wants_more || tail.whole
     }
@@ -163,7 +172,7 @@ impl LogRead {
         capacity: u8,
     ) -> Result<Answer, EngineError> {
         let row = tail::read(view, &self.log, last_drop, capacity)?;
-        let is_done = self.take_tail(Tail::decode(&row), |_, _| false);
+        let is_done = self.take_tail(&row, |_, _| false);
         if is_done { Ok(self.finish()) } else { self.scan(view, last_drop) }
     }
 
@@ -211,7 +220,7 @@ impl LogRead {
         let end = if self.range == LogRange::LATEST { u64::MAX } else { wanted.end };
         log.newest_first(wanted.start..end, |it| {
             it.position >= wanted.end
-                || self.push_older(it, erased.binary_search(&it.position).is_ok())
+                || (self.is_live(it) && self.push(it, erased.binary_search(&it.position).is_ok()))
         })?;
         // The range lay before every live record, so newer ones may have expired too.
         if self.records.is_empty() && self.range != LogRange::LATEST {
@@ -234,23 +243,34 @@ impl LogRead {
         log.erased(wanted.start..wanted.end.min(last + 1), direction, self.room.items)
     }
 
-    /// For a reader going back. Returns whether to go on.
-    fn push_older(&mut self, record: Packed, is_erased: bool) -> bool {
+    /// For a reader going back, who has found where the log begins if it is not.
+    fn is_live(&mut self, record: Packed) -> bool {
         if record.times.shard < self.expired_before {
             self.mark = record.position + 1;
             return false;
         }
-        self.push(record, is_erased)
+        true
     }
 
     /// Returns whether there is room for another.
     fn push(&mut self, record: Packed, is_erased: bool) -> bool {
+        self.push_with(record, is_erased, Bytes::copy_from_slice)
+    }
+
+    #[inline]
+    fn push_with(
+        &mut self,
+        record: Packed,
+        is_erased: bool,
+        own: impl FnOnce(&[u8]) -> Bytes,
+    ) -> bool {
         if self.records.is_empty() {
             self.records.reserve(self.room.items.min(16));
         }
         let record = if is_erased { record.erased() } else { record };
         self.room.spend(record.value.len());
-        self.records.push(record.to_record());
+        let Packed { position, times, kind, value } = record;
+        self.records.push(Record { position, time: times.wall, kind, value: own(value) });
         !self.room.is_spent()
     }
 

@@ -26,6 +26,7 @@ pub(crate) use self::expiry::IdExpiry;
 pub(crate) use self::outcome::{Outcome, Remembered, reads_too_much};
 pub(crate) use self::set::IdSet;
 use crate::scoped_id::ScopedId;
+use crate::spare::Spare;
 
 /// A busy shard keeps checkpointed ids this long. Writes from a client whose clock lags by more
 /// cost a read each.
@@ -37,17 +38,22 @@ pub(crate) const AHEAD: Duration = Duration::from_millis(250);
 pub(crate) const HORIZON: Duration = limits::REQUEST_ID_LEAD.saturating_mul(2);
 /// Dates this close share a range.
 pub(crate) const JOIN: Duration = limits::REQUEST_ID_LEAD;
+/// A larger set is not worth keeping for its memory.
+const MOST_RECYCLED: usize = 64;
 
 pub(crate) type IdSets = SmallVec<[Arc<IdSet>; 1]>;
 
 #[derive(Debug, Default)]
+#[repr(C)]
 pub(crate) struct RecentIds {
     open: IdSet,
     /// Every id in `closed` was made before this.
     closed_before: WallTime,
     /// Of the generations that are closed but not yet frozen.
     closed_bytes: usize,
-    closed: Vec<Generation>,
+    /// A fresh id needs nothing from here on.
+    closed: SmallVec<[Generation; 2]>,
+    spare: Spare<IdSet>,
 }
 
 #[derive(Debug)]
@@ -55,6 +61,7 @@ struct Generation {
     oldest: WallTime,
     newest: WallTime,
     stage: Stage,
+    is_small: bool,
     ids: Arc<IdSet>,
 }
 
@@ -66,9 +73,11 @@ enum Stage {
 }
 
 impl RecentIds {
+    pub const HOT_BYTES: usize = mem::offset_of!(RecentIds, closed);
+
     pub fn from_stored(ids: IdSet, time: ShardTime) -> RecentIds {
-        let mut recent = RecentIds::default();
-        recent.add(ids, Stage::Stored { since: time });
+        let mut recent = RecentIds { open: ids, ..RecentIds::default() };
+        recent.close(Stage::Stored { since: time });
         recent
     }
 
@@ -77,12 +86,20 @@ impl RecentIds {
     }
 
     pub fn reserve(&mut self, ids: usize) {
-        self.open.reserve(ids);
+        if !self.open.has_memory() {
+            self.open.reserve(ids);
+        }
     }
 
     #[inline]
     pub fn prefetch(&self) {
         self.open.prefetch();
+    }
+
+    #[inline]
+    pub fn prefetch_for_freeze(&self) {
+        self.open.prefetch_ends();
+        self.spare.prefetch();
     }
 
     pub fn buffered_bytes(&self) -> usize {
@@ -106,7 +123,8 @@ impl RecentIds {
 
     /// The ids that the engine may not have yet.
     pub fn unstored(&mut self) -> IdSets {
-        self.close();
+        self.closed_bytes += self.open.bytes();
+        self.close(Stage::Buffered);
         let unstored = self.closed.iter().filter(|g| !matches!(g.stage, Stage::Stored { .. }));
         unstored.map(|generation| generation.ids.clone()).collect()
     }
@@ -129,33 +147,29 @@ impl RecentIds {
     ) {
         self.advance(Stage::Frozen, Stage::Stored { since: time });
         let keep_from = if busy { wall - KEPT_FOR } else { wall + AHEAD };
-        self.closed.retain_mut(|generation| {
-            let Generation { oldest, newest, stage: Stage::Stored { since }, .. } = *generation
-            else {
-                return true;
-            };
-            if newest < keep_from || newest >= wall + HORIZON || time >= since + HORIZON {
-                evicted(oldest..WallTime(newest.0 + 1));
-                return false;
+        for mut generation in mem::take(&mut self.closed) {
+            if let Generation { oldest, newest, stage: Stage::Stored { since }, .. } = generation {
+                if newest < keep_from || newest >= wall + HORIZON || time >= since + HORIZON {
+                    evicted(oldest..WallTime(newest.0 + 1));
+                    if generation.is_small {
+                        self.spare.keep(generation.ids);
+                    }
+                    continue;
+                }
+                if oldest < keep_from && newest >= wall + AHEAD {
+                    evicted(oldest..generation.evict_before(keep_from));
+                }
             }
-            if oldest < keep_from && newest >= wall + AHEAD {
-                evicted(oldest..generation.evict_before(keep_from));
-            }
-            true
-        });
-    }
-
-    fn close(&mut self) {
-        let ids = mem::take(&mut self.open);
-        self.closed_bytes += ids.bytes();
-        self.add(ids, Stage::Buffered);
-    }
-
-    fn add(&mut self, ids: IdSet, stage: Stage) {
-        if let Some((oldest, newest)) = ids.span() {
-            self.closed_before = self.closed_before.max(WallTime(newest.0 + 1));
-            self.closed.push(Generation { oldest, newest, stage, ids: Arc::new(ids) });
+            self.closed.push(generation);
         }
+    }
+
+    fn close(&mut self, stage: Stage) {
+        let Some((oldest, newest)) = self.open.span() else { return };
+        let len = self.open.len();
+        let ids = self.spare.share(&mut self.open, |spare| spare.recycle(len));
+        self.closed_before = self.closed_before.max(WallTime(newest.0 + 1));
+        self.closed.push(Generation { oldest, newest, stage, is_small: len <= MOST_RECYCLED, ids });
     }
 
     fn advance(&mut self, from: Stage, to: Stage) {

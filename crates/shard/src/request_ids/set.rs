@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 
 use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
+use flotilla_types::prefetch::{prefetch, prefetch_end};
 
 use super::outcome::Remembered;
 use crate::scoped_id::ScopedId;
@@ -34,10 +35,27 @@ impl IdSet {
         self.sorted.reserve_exact(ids);
     }
 
+    pub fn has_memory(&self) -> bool {
+        self.sorted.capacity() > 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.sorted.len() + self.stragglers.len()
+    }
+
+    /// An empty set in the same memory, unless that is far more than the `expected` ids need.
+    pub fn recycle(mut self, expected: usize) -> IdSet {
+        if self.sorted.capacity() > 3 * expected + 16 {
+            return IdSet::default();
+        }
+        self.sorted.clear();
+        IdSet { sorted: self.sorted, ..IdSet::default() }
+    }
+
     /// Gets ready for [`iter`](IdSet::iter).
     #[inline]
     pub fn prefetch_oldest(&self) {
-        flotilla_types::prefetch::prefetch(&self.sorted[..self.sorted.len().min(16)]);
+        prefetch(&self.sorted[..self.sorted.len().min(16)]);
     }
 
     pub fn bytes(&self) -> usize {
@@ -47,7 +65,13 @@ impl IdSet {
 
     #[inline]
     pub fn prefetch(&self) {
-        flotilla_types::prefetch::prefetch_end(&self.sorted, 1);
+        prefetch_end(&self.sorted, 1);
+    }
+
+    /// Gets ready for [`span`](IdSet::span).
+    #[inline]
+    pub fn prefetch_ends(&self) {
+        [self.sorted.first(), self.sorted.last()].into_iter().flatten().for_each(prefetch);
     }
 
     /// When the oldest and the newest were made.
