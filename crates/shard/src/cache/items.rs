@@ -25,6 +25,8 @@ use crate::{EngineError, View, stored};
 
 /// A partition whose items take more than this is large.
 const SMALL_BYTES: usize = 4 << 10;
+/// So is one in which a read finds an item this large. A row for each such item wastes little.
+const LARGE_ITEM_BYTES: usize = SMALL_BYTES / 8;
 /// After this many misses in a partition, the next reads all of it.
 const FEW_ITEMS: usize = 2;
 const LARGE: u8 = 0;
@@ -95,15 +97,18 @@ pub(crate) fn read(
     };
     let stored = stored::item(view, key, last_drop)?;
     let value = stored.as_deref().unwrap_or_default();
+    let is_large = value.len() > LARGE_ITEM_BYTES;
     if partition_since.is_none() {
         rows.offer_to_partition(partition, |few| {
-            let mut row =
-                Vec::with_capacity(few.len() + name.len() + value.len().min(SMALL_BYTES) + 8);
-            merge(FEW, few, [(name, value)].into_iter(), &mut row);
+            let mut row = vec![LARGE];
+            if !is_large {
+                row.reserve(few.len() + name.len() + value.len() + 8);
+                merge(FEW, few, [(name, value)].into_iter(), &mut row);
+            }
             row
         });
     }
-    if let Some(since) = partition_since.or((value.len() > SMALL_BYTES).then_some(rows.number)) {
+    if let Some(since) = partition_since.or(is_large.then_some(rows.number)) {
         rows.offer(key, |old| is_missing(old, since).then_some(value));
     }
     Ok(stored)
