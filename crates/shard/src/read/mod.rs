@@ -3,6 +3,7 @@
 
 mod list;
 mod records;
+mod scan;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,10 +13,11 @@ use flotilla_disk::ReadBatch;
 use flotilla_types::codec::Malformed;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::prefetch::Reach;
-use flotilla_types::{Answer, Error, Item, LogRange, Query, Record, ScanPage, ShardTime};
+use flotilla_types::{Answer, Error, Item, LogRange, Query, Record, ShardTime};
 
 use self::list::Lister;
 use self::records::LogRead;
+use self::scan::ItemScan;
 use crate::batch::{Task, through};
 use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
@@ -23,9 +25,6 @@ use crate::max_ages::Expiry;
 use crate::values::StoredItem;
 use crate::{Access, Blocks, EngineError, Shard, SlotRange, View, stored};
 
-/// A trip to the disk costs as much as reading tens of KiB more, so a scan guesses high.
-const GUESSED_ITEM_BYTES: usize = 2 << 10;
-const MOST_GUESSED_BYTES: usize = 48 << 10;
 const WELL_FORMED: &str = "buffered entries are well formed";
 
 #[derive(Debug)]
@@ -46,7 +45,7 @@ pub struct Lookup {
 #[derive(Clone, Debug)]
 enum Plan {
     Get { key: Key, name: Bytes },
-    Scan { range: Box<Range<Key>>, name_at: usize, room: Room },
+    Scan(Box<ItemScan>),
     Log(Box<LogRead>),
     Latest { read: Box<LogRead>, capacity: u8 },
     Logs { packs: Box<Range<Key>>, expiry: Expiry, room: Room },
@@ -71,10 +70,10 @@ impl Shard {
             Query::Scan { start, end, limit, .. } => {
                 let all = keys::starting_with(partition.item(&[]));
                 let end = end.as_ref().map_or(all.end, |end| partition.item(end));
-                let range = Box::new(partition.item(start)..end);
-                let view = self.overlay(&[stored::drop_marks(partition), (*range).clone()], view);
+                let range = partition.item(start)..end;
+                let view = self.overlay(&[stored::drop_marks(partition), range.clone()], view);
                 let (name_at, room) = (all.start.len(), Room::new(*limit));
-                self.defer(view, Plan::Scan { range, name_at, room })
+                self.defer(view, Plan::Scan(ItemScan { range, name_at, room }.into()))
             }
             Query::Read { log, range, limit, .. } => {
                 self.read_log(partition, partition.log(log), *range, *limit, view)
@@ -170,7 +169,7 @@ impl Task for Lookup {
         let leaves_a_row = matches!(self.plan, Plan::Get { .. } | Plan::Latest { .. });
         let blocks = self.view.blocks().map(|it| if leaves_a_row { it.only_large() } else { it });
         let expected_bytes = match &self.plan {
-            Plan::Scan { room, .. } => (room.items * GUESSED_ITEM_BYTES).min(MOST_GUESSED_BYTES),
+            Plan::Scan(scan) => scan.expected_bytes(),
             _ => 0,
         };
         let access = Access { batch, blocks: blocks.as_ref().map(|it| it as _), expected_bytes };
@@ -201,13 +200,7 @@ impl Plan {
                 let stored = items::read(view, &key, last_drop)?;
                 Ok(Answer::Item(item(name, stored, now)?))
             }
-            Plan::Scan { range, name_at, mut room } => {
-                let mut page = ScanPage::default();
-                stored::items(view, &range, last_drop, |key, item| {
-                    item.expiry <= now || add_item(&mut page, &mut room, &key[name_at..], item)
-                })?;
-                Ok(Answer::Scan(page))
-            }
+            Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
             Plan::Log(read) => read.scan(view, last_drop),
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
             Plan::Logs { packs, expiry, room } => {
@@ -229,18 +222,6 @@ fn item(key: Bytes, stored: Option<Bytes>, now: ShardTime) -> Result<Option<Item
     let number_bytes = stored.len() - value.len();
     bytes::Buf::advance(&mut stored, number_bytes);
     Ok((expiry > now).then_some(Item { key, value: stored, version }))
-}
-
-/// Returns false if the page was full.
-fn add_item(page: &mut ScanPage, room: &mut Room, key: &[u8], item: StoredItem) -> bool {
-    let key = Bytes::copy_from_slice(key);
-    if room.is_spent() {
-        page.next = Some(key);
-        return false;
-    }
-    room.spend(key.len() + item.value.len());
-    page.items.push(Item { key, value: Bytes::copy_from_slice(item.value), version: item.version });
-    true
 }
 
 /// What a page may still take.
