@@ -110,8 +110,8 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
     });
 }
 
-/// The process aims to stay within three quarters of `memory`. Rows count for only five eighths
-/// of their size, since they never surge and can be let go of at once.
+/// The process aims to stay within three quarters of `memory`. Rows count for only half their size,
+/// since they never surge and can be let go of at once, but they never take it past the whole.
 struct Budget {
     memory_bytes: u64,
     /// The most that everything but the rows has taken lately.
@@ -120,7 +120,9 @@ struct Budget {
 
 impl Budget {
     fn headroom(&self, resident_bytes: u64, row_bytes: u64) -> u64 {
-        (self.memory_bytes / 4 * 3 + row_bytes / 8 * 3).saturating_sub(resident_bytes)
+        (self.memory_bytes / 4 * 3 + row_bytes / 2)
+            .min(self.memory_bytes)
+            .saturating_sub(resident_bytes)
     }
 
     /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
@@ -129,7 +131,9 @@ impl Budget {
         self.others_peak_bytes =
             others_bytes.max(self.others_peak_bytes.saturating_sub(forgotten as u64));
         let sixteenth = self.memory_bytes / 16;
-        ((11 * sixteenth).saturating_sub(self.others_peak_bytes) / 5 * 8).max(sixteenth)
+        let left_of =
+            |sixteenths: u64| (sixteenths * sixteenth).saturating_sub(self.others_peak_bytes);
+        (2 * left_of(11)).min(left_of(15)).max(sixteenth)
     }
 }
 
@@ -153,7 +157,8 @@ mod tests {
         let mut budget = Budget { memory_bytes: 1600, others_peak_bytes: 0 };
         let mut room = |others, seconds| budget.room_for_rows(others, Duration::from_secs(seconds));
         let rooms = [room(600, 0), room(1400, 0), room(600, 16), room(600, 80), room(600, 100)];
-        assert_eq!(rooms, [800, 100, 100, 480, 800]);
-        assert_eq!(budget.headroom(600 + 800, 800), 100);
+        assert_eq!(rooms, [900, 100, 100, 600, 900]);
+        assert_eq!(budget.headroom(600 + 900, 900), 100);
+        assert_eq!(budget.headroom(800 + 600, 600), 100);
     }
 }

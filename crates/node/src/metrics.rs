@@ -120,7 +120,7 @@ impl Exporter {
         out.gauge("flotilla_engine_cache_bytes", "Memory that holds the engine's filters, indexes and blocks", engine.cache_bytes)?;
         let rows = self.rows.get().map(RowCache::stats).unwrap_or_default();
         out.gauge("flotilla_row_cache_bytes", "Memory that holds rows", rows.bytes)?;
-        out.gauge("flotilla_row_cache_rows", "Partitions, items and logs that have a row", rows.rows)?;
+        out.gauge("flotilla_row_cache_rows", "Partitions, items, logs and blocks that have a row", rows.rows)?;
         out.counter("flotilla_row_cache_evictions", "Rows evicted for want of memory", rows.evictions)?;
         out.add("flotilla_lookups", "Short reads that memory could not answer", &own.lookups.tasks)?;
         out.add("flotilla_lookup_disk_reads", "Reads of the disk that they made in batches", &own.lookups.disk_reads)?;
