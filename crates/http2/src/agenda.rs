@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::AcqRel;
 use std::task::{Wake, Waker};
 
 use parking_lot::Mutex;
+use smallvec::SmallVec;
 
 use crate::incoming::Inbox;
 
@@ -18,7 +19,7 @@ pub struct Agenda(Mutex<State>);
 
 #[derive(Default)]
 struct State {
-    woken: Vec<u32>,
+    woken: SmallVec<[u32; 4]>,
     /// Only while the task sleeps.
     task: Option<Waker>,
 }

@@ -198,6 +198,8 @@ fn take<'a>(bytes: &mut &'a [u8], at_most: usize) -> &'a [u8] {
 pub struct Output(Vec<u8>);
 
 impl Output {
+    /// Room for the few small frames that most writes hold.
+    const LEAST_BYTES: usize = 512;
     /// Calls are not run while this much waits.
     const FULL_BYTES: usize = 64 << 10;
 
@@ -267,7 +269,7 @@ impl Output {
     fn frame(&mut self, kind: u8, flags: u8, stream: u32, payload: &[u8]) {
         let ([_, a, b, c], [d, e, f, g]) =
             ((payload.len() as u32).to_be_bytes(), stream.to_be_bytes());
-        self.0.reserve(HEADER_BYTES + payload.len());
+        self.0.reserve((HEADER_BYTES + payload.len()).max(Self::LEAST_BYTES));
         self.0.extend_from_slice(&[a, b, c, kind, flags, d, e, f, g]);
         self.0.extend_from_slice(payload);
     }

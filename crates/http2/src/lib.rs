@@ -44,6 +44,7 @@ pub struct Limits {
 }
 
 /// Answers calls. A future or a body is dropped if the client cancels its call or goes away.
+/// A call is polled with the same waker for as long as it lasts.
 pub trait Service {
     type Future: Future<Output = Response<Self::Body>>;
     /// It is asked for its next piece only when the last has been sent. An error resets the call.

@@ -6,6 +6,7 @@
 //! An empty reply says that the follower has everything, so one that cannot be served gets an error.
 //! Unless the client finds leaders for itself, a stream moves with its shard's leadership.
 
+use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use prost::Message;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, Sleep, sleep, timeout};
 use tonic::Status;
 
 use super::forward::Hop;
@@ -50,6 +51,8 @@ struct Follower {
     tail: watch::Receiver<Tail>,
     /// Whether the shard may hold records that the tail does not.
     behind: bool,
+    /// Kept, since putting a timer off is far cheaper than making one.
+    quiet: Pin<Box<Sleep>>,
 }
 
 /// Passes on what one leader sends, and then takes up with the next where that one left off.
@@ -113,7 +116,8 @@ impl Front {
             return Err(error);
         }
         let (front, context) = (self.clone(), context.clone());
-        let follower = Follower { front, context, shard, wanted, tail, behind: true };
+        let quiet = Box::pin(sleep(SIGN_OF_LIFE));
+        let follower = Follower { front, context, shard, wanted, tail, behind: true, quiet };
         let replies = futures::stream::try_unfold(Box::new(follower), |mut follower| async {
             Ok(Some((follower.next_reply().await?, follower)))
         });
@@ -201,7 +205,7 @@ impl Follower {
 
     /// Returns no records if none come for a while, and `None` if the tail has moved on too far.
     async fn wait_for_tail(&mut self) -> Result<Option<Vec<Record>>, Error> {
-        let mut quiet = std::pin::pin!(sleep(SIGN_OF_LIFE));
+        self.quiet.as_mut().reset(Instant::now() + SIGN_OF_LIFE);
         loop {
             let (records, ended) = {
                 let tail = self.tail.borrow_and_update();
@@ -213,7 +217,7 @@ impl Follower {
             ended.map_or(Ok(()), Err)?;
             tokio::select! {
                 changed = self.tail.changed() => changed.or(Err(GO_ELSEWHERE))?,
-                () = &mut quiet => return Ok(records),
+                () = &mut self.quiet => return Ok(records),
             }
         }
     }

@@ -9,6 +9,7 @@
 
 use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{self, Poll, ready};
 use std::time::Duration;
 
@@ -41,6 +42,7 @@ pub struct Exchange {
     requests: Messages,
     /// Of a token of its own, since each poll takes the token's lock.
     closing: Pin<Box<WaitForCancellationFutureOwned>>,
+    awaits_closing: bool,
     host_runs: bool,
     taking_requests: bool,
     unanswered: usize,
@@ -59,6 +61,7 @@ impl Front {
             pass,
             requests,
             closing: Box::pin(self.closing.child_token().cancelled_owned()),
+            awaits_closing: false,
             host_runs: false,
             taking_requests: true,
             unanswered: 0,
@@ -101,11 +104,19 @@ impl Exchange {
                 }
                 Poll::Ready(None) => self.taking_requests = false,
                 Poll::Pending => {
-                    ready!(self.closing.as_mut().poll(context));
+                    ready!(self.poll_closing(context));
                     self.taking_requests = false;
                 }
             }
         }
+    }
+
+    /// A call keeps its waker, so until the node retires there is no need to look again.
+    fn poll_closing(&mut self, context: &mut task::Context) -> Poll<()> {
+        if std::mem::replace(&mut self.awaits_closing, true) && !self.front.retiring.load(Relaxed) {
+            return Poll::Pending;
+        }
+        self.closing.as_mut().poll(context)
     }
 
     /// Returns what is to be said at once: refusals, or the empty answer to a ping.

@@ -33,7 +33,9 @@ pub struct Tail {
 impl Tail {
     /// The records at or after `position`, or `None` if some have been forgotten.
     pub fn since(&self, position: u64) -> Option<Vec<Record>> {
-        let start = self.records.partition_point(|record| record.position < position);
+        // Most followers want only the newest, and the older ones have left the CPU's cache.
+        let older = self.records.iter().rposition(|record| record.position < position);
+        let start = older.map_or(0, |last| last + 1);
         (self.forgotten < Some(position)).then(|| self.records.range(start..).cloned().collect())
     }
 

@@ -20,13 +20,14 @@ const GRACE: Duration = Duration::from_secs(1);
 
 pub struct ReadLimited {
     stream: Stream,
-    slot: Arc<ConnectionSlot>,
+    /// Until the limit is lifted.
+    slot: Option<Arc<ConnectionSlot>>,
     grace: Option<Pin<Box<Sleep>>>,
 }
 
 impl ReadLimited {
     pub fn new(stream: Stream, slot: Arc<ConnectionSlot>) -> ReadLimited {
-        ReadLimited { stream, slot, grace: None }
+        ReadLimited { stream, slot: Some(slot), grace: None }
     }
 }
 
@@ -36,8 +37,11 @@ impl AsyncRead for ReadLimited {
         context: &mut Context,
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
-        match self.slot.read_limit() {
-            None => Pin::new(&mut self.stream).poll_read(context, buffer),
+        match self.slot.as_deref().and_then(ConnectionSlot::read_limit) {
+            None => {
+                self.slot = None;
+                Pin::new(&mut self.stream).poll_read(context, buffer)
+            }
             // HTTP/2 now starts the calls that it has, one of which may lift the limit. It
             // reads again after each.
             Some(0) => {
@@ -51,7 +55,7 @@ impl AsyncRead for ReadLimited {
                 ready!(Pin::new(&mut self.stream).poll_read(context, &mut part))?;
                 let bytes = part.filled().len();
                 buffer.advance(bytes);
-                self.slot.note_read(bytes);
+                self.slot.iter().for_each(|slot| slot.note_read(bytes));
                 Poll::Ready(Ok(()))
             }
         }

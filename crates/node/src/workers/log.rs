@@ -3,10 +3,10 @@
 //! Its queue needs no bound of its own: the host stops taking writes when too much is unflushed.
 
 use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use crossbeam_channel::{Receiver, RecvTimeoutError, Sender};
 use flotilla_disk::{Disk, IoScheduler};
 use flotilla_multiraft::{Input, Release, Storage};
 use flotilla_shard::Engine;
@@ -43,7 +43,8 @@ pub struct LogThread {
 
 impl Log {
     pub fn start(thread: LogThread) -> Log {
-        let (sender, orders) = crossbeam_channel::unbounded();
+        // Crossbeam's channel would spin and yield before each sleep, which is once for each sync.
+        let (sender, orders) = mpsc::channel();
         thread.measure_space();
         failure::spawn("log", move || thread.run(orders));
         Log(sender)
