@@ -2,8 +2,8 @@
 //!
 //! A busy host takes requests only once in a while, so reading one the moment it arrives gains
 //! nothing, and costs a wake-up. Instead a thread that runs out of work pauses where no socket can
-//! wake it. It goes on when the host has delivered replies, or when the time that the host allowed
-//! is up, and then reads all the sockets that have become ready. A quiet host allows no time at all.
+//! wake it. It goes on when the host has delivered replies, or just before the host next
+//! takes requests, and then reads all the sockets that have become ready. A quiet host allows no time at all.
 //!
 //! Each thread is a runtime of its own, and a connection stays on one. Threads that share their
 //! tasks spend more on waking each other, and on moving a connection between caches, than they save.
@@ -20,6 +20,10 @@ use crate::process;
 
 /// Unless the host renews it, pausing stops after this many pauses, so that an idle node sleeps.
 const PAUSES_PER_RENEWAL: u32 = 8;
+/// A thread that has read its sockets this recently is not woken to read them again for the host.
+const FRESH: Duration = Duration::from_micros(500);
+/// It is woken ahead of the host by this part of the batching period.
+const LEADS_PER_PERIOD: u32 = 10;
 
 /// At least one. The first also runs whatever belongs to no connection.
 pub fn start(pause: &Arc<Pause>) -> io::Result<Vec<Runtime>> {
@@ -56,16 +60,18 @@ pub struct Pause {
 struct State {
     longest: Duration,
     allowed_until: Option<Instant>,
+    read_at: Option<Instant>,
     /// Counted, so that a thread cannot miss one that comes just before it pauses.
     deliveries: u64,
 }
 
 impl Pause {
     /// Call it in each turn. Zero has the front end read each message as it comes.
-    pub fn allow(&self, longest: Duration) {
-        let mut state = self.state.lock();
+    pub fn allow(&self, longest: Duration, until_requests: Duration) {
+        let (now, mut state) = (Instant::now(), self.state.lock());
         state.longest = longest;
-        state.allowed_until = Some(Instant::now() + PAUSES_PER_RENEWAL * longest);
+        state.allowed_until = Some(now + PAUSES_PER_RENEWAL * longest);
+        state.read_at = until_requests.checked_sub(longest / LEADS_PER_PERIOD).map(|it| now + it);
     }
 
     /// Call it after waking the tasks that have replies to send.
@@ -76,9 +82,10 @@ impl Pause {
 
     /// Returns the deliveries so far, or `None` at once if no pause is allowed.
     fn wait(&self, deliveries_seen: u64) -> Option<u64> {
-        let mut state = self.state.lock();
-        let longest = (Some(Instant::now()) < state.allowed_until).then_some(state.longest)?;
-        self.ended.wait_while_for(&mut state, |state| state.deliveries == deliveries_seen, longest);
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let longest = (Some(now) < state.allowed_until).then_some(state.longest)?;
+        let end = state.read_at.filter(|&read_at| read_at > now + FRESH).unwrap_or(now + longest);
+        self.ended.wait_while_until(&mut state, |state| state.deliveries == deliveries_seen, end);
         Some(state.deliveries)
     }
 }
@@ -96,7 +103,7 @@ mod tests {
     #[test]
     fn sockets_are_read_in_each_round_however_long_a_pause_is_allowed() {
         let pause = Arc::new(Pause::default());
-        pause.allow(Duration::from_secs(3600));
+        pause.allow(Duration::from_secs(3600), Duration::ZERO);
         let runtime = start_one(pause.clone()).unwrap();
         let (mut client, server) = std::os::unix::net::UnixStream::pair().unwrap();
         server.set_nonblocking(true).unwrap();

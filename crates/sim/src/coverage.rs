@@ -19,6 +19,7 @@ rare_paths! {
     FastRead: "a read took the fast path",
     OrdinaryRead: "a read took the ordinary path",
     Exception: "a follower handed an append to the ordinary path",
+    HeldFrames: "frames were held for a sync",
     Gathering: "a turn ended with the batching timer running",
     Checkpoint: "a checkpoint was published",
     Compacted: "a compaction ended",

@@ -60,7 +60,12 @@ impl Sim {
             Housekeeping => self.keep_house(node),
             Request(attempt) => self.admit(node, attempt),
             Sync => self.sync(node),
-            Synced(batch) => self.give(node, Input::Synced(batch)),
+            Synced(batch) => {
+                if process.host.awaits_sync() {
+                    process.rests_until = process.started;
+                }
+                self.give(node, Input::Synced(batch))
+            }
             Job(job) => self.run_job(node, job),
             Done(done) => self.give(node, Input::Done(done)),
             Background(job) => self.step_background_job(node, job),
@@ -130,6 +135,7 @@ impl Sim {
         process.rests_until = process.started + (process.host.rests_until() - Moment(0));
         let idle = (process.host.next_turn() - now.moment).clamp(SHORTEST_TURN, ms(60_000));
         let is_gathering = process.host.takes_requests_at() > now.moment;
+        self.coverage.hit_if(process.host.awaits_sync(), Rare::HeldFrames);
         self.coverage.hit_if(is_gathering, Rare::Gathering);
         self.wake(node, self.now() + idle);
         self.trace.absorb((self.now(), node, out.replies.len(), out.lookups.len(), out.jobs.len()));

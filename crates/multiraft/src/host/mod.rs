@@ -196,6 +196,12 @@ impl Host {
         self.batching.rests_until(self.vitals.now.moment)
     }
 
+    /// Whether frames are held for a sync, whose report then ends the rest early. Peers and clients
+    /// are best left out of that turn, since what they bring would need a sync of its own.
+    pub fn awaits_sync(&self) -> bool {
+        self.batching.is_holding()
+    }
+
     /// When to take a turn even if no input has come. In the past if work is left over.
     pub fn next_turn(&self) -> Moment {
         let lanes = self.lanes.iter().map(Lane::wake_at);
@@ -221,6 +227,7 @@ impl Host {
 
     fn waits_for_batching_timer(&self) -> bool {
         self.multi_appends.sender.has_requests()
+            || self.batching.is_holding()
             || self.sessions.values().any(|it| !it.link.unhurried.is_empty())
     }
 

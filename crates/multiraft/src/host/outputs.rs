@@ -145,13 +145,17 @@ impl Host {
     }
 
     pub(super) fn send_frames(&mut self, is_beat: bool, fires: bool, out: &mut Output) {
-        let (now, beat) = (self.vitals.now, self.own_beat());
+        let now = self.vitals.now;
+        if fires {
+            self.sessions.values_mut().for_each(|session| session.link.hurry());
+        }
+        if self.batching.hold(now.moment, fires, self.syncs.synced, self.syncs.issued) && !is_beat {
+            return;
+        }
+        let beat = self.own_beat();
         let quiet_since = is_beat.then(|| now.moment - self.config.beat_interval / 2);
         let (mut stamp, settled) = (None, self.multi_appends.sender.settled());
         for (&peer, session) in &mut self.sessions {
-            if fires {
-                session.link.hurry();
-            }
             let hears = self.peers.hears(peer);
             let can_wait =
                 !session.link.has_news(hears, beat.health) && session.link.unhurried.is_empty();

@@ -68,6 +68,8 @@ impl Status {
 pub struct HostHandle {
     inbox: Mutex<Inbox>,
     taken: Condvar,
+    /// For a host thread that waits for messages alone, and not for its sockets.
+    posted: Condvar,
     waker: Waker,
     status: Mutex<Option<Status>>,
     pub latencies: Latencies,
@@ -98,6 +100,7 @@ impl HostHandle {
         Ok(HostHandle {
             inbox: Mutex::default(),
             taken: Condvar::new(),
+            posted: Condvar::new(),
             waker: Waker::new(registry, WAKE)?,
             status: Mutex::default(),
             latencies: Latencies::default(),
@@ -107,6 +110,7 @@ impl HostHandle {
 
     pub fn send(&self, message: Message) {
         self.post(Awaited::Messages, |inbox| inbox.messages.push(message));
+        self.posted.notify_one();
     }
 
     /// First waits while the answers that the host has not yet taken hold too many `bytes`. Nothing
@@ -246,6 +250,12 @@ impl HostHandle {
             (true, false) => Awaited::MessagesAndSubmissions,
         };
         is_empty
+    }
+
+    /// Returns whether a message is there in time.
+    pub(super) fn await_message(&self, patience: Duration) -> bool {
+        let is_empty = |inbox: &mut Inbox| inbox.messages.is_empty();
+        !self.posted.wait_while_for(&mut self.inbox.lock(), is_empty, patience).timed_out()
     }
 
     /// Swaps the messages for an empty vector.

@@ -70,7 +70,8 @@ impl HostThread {
             self.wait(&mut events);
             let (began, now) = (Instant::now(), clock::now());
 
-            self.hear_node_and_peers(began, now, &mut messages, &mut callers);
+            self.hear_node(began, now, &mut messages, &mut callers);
+            self.links.receive(began).for_each(|input| self.host.handle(now, input));
             if began - last_upkeep >= UPKEEP_INTERVAL {
                 self.do_upkeep(began, began - last_upkeep, now, &mut callers);
                 last_upkeep = began;
@@ -79,18 +80,33 @@ impl HostThread {
                 self.hear_clients(now, &mut callers);
             }
 
-            self.host.turn(now, &self.crew, &mut out);
-            self.handle.front_pause.allow(self.host.batching_period());
-            self.carry_out(began, &mut out, &mut callers);
-            if callers.are_owed() {
-                callers.deliver(&self.handle);
+            self.take_turn(began, now, &mut out, &mut callers);
+
+            // Past the rest, the process may have been paused, and peers must be heard first.
+            while self.host.awaits_sync()
+                && self.handle.await_message(clock::until(self.host.rests_until()))
+                && let (began, now) = (Instant::now(), clock::now())
+                && now.moment < self.host.rests_until()
+            {
+                self.hear_node(began, now, &mut messages, &mut callers);
+                self.take_turn(began, now, &mut out, &mut callers);
             }
-            let took = began.elapsed();
-            self.in_turns += took;
-            self.metrics.turn_seconds.observe(took.as_secs_f64());
             // Nothing wakes this sleep: whatever arrives meanwhile costs no system call.
             std::thread::sleep(clock::until(self.host.rests_until()));
         }
+    }
+
+    fn take_turn(&mut self, began: Instant, now: Now, out: &mut Output, callers: &mut Callers) {
+        self.host.turn(now, &self.crew, out);
+        let until_requests = clock::until(self.host.takes_requests_at());
+        self.handle.front_pause.allow(self.host.batching_period(), until_requests);
+        self.carry_out(began, out, callers);
+        if callers.are_owed() {
+            callers.deliver(&self.handle);
+        }
+        let took = began.elapsed();
+        self.in_turns += took;
+        self.metrics.turn_seconds.observe(took.as_secs_f64());
     }
 
     /// Returns when there is something to do. While requests gather, their arrival wakes nobody.
@@ -114,7 +130,7 @@ impl HostThread {
         events.iter().for_each(|event| self.links.note(event));
     }
 
-    fn hear_node_and_peers(
+    fn hear_node(
         &mut self,
         began: Instant,
         now: Now,
@@ -130,7 +146,6 @@ impl HostThread {
             }
         }
         self.handle.take_answers().into_iter().for_each(|(to, reply)| callers.reply(to, reply));
-        self.links.receive(began).for_each(|input| self.host.handle(now, input));
     }
 
     fn hear_clients(&mut self, now: Now, callers: &mut Callers) {
