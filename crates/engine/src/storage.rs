@@ -53,17 +53,19 @@ impl Weighter<(u64, usize), Bytes> for ByLength {
     }
 }
 
-fn new_cache(bytes: usize, shards: usize) -> Cache {
+fn new_cache(bytes: usize, shards: usize, hot_share: f64) -> Cache {
     let mut options = OptionsBuilder::new();
     options.weight_capacity(bytes as u64).estimated_items_capacity(bytes / PAGE_BYTES);
-    let options = options.shards(shards).build().expect("both capacities are set");
+    let options =
+        options.shards(shards).hot_allocation(hot_share).build().expect("both capacities are set");
     Cache::with_options(options, ByLength, FixedState::default(), DefaultLifecycle::default())
 }
 
 impl Storage {
     pub fn new(heap: Arc<Heap>, cache_bytes: usize, salt: u64) -> Storage {
         let read_ahead = MOST_READ_AHEAD_BYTES.min(cache_bytes / 4);
-        let caches = [new_cache(cache_bytes - read_ahead, 8), new_cache(read_ahead, 1)];
+        // What is read ahead is soon used and then never again, so most of that cache is a queue.
+        let caches = [new_cache(cache_bytes - read_ahead, 8, 0.97), new_cache(read_ahead, 1, 0.1)];
         Storage { heap, caches, buffers: Arc::default(), next_id: salt.into() }
     }
 
@@ -112,6 +114,11 @@ impl Drop for Buffer {
     }
 }
 
+/// For bytes that are to be kept, and lie in a larger buffer.
+fn copied(read: Result<Bytes>) -> Result<Bytes> {
+    Ok(Bytes::copy_from_slice(&read?))
+}
+
 /// How one operation reaches the disk.
 pub(crate) struct Reader<'a> {
     storage: &'a Storage,
@@ -136,11 +143,14 @@ impl<'a> Reader<'a> {
         load: impl FnOnce(&mut Self) -> Result<Bytes>,
     ) -> Result<Bytes> {
         let cache = &self.storage.caches[kind as usize];
+        if let Cached::ReadAhead = kind {
+            // Neighbouring scans run side by side, and one waits for the other's read.
+            return cache.get_or_insert_with(&(blob.id, offset), || copied(load(self)));
+        }
         if let Some(bytes) = cache.get(&(blob.id, offset)) {
             return Ok(bytes);
         }
-        // Copied, since it lies in a larger buffer.
-        let bytes = Bytes::copy_from_slice(&load(self)?);
+        let bytes = copied(load(self))?;
         cache.insert((blob.id, offset), bytes.clone());
         Ok(bytes)
     }

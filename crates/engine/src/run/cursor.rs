@@ -12,8 +12,8 @@ use crate::key::{borrowed, intersection, owned};
 use crate::storage::{Cached, Reader, WINDOW_BYTES};
 use crate::{BlockId, Direction, Error, Key, Result};
 
-/// How many blocks are cached together by [`ReadAhead::Shared`].
-const CHUNK_BLOCKS: usize = 16;
+/// [`ReadAhead::Shared`] caches together the blocks that begin in one such stretch of a segment.
+const STRETCH_BYTES: usize = WINDOW_BYTES * 3 / 4;
 
 /// Ranges of keys that do not overlap, in order.
 pub(crate) type Spans = SmallVec<[Range<Key>; 1]>;
@@ -22,8 +22,8 @@ pub(crate) type Spans = SmallVec<[Range<Key>; 1]>;
 pub(crate) enum ReadAhead {
     /// This many bytes or one block at first, and then more each time, since the caller may stop early.
     Growing(usize),
-    /// The same, but the first reads go through the cache, and take in blocks beyond the range.
-    /// So a series of scans of small, neighbouring ranges reads the disk like one long scan.
+    /// Fixed stretches, through the cache, whatever the range. So a series of scans of neighbouring
+    /// ranges, or one that stops and is opened again, reads the disk like one long scan.
     Shared,
     /// As much as possible.
     Full,
@@ -191,23 +191,25 @@ impl Cursor {
 
     fn read_window(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
         let blob = &self.run.segments[self.segment].blob;
-        let first = block / CHUNK_BLOCKS * CHUNK_BLOCKS;
-        let chunk = first..self.index.len().min(first + CHUNK_BLOCKS);
-        let place = self.index.place_of(chunk.clone());
-        let is_shared = self.read_ahead == ReadAhead::Shared && place.len() <= WINDOW_BYTES;
-        (self.window, self.window_blocks) = if is_shared && self.reads < 2 {
-            (
-                reader.cached(Cached::ReadAhead, blob, place.start, |reader| {
-                    blob.read_unchecked(place, reader)
-                })?,
-                chunk,
-            )
+        let stretch = (self.read_ahead == ReadAhead::Shared).then(|| self.stretch_of(block));
+        let stretch = stretch.filter(|it| self.index.place_of(it.clone()).len() <= WINDOW_BYTES);
+        (self.window, self.window_blocks) = if let Some(blocks) = stretch {
+            let place = self.index.place_of(blocks.clone());
+            let load = |reader: &mut Reader| blob.read_unchecked(place.clone(), reader);
+            (reader.cached(Cached::ReadAhead, blob, place.start, load)?, blocks)
         } else {
             let blocks = self.blocks_ahead(block);
             (blob.read_unchecked(self.index.place_of(blocks.clone()), reader)?, blocks)
         };
         self.reads += 1;
         Ok(())
+    }
+
+    fn stretch_of(&self, block: usize) -> Range<usize> {
+        let number = |block| self.index.place_of(block..block).start / STRETCH_BYTES;
+        let own = number(block);
+        self.index.count_while(|it| number(it) < own)
+            ..self.index.count_while(|it| number(it) <= own)
     }
 
     /// `block`, and as many of those that remain as are worth reading with it.

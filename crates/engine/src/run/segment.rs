@@ -87,11 +87,6 @@ impl Index {
         if is_sound() == Some(true) { Ok(()) } else { Err(Malformed("an index is inconsistent")) }
     }
 
-    /// The number of blocks.
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     /// Where some blocks lie in the blob.
     pub fn place_of(&self, blocks: Range<usize>) -> Range<usize> {
         self.start_of(blocks.start, 0)..self.start_of(blocks.end, 0)
