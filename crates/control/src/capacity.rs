@@ -24,6 +24,10 @@ impl ReplicaSize {
         ReplicaSize(sizes.get(sizes.len() / 2).map_or(1, |&bytes| bytes.max(1)) as f64)
     }
 
+    pub fn times(self, replicas: usize) -> u64 {
+        (self.0 * replicas as f64) as u64
+    }
+
     pub fn capacity(self, disk: DiskUsage) -> u32 {
         (disk.data_bytes.saturating_add(disk.free_bytes) as f64 * FILL / self.0) as u32
     }

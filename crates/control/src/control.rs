@@ -36,6 +36,8 @@ pub struct Settings {
     pub new_rack: bool,
     /// How long a neighbour may be silent before its replicas are rebuilt elsewhere.
     pub dead_after: Duration,
+    /// How fast this node can expect to be refilled.
+    pub refill_bytes_per_s: u64,
     /// How to call other nodes.
     pub dialer: Dialer,
 }

@@ -21,6 +21,7 @@ mod new_rack;
 mod overview;
 mod policy;
 mod recover;
+mod refill;
 mod routes;
 mod seat;
 mod service;

@@ -9,10 +9,10 @@ use flotilla_types::{Epoch, MaxAgeRules, NodeId, ShardId};
 use tonic::Status;
 
 use crate::capacity::ReplicaSize;
-use crate::max_ages;
 use crate::new_rack::{Arrivals, seat_for};
 use crate::survey::Survey;
 use crate::wire::{self, change::Kind};
+use crate::{max_ages, refill};
 
 /// When more than one node in this many is down, it is an outage to wait out, not a death to mend.
 const OUTAGE_ONE_IN: usize = 4;
@@ -41,6 +41,7 @@ pub(crate) fn may_move_replicas(map: &ClusterMap, change: &Kind) -> bool {
             Action::Drain | Action::Unspecified => false,
         },
         Kind::Silent(id) | Kind::Undialable(id) => holds(id),
+        Kind::Emptied(emptied) => holds(&emptied.node),
         Kind::Join(_) | Kind::Returned(_) | Kind::Lost(_) | Kind::Replan(_) => true,
         Kind::Settled(_) | Kind::Epoch(_) | Kind::MaxAges(_) => false,
     }
@@ -114,6 +115,14 @@ impl Draft<'_> {
                 self.epoch = self.epoch.max(epoch);
             }
             Kind::MaxAges(request) => self.max_ages = max_ages::amend(&self.max_ages, request)?,
+            Kind::Emptied(wire::Emptied { node, refill_bytes }) => {
+                if refill::is_better_rebuilt(self.map, self.survey, NodeId(node), refill_bytes) {
+                    return self.give_up_on(NodeId(node));
+                }
+            }
+            Kind::Returned(id) if refill::awaits_rebuild(self.map, self.survey, NodeId(id)) => {
+                return Err(Status::aborted(format!("node {id}'s replicas are being rebuilt")));
+            }
             Kind::Returned(id) => {
                 let node = self.node(NodeId(id))?;
                 if node.state == NodeState::Dead {

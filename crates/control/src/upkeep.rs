@@ -1,6 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
-//! moves that have finished, neighbours that seem gone for good, that it cannot be dialled, its own
-//! return, and shards that wait for room.
+//! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
+//! lost its replicas, its own return, and shards that wait for room.
 //!
 //! Each is worked out afresh from the present state, so anything lost is simply said again.
 
@@ -13,7 +13,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep};
 
 use crate::control::Shared;
-use crate::dial::call;
+use crate::dial::{call, is_refusal};
 use crate::dial_back::{self, Reachability};
 use crate::wire::change::Kind;
 use crate::{LocalNode, Membership, controller, spread, wire};
@@ -29,7 +29,8 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
         report_progress(node),
         report_silence(node),
         report_reachability(node),
-        report_lack_of_room(node)
+        report_lack_of_room(node),
+        report_empty_disk(node)
     );
 }
 
@@ -89,6 +90,26 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
                 }
             }
             Reachability::Unknown => {}
+        }
+    }
+}
+
+/// A disk is only ever emptied between two starts, so once the controller has decided, this ends.
+async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
+    let seconds = node.settings.dead_after.as_secs_f64();
+    let refill_bytes = (seconds * node.settings.refill_bytes_per_s as f64) as u64;
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        let Some(report) = node.local.report().await else { continue };
+        let held = report.counters.replicas.saturating_sub(report.counters.quarantined);
+        let owed = map.shards_on(me).filter(|&shard| map.previous_replicas(shard).is_empty());
+        if held >= owed.count() as u64 {
+            return;
+        }
+        let emptied = Kind::Emptied(wire::Emptied { node: me.0, refill_bytes });
+        if controller::submit(node, emptied).await.err().is_none_or(|status| is_refusal(&status)) {
+            return;
         }
     }
 }

@@ -66,7 +66,7 @@ impl Default for Config {
         let host = flotilla_multiraft::Config::default();
         Config {
             memory: usual_memory(machine::memory_bytes(), machine::cgroup_memory_bytes()),
-            log_cap: ByteSize::gib(2),
+            log_cap: ByteSize::gib(16),
             log_segment: None,
             checkpoint_bytes: None,
             disk_reserve: None,
@@ -180,6 +180,11 @@ impl Config {
             disk_reserve_bytes: self.disk_reserve.map_or(usual_reserve, |r| r.as_u64()),
             ..default
         }
+    }
+
+    /// About what one node is sent while its neighbours serve clients.
+    pub(crate) fn refill_bytes_per_s(&self) -> u64 {
+        self.host().catch_up_bytes_per_s.unwrap_or(u64::MAX).min(100 << 20)
     }
 
     pub(crate) fn log(&self) -> flotilla_wal::Options {

@@ -203,3 +203,32 @@ async fn a_decommissioned_address_can_join_again_as_a_new_node() {
     assert_eq!(cluster.id(0).await.0, 5);
     load.stop().await.verify(&cluster).await;
 }
+
+#[tokio::test]
+async fn an_emptied_node_whose_refill_would_be_long_has_its_replicas_rebuilt_on_the_others() {
+    let mut cluster = Cluster::stopped(6, "checkpoint_bytes = '256 KiB'");
+    cluster.found(6, 24).await;
+    let load = Load::start(&cluster, 4000).await;
+    load.progress(300).await;
+    let acknowledged = load.stop().await;
+    let node_5 = async |cluster: &Cluster| {
+        let nodes = cluster.status().await.nodes;
+        nodes.into_iter().find(|it| it.addr == cluster.addr(5)).unwrap()
+    };
+
+    // Only this node has the new settings. Once the load is forgotten, no floor overrules them.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    cluster.kill([5]);
+    cluster.wipe(5);
+    cluster.configure("catch_up_rate = '1 B'");
+    cluster.restart(5);
+    eventually("it is given up", async || cluster.status().await.map_version > 1).await;
+    eventually("it is back", async || node_5(&cluster).await.state == "active").await;
+    cluster.await_whole().await;
+
+    cluster.kill([5]);
+    cluster.configure("");
+    cluster.restart(5);
+    await_balanced(&cluster, 6).await;
+    acknowledged.verify(&cluster).await;
+}

@@ -120,6 +120,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         rack,
         new_rack,
         dead_after: config.dead_after,
+        refill_bytes_per_s: config.refill_bytes_per_s(),
         dialer: dialer.clone(),
     };
     let (disk, engine) = (data_dir.disk.clone(), Arc::default());

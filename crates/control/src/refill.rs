@@ -1,0 +1,125 @@
+//! Whether a live node with an empty disk is refilled in place, or given up for dead meanwhile. Pure.
+//!
+//! In place, one disk and one link take all the copies. A dead node's are rebuilt on many nodes at
+//! once, so the shards are whole much sooner. The price is that the node's share is copied twice,
+//! the second time with three copies in place.
+
+use std::collections::BTreeSet;
+
+use flotilla_placement::{ClusterMap, NodeInfo, NodeState, have_room};
+use flotilla_types::NodeId;
+
+use crate::capacity::{ReplicaSize, capacities};
+use crate::survey::Survey;
+
+/// With fewer nodes to share the work, copying twice does not pay.
+const LEAST_RECEIVERS: usize = 3;
+
+/// `refill_bytes` is what the node could be sent in the time that a silent one is waited for.
+pub(crate) fn is_better_rebuilt(
+    map: &ClusterMap,
+    survey: &Survey,
+    node: NodeId,
+    refill_bytes: u64,
+) -> bool {
+    let Some((seat, held)) = map.node(node).zip(held_replicas(survey, node)) else { return false };
+    // A replica that is moving here still has its three copies elsewhere.
+    let owed = map.shards_on(node).filter(|&shard| map.previous_replicas(shard).is_empty());
+    let lacking = owed.count().saturating_sub(held);
+    let others: Vec<_> = map.nodes().iter().filter(|it| it.id != node).cloned().collect();
+    let mut without = map.nodes().to_vec();
+    without[node.0 as usize - 1].state = NodeState::Dead;
+    ReplicaSize::estimate(survey).times(lacking) > refill_bytes
+        && receivers(seat, &others, survey) >= LEAST_RECEIVERS
+        && have_room(&without, map.shard_count(), &capacities(map, survey))
+}
+
+/// Whether a dead node that answers should stay dead for now: it lacks replicas that are being rebuilt,
+/// and its return would send them to it instead. If any other node is down, the rebuild may be stuck.
+pub(crate) fn awaits_rebuild(map: &ClusterMap, survey: &Survey, node: NodeId) -> bool {
+    let is_leaving = |&shard: &_| {
+        map.previous_replicas(shard).contains(&node) && !map.replicas(shard).contains(&node)
+    };
+    let mut holders = map.nodes().iter().filter(|it| it.state.holds_replicas());
+    held_replicas(survey, node).is_some_and(|held| held < map.moving().filter(is_leaving).count())
+        && holders.all(|it| survey.is_up(it.id))
+}
+
+/// Roughly: it may have let go of others.
+fn held_replicas(survey: &Survey, node: NodeId) -> Option<usize> {
+    let report = survey.reports.get(&node)?;
+    Some(report.replicas.saturating_sub(report.quarantined_replicas) as usize)
+}
+
+/// How many nodes could take one of the replicas of `seat`, without two in a rack.
+fn receivers(seat: &NodeInfo, others: &[NodeInfo], survey: &Survey) -> usize {
+    let able = || others.iter().filter(|it| it.state.holds_replicas() && survey.is_up(it.id));
+    let is_beside = |it: &&NodeInfo| !seat.rack.is_empty() && it.rack == seat.rack;
+    let racks = able().filter(|it| !is_beside(it));
+    let racks: BTreeSet<_> =
+        racks.map(|it| (&it.rack, it.rack.is_empty().then_some(it.id))).collect();
+    // The other two replicas take up two racks, and each further rack has at least one node.
+    able().filter(is_beside).count() + racks.len().saturating_sub(2)
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_placement::Planner;
+
+    use super::*;
+    use crate::fixtures::map;
+    use crate::policy::decide;
+    use crate::wire::change::Kind;
+    use crate::wire::{DiskUsage, Emptied, NodeReport, Settled};
+
+    const REPLICA_BYTES: u64 = 1000;
+
+    /// Node 1 holds `held` replicas, and the others their share.
+    fn survey(map: &ClusterMap, held: u32, free_bytes: u64) -> Survey {
+        let report = |node: &NodeInfo| {
+            let replicas =
+                if node.id.0 == 1 { held } else { map.shards_on(node.id).count() as u32 };
+            let data_bytes = u64::from(replicas) * REPLICA_BYTES;
+            let disk = Some(DiskUsage { data_bytes, free_bytes });
+            (node.id, NodeReport { replicas, disk, ..NodeReport::default() })
+        };
+        Survey { reports: map.nodes().iter().map(report).collect() }
+    }
+
+    #[test]
+    fn only_a_long_refill_that_others_can_share_is_spread() {
+        // Nodes, replicas held of about 30, each node's free space, and what it could be sent.
+        for (nodes, held, free_bytes, refill_bytes, expected) in [
+            (6, 0, 100_000, 10_000, true),
+            (6, 0, 100_000, 40_000, false),
+            (6, 25, 100_000, 10_000, false),
+            (6, 0, 12_000, 10_000, false),
+            (5, 0, 100_000, 10_000, false),
+            (3, 0, 100_000, 10_000, false),
+        ] {
+            let map = map(1, nodes);
+            let survey = survey(&map, held, free_bytes);
+            let verdict = is_better_rebuilt(&map, &survey, NodeId(1), refill_bytes);
+            assert_eq!(verdict, expected, "{nodes} nodes, {held} held, {free_bytes} free");
+        }
+    }
+
+    #[test]
+    fn an_emptied_node_stays_dead_until_its_replicas_are_rebuilt() {
+        let mut map = map(1, 6);
+        let survey = survey(&map, 0, 100_000);
+        let state_after = |map: &mut ClusterMap, change| {
+            let mut planner = Planner::new(capacities(map, &survey));
+            if let Some((_, next)) = decide(map, &survey, &mut planner, &[change]).outcome {
+                *map = next;
+            }
+            map.node(NodeId(1)).unwrap().state
+        };
+        let emptied = Kind::Emptied(Emptied { node: 1, refill_bytes: 0 });
+        assert_eq!(state_after(&mut map, emptied), NodeState::Dead);
+        assert_eq!(state_after(&mut map, Kind::Returned(1)), NodeState::Dead);
+        let (map_version, shards) = (map.version(), map.moving().map(|it| it.0).collect());
+        state_after(&mut map, Kind::Settled(Settled { map_version, shards }));
+        assert_eq!(state_after(&mut map, Kind::Returned(1)), NodeState::Active);
+    }
+}
