@@ -41,6 +41,7 @@ pub struct Env<'a> {
     pub stopped_backlog_full: bool,
     /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
     pub checkpoint_stride: usize,
+    pub review_stride: usize,
     /// How many bytes of applied entries each replica may cache.
     pub entry_window_bytes: usize,
     /// The time between the ticks of a leader that has nothing but routine work.

@@ -24,6 +24,11 @@ impl Health {
         self == Health::default()
     }
 
+    /// No replica acts on the start of a catch-up.
+    pub fn calls_for_review(self, before: Health) -> bool {
+        self != before && self != Health { catching_up: true, ..before }
+    }
+
     pub fn pack(self) -> u64 {
         pack([
             self.retiring,

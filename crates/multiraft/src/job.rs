@@ -11,7 +11,7 @@ use flotilla_types::{NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
-use crate::catch_up::{Errand, ErrandDone};
+use crate::catch_up::{CatchUpRead, CatchUpReadDone};
 use crate::entries::EntryId;
 use crate::format::log_only::decode_segment;
 use crate::format::run::Run;
@@ -19,7 +19,7 @@ use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 use crate::replica::Digested;
 
-/// At most one checkpoint, four errands for each peer, and three jobs for each replica are out at once.
+/// At most one checkpoint, four reads for each peer, and three jobs for each replica are out at once.
 pub struct Job(Work);
 
 /// To hand back as [`Input::Done`](crate::Input::Done).
@@ -78,7 +78,7 @@ enum Work {
     CatchUp {
         peer: NodeId,
         session: u64,
-        errand: Errand,
+        read: CatchUpRead,
         chunk_bytes: usize,
     },
 }
@@ -89,7 +89,7 @@ pub(crate) enum Finished {
     Tail(ShardId, ReplicaId, Option<(EntryId, Run)>),
     /// With all the damage that the engine knows of.
     Checkpoint(Arc<dyn View>, Vec<Damage>),
-    CatchUp(NodeId, u64, ErrandDone),
+    CatchUp(NodeId, u64, CatchUpReadDone),
     FailedFetch,
     /// Only its replica was waiting for it, and that is now stopped.
     Failed,
@@ -118,8 +118,13 @@ impl Job {
         Job(Work::Checkpoint(parts, rows))
     }
 
-    pub(crate) fn catch_up(peer: NodeId, session: u64, errand: Errand, chunk_bytes: usize) -> Job {
-        Job(Work::CatchUp { peer, session, errand, chunk_bytes })
+    pub(crate) fn catch_up(
+        peer: NodeId,
+        session: u64,
+        read: CatchUpRead,
+        chunk_bytes: usize,
+    ) -> Job {
+        Job(Work::CatchUp { peer, session, read, chunk_bytes })
     }
 
     pub fn kind(&self) -> JobKind {
@@ -134,7 +139,7 @@ impl Job {
     /// About how much of a snapshot it reads, for the I/O scheduler.
     pub fn snapshot_bytes(&self) -> Option<usize> {
         match &self.0 {
-            Work::CatchUp { errand: Errand::Snapshots(reading), .. } => Some(reading.max_bytes),
+            Work::CatchUp { read: CatchUpRead::Snapshots(reading), .. } => Some(reading.max_bytes),
             Work::Digest(..) => Some(Digested::STEP_BYTES),
             _ => None,
         }
@@ -167,8 +172,8 @@ impl Job {
                 let first = damage.first().map(|it| (None, it.error()));
                 (Finished::Checkpoint(view, damage), first)
             }
-            Work::CatchUp { peer, session, errand, chunk_bytes } => {
-                let mut done = errand.run(log, chunk_bytes)?;
+            Work::CatchUp { peer, session, read, chunk_bytes } => {
+                let mut done = read.run(log, chunk_bytes)?;
                 let failure = done.take_failure().map(|(shard, error)| (Some(shard), error));
                 (Finished::CatchUp(peer, session, done), failure)
             }

@@ -128,7 +128,8 @@ impl Peers {
             self.backlog_until = peer.backlog_until;
         }
         let was_up = peer.up_since.is_some();
-        self.changed |= was_up != header.hears_you || peer.beat.health != header.beat.health;
+        self.changed |=
+            was_up != header.hears_you || header.beat.health.calls_for_review(peer.beat.health);
         self.changed |=
             peer.beat.capacity == Capacity::NONE && header.beat.capacity > Capacity::NONE;
         peer.beat = header.beat;

@@ -26,6 +26,8 @@ pub struct Storage {
     pub debt: Debt,
     /// The first that the WAL still holds.
     pub oldest_batch: BatchNo,
+    /// The most that it can hold, by its cap and the free space.
+    pub wal_cap_bytes: u64,
 }
 
 impl Storage {
@@ -110,7 +112,7 @@ mod tests {
         ];
         for (unflushed, compaction, free_bytes, reusable_bytes, parts) in table {
             let debt = Debt { compaction, reusable_bytes };
-            let storage = Storage { free_bytes, debt, oldest_batch: BatchNo(1) };
+            let storage = Storage { free_bytes, debt, oldest_batch: BatchNo(1), wal_cap_bytes: 0 };
             let pressure = Pressure::of(unflushed, storage, &config);
             assert_eq!([pressure.checkpoints, pressure.compaction, pressure.space], parts);
             assert_eq!(pressure.level(), parts.into_iter().fold(0.0, f64::max));

@@ -9,7 +9,7 @@ use flotilla_witness::Duplicate;
 
 use crate::Pressure;
 use crate::balance::{Capacity, LeaderChanges, Reason};
-use crate::catch_up::Haste;
+use crate::catch_up::IoUrgency;
 use crate::{Membership, StopReason, StoppableVerdict};
 
 macro_rules! counters {
@@ -122,7 +122,7 @@ pub struct Report {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Condition {
     pub pressure: Pressure,
-    pub haste: Haste,
+    pub snapshots: IoUrgency,
     pub disk_full: bool,
     pub disk_stalled: bool,
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
@@ -141,12 +141,12 @@ pub struct Condition {
 impl Condition {
     /// For the [scheduler](flotilla_disk::IoScheduler).
     pub fn urgencies(&self) -> impl Iterator<Item = (IoClass, f64)> {
-        let Haste { reading, writing } = self.haste;
-        let hasten = move |(class, urgency): (_, f64)| match class {
+        let IoUrgency { reading, writing } = self.snapshots;
+        let raise = move |(class, urgency): (_, f64)| match class {
             IoClass::Checkpoint => (class, urgency.max(writing)),
             _ => (class, urgency),
         };
-        self.pressure.urgencies().into_iter().map(hasten).chain([(IoClass::Snapshot, reading)])
+        self.pressure.urgencies().into_iter().map(raise).chain([(IoClass::Snapshot, reading)])
     }
 }
 

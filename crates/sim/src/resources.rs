@@ -22,7 +22,12 @@ impl Sim {
             _ => None,
         });
         let oldest_batch = self.oldest_batch(node).unwrap_or_default();
-        Storage { free_bytes: self.free_bytes(node), debt: debt.unwrap_or_default(), oldest_batch }
+        Storage {
+            free_bytes: self.free_bytes(node),
+            debt: debt.unwrap_or_default(),
+            oldest_batch,
+            wal_cap_bytes: self.shape.log.cap_bytes,
+        }
     }
 
     pub(crate) fn free_bytes(&self, node: NodeId) -> u64 {

@@ -41,7 +41,7 @@ pub struct Options {
     pub segment_bytes: u64,
     /// The most that all segments take together, provided that the [`footprint`] of the batches
     /// still needed stays within half of it, and that of one sync within a quarter. A needed batch
-    /// is never dropped.
+    /// is never dropped. Beyond 2 GiB, the others are kept only in a third of the disk's room.
     pub cap_bytes: u64,
 }
 

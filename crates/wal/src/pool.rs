@@ -16,8 +16,15 @@ use crate::{DIRECTORY, Options};
 
 /// One to move on to, and the successor that it must have before it is written.
 const SPARES: usize = 2;
+/// A log of this size is kept however little of the disk is free, short of none.
+const MODEST_BYTES: u64 = 2 << 30;
 
 impl Options {
+    /// `room_bytes` is what the disk would have free without the log.
+    pub(crate) fn cap_within(&self, room_bytes: u64) -> u64 {
+        self.cap_bytes.min((room_bytes / 3).max(MODEST_BYTES))
+    }
+
     fn largest_segment(&self) -> u64 {
         (self.segment_bytes.min(self.cap_bytes / 16) / PAGE).max(2) * PAGE
     }
@@ -75,13 +82,14 @@ impl Shelf {
 
     fn next_chore(&mut self, options: &Options, free_bytes: u64) -> Option<Chore> {
         let total = self.total_bytes();
+        let cap_bytes = options.cap_within(total.saturating_add(free_bytes));
         let unwanted = self.bytes_before(self.wanted);
         let unneeded = self.bytes_before(self.needed);
         let any_unneeded = unneeded > 0;
         let needed = self.used.iter().map(|used| used.bytes).sum::<u64>() - unneeded;
         self.peak_bytes = self.peak_bytes.max(needed);
 
-        if any_unneeded && total > options.cap_bytes {
+        if any_unneeded && total > cap_bytes {
             return Some(Chore::Delete(self.take_oldest()));
         }
         if self.spares.len() >= SPARES {
@@ -91,7 +99,7 @@ impl Shelf {
         let (smallest, largest) = (options.smallest_segment(), options.largest_segment());
         let size = (self.peak_bytes / 2 / PAGE * PAGE).clamp(smallest, largest);
         let disk_is_tight = free_bytes < 8 * largest;
-        if unwanted > 0 || (any_unneeded && (disk_is_tight || total + size > options.cap_bytes)) {
+        if unwanted > 0 || (any_unneeded && (disk_is_tight || total + size > cap_bytes)) {
             let reusable =
                 (size / 2..=largest + largest / 4).contains(&self.used[0].bytes) || disk_is_tight;
             let oldest = self.take_oldest();
@@ -115,7 +123,7 @@ impl Shelf {
 #[derive(Debug)]
 pub struct Pool {
     disk: Arc<dyn Disk>,
-    options: Options,
+    pub options: Options,
     /// Never held during I/O.
     pub shelf: Mutex<Shelf>,
     /// The next segment's number. Held throughout a chore, so that chores run one at a time.

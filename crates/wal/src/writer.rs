@@ -115,6 +115,11 @@ impl Wal {
         self.pool.shelf.lock().total_bytes()
     }
 
+    /// The most that the log would grow to, on a disk with this much free.
+    pub fn cap_bytes(&self, free_bytes: u64) -> u64 {
+        self.pool.options.cap_within(self.disk_bytes().saturating_add(free_bytes))
+    }
+
     fn write_group(&mut self) -> io::Result<()> {
         let first = self.synced.next();
         let bytes = self.group.disk_bytes();

@@ -1,85 +1,146 @@
-//! How fast this node lets itself be caught up.
+//! How fast one end of a catch-up may work. Each end has a budget of its own, for its own clients' sake.
 //!
-//! As in TCP, the rate grows by a share until live writes first become slower than usual. From then
-//! on it drops by a share when they are, and climbs steadily when they are not.
-//! It never drops below what it takes to gain on the shards' own growth. That does not
-//! ensure that catch-up ends: if the WAL wraps while a snapshot is under way, another is needed.
-//! A shard that cannot commit until this node has caught up gets the most, whatever the strain.
+//! As in TCP, the rate grows by a share until the node first meets strain. From then on it drops by a
+//! share whenever it does, and climbs slowly otherwise. It grows only while it is being used. It never
+//! drops below a floor, which the sender works out so that the catch-up ends.
+
+use std::time::Duration;
 
 use flotilla_types::Moment;
 
-/// Granted on top of the shards' growth, however strained the cluster is.
+/// Allowed on top of the floor, however strained the node is.
 const LEAST_BYTES_PER_S: u64 = 4 << 20;
 /// Where a catch-up begins, and what it gains on a beat once it has met strain.
 const FIRST_BYTES_PER_S: u64 = 16 << 20;
-const STEP_BYTES_PER_S: u64 = 4 << 20;
+const STEP_BYTES_PER_S: u64 = 1 << 20;
+/// No more than this much time is saved up for a burst.
+const BURST: Duration = Duration::from_millis(50);
+
+/// How a node stands, at a beat.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Strain {
+    /// No client could be disturbed, or clients are waiting for the catch-up itself.
+    Irrelevant,
+    #[default]
+    Absent,
+    Present,
+}
 
 pub struct Budget {
+    /// `None` if there is no budget.
     most_bytes_per_s: Option<u64>,
     bytes_per_s: u64,
     has_met_strain: bool,
+    /// Negative when overdrawn.
+    balance: i64,
     accrued_at: Moment,
 }
 
 impl Budget {
     pub fn new(most_bytes_per_s: Option<u64>) -> Budget {
-        let bytes_per_s = FIRST_BYTES_PER_S.min(most_bytes_per_s.unwrap_or(0) / 8);
-        Budget { most_bytes_per_s, bytes_per_s, has_met_strain: false, accrued_at: Moment(0) }
+        let bytes_per_s = FIRST_BYTES_PER_S.min(most_bytes_per_s.unwrap_or(0) / 8).max(1);
+        let (has_met_strain, balance, accrued_at) = (false, 0, Moment(0));
+        Budget { most_bytes_per_s, bytes_per_s, has_met_strain, balance, accrued_at }
     }
 
     /// Call between catch-ups: what the last one could take says nothing of the next.
     pub fn restart(&mut self) {
-        *self = Budget { accrued_at: self.accrued_at, ..Budget::new(self.most_bytes_per_s) };
+        *self = Budget::new(self.most_bytes_per_s);
     }
 
-    /// Call on every beat of a catch-up.
-    pub fn adjust(&mut self, strained: bool, growth_bytes_per_s: u64) {
+    /// Call on every beat of a catch-up. The floor overrules the most.
+    pub fn adjust(&mut self, strain: Strain, floor_bytes_per_s: u64, now: Moment) {
         let Some(most) = self.most_bytes_per_s else { return };
-        self.has_met_strain |= strained;
-        let rate = match (strained, self.has_met_strain) {
-            (true, _) => self.bytes_per_s * 2 / 3,
-            (false, true) => self.bytes_per_s + STEP_BYTES_PER_S.min(most / 32),
-            (false, false) => self.bytes_per_s * 3 / 2,
+        let is_used = self.available(now) < self.burst_bytes();
+        self.has_met_strain |= strain == Strain::Present;
+        let rate = match strain {
+            Strain::Irrelevant => most,
+            Strain::Present => self.bytes_per_s * 2 / 3,
+            Strain::Absent if !is_used => self.bytes_per_s,
+            Strain::Absent if self.has_met_strain => self.bytes_per_s * 65 / 64 + STEP_BYTES_PER_S,
+            Strain::Absent => self.bytes_per_s * 5 / 4,
         };
-        let least = LEAST_BYTES_PER_S.min(most) + growth_bytes_per_s * 3 / 2;
-        self.bytes_per_s = rate.min(most).max(least);
+        self.bytes_per_s = rate.min(most).max(LEAST_BYTES_PER_S.min(most) + floor_bytes_per_s);
     }
 
-    /// Call instead of `adjust` while a shard is down for want of this node, or no neighbour has clients.
-    pub fn open_fully(&mut self) {
-        self.bytes_per_s = self.bytes_per_s.max(self.most_bytes_per_s.unwrap_or(0));
-    }
-
-    /// The bytes earned since the last call. Unused time is not saved up for a burst.
-    pub fn take(&mut self, now: Moment) -> u64 {
-        let elapsed = now - std::mem::replace(&mut self.accrued_at, now);
-        match self.most_bytes_per_s {
-            Some(_) => (self.bytes_per_s as f64 * elapsed.as_secs_f64().min(0.05)).ceil() as u64,
-            None => u64::MAX,
+    /// Any of it buys a whole step, and the overdraft is repaid before the next.
+    pub fn available(&mut self, now: Moment) -> usize {
+        if self.most_bytes_per_s.is_none() {
+            return usize::MAX;
         }
+        let elapsed = now - std::mem::replace(&mut self.accrued_at, now);
+        let earned = (self.bytes_per_s as f64 * elapsed.as_secs_f64()).ceil() as i64;
+        self.balance = self.balance.saturating_add(earned).min(self.burst_bytes() as i64);
+        self.balance.max(0) as usize
+    }
+
+    pub fn spend(&mut self, bytes: usize) {
+        if self.most_bytes_per_s.is_some() {
+            self.balance -= bytes as i64;
+        }
+    }
+
+    /// For what was spent in advance, and not needed.
+    pub fn refund(&mut self, bytes: usize) {
+        self.balance += bytes as i64;
+    }
+
+    /// From then on something is available.
+    pub fn repaid_at(&self) -> Moment {
+        if self.most_bytes_per_s.is_none() || self.balance > 0 {
+            return Moment(0);
+        }
+        let micros = (self.balance.unsigned_abs() + 1) * 1_000_000 / self.bytes_per_s + 1;
+        self.accrued_at + Duration::from_micros(micros)
+    }
+
+    fn burst_bytes(&self) -> usize {
+        (self.bytes_per_s as f64 * BURST.as_secs_f64()).ceil() as usize
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use super::Strain::*;
     use super::*;
 
-    #[test]
-    fn the_rate_is_quick_to_rise_only_until_it_meets_strain() {
-        let mut budget = Budget::new(Some(512 << 20));
-        let mut after = |strains: &[bool]| {
-            strains.iter().for_each(|&strained| budget.adjust(strained, 0));
+    /// The rate in MiB/s after each of some spells.
+    fn rates(floor: u64, is_used: bool, spells: &[(Strain, usize)]) -> Vec<u64> {
+        let (mut budget, mut now) = (Budget::new(Some(512 << 20)), Moment(0));
+        let spell = |&(strain, beats): &(Strain, usize)| {
+            for _ in 0..beats {
+                now = now + Duration::from_millis(125);
+                let available = budget.available(now);
+                budget.spend(if is_used { available } else { 0 });
+                budget.adjust(strain, floor << 20, now);
+            }
             budget.bytes_per_s >> 20
         };
-        assert_eq!([after(&[false; 9]), after(&[true; 2]), after(&[false; 9])], [512, 227, 263]);
+        spells.iter().map(spell).collect()
     }
 
     #[test]
-    fn strain_slows_catch_up_but_never_below_the_shards_growth() {
-        let mut budget = Budget::new(Some(128 << 20));
-        (0..100).for_each(|_| budget.adjust(false, 10 << 20));
-        assert_eq!(budget.bytes_per_s, 128 << 20);
-        (0..100).for_each(|_| budget.adjust(true, 10 << 20));
-        assert_eq!(budget.bytes_per_s, 19 << 20);
+    fn the_rate_is_quick_to_rise_only_until_it_meets_strain() {
+        assert_eq!(rates(0, true, &[(Absent, 8), (Present, 2), (Absent, 8)]), [95, 42, 56]);
+    }
+
+    #[test]
+    fn a_rate_that_is_not_used_does_not_grow() {
+        assert_eq!(rates(0, false, &[(Absent, 100), (Irrelevant, 1)]), [16, 512]);
+    }
+
+    #[test]
+    fn nothing_takes_the_rate_below_the_floor() {
+        assert_eq!(rates(15, true, &[(Absent, 100), (Present, 100)]), [512, 19]);
+        assert_eq!(rates(600, true, &[(Irrelevant, 1), (Present, 100)]), [604, 604]);
+    }
+
+    #[test]
+    fn an_overdraft_is_repaid_before_more_is_available() {
+        let mut budget = Budget::new(Some(512 << 20));
+        budget.spend(16 << 20);
+        let repaid_at = budget.repaid_at();
+        assert_eq!(budget.available(repaid_at - Duration::from_millis(1)), 0);
+        assert!(budget.available(repaid_at) > 0 && repaid_at.0 / 1000 == 1000);
     }
 }

@@ -1,64 +1,79 @@
 //! Everything that one peer lacks from the groups that we lead, and the order of sending it.
 //!
-//! Groups that can catch up from the shared log do so together, in *passes* from the earliest batch
-//! that any needs to the head. Others are sent [`Snapshots`]. The shards most at risk go first.
+//! Groups that can catch up from the WAL share one scan of it. Others are sent [`Snapshots`]. The
+//! shards most at risk go first. Nothing here takes time in proportion to the shards that wait.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_shard::{SnapshotReader, View};
 use flotilla_types::{BatchNo, Moment, ShardId};
 
-use super::errand::{Errand, ErrandDone};
+use super::budget::{Budget, Strain};
+use super::log::LogFeed;
+use super::read::{CatchUpRead, CatchUpReadDone};
+use super::scan::Change;
 use super::snapshots::{Needs, Snapshots};
 use super::stream::Stream;
 use super::{Need, Scanned, Source};
-use crate::Map;
 use crate::format::frame::{SnapshotHeader, Urgency, Want};
 use crate::format::lane_of;
 use crate::lane::Lane;
 use crate::membership::ReplicaId;
-use crate::numbers::LogIndex;
 use crate::replica::Event;
+use crate::{Config, Map};
 
-/// A pause after reaching the head of the log, for acknowledgements to arrive.
-const REST: Duration = Duration::from_millis(10);
 /// A snapshot sent in full is normally installed by the receiver's next commit.
 const INSTALL_TIME: Duration = Duration::from_secs(10);
+/// What a sender reads while nothing holds it back. The receiver's budget is the one to be set.
+const MOST_BYTES_PER_S: u64 = 1 << 30;
 
-#[derive(Default)]
 pub struct Feed {
     pub stream: Stream,
-    tasks: Map<ShardId, Task>,
-    pass: Option<Pass>,
+    tasks: Tasks,
+    log: LogFeed,
     snapshots: Snapshots,
-    is_scanning: bool,
-    rest_until: Moment,
-    /// The peer has not been told of its most urgent need.
-    has_news: bool,
+    snapshot_budget: Budget,
+    /// How fast the peer must receive if the catch-up is to end.
+    floor_bytes_per_s: u64,
     announced: Option<Urgency>,
 }
 
+/// How the sender stands, at a beat.
+#[derive(Clone, Copy)]
+pub struct Surroundings {
+    pub strain: Strain,
+    pub is_reviewing: bool,
+    pub wal_bytes_per_s: u64,
+    /// The most that the WAL can hold.
+    pub wal_cap_bytes: u64,
+}
+
+#[derive(Default)]
+struct Tasks {
+    by_shard: Map<ShardId, Task>,
+    /// How many of each urgency are fed from the log, and by snapshot.
+    from_log: [usize; 3],
+    by_snapshot: [usize; 3],
+    bytes: u64,
+    /// Oldest first. Most have ended since.
+    installing: VecDeque<(Moment, ShardId)>,
+}
+
+#[derive(Clone, Copy)]
 struct Task {
     to: ReplicaId,
     need: Need,
+    /// Of a snapshot.
     stage: Stage,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Stage {
     Queued,
-    InPass,
     InBatch(u64),
     Installing { since: Moment },
-}
-
-struct Pass {
-    wanted: Arc<Map<ShardId, LogIndex>>,
-    next: BatchNo,
-    urgency: Urgency,
-    /// Something more urgent has come up.
-    preempted: bool,
 }
 
 impl Task {
@@ -66,226 +81,265 @@ impl Task {
         matches!(self.need.source, Source::Log { .. })
     }
 
-    fn awaits_snapshot(&self) -> bool {
-        self.stage == Stage::Queued && !self.is_from_log()
-    }
-
     fn fail(&self, shard: ShardId, log_gone: bool, lanes: &mut [Lane]) {
         lanes[lane_of(shard)].push(shard, Event::CatchUpFailed { to: self.to, log_gone });
     }
 }
 
-impl Feed {
-    pub fn is_active(&self) -> bool {
-        !self.tasks.is_empty() || !self.stream.is_drained()
+impl Tasks {
+    fn insert(&mut self, shard: ShardId, task: Task) {
+        self.remove(shard);
+        *self.count_of(&task) += 1;
+        self.bytes += task.need.bytes;
+        self.by_shard.insert(shard, task);
     }
 
-    /// That of the most urgent need, as the peer was last told.
-    pub fn urgency(&self) -> Option<Urgency> {
-        self.announced
+    fn remove(&mut self, shard: ShardId) -> Option<Task> {
+        let task = self.by_shard.remove(&shard)?;
+        *self.count_of(&task) -= 1;
+        self.bytes -= task.need.bytes;
+        Some(task)
+    }
+
+    fn count_of(&mut self, task: &Task) -> &mut usize {
+        let counts = if task.is_from_log() { &mut self.from_log } else { &mut self.by_snapshot };
+        &mut counts[task.need.urgency as usize]
+    }
+
+    fn log_urgency(&self) -> Option<Urgency> {
+        most_urgent(self.from_log)
+    }
+
+    fn urgency(&self) -> Option<Urgency> {
+        self.log_urgency().max(most_urgent(self.by_snapshot))
+    }
+
+    fn fail_lost_snapshots(&mut self, now: Moment, lanes: &mut [Lane]) {
+        while let Some((since, shard)) =
+            self.installing.pop_front_if(|it| it.0 + INSTALL_TIME <= now)
+        {
+            if self.by_shard.get(&shard).is_some_and(|it| it.stage == Stage::Installing { since }) {
+                self.remove(shard).inspect(|task| task.fail(shard, false, lanes));
+            }
+        }
+    }
+}
+
+fn most_urgent(counts: [usize; 3]) -> Option<Urgency> {
+    Urgency::ALL.into_iter().rfind(|&urgency| counts[urgency as usize] > 0)
+}
+
+impl Feed {
+    pub fn new(config: &Config) -> Feed {
+        let budget = || Budget::new(config.catch_up_bytes_per_s.map(|_| MOST_BYTES_PER_S));
+        Feed {
+            stream: Stream::default(),
+            tasks: Tasks::default(),
+            log: LogFeed::new(budget()),
+            snapshots: Snapshots::default(),
+            snapshot_budget: budget(),
+            floor_bytes_per_s: 0,
+            announced: None,
+        }
+    }
+
+    pub fn is_active(&self) -> bool {
+        !self.tasks.by_shard.is_empty() || !self.stream.is_drained()
+    }
+
+    /// As the peer was last told.
+    pub fn want(&self) -> Option<Want> {
+        Some(Want {
+            urgency: self.announced?,
+            shards: self.tasks.by_shard.len() as u64,
+            bytes: self.tasks.bytes,
+            floor_bytes_per_s: self.floor_bytes_per_s,
+        })
     }
 
     pub fn wake_at(&self) -> Moment {
-        let is_ready =
-            !self.tasks.is_empty() && !self.is_scanning && self.stream.credit_bytes() > 0;
-        if is_ready { self.rest_until } else { Moment::NEVER }
+        if self.stream.credit_bytes() == 0 {
+            return Moment::NEVER;
+        }
+        let scan_at = if self.is_logs_turn() { self.log.ready_at() } else { Moment::NEVER };
+        let repaid_at = self.snapshot_budget.repaid_at();
+        scan_at.min(if self.is_snapshots_turn() && repaid_at > Moment(0) {
+            repaid_at
+        } else {
+            Moment::NEVER
+        })
+    }
+
+    /// Equals share the credit, or the log that some need could expire behind others' snapshots.
+    fn is_logs_turn(&self) -> bool {
+        self.tasks.log_urgency().is_some_and(|it| Some(it) >= self.snapshots.urgency())
+    }
+
+    fn is_snapshots_turn(&self) -> bool {
+        self.snapshots.urgency().is_some_and(|it| Some(it) >= self.tasks.log_urgency())
     }
 
     pub fn update(&mut self, shard: ShardId, to: ReplicaId, need: Option<Need>) {
-        let known = self.tasks.get_mut(&shard).filter(|task| task.to == to);
+        let earlier = self.tasks.by_shard.get(&shard).copied();
+        let known = earlier.filter(|task| task.to == to);
         let Some(mut need) = need else {
-            if known.is_some() {
-                self.tasks.remove(&shard);
+            if known.is_some() && self.tasks.remove(shard).is_some_and(|it| it.is_from_log()) {
+                self.log.change(shard, Change::Leave);
             }
             return;
         };
-        self.has_news |= Some(need.urgency) > self.announced;
-        match (need.source, &mut self.pass) {
-            (Source::Log { .. }, Some(pass)) => pass.preempted |= need.urgency > pass.urgency,
-            (Source::Snapshot(slot), _)
-                if known.as_ref().is_none_or(|it| it.stage == Stage::Queued) =>
-            {
-                self.snapshots.queue(shard, slot, need.urgency)
-            }
-            _ => {}
-        }
-        let Some(task) = known else {
-            self.tasks.insert(shard, Task { to, need, stage: Stage::Queued });
-            return;
-        };
+        let (urgency, stage) = (need.urgency, known.map_or(Stage::Queued, |task| task.stage));
         // We know better than the replica how far the sending has got.
-        match (&mut need.source, task.need.source) {
-            (Source::Log { batch, .. }, Source::Log { batch: reached, .. }) => {
-                *batch = reached.max(*batch)
+        match (need.source, known.filter(Task::is_from_log)) {
+            (Source::Log { index, batch }, None) => {
+                self.log.change(shard, Change::Join { to, urgency, index, batch })
             }
-            _ if task.stage != Stage::Queued => need.bytes = task.need.bytes,
-            _ => {}
+            (Source::Log { .. }, Some(task)) if task.need.urgency == urgency => {}
+            (Source::Log { .. }, Some(_)) => self.log.change(shard, Change::Urgency(urgency)),
+            (Source::Snapshot(slot), _) => {
+                if earlier.is_some_and(|task| task.is_from_log()) {
+                    self.log.change(shard, Change::Leave);
+                }
+                match known.filter(|_| stage != Stage::Queued) {
+                    Some(task) => need.bytes = task.need.bytes,
+                    None => self.snapshots.queue(shard, slot, urgency),
+                }
+            }
         }
-        task.need = need;
+        self.tasks.insert(shard, Task { to, need, stage });
     }
 
     /// The session has ended, and with it whatever was on its way.
     pub fn abandon(self, lanes: &mut [Lane]) {
-        self.tasks.iter().for_each(|(&shard, task)| task.fail(shard, false, lanes));
+        self.tasks.by_shard.iter().for_each(|(&shard, task)| task.fail(shard, false, lanes));
     }
 
-    /// What to ask the peer for: on every beat, and at once when it becomes more urgent.
-    pub fn want(&mut self, now: Moment, is_beat: bool, lanes: &mut [Lane]) -> Option<Want> {
-        if !is_beat && !self.has_news {
-            return None;
-        }
-        self.tasks.retain(|&shard, task| {
-            let is_lost =
-                matches!(task.stage, Stage::Installing { since } if since + INSTALL_TIME <= now);
-            if is_lost {
-                task.fail(shard, false, lanes);
-            }
-            !is_lost
-        });
-        self.has_news = false;
-        self.announced = self.tasks.values().map(|task| task.need.urgency).max();
-        Some(Want {
-            urgency: self.announced?,
-            shards: self.tasks.len() as u64,
-            bytes: self.tasks.values().map(|task| task.need.bytes).sum(),
-            ..Want::default()
-        })
-    }
-
-    /// Call until it returns `None`. Equals share the credit, or the log that some need could expire
-    /// behind others' snapshots.
-    pub fn next_errand(
+    /// Sets the pace. Returns whether to tell the peer of our [want](Self::want): on every beat, and
+    /// at once when it becomes more urgent.
+    pub fn pace(
         &mut self,
         now: Moment,
+        is_beat: bool,
+        node: Surroundings,
+        lanes: &mut [Lane],
+    ) -> bool {
+        if !is_beat && self.tasks.urgency() <= self.announced {
+            return false;
+        }
+        self.tasks.fail_lost_snapshots(now, lanes);
+        self.announced = self.tasks.urgency();
+        let is_stalled = self.announced == Some(Urgency::Stalled);
+        let strain = if is_stalled { Strain::Irrelevant } else { node.strain };
+        self.floor_bytes_per_s = 0;
+        if self.tasks.log_urgency().is_some() {
+            self.log.wait_for_more(node.is_reviewing && !is_stalled, now);
+            self.floor_bytes_per_s += self.log.on_beat(strain, node.wal_bytes_per_s, now);
+        } else {
+            self.log.reset();
+        }
+        if most_urgent(self.tasks.by_snapshot).is_some() {
+            let floor = self.snapshot_floor(node);
+            self.snapshot_budget.adjust(strain, floor, now);
+            self.floor_bytes_per_s += floor;
+        } else {
+            self.snapshot_budget.restart();
+        }
+        true
+    }
+
+    /// Snapshots must outrun the growth of the shards that wait for one. And each must arrive before
+    /// a third of the WAL has been written over, so that the entries which follow it are still there.
+    fn snapshot_floor(&self, node: Surroundings) -> u64 {
+        let wal_turns = self.snapshots.largest_bytes() as f64 / node.wal_cap_bytes.max(1) as f64;
+        (node.wal_bytes_per_s as f64 * (3.0 * wal_turns).max(0.5)) as u64
+    }
+
+    /// Call until it returns `None`. `head` is the last batch synced.
+    pub fn next_read(
+        &mut self,
+        now: Moment,
+        head: BatchNo,
         lanes: &mut [Lane],
         view: &Arc<dyn View>,
-        chunk_bytes: usize,
-    ) -> Option<Errand> {
-        if self.wake_at() <= now {
-            if self.pass.as_ref().is_some_and(|pass| pass.preempted) {
-                self.end_pass();
-            }
-            self.pass = self.pass.take().or_else(|| self.begin_pass());
-            match self.pass.as_ref().filter(|pass| Some(pass.urgency) >= self.snapshots.urgency()) {
-                Some(pass) => {
-                    self.is_scanning = true;
-                    return Some(Errand::Scan { from: pass.next, wanted: pass.wanted.clone() });
-                }
-                None => self.rest_until = now + REST,
-            }
+        config: &Config,
+    ) -> Option<CatchUpRead> {
+        let credit_bytes = self.stream.credit_bytes();
+        if credit_bytes > 0
+            && self.is_logs_turn()
+            && let Some(step) = self.log.next_step(now, head, credit_bytes, config)
+        {
+            return Some(CatchUpRead::Log(step));
         }
-        if self.pass.as_ref().map(|pass| pass.urgency) > self.snapshots.urgency() {
-            return None;
-        }
-        let needs = &mut Tasks { tasks: &mut self.tasks, lanes, view, now };
-        self.snapshots.next_errand(&mut self.stream, chunk_bytes, needs).map(Errand::Snapshots)
-    }
-
-    fn begin_pass(&mut self) -> Option<Pass> {
-        let is_eligible = |task: &Task| task.stage == Stage::Queued && task.is_from_log();
-        let urgency =
-            self.tasks.values().filter(|it| is_eligible(it)).map(|it| it.need.urgency).max()?;
-        let tasks =
-            self.tasks.iter_mut().filter(|(_, it)| is_eligible(it) && it.need.urgency == urgency);
-        let (mut wanted, mut next) = (Map::default(), BatchNo(u64::MAX));
-        for (&shard, task) in tasks {
-            if let Source::Log { index, batch } = task.need.source {
-                wanted.insert(shard, index);
-                next = next.min(batch);
-                task.stage = Stage::InPass;
-            }
-        }
-        Some(Pass { wanted: Arc::new(wanted), next, urgency, preempted: false })
-    }
-
-    /// Its members have all their entries before `pass.next`, so the next pass resumes there.
-    fn end_pass(&mut self) {
-        let Some(pass) = self.pass.take() else { return };
-        for task in self.tasks.values_mut().filter(|task| task.stage == Stage::InPass) {
-            if let Source::Log { batch, .. } = &mut task.need.source {
-                *batch = pass.next.max(*batch);
-                task.stage = Stage::Queued;
-            }
-        }
+        self.is_snapshots_turn().then_some(())?;
+        let needs = &mut SnapshotTasks { tasks: &mut self.tasks, lanes, view, now };
+        let available = self.snapshot_budget.available(now);
+        let reading =
+            self.snapshots.next_read(&mut self.stream, available, config.chunk_bytes(), needs)?;
+        self.snapshot_budget.spend(reading.max_bytes);
+        Some(CatchUpRead::Snapshots(reading))
     }
 
     /// Adds what is to be repacked to `scanned`. Returns how many snapshots this finished reading.
-    pub fn on_errand_done(
+    pub fn on_read_done(
         &mut self,
-        done: ErrandDone,
+        done: CatchUpReadDone,
         now: Moment,
         lanes: &mut [Lane],
         view: &Arc<dyn View>,
         scanned: &mut Vec<Scanned>,
     ) -> usize {
-        self.is_scanning &= matches!(done, ErrandDone::Snapshots(_));
         match done {
-            ErrandDone::Scanned { found, next, at_head } => {
-                for (shard, first, entries) in found {
-                    if let Some(task) =
-                        self.tasks.get(&shard).filter(|it| it.stage == Stage::InPass)
-                    {
-                        scanned.push(Scanned { shard, to: task.to, first, entries });
-                    }
-                }
-                if let Some(pass) = &mut self.pass {
-                    pass.next = next;
-                }
-                if at_head {
-                    self.end_pass();
-                    self.rest_until = now + REST;
+            CatchUpReadDone::Log(done) => {
+                let mut outcome = self.log.on_step_done(done, now);
+                scanned.append(&mut outcome.scanned);
+                for shard in outcome.lost {
+                    self.tasks.remove(shard).inspect(|task| task.fail(shard, true, lanes));
+                    self.log.change(shard, Change::Leave);
                 }
                 0
             }
-            ErrandDone::LogGone { oldest } => {
-                self.end_pass();
-                self.tasks.retain(|&shard, task| {
-                    let is_gone =
-                        matches!(task.need.source, Source::Log { batch, .. } if batch < oldest);
-                    if is_gone {
-                        task.fail(shard, true, lanes);
-                    }
-                    !is_gone
-                });
-                0
-            }
-            ErrandDone::Snapshots(done) => {
-                let needs = &mut Tasks { tasks: &mut self.tasks, lanes, view, now };
-                self.snapshots.on_errand_done(done, &mut self.stream, needs)
+            CatchUpReadDone::Snapshots(done) => {
+                self.snapshot_budget.refund(done.unused_bytes);
+                let needs = &mut SnapshotTasks { tasks: &mut self.tasks, lanes, view, now };
+                self.snapshots.on_read_done(done, &mut self.stream, needs)
             }
         }
     }
 }
 
-struct Tasks<'a> {
-    tasks: &'a mut Map<ShardId, Task>,
+struct SnapshotTasks<'a> {
+    tasks: &'a mut Tasks,
     lanes: &'a mut [Lane],
     view: &'a Arc<dyn View>,
     now: Moment,
 }
 
-impl Needs for Tasks<'_> {
+impl Needs for SnapshotTasks<'_> {
     fn capture(
         &mut self,
         shard: ShardId,
         urgency: Urgency,
         batch: u64,
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
-        let is_due = |task: &&mut Task| task.awaits_snapshot() && task.need.urgency == urgency;
-        let task = self.tasks.get_mut(&shard).filter(is_due)?;
+        let is_due = |task: &&mut Task| {
+            task.stage == Stage::Queued && !task.is_from_log() && task.need.urgency == urgency
+        };
+        let task = self.tasks.by_shard.get_mut(&shard).filter(is_due)?;
         let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
         replica.take_snapshot(task.to, self.view).inspect(|_| task.stage = Stage::InBatch(batch))
     }
 
     fn belongs_to(&self, shard: ShardId, batch: u64) -> bool {
-        self.tasks.get(&shard).is_some_and(|task| task.stage == Stage::InBatch(batch))
+        self.tasks.by_shard.get(&shard).is_some_and(|task| task.stage == Stage::InBatch(batch))
     }
 
     fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>) {
-        let task = self.tasks.get_mut(&shard).expect("it belongs to a batch");
+        let mut task = self.tasks.by_shard[&shard];
         task.need.bytes = bytes.unwrap_or(0);
         if bytes.is_none() {
             task.stage = Stage::Installing { since: self.now };
+            self.tasks.installing.push_back((self.now, shard));
         }
+        self.tasks.insert(shard, task);
     }
 }

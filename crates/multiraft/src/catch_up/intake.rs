@@ -11,7 +11,7 @@ use flotilla_shard::{Frozen, Shard, Slot};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Moment, NodeId};
 
-use super::budget::Budget;
+use super::budget::{Budget, Strain};
 use crate::format::frame::{
     Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Urgency, Want,
 };
@@ -164,9 +164,10 @@ impl Intake {
 
     pub fn on_beat(
         &mut self,
+        now: Moment,
         awake: Moment,
         beat_interval: Duration,
-        strained: bool,
+        strain: Strain,
         peers: &Peers,
     ) {
         for (&peer, sender) in &mut self.senders {
@@ -181,15 +182,12 @@ impl Intake {
             let stale = sender.staging.take_if(|_| sender.excused_at + STAGING_LIFETIME <= awake);
             self.abandoned.extend(stale.map(|(_, shard)| shard.slot()));
         }
-        let growth = self.wants().map(|want| want.growth_bytes_per_s).sum();
-        let strained = strained || self.wants().any(|want| want.strained);
-        let is_stalled = self.wants().any(|want| want.urgency == Urgency::Stalled);
-        if !self.is_active() {
-            self.budget.restart();
-        } else if is_stalled || (!strained && !peers.any_has_load()) {
-            self.budget.open_fully();
-        } else {
-            self.budget.adjust(strained, growth);
+        match Want::sum(self.wants()) {
+            None => self.budget.restart(),
+            Some(Want { urgency, floor_bytes_per_s, .. }) => {
+                let strain = if urgency == Urgency::Stalled { Strain::Irrelevant } else { strain };
+                self.budget.adjust(strain, floor_bytes_per_s, now);
+            }
         }
         let rate =
             std::mem::take(&mut self.received.since_beat) as f64 / beat_interval.as_secs_f64();
@@ -201,9 +199,10 @@ impl Intake {
         if self.next_grant_at <= now {
             self.next_grant_at =
                 if self.is_active() { now + GRANT_INTERVAL } else { Moment::NEVER };
-            let earned = self.budget.take(now);
             if has_room && self.staged_bytes + self.saving_bytes < self.max_staged_bytes {
-                self.share_out(earned);
+                let available = self.budget.available(now);
+                let granted = self.share_out(available as u64);
+                self.budget.spend(granted as usize);
             }
         }
         for (&peer, sender) in &mut self.senders {
@@ -214,18 +213,23 @@ impl Intake {
     }
 
     /// A sender that leaves its credit unused stops being hungry, so it cannot starve the others.
-    fn share_out(&mut self, bytes: u64) {
+    /// Returns how much was granted.
+    fn share_out(&mut self, bytes: u64) -> u64 {
         let max_credit_bytes = self.max_credit_bytes;
         let room = |it: &Sender| {
             (it.received_bytes + max_credit_bytes).saturating_sub(it.grant.limit_bytes)
         };
         let hunger = |it: &Sender| it.want.filter(|_| room(it) > 0).map(|want| want.urgency);
-        let Some(urgency) = self.senders.values().filter_map(hunger).max() else { return };
+        let Some(urgency) = self.senders.values().filter_map(hunger).max() else { return 0 };
         let count = self.senders.values().filter(|it| hunger(it) == Some(urgency)).count();
+        let mut granted = 0;
         for sender in self.senders.values_mut().filter(|it| hunger(it) == Some(urgency)) {
-            sender.grant.limit_bytes += bytes.div_ceil(count as u64).min(room(sender));
+            let share = bytes.div_ceil(count as u64).min(room(sender));
+            sender.grant.limit_bytes += share;
             sender.grant_is_news = true;
+            granted += share;
         }
+        granted
     }
 
     pub fn wake_at(&self) -> Moment {
@@ -240,16 +244,15 @@ impl Intake {
         self.wants().next().is_some()
     }
 
-    /// That of the most urgent want, while any of a snapshot is in memory.
-    pub fn snapshot_urgency(&self) -> Option<Urgency> {
-        let urgency = self.wants().map(|want| want.urgency).max();
-        urgency.filter(|_| self.staged_bytes + self.saving_bytes > 0)
+    /// All wants together, while any of a snapshot is in memory.
+    pub fn snapshot_want(&self) -> Option<Want> {
+        Want::sum(self.wants()).filter(|_| self.staged_bytes + self.saving_bytes > 0)
     }
 
     pub fn report(&self) -> Option<CatchUpReport> {
-        self.is_active().then(|| CatchUpReport {
-            shards_left: self.wants().map(|want| want.shards).sum(),
-            bytes_left: self.wants().map(|want| want.bytes).sum(),
+        Want::sum(self.wants()).map(|want| CatchUpReport {
+            shards_left: want.shards,
+            bytes_left: want.bytes,
             bytes_per_s: self.received.bytes_per_s as u64,
         })
     }
@@ -301,14 +304,14 @@ mod tests {
     use crate::membership::Membership;
     use crate::numbers::{LogIndex, Term};
 
-    /// What a strained sender that uses all its credit is granted in two seconds.
+    /// What a strained node grants a sender that uses all its credit, in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {
         let (me, peer) = (Identity { node: NodeId(1), life: Life(1) }, NodeId(2));
         let mut intake = Intake::new(me, &Config::default());
         intake.begin_session(peer, 0);
         for now in (1..=200).map(|step| Moment(0) + GRANT_INTERVAL * step) {
-            intake.on_want(peer, Want { urgency, strained: true, ..Want::default() }, now, now);
-            intake.on_beat(now, GRANT_INTERVAL, false, &Peers::default());
+            intake.on_want(peer, Want { urgency, ..Want::default() }, now, now);
+            intake.on_beat(now, now, GRANT_INTERVAL, Strain::Present, &Peers::default());
             intake.grant(now, true, |_, _| {});
             let sender = intake.senders.get_mut(&peer).unwrap();
             sender.received_bytes = sender.grant.limit_bytes;
@@ -353,7 +356,7 @@ mod tests {
         first_frame.push(1);
         assert_eq!(intake.accept(peer, &mut Decoder(&first_frame)), Ok(true));
         let later = Moment(0) + 2 * STAGING_LIFETIME;
-        intake.on_beat(later, GRANT_INTERVAL, false, &peers);
+        intake.on_beat(later, later, GRANT_INTERVAL, Strain::Absent, &peers);
         assert_eq!(intake.senders[&peer].excused_at, later);
     }
 

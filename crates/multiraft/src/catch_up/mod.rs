@@ -2,31 +2,34 @@
 //!
 //! ```text
 //! sender                                            receiver
-//!   Feed ── Want: how much, how urgent ──(live)──►  Intake, Budget
+//!   Feed ── Want: how much, how urgent ──(live)──►  Intake
 //!        ◄─ Grant: up to this many bytes ─(live)──
 //!        ── multi-appends, snapshots ─────(bulk)──► replicas, staged shards
 //! ```
 //!
-//! The receiver grants one budget for both kinds, since it is the one that many senders can swamp.
+//! Each end slows down for its own clients: the sender in what it reads, and the receiver in what it
+//! grants to all its senders together. Neither goes below the floor at which the catch-up ends.
 
 mod budget;
-mod errand;
 mod feed;
-mod haste;
 mod intake;
+mod io_urgency;
+mod log;
+mod read;
+mod scan;
 mod snapshots;
 mod stream;
 
 use flotilla_shard::Slot;
-use flotilla_types::{BatchNo, ShardId};
+use flotilla_types::BatchNo;
 
-pub use self::errand::{Errand, ErrandDone};
-pub use self::feed::Feed;
-pub use self::haste::{Clients, Haste};
+pub use self::budget::Strain;
+pub use self::feed::{Feed, Surroundings};
 pub use self::intake::Intake;
+pub use self::io_urgency::{Clients, IoUrgency};
+pub use self::read::{CatchUpRead, CatchUpReadDone};
+pub use self::scan::Scanned;
 use crate::format::frame::Urgency;
-use crate::format::run::Run;
-use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 
 /// What one follower of one group lacks.
@@ -44,12 +47,4 @@ pub enum Source {
     Log { index: LogIndex, batch: BatchNo },
     /// Of the state in this slot.
     Snapshot(Slot),
-}
-
-/// Entries that a scan of the WAL has found for a follower that lags.
-pub struct Scanned {
-    pub shard: ShardId,
-    pub to: ReplicaId,
-    pub first: LogIndex,
-    pub entries: Run,
 }

@@ -5,7 +5,7 @@
 //! batches are read at once. Only the first batch sends; the others hold what they have read.
 //!
 //! ```text
-//! queued ─► captured, in a batch ─► read, by errands ─► sent, once its batch is the first
+//! queued ─► captured, in a batch ─► read, by jobs ─► sent, once its batch is the first
 //! ```
 
 use std::cmp::Reverse;
@@ -20,8 +20,8 @@ use crate::format::put_section;
 
 const BATCHES: usize = 3;
 const SNAPSHOTS_PER_BATCH: u64 = 256;
-/// An errand reads up to this many, since the next waits for a turn of the host.
-const CHUNKS_PER_ERRAND: usize = 4;
+/// A job reads up to this many, since the next waits for a turn of the host.
+const CHUNKS_PER_READ: usize = 4;
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -31,16 +31,19 @@ pub struct Snapshots {
     batches_begun: u64,
     /// Of the latest snapshots. Hashing makes shards alike, so this foretells the next.
     usual_bytes: Option<u64>,
+    /// Exact, so a snapshot that was too slow for a wrong estimate is not too slow again.
+    last_bytes: u64,
 }
 
 struct Batch {
     number: u64,
     urgency: Urgency,
-    /// `None` while an errand has them.
+    /// `None` while a job has them.
     unread: Option<VecDeque<Outgoing>>,
     held: Read,
-    /// Credit that is set aside for what the errand reads.
+    /// Credit that is set aside for what the job reads.
     reserved_bytes: usize,
+    largest_bytes: u64,
 }
 
 /// A snapshot on its way out.
@@ -48,11 +51,11 @@ pub struct Outgoing {
     header: SnapshotHeader,
     reader: SnapshotReader,
     read_bytes: u64,
-    /// Only asked of the engine for one that takes more than one errand.
+    /// Only asked of the engine for one that takes more than one job.
     estimated_bytes: Option<u64>,
 }
 
-/// An errand: reads about `max_bytes` of a batch.
+/// Reads about `max_bytes` of a batch.
 pub struct Reading {
     batch: u64,
     unread: VecDeque<Outgoing>,
@@ -65,6 +68,8 @@ pub struct ReadingDone {
     read: Read,
     /// A snapshot that could not be read. The receiver drops what it has been sent of it.
     pub failure: Option<(ShardId, EngineError)>,
+    /// Of `max_bytes`.
+    pub unused_bytes: usize,
 }
 
 #[derive(Default)]
@@ -97,23 +102,30 @@ impl Snapshots {
         self.queued.insert((Reverse(urgency), slot, shard));
     }
 
-    /// That of the most urgent. It may be too high, until the next call of `next_errand`.
+    /// That of the most urgent. It may be too high, until the next call of `next_read`.
     pub fn urgency(&self) -> Option<Urgency> {
         let queued = self.queued.first().map(|&(Reverse(urgency), ..)| urgency);
         self.batches.iter().map(|batch| batch.urgency).chain(queued).max()
     }
 
-    pub fn next_errand(
+    /// The likely size of the snapshot under way.
+    pub fn largest_bytes(&self) -> u64 {
+        self.batches.iter().map(|batch| batch.largest_bytes).fold(self.last_bytes, u64::max)
+    }
+
+    pub fn next_read(
         &mut self,
         stream: &mut Stream,
+        budget_bytes: usize,
         chunk_bytes: usize,
         needs: &mut impl Needs,
     ) -> Option<Reading> {
         self.send_what_is_read(stream, needs);
-        let most_bytes = CHUNKS_PER_ERRAND * chunk_bytes;
+        let most_bytes = CHUNKS_PER_READ * chunk_bytes;
+        let size = |credit: usize| credit.min(budget_bytes).clamp(chunk_bytes, most_bytes);
         let mut credit = stream.credit_bytes();
         let place = match self.batches.front() {
-            _ if credit == 0 => return None,
+            _ if credit == 0 || budget_bytes == 0 => return None,
             Some(first) if first.unread.is_some() => 0,
             _ => {
                 credit =
@@ -123,18 +135,18 @@ impl Snapshots {
                 if credit == 0 || self.batches.len() >= if are_small { BATCHES } else { 1 } {
                     return None;
                 }
-                let batch = self.begin_batch(credit.clamp(chunk_bytes, most_bytes), needs)?;
+                let batch = self.begin_batch(size(credit), needs)?;
                 self.batches.push_back(batch);
                 self.batches.len() - 1
             }
         };
         let batch = &mut self.batches[place];
-        batch.reserved_bytes = credit.clamp(chunk_bytes, most_bytes);
-        let unread = batch.unread.take().expect("it has no errand");
+        batch.reserved_bytes = size(credit);
+        let unread = batch.unread.take().expect("it has no job");
         Some(Reading { batch: batch.number, unread, max_bytes: batch.reserved_bytes })
     }
 
-    /// Aims a little low, so that one errand can usually read all of it.
+    /// Aims a little low, so that one job can usually read all of it.
     fn begin_batch(&mut self, bytes: usize, needs: &mut impl Needs) -> Option<Batch> {
         let count = self.usual_bytes.map_or(1, |usual| bytes as u64 * 7 / 8 / usual.max(1));
         let (number, mut unread) = (self.batches_begun, VecDeque::new());
@@ -149,23 +161,31 @@ impl Snapshots {
         }
         self.batches_begun += 1;
         let (urgency, unread) = (most_urgent?, Some(unread));
-        Some(Batch { number, urgency, unread, held: Read::default(), reserved_bytes: 0 })
+        Some(Batch {
+            number,
+            urgency,
+            unread,
+            held: Read::default(),
+            reserved_bytes: 0,
+            largest_bytes: 0,
+        })
     }
 
     /// Returns how many snapshots it has read to their end.
-    pub fn on_errand_done(
+    pub fn on_read_done(
         &mut self,
         ReadingDone { batch, unread, read, .. }: ReadingDone,
         stream: &mut Stream,
         needs: &mut impl Needs,
     ) -> usize {
         for &(_, bytes) in &read.finished {
+            self.last_bytes = bytes;
             self.usual_bytes =
                 Some(self.usual_bytes.map_or(bytes, |usual| (usual * 7 + bytes) / 8));
         }
         let count = read.finished.len();
-        let batch =
-            self.batches.iter_mut().find(|it| it.number == batch).expect("it had an errand");
+        let batch = self.batches.iter_mut().find(|it| it.number == batch).expect("it had a job");
+        batch.largest_bytes = unread.front().map_or(0, Outgoing::size_bytes);
         (batch.unread, batch.held) = (Some(unread), read);
         self.send_what_is_read(stream, needs);
         count
@@ -219,11 +239,16 @@ impl Reading {
         if let Some(outgoing) = unread.front_mut().filter(|it| it.read_bytes > max_bytes as u64) {
             outgoing.estimated_bytes.get_or_insert_with(|| outgoing.reader.estimated_bytes());
         }
-        ReadingDone { batch, unread, read, failure }
+        ReadingDone { batch, unread, read, failure, unused_bytes: max_bytes.saturating_sub(bytes) }
     }
 }
 
 impl Outgoing {
+    /// The estimate is of compressed data, so a snapshot may outgrow it.
+    fn size_bytes(&self) -> u64 {
+        self.estimated_bytes.unwrap_or(0).max(2 * self.read_bytes)
+    }
+
     /// Adds the next section or two. Returns whether there are more.
     fn read_into(&mut self, frame: &mut Vec<u8>, chunk_bytes: usize) -> Result<bool, EngineError> {
         if self.read_bytes == 0 {

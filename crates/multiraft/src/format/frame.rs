@@ -79,10 +79,8 @@ pub struct Want {
     pub bytes: u64,
     /// Of the shard most at risk.
     pub urgency: Urgency,
-    /// How fast those shards grow. Catch-up must outrun this to finish.
-    pub growth_bytes_per_s: u64,
-    /// The sender's writes are slower than usual.
-    pub strained: bool,
+    /// Any slower, and the catch-up might never end.
+    pub floor_bytes_per_s: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -139,8 +137,8 @@ impl LiveHeader {
             self.settled.0,
         ];
         fields.into_iter().for_each(|field| out.varint(field));
-        if let Some(Want { shards, bytes, urgency, growth_bytes_per_s, strained }) = self.want {
-            let fields = [shards, bytes, urgency as u64, growth_bytes_per_s, strained.into()];
+        if let Some(Want { shards, bytes, urgency, floor_bytes_per_s }) = self.want {
+            let fields = [shards, bytes, urgency as u64, floor_bytes_per_s];
             fields.into_iter().for_each(|field| out.varint(field));
         }
         if let Some(grant) = self.grant {
@@ -178,15 +176,28 @@ impl LiveHeader {
     }
 }
 
+impl Urgency {
+    pub const ALL: [Urgency; 3] = [Urgency::Spare, Urgency::AtRisk, Urgency::Stalled];
+}
+
 impl Want {
+    pub fn sum(wants: impl Iterator<Item = Want>) -> Option<Want> {
+        wants.reduce(|a, b| Want {
+            shards: a.shards + b.shards,
+            bytes: a.bytes + b.bytes,
+            urgency: a.urgency.max(b.urgency),
+            floor_bytes_per_s: a.floor_bytes_per_s + b.floor_bytes_per_s,
+        })
+    }
+
     fn decode(input: &mut Decoder) -> Result<Want, Malformed> {
-        const URGENCIES: [Urgency; 3] = [Urgency::Spare, Urgency::AtRisk, Urgency::Stalled];
         Ok(Want {
             shards: input.varint32()?.into(),
             bytes: input.varint()?.min(1 << 50),
-            urgency: *URGENCIES.get(usize::from(input.byte()?)).ok_or(Malformed("bad urgency"))?,
-            growth_bytes_per_s: input.varint()?.min(1 << 40),
-            strained: input.byte()? != 0,
+            urgency: *Urgency::ALL
+                .get(usize::from(input.byte()?))
+                .ok_or(Malformed("bad urgency"))?,
+            floor_bytes_per_s: input.varint()?.min(1 << 40),
         })
     }
 }
@@ -270,13 +281,7 @@ mod tests {
                 map_version: 6,
             },
             settled: Number(13),
-            want: Some(Want {
-                shards: 7,
-                bytes: 8,
-                urgency,
-                growth_bytes_per_s: 9,
-                strained: true,
-            }),
+            want: Some(Want { shards: 7, bytes: 8, urgency, floor_bytes_per_s: 9 }),
             grant: Some(Grant { stream: 10, received_frames: 11, limit_bytes: 12 }),
         };
         let mut live = Vec::new();

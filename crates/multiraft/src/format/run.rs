@@ -126,3 +126,31 @@ impl<'a> FromIterator<Entry<'a>> for Run {
         Run { count, bytes: bytes.into() }
     }
 }
+
+/// Runs joined end to end.
+pub struct RunBuilder(Run<Vec<u8>>);
+
+impl From<Run<&[u8]>> for RunBuilder {
+    fn from(run: Run<&[u8]>) -> RunBuilder {
+        RunBuilder(Run { count: run.count, bytes: run.bytes.to_vec() })
+    }
+}
+
+impl RunBuilder {
+    pub fn extend(&mut self, run: Run<&[u8]>) {
+        self.0.count += run.count;
+        self.0.bytes.extend_from_slice(run.bytes);
+    }
+
+    pub fn len(&self) -> usize {
+        self.0.count
+    }
+
+    pub fn byte_len(&self) -> usize {
+        self.0.bytes.len()
+    }
+
+    pub fn finish(self) -> Run {
+        Run { count: self.0.count, bytes: self.0.bytes.into() }
+    }
+}

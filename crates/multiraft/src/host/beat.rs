@@ -27,8 +27,8 @@ impl Host {
         self.measure_capacity(counters, awake);
         self.vitals.majority_pressure =
             of_majority(self.vitals.slowing_pressure(), self.peers.pressures());
-        let strained = self.vitals.traffic.strained;
-        self.intake.on_beat(awake, self.config.beat_interval, strained, &self.peers);
+        let strain = self.vitals.traffic.strain;
+        self.intake.on_beat(now, awake, self.config.beat_interval, strain, &self.peers);
         self.entry_window.widen_if_roomy(counters.cached_bytes as usize);
         if let Some(map) = &self.map {
             let directory = self.lanes[lane_of(ShardId::DIRECTORY)].replica(ShardId::DIRECTORY);

@@ -10,11 +10,13 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Epoch, Error, Life, Limit, NodeId, Now, ShardId};
 
 use super::{Host, Session};
+use crate::catch_up::Feed;
 use crate::format::frame::LiveHeader;
 use crate::format::multi_append::{APPENDS, READS};
 use crate::format::{LANES, lane_of, sections};
 use crate::job::Finished;
 use crate::lane::Birth;
+use crate::links::Link;
 use crate::membership::Membership;
 use crate::multi_append::MultiAppends;
 use crate::replica::Event;
@@ -55,6 +57,7 @@ impl Host {
             Input::StartAfresh(shard, epoch) => self.start_afresh(shard, epoch),
             Input::CpuUsed { share, host_share } => {
                 self.batching.on_cpu_used(share);
+                self.vitals.traffic.cpu_share = share;
                 let utilisation = &mut self.vitals.meter.utilisation;
                 *utilisation += (share.max(host_share) - *utilisation) / 4.0;
             }
@@ -108,7 +111,8 @@ impl Host {
     pub(super) fn begin_session(&mut self, peer: NodeId, life: Life) {
         self.sessions_begun += 1;
         let number = self.sessions_begun;
-        self.sessions.insert(peer, Session { number, ..Session::default() });
+        let (link, feed) = (Link::default(), Feed::new(&self.config));
+        self.sessions.insert(peer, Session { number, link, feed });
         self.peers.on_link_up(peer, life, self.vitals.awake.advance(self.vitals.now.moment));
         let stream = foldhash::quality::FixedState::with_seed(self.seed).hash_one(number);
         self.intake.begin_session(peer, stream);
@@ -201,13 +205,8 @@ impl Host {
                 {
                     let (now, scanned) =
                         (self.vitals.now.moment, self.multi_appends.sender.scanned(peer));
-                    let sent = session.feed.on_errand_done(
-                        done,
-                        now,
-                        &mut self.lanes,
-                        &self.view,
-                        scanned,
-                    );
+                    let sent =
+                        session.feed.on_read_done(done, now, &mut self.lanes, &self.view, scanned);
                     self.counters.snapshots_sent += sent as u64;
                 }
             }

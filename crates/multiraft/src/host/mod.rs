@@ -10,6 +10,7 @@ mod damage;
 mod gate;
 mod inputs;
 mod outputs;
+mod review;
 mod status;
 mod traffic;
 mod vitals;
@@ -24,12 +25,13 @@ use flotilla_witness::Gate;
 
 use self::beat::EntryWindow;
 use self::gate::Healing;
+use self::review::Reviews;
 use self::vitals::Vitals;
 use crate::balance::TransferBudget;
 use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
-use crate::env::{Env, Review};
+use crate::env::Env;
 use crate::lane::Lane;
 use crate::links::Link;
 use crate::multi_append::{Batching, MultiAppends};
@@ -69,8 +71,7 @@ pub struct Host {
     vitals: Vitals,
     /// Every replica must look at its surroundings again.
     needs_review: bool,
-    /// The one under way, or else the last.
-    review: Review,
+    reviews: Reviews,
     entry_window: EntryWindow,
     transfer_budget: TransferBudget,
     scrubbed_until: WallTime,
@@ -84,7 +85,6 @@ pub struct Host {
 }
 
 /// Everything that lasts as long as one connection to a peer.
-#[derive(Default)]
 struct Session {
     number: u64,
     link: Link,
@@ -136,7 +136,7 @@ impl Host {
             retention: Retention::default(),
             release: None,
             needs_review: false,
-            review: Review::default(),
+            reviews: Reviews::default(),
             transfer_budget: TransferBudget::default(),
             scrubbed_until: now.wall,
             multi_appends: MultiAppends::default(),
@@ -163,7 +163,7 @@ impl Host {
         self.take_stock(awake);
         self.tend_throttle();
 
-        let began_review = self.begin_review_if_due();
+        let began_review = self.tend_review();
         let fires = self.tend_batching_timer();
         self.run_replicas(fires, cores);
 
@@ -205,9 +205,9 @@ impl Host {
     /// When to take a turn even if no input has come. In the past if work is left over.
     pub fn next_turn(&self) -> Moment {
         let lanes = self.lanes.iter().map(Lane::wake_at);
-        let sessions = self.sessions.values().map(|it| it.link.resync_due().min(it.feed.wake_at()));
+        let sessions = self.sessions.values().map(|it| it.feed.wake_at());
         let own = [
-            if self.needs_review || self.peers.has_changed() { Moment(0) } else { Moment::NEVER },
+            self.review_due_at(),
             if self.waits_for_batching_timer() { self.batching.fires_at() } else { Moment::NEVER },
             self.throttle.wake_at(),
             self.next_beat_at,
@@ -246,9 +246,9 @@ impl Host {
         let mut lanes = std::mem::take(&mut self.lanes);
         let mut multi_appends = std::mem::take(&mut self.multi_appends);
         let env = self.env();
-        let review = &self.review;
+        let review = &self.reviews.current;
         multi_appends.run(fires, &mut lanes, &env, cores, |lane| {
-            if lane.wake_at() <= env.now {
+            if lane.wake_at() <= env.now || (env.review_stride > 0 && lane.is_reviewing()) {
                 lane.run(review, &env);
             }
         });
@@ -278,6 +278,7 @@ impl Host {
             buffers_full: self.vitals.buffers_full,
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             checkpoint_stride: self.checkpointer.stride(&self.config),
+            review_stride: self.reviews.stride,
             entry_window_bytes: self.entry_window.bytes,
             routine_tick: self.vitals.routine_tick,
             beat: self.own_beat(),
@@ -287,29 +288,6 @@ impl Host {
             transfer_budget: &self.transfer_budget,
             review: None,
         }
-    }
-
-    /// Whatever happens during one review waits for the next.
-    fn begin_review_if_due(&mut self) -> bool {
-        if self.lanes.iter().any(Lane::is_reviewing) {
-            return false;
-        }
-        let now = self.vitals.now.moment;
-        let sessions = self.sessions.iter_mut();
-        let resync: Vec<_> =
-            sessions.filter_map(|(&peer, it)| it.link.take_resync(now).then_some(peer)).collect();
-        let has_changed = self.peers.take_changed() | std::mem::take(&mut self.needs_review);
-        if !has_changed && resync.is_empty() {
-            return false;
-        }
-        for &peer in self.sessions.keys() {
-            if resync.contains(&peer) || self.peers.up(peer).is_none() {
-                self.multi_appends.sender.abandon_reads(peer, &mut self.lanes);
-            }
-        }
-        self.review = Review { resync };
-        self.lanes.iter_mut().for_each(Lane::begin_review);
-        true
     }
 
     fn is_feeding(&self) -> bool {

@@ -3,9 +3,11 @@
 use flotilla_types::Moment;
 
 use super::{Host, Session};
-use crate::format::frame::{Beat, Want};
+use crate::catch_up::Surroundings;
+use crate::format::frame::Beat;
 use crate::format::put_section;
 use crate::format::record::TESTIMONY;
+use crate::lane::Lane;
 use crate::outbox::recycle;
 use crate::{Channel, Frame, Job, JobKind, Output};
 
@@ -81,6 +83,7 @@ impl Host {
             }
         }
         self.checkpointer.on_batch(batch.len());
+        self.vitals.traffic.on_batch(batch.len());
         let unsent = out.batch.replace((self.syncs.issue(awake, batch.len()), vec![batch.into()]));
         assert!(unsent.is_none(), "the last turn's batch was never taken");
     }
@@ -98,18 +101,17 @@ impl Host {
 
     pub(super) fn catch_up(&mut self, is_beat: bool, out: &mut Output) {
         let now = self.vitals.now.moment;
-        let (traffic, chunk_bytes) = (&self.vitals.traffic, self.config.chunk_bytes());
-        let leaders: u64 = self.lanes.iter().map(|lane| lane.out.counters.leaders).sum();
-        for (&peer, session) in &mut self.sessions {
-            let feed = &mut session.feed;
-            session.link.want = feed.want(now, is_beat, &mut self.lanes).map(|want| Want {
-                growth_bytes_per_s: traffic.proposed_bytes_per_s * want.shards / leaders.max(1),
-                strained: traffic.strained,
-                ..want
-            });
-            while let Some(errand) = feed.next_errand(now, &mut self.lanes, &self.view, chunk_bytes)
-            {
-                out.jobs.push(Job::catch_up(peer, session.number, errand, chunk_bytes));
+        let Host { vitals, config, view, lanes, .. } = self;
+        let node = Surroundings {
+            strain: vitals.traffic.strain,
+            is_reviewing: lanes.iter().any(Lane::is_reviewing),
+            wal_bytes_per_s: vitals.traffic.wal_bytes_per_s,
+            wal_cap_bytes: vitals.storage.wal_cap_bytes,
+        };
+        for (&peer, Session { number, link, feed }) in &mut self.sessions {
+            link.want = feed.pace(now, is_beat, node, lanes).then(|| feed.want()).flatten();
+            while let Some(read) = feed.next_read(now, self.syncs.synced, lanes, view, config) {
+                out.jobs.push(Job::catch_up(peer, *number, read, config.chunk_bytes()));
             }
             let send = |parts| {
                 out.frames.push(Frame { peer, channel: Channel::Bulk, parts, can_wait: false })

@@ -9,7 +9,8 @@ use flotilla_types::{NodeId, Query, ShardId};
 
 use super::Host;
 use crate::balance::Capacity;
-use crate::catch_up::{Clients, Haste};
+use crate::catch_up::{Clients, IoUrgency};
+use crate::format::frame::Want;
 use crate::format::{LANES, lane_of};
 use crate::lane::Lane;
 use crate::refill::Refill;
@@ -53,7 +54,7 @@ impl Host {
         let is_cut = meter.controller.capacity < Capacity::FULL;
         Condition {
             pressure: self.vitals.pressure,
-            haste: self.haste(),
+            snapshots: self.snapshot_urgency(),
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
             damaged: self.refill != Refill::NotNeeded,
@@ -66,11 +67,11 @@ impl Host {
         }
     }
 
-    fn haste(&self) -> Haste {
-        let sending = self.sessions.values().filter_map(|session| session.feed.urgency()).max();
+    fn snapshot_urgency(&self) -> IoUrgency {
+        let sending = Want::sum(self.sessions.values().filter_map(|session| session.feed.want()));
         let here = self.vitals.traffic.requests_per_s > 0;
         let clients = Clients { here, nearby: self.peers.any_has_load() };
-        Haste::of(sending, self.intake.snapshot_urgency(), clients)
+        IoUrgency::of(sending, self.intake.snapshot_want(), clients)
     }
 
     /// Has the other replicas asked whether they could do without this node. The verdict appears

@@ -2,21 +2,32 @@
 
 use flotilla_types::Moment;
 
+use crate::catch_up::Strain;
 use crate::report::Counters;
+
+/// Beyond this share of its cores, a node's threads begin to wait for each other.
+const FULL_CPU_SHARE: f64 = 0.8;
 
 /// Recent rates, smoothed over about a second.
 #[derive(Default)]
 pub struct Traffic {
     pub requests_per_s: u64,
-    pub proposed_bytes_per_s: u64,
-    /// Writes are taking much longer than they did before catch-up began.
-    pub strained: bool,
+    pub wal_bytes_per_s: u64,
+    /// Of the node's cores, in use.
+    pub cpu_share: f64,
+    /// Present if the cores are nearly full, or writes take much longer than before catch-up began.
+    pub strain: Strain,
+    wal_bytes: u64,
     usual_commit_micros: f64,
     sampled: Counters,
     sampled_at: Moment,
 }
 
 impl Traffic {
+    pub fn on_batch(&mut self, bytes: usize) {
+        self.wal_bytes += flotilla_wal::footprint(bytes) as u64;
+    }
+
     pub fn sample(&mut self, now: Moment, counters: Counters, feeding: bool) {
         let seconds = (now - self.sampled_at).as_secs_f64().max(1e-3);
         let before = std::mem::replace(&mut self.sampled, counters);
@@ -28,11 +39,16 @@ impl Traffic {
         };
         let writes = counters.writes - before.writes;
         smooth(&mut self.requests_per_s, writes + counters.reads - before.reads);
-        smooth(&mut self.proposed_bytes_per_s, counters.proposed_bytes - before.proposed_bytes);
+        smooth(&mut self.wal_bytes_per_s, std::mem::take(&mut self.wal_bytes));
 
         let commit_micros =
             (counters.commit_micros - before.commit_micros) as f64 / writes.max(1) as f64;
-        self.strained = commit_micros > 1.5 * self.usual_commit_micros + 500.0;
+        let is_slow = commit_micros > 1.5 * self.usual_commit_micros + 500.0;
+        self.strain = match self.requests_per_s {
+            0 => Strain::Irrelevant,
+            _ if is_slow || self.cpu_share > FULL_CPU_SHARE => Strain::Present,
+            _ => Strain::Absent,
+        };
         if writes > 0 {
             // It still follows during a long catch-up, in case the load has changed for good.
             let pace = if feeding { 0.002 } else { 0.05 };

@@ -53,6 +53,7 @@ impl Vitals {
                 free_bytes: u64::MAX,
                 debt: Debt::default(),
                 oldest_batch: BatchNo(0),
+                wal_cap_bytes: u64::MAX,
             },
             lacks_leaders: true,
             pressure: Pressure::default(),
@@ -82,12 +83,13 @@ impl Host {
         self.counters.unflushed_bytes = unflushed_bytes as u64;
         self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);
         let are_full = buffered_bytes >= self.config.congested_bytes();
-        self.needs_review |=
-            std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full;
+        if std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full {
+            (self.needs_review, self.reviews.is_urgent) = (true, true);
+        }
 
         let health = self.assess_health(awake, unflushed_bytes);
         let before = std::mem::replace(&mut self.vitals.health, health);
-        self.needs_review |= health != before;
+        self.needs_review |= health.calls_for_review(before);
         self.note_trouble(awake);
         if before.congested && !health.congested {
             // We have been dropping entries.

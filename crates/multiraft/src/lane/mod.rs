@@ -31,8 +31,6 @@ use crate::outbox::Outbox;
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
 use crate::{Channel, Map};
 
-/// What a turn's share of a review is taken to be, in visits.
-const REVIEW_WORKLOAD: usize = 32;
 /// In `visits`, for a visit with no event.
 const NO_EVENT: u32 = u32::MAX;
 
@@ -89,7 +87,7 @@ impl Lane {
         self.seats.from(0).map(|(_, seat)| (seat.replica.shard(), &seat.replica))
     }
 
-    /// When [`Self::run`] next has something to do. `Moment(0)` if it has now.
+    /// When [`Self::run`] next has something to do, apart from a review. `Moment(0)` if it has now.
     pub fn wake_at(&self) -> Moment {
         let is_idle = self.workload() == 0 && !self.changes.has_work();
         if is_idle { self.agenda.wake_at() } else { Moment(0) }
@@ -98,9 +96,8 @@ impl Lane {
     /// Roughly how much the next run has to do, in steps.
     pub fn workload(&self) -> usize {
         let messages: usize = self.sections.iter().map(|(_, bytes)| 1 + bytes.len() / 64).sum();
-        let reviews = if self.is_reviewing() { REVIEW_WORKLOAD } else { 0 };
         let visits = self.visits.len() + self.after_messages.len() + self.births.len();
-        self.ready.len() + 2 * (visits + messages + reviews)
+        self.ready.len() + 2 * (visits + messages)
     }
 
     pub fn on_synced(&mut self, synced: BatchNo) {
@@ -124,6 +121,11 @@ impl Lane {
         self.reviewed_until = Some(0);
     }
 
+    /// What a review adds to the [workload](Self::workload).
+    pub fn review_workload(&self, env: &Env) -> usize {
+        if self.is_reviewing() { 2 * env.review_stride } else { 0 }
+    }
+
     pub fn is_reviewing(&self) -> bool {
         self.reviewed_until.is_some()
     }
@@ -132,7 +134,7 @@ impl Lane {
     fn continue_review(&mut self, review: &Review, env: &Env) {
         let Some(place) = self.reviewed_until else { return };
         let mut rest = self.seats.from(place);
-        let share = rest.by_ref().take(env.config.review_stride);
+        let share = rest.by_ref().take(env.review_stride);
         self.visits.extend(share.map(|(_, seat)| (seat.replica.shard(), NO_EVENT)));
         self.reviewed_until = rest.next().map(|(place, _)| place);
         drop(rest);

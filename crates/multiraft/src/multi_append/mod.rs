@@ -71,8 +71,9 @@ impl MultiAppends {
         let (check, numbers) = Check::of(&lists);
         lanes[0].out.counters.bad_frames += numbers.iter().filter(|it| it.is_none()).count() as u64;
 
-        let steps =
-            check.workload() + requests.len() + lanes.iter().map(Lane::workload).sum::<usize>();
+        let steps = check.workload()
+            + requests.len()
+            + lanes.iter().map(|it| it.workload() + it.review_workload(env)).sum::<usize>();
         let threads = (steps / env.config.steps_per_thread).clamp(1, env.config.cores);
         // More parts than threads, since some threads begin late.
         let count = if threads == 1 { 1 } else { (2 * threads).next_power_of_two().min(LANES) };

@@ -223,10 +223,10 @@ impl Sender {
         for Lists { scanned, catch_up, .. } in self.links.values_mut() {
             let need = |it: &Scanned| (it.shard, Need::Log);
             for_each_prefetched(lanes, &mut std::mem::take(scanned), need, |lane, found| {
-                let Scanned { shard, to, first, ref entries } = found;
+                let Scanned { shard, to, first, ref entries, is_near_head } = found;
                 let replica = lane.replica_mut(shard);
                 if let Some(append) =
-                    replica.and_then(|it| it.repack(to, first, entries.as_slice()))
+                    replica.and_then(|it| it.repack(to, first, entries.as_slice(), is_near_head))
                 {
                     append.encode(catch_up.push(sent(&append)));
                 }

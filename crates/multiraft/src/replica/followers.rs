@@ -25,6 +25,8 @@ pub struct Followers {
 pub enum Lag {
     /// From the WAL. It has been sent everything up to this entry.
     FromLog(EntryId),
+    /// The same, once the scan has reached the head of the WAL.
+    NearHead(EntryId),
     AwaitsSnapshot,
     /// By a snapshot that was taken at this entry.
     FromSnapshot(EntryId),
@@ -47,13 +49,18 @@ pub struct StoppedFollower {
 
 impl Lag {
     pub fn is_from_log(self) -> bool {
-        matches!(self, Lag::FromLog(_))
+        matches!(self, Lag::FromLog(_) | Lag::NearHead(_))
+    }
+
+    /// Whether the follower will soon need the newest entries, so that they are worth caching.
+    pub fn is_ending(self) -> bool {
+        matches!(self, Lag::NearHead(_) | Lag::FromSnapshot(_))
     }
 
     /// The last entry sent, or covered by the snapshot.
     pub fn sent(self) -> Option<EntryId> {
         match self {
-            Lag::FromLog(sent) | Lag::FromSnapshot(sent) => Some(sent),
+            Lag::FromLog(sent) | Lag::NearHead(sent) | Lag::FromSnapshot(sent) => Some(sent),
             Lag::AwaitsSnapshot => None,
         }
     }
@@ -67,7 +74,9 @@ impl Lag {
     ) -> LagStatus {
         match self {
             // Without their terms, what a scan finds cannot be told from entries since replaced.
-            Lag::FromLog(sent) if sent.index.next() < first_known => LagStatus::LogGone,
+            Lag::FromLog(sent) | Lag::NearHead(sent) if sent.index.next() < first_known => {
+                LagStatus::LogGone
+            }
             Lag::FromSnapshot(taken) if matched >= taken.index => LagStatus::CaughtUp,
             _ if matched.next() >= first_cached => LagStatus::CaughtUp,
             _ => LagStatus::Continues,

@@ -2,7 +2,7 @@
 //!
 //! When a follower needs an entry that is no longer cached, Raft stops sending to it and the
 //! replica files a [`Need`]. The host meets it, within the receiver's budget, from the shared log or
-//! with a snapshot. Meanwhile the cache holds on to the newest entries, and Raft takes over again
+//! with a snapshot. Toward the end the cache holds on to the newest entries, and Raft takes over again
 //! when the follower reaches them.
 
 use std::sync::Arc;
@@ -110,7 +110,7 @@ impl Replica {
         };
         let entries = self.consensus.entries();
         let (source, first) = match lag {
-            Lag::FromLog(sent) => {
+            Lag::FromLog(sent) | Lag::NearHead(sent) => {
                 let batch = entries.locate(sent.index.next()).unwrap_or_default();
                 (Source::Log { index: sent.index.next(), batch }, sent.index)
             }
@@ -132,7 +132,9 @@ impl Replica {
     pub(super) fn nudge_lagging(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
         for (id, lag) in lead.followers.lags() {
             out.needs.push((self.shard, id, Some(self.need(lag, env))));
-            if let Some(sent) = lag.sent() {
+            // The answer is a visit, which brings the next tick forward, so ask only with cause.
+            let matched = self.consensus.follower(id).matched;
+            if let Some(sent) = lag.sent().filter(|sent| matched < sent.index) {
                 self.tell(id, self.append_after(sent, Run::default()), out);
             }
         }
@@ -176,14 +178,18 @@ impl Replica {
         to: ReplicaId,
         first: LogIndex,
         found: Run<&'a [u8]>,
+        is_near_head: bool,
     ) -> Option<Append<'a>> {
         let followers = &mut self.role.leader_mut()?.followers;
-        let Lag::FromLog(previous) = followers.lag(to)? else { return None };
+        let previous = followers.lag(to).filter(|lag| lag.is_from_log())?.sent()?;
         let (_, unsent) = found.split_at(previous.index.next().distance_from(first)? as usize);
         let ids = unsent.iter().zip(previous.index.next().onwards());
         let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
         let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
-        followers.set_lag(to, Lag::FromLog(last));
+        followers.set_lag(to, if is_near_head { Lag::NearHead(last) } else { Lag::FromLog(last) });
+        if is_near_head {
+            self.replicated = self.replicated.min(last.index);
+        }
         let (entries, _) = unsent.split_at((last.index - previous.index) as usize);
         // The follower that lags is the last to need these.
         Some(Append { replicated: last.index, ..self.append(to, previous, entries, false) })

@@ -133,7 +133,7 @@ impl Replica {
             let is_in_touch = |member: &Member| env.is_up(member) && !self.is_discarded(member);
             if follower.matched < replicated
                 && self.membership.get(follower.id).is_some_and(is_in_touch)
-                && lead.followers.lag(follower.id) != Some(Lag::AwaitsSnapshot)
+                && lead.followers.lag(follower.id).is_none_or(Lag::is_ending)
             {
                 replicated = follower.matched;
             }

@@ -118,7 +118,9 @@ impl LogThread {
             Ok(free_bytes) => {
                 self.metrics.disk_free_bytes.set(free_bytes as i64);
                 let (debt, oldest_batch) = (self.engine.debt(), self.wal.reader().oldest());
-                self.host.input(Input::Storage(Storage { free_bytes, debt, oldest_batch }));
+                let wal_cap_bytes = self.wal.cap_bytes(free_bytes);
+                let storage = Storage { free_bytes, debt, oldest_batch, wal_cap_bytes };
+                self.host.input(Input::Storage(storage));
             }
             Err(error) => tracing::debug!(%error, "cannot measure free space"),
         }

@@ -1,7 +1,7 @@
 //! A follower catches up from the WAL while that holds what it lacks, whoever leads and whoever restarted.
 
 use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, ShardId};
 
 use crate::{ROOM, append, append_many, cast, tell};
 
@@ -132,5 +132,66 @@ fn the_log_is_let_go_of_once_every_neighbour_is_well() {
         let kept = sim.oldest_batch(leader);
         write_through_checkpoints(sim, leader, 50);
         assert!(sim.oldest_batch(leader) > kept);
+    });
+}
+
+#[test]
+fn a_follower_that_missed_a_byte_in_each_shard_is_sent_only_those_after_its_leaders_restart() {
+    const SHARDS: u32 = 12;
+    tell(roomy_log(SHARDS), |sim| {
+        let [a, b, absent] = cast(sim, ROOM);
+        (0..SHARDS).for_each(|shard| append_many(sim, ShardId(shard), 20));
+        sim.inject(Fault::Kill(absent));
+        (0..SHARDS).for_each(|shard| append(sim, ShardId(shard), "x"));
+        for node in [a, b] {
+            sim.run_for(secs(1));
+            restart(sim, node);
+        }
+        settle_without_snapshots(sim);
+        let received = sim.host(absent).unwrap().counters().catch_up_bytes_received;
+        assert!(received < 200 * u64::from(SHARDS), "{received} bytes");
+    });
+}
+
+#[test]
+fn a_follower_catches_up_from_the_log_under_load_although_every_node_is_strained() {
+    let mut shape = roomy_log(8);
+    (shape.cpu_share, shape.config.catch_up_bytes_per_s) = (0.9, Some(1 << 10));
+    (shape.rooms, shape.call_gap, shape.largest_value_bytes) = (8, ms(10), 2000);
+    tell(shape, |sim| {
+        let [.., absent] = cast(sim, ROOM);
+        sim.start_load();
+        let absence = sim.inject(Fault::Kill(absent));
+        sim.run_for(secs(5));
+        sim.heal(&absence);
+        let has_caught_up = |sim: &Sim| sim.host(absent).unwrap().condition().catch_up.is_none();
+        assert!(sim.run_until(ms(10), secs(2), |sim| !has_caught_up(sim)));
+        assert!(sim.run_until(ms(100), secs(20), |sim| has_caught_up(sim)));
+        settle_without_snapshots(sim);
+    });
+}
+
+#[test]
+fn one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log() {
+    // At the rate that is set, the log would wrap many times during one snapshot.
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(256 << 10);
+    shape.config.catch_up_bytes_per_s = Some(16 << 10);
+    tell(shape, |sim| {
+        let [.., absent] = cast(sim, ROOM);
+        let noise =
+            (1..=500u64).map(|it| format!("{:016x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+        let record: String = noise.collect();
+        let absence = sim.inject(Fault::Kill(absent));
+        (0..400).for_each(|_| append(sim, ROOM, &record));
+        sim.heal(&absence);
+        let applied = |sim: &Sim, node| Some(sim.host(node)?.shard_report(ROOM)?.applied);
+        let has_caught_up = (0..600).any(|_| {
+            append(sim, ROOM, &record);
+            sim.run_for(ms(50));
+            applied(sim, absent).is_some_and(|it| Some(it + 2) > applied(sim, cast(sim, ROOM)[0]))
+        });
+        assert!(has_caught_up);
+        let received = sim.host(absent).unwrap().counters().catch_up_bytes_received;
+        assert!((400 * 8000..2 * 400 * 8000).contains(&received), "{received} bytes");
     });
 }
