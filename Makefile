@@ -68,6 +68,7 @@ test-faults: faults-tool
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only far-behind,bad-block'
 	$(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only crawling-link,lossy-link,slow-voter,slow-applier,rolling-restart'
+	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only restart-while-away,rationed-catch-up'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool

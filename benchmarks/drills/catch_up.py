@@ -6,7 +6,7 @@ import time
 from pathlib import Path
 
 import harness
-from harness import MB, Cluster, detail, holding_rate, report, spread, wait_until
+from harness import CHAT, MB, Cluster, detail, holding_rate, report, spread, wait_until
 
 BIG_ROOM = '[rooms]\ncount = 1\n[[writes]]\nop = "append"\nsize = 10000\n'
 # Chat's records and cursors, a dozen to a write.
@@ -16,6 +16,14 @@ rooms = {{ count = 100_000, keys = 16 }}
 op = "batch"
 writes = [{'{ op = "append", size = 200 },' * 8} {'{ op = "overwrite", size = 32 },' * 4}]
 """
+LARGE_VALUES = """
+rooms = { count = 1000, keys = 4 }
+[[writes]]
+op = "overwrite"
+size = 65536
+"""
+FEW_BYTES = 'rooms = { count = 100_000 }\n[[writes]]\nop = "append"\nsize = 16\n'
+BUSY_SHARD = 'arrivals = "even"\n[rooms]\ncount = 100\n[[writes]]\nop = "{}"\nsize = 4000\n'
 FILL_WRITES, FILL_RATE = 540_000, 12_000
 
 
@@ -24,7 +32,7 @@ def worst_window(p99s):
     return max(statistics.mean(p99s[start:start + 10]) for start in range(max(1, len(p99s) - 9)))
 
 
-def under_load(cluster, rate, is_done):
+def under_load(cluster, rate, is_done, workload=CHAT, limit=180):
     """Keeps the load up until `is_done`. Returns the seconds taken, each one's p99, and the errors."""
     start, load = time.time(), cluster.loads[-1]
     p99s, errors, end = [], 0, None
@@ -37,28 +45,32 @@ def under_load(cluster, rate, is_done):
         load.show()
         if end:
             return end - start, p99s, errors
-        if time.time() > start + 180:
+        if time.time() > start + limit:
             raise TimeoutError(cluster.status())
-        load = cluster.load(rate, 15, warmup=0)
+        load = cluster.load(rate, 15, workload=workload, warmup=0)
 
 
-def come_back(what, away, **config):
-    rate = holding_rate(3, 400) / 2
-    with Cluster(3, 400, **config) as cluster:
-        load, node = cluster.load(rate, 8 + away + 20), cluster.nodes[2]
+def come_back(what, away, rate=None, workload=CHAT, shards=400, **config):
+    rate = rate or holding_rate(3, shards) / 2
+    with Cluster(3, shards, **config) as cluster:
+        load, node = cluster.load(rate, 8 + away + 20, workload=workload), cluster.nodes[2]
         time.sleep(8)
         killed = time.time()
         node.kill()
         time.sleep(away)
         node.start()
-        took, p99s, errors = under_load(cluster, rate, cluster.is_whole)
+        took, p99s, errors = under_load(cluster, rate, cluster.is_whole, workload, 180 + 2 * away)
         usual, worst = statistics.mean(load.p99s(0, killed - 1)), worst_window(p99s)
+        snapshots = node.metric("snapshots_installed")
+        targets = {"twice before": worst <= 2 * usual}
+        targets |= {"25 ms": worst <= 25} if workload == CHAT else {}
+        targets |= {} if "log_cap" in config else {"no snapshot": snapshots == 0}
         report(
             what,
             f"{node.metric('catch_up_received_bytes') / MB:.0f} MB and "
-            f"{node.metric('snapshots_installed'):.0f} snapshots in {took:.1f} s; p99 {usual:.1f} ms "
+            f"{snapshots:.0f} snapshots in {took:.1f} s; p99 {usual:.1f} ms "
             f"before, {worst:.1f} in the worst 10 s, {spread(p99s, 1)} by second; {errors} errors",
-            "25 ms and twice before", worst <= min(25, 2 * usual),
+            ", ".join(targets), all(targets.values()),
         )
 
 
@@ -80,6 +92,57 @@ def catch_up_snapshots():
 def catch_up_snapshots_unlimited():
     """The same, with the budget off."""
     come_back("catch-up-snapshots-unlimited", 25, log_cap="256 MiB", catch_up_budget=False)
+
+
+def catch_up_large_values():
+    """A node is away for 20 s, while 64 KiB values are written at 50 MB/s."""
+    come_back("catch-up-large-values", 20, rate=760, workload=LARGE_VALUES)
+
+
+def catch_up_four_minutes():
+    """A node is away for 4 minutes at 60% of the full rate. It needs about 40 GB of disk."""
+    come_back("catch-up-four-minutes", 240, rate=0.6 * holding_rate(3, 40_000), shards=40_000)
+
+
+def catch_up_after_restart():
+    """A node misses a few small writes in each shard of 1 GB in all, and the others restart cleanly."""
+    with Cluster(3, 400) as cluster:
+        *others, node = cluster.nodes
+        fill(cluster)
+        cluster.settle()
+        node.kill()
+        cluster.load(1000, 3, workload=FEW_BYTES, warmup=0).result()
+        for other in others:
+            other.process.terminate()
+            other.process.wait()
+            other.start()
+            wait_until(other.is_ready)
+        node.start()
+        wait_until(node.is_ready)
+        cluster.settle()
+        received = node.metric("catch_up_received_bytes") / MB
+        figures = f"{received:.2f} MB and {node.metric('snapshots_installed'):.0f} snapshots"
+        report("catch-up-after-restart", figures, "1 MB", received < 1)
+
+
+def busy_shard():
+    """A shard of 400 MB takes 2 MB/s while it is refilled, with a WAL of 64 MiB and 4 MiB/s allowed."""
+    with Cluster(3, 1, memory="128 MiB", log_cap="64 MiB", catch_up_rate="4 MiB") as cluster:
+        node, workload = cluster.nodes[2], BUSY_SHARD.format("overwrite")
+        cluster.load(4000, 25, workload=BUSY_SHARD.format("insert"), warmup=0).result()
+        node.kill()
+        shutil.rmtree(node.dir)
+        cluster.load(500, 15, workload=workload)
+        node.start()
+        took, p99s, errors = under_load(cluster, 500, cluster.is_whole, workload)
+        # The directory is one more.
+        snapshots = node.metric("snapshots_installed") - 1
+        report(
+            "busy-shard",
+            f"{node.metric('catch_up_received_bytes') / MB:.0f} MB and {snapshots:.0f} snapshots in "
+            f"{took:.1f} s; p99 {spread(p99s, 1)} ms by second; {errors} errors",
+            "one snapshot", snapshots == 1,
+        )
 
 
 def big_shard():
@@ -162,6 +225,26 @@ def refill_large():
         report_refills("refill-large", cluster)
 
 
+def refill_spread():
+    """One node of 9 is emptied, and then one dies. Each may receive 8 MiB/s, as if it held far more."""
+    with Cluster(9, 1200, catch_up_rate="8 MiB", dead_after="5s") as cluster:
+        def seconds_until_restored():
+            wait_until(lambda: cluster.status()["under_replicated"] > 0)
+            return wait_until(lambda: cluster.status()["under_replicated"] == 0, pause=0.2)
+
+        fill(cluster)
+        node = cluster.nodes[-1]
+        node.kill()
+        shutil.rmtree(node.dir)
+        node.start()
+        emptied = seconds_until_restored()
+        wait_until(lambda: node.metric("replicas") > 300 and cluster.is_whole(), pause=0.5)
+        node.kill()
+        dead = seconds_until_restored() - 5
+        figures = f"three copies after {emptied:.1f} s; for a dead node {dead:.1f} s after `dead_after`"
+        report("refill-spread", figures, "as fast as for a dead node", emptied <= 1.25 * dead)
+
+
 def report_move(what, cluster, took, p99s, errors):
     nodes = [node for node in cluster.status()["nodes"] if node["up"]]
     replicas = [node["replicas"] for node in nodes]
@@ -207,5 +290,6 @@ def rebuild():
 
 DRILLS = [
     catch_up_log, catch_up_log_unlimited, catch_up_snapshots, catch_up_snapshots_unlimited,
-    big_shard, refill_small, refill_large, resize, rebuild,
+    catch_up_large_values, catch_up_four_minutes, catch_up_after_restart, busy_shard,
+    big_shard, refill_small, refill_large, refill_spread, resize, rebuild,
 ]

@@ -85,6 +85,8 @@ var Catalogue = []Fault{
 	{"clone-across-a-cut", cloneAcrossACut, rigged | grave | extra},
 
 	{"far-behind", farBehind, grave | extra},
+	{"restart-while-away", restartWhileAway, extra},
+	{"rationed-catch-up", rationCatchUp, grave | extra},
 
 	{"drain", drain, 0},
 	{"replace-node", replaceNode, grave},
