@@ -8,9 +8,12 @@ use std::time::Duration;
 use flotilla_types::{Moment, NodeId};
 
 use super::Host;
+use crate::balance::Capacity;
 use crate::env::Review;
+use crate::format::frame::Beat;
 use crate::health::Health;
 use crate::lane::Lane;
+use crate::peers::Progress;
 
 /// How long a review takes if nothing waits for it, at most.
 const SPREAD_OVER: Duration = Duration::from_secs(3);
@@ -73,7 +76,11 @@ impl Host {
 
     /// Every shard has a leader and a majority, as long as no more than one node is behind.
     fn can_review_wait(&self) -> bool {
-        let is_well = |health| Health { catching_up: false, ..health }.is_willing();
+        let is_well = |beat: &Beat| {
+            Health { catching_up: false, ..beat.health }.is_willing()
+                && beat.capacity > Capacity::NONE
+                && self.config.is_prompt(beat.wait)
+        };
         let am_behind = self.vitals.lacks_leaders || self.vitals.health.catching_up;
         let may_have_missed = |node: &NodeId| {
             self.reviews.current.resync.contains(node)
@@ -81,7 +88,10 @@ impl Host {
         };
         let mut behind = usize::from(am_behind);
         for node in &self.neighbours {
-            let peer = self.peers.up(*node).filter(|it| is_well(it.beat.health));
+            let peer = self
+                .peers
+                .up(*node)
+                .filter(|it| it.progress == Progress::Prompt && is_well(&it.beat));
             let Some(peer) = peer else { return false };
             let is_behind = peer.beat.lacks_leaders || peer.beat.health.catching_up;
             behind += usize::from(is_behind || (!am_behind && may_have_missed(node)));
@@ -89,7 +99,7 @@ impl Host {
         behind <= 1
             && self.neighbours.len() >= 2
             && self.peers.any_has_load()
-            && is_well(self.vitals.health)
+            && is_well(&self.own_beat())
             && !self.reviews.is_urgent
     }
 

@@ -99,6 +99,14 @@ impl Leadership {
         self.tick_by(env.now + if is_routine { env.routine_tick } else { TICK });
     }
 
+    /// After a review thousands of leaders tick, and on the grid they would all be in a few long turns.
+    fn tick_spread_by(&mut self, moment: Moment, env: &Env) {
+        match env.routine_tick > TICK && env.beat.load > 0 {
+            true => self.tick_at = self.tick_at.min(moment),
+            false => self.tick_by(moment),
+        }
+    }
+
     #[inline]
     pub fn tick_by(&mut self, moment: Moment) {
         let on_grid = moment.0.next_multiple_of(TICK_GRID.as_micros() as u64);
@@ -146,14 +154,14 @@ impl Replica {
             self.count_time_for_returners(lead, review, env);
             // Spread out, so that leadership returns to a node in several batches.
             let soon = env.now + self.jitter(TICK, env);
-            lead.tick_by(soon);
+            lead.tick_spread_by(soon, env);
             lead.misplaced = true;
         }
         let is_tick = lead.tick_at <= env.now;
         if is_tick {
             self.tick(lead, env, out);
         } else {
-            lead.tick_by(env.now + TICK);
+            lead.tick_spread_by(env.now + TICK, env);
         }
         self.tend_followers(lead, env, out);
         self.serve_reads(lead, env, out);
@@ -190,7 +198,7 @@ impl Replica {
             self.newer_max_ages(env).is_some(),
         ];
         if unfinished.contains(&true) {
-            lead.tick_by(env.now + TICK);
+            lead.tick_spread_by(env.now + TICK, env);
         }
         if let Some(wait) = self.tick_if_due(lead, env) {
             lead.tick_by(env.now + wait.max(TICK));
