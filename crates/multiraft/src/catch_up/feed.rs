@@ -275,7 +275,7 @@ impl Feed {
         let available = self.snapshot_budget.available(now);
         let reading =
             self.snapshots.next_read(&mut self.stream, available, config.chunk_bytes(), needs)?;
-        self.snapshot_budget.spend(reading.max_bytes);
+        self.snapshot_budget.spend(reading.max_bytes + reading.setup_bytes);
         Some(CatchUpRead::Snapshots(reading))
     }
 

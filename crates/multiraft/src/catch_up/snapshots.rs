@@ -20,8 +20,12 @@ use crate::format::put_section;
 
 const BATCHES: usize = 3;
 const SNAPSHOTS_PER_BATCH: u64 = 256;
+/// Any budget buys this many, if they fit in a read.
+const LEAST_AFFORDABLE: usize = 8;
 /// A job reads up to this many, since the next waits for a turn of the host.
 const CHUNKS_PER_READ: usize = 4;
+/// A new replica sets off four changes of membership, which cost about as much as sending this much.
+const SETUP_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub struct Snapshots {
@@ -60,6 +64,8 @@ pub struct Reading {
     batch: u64,
     unread: VecDeque<Outgoing>,
     pub max_bytes: usize,
+    /// For the budget, beyond those.
+    pub setup_bytes: usize,
 }
 
 pub struct ReadingDone {
@@ -123,7 +129,7 @@ impl Snapshots {
         self.send_what_is_read(stream, needs);
         let most_bytes = CHUNKS_PER_READ * chunk_bytes;
         let size = |credit: usize| credit.min(budget_bytes).clamp(chunk_bytes, most_bytes);
-        let mut credit = stream.credit_bytes();
+        let (mut credit, mut setup_bytes) = (stream.credit_bytes(), 0);
         let place = match self.batches.front() {
             _ if credit == 0 || budget_bytes == 0 => return None,
             Some(first) if first.unread.is_some() => 0,
@@ -135,7 +141,8 @@ impl Snapshots {
                 if credit == 0 || self.batches.len() >= if are_small { BATCHES } else { 1 } {
                     return None;
                 }
-                let batch = self.begin_batch(size(credit), needs)?;
+                let batch = self.begin_batch(size(credit), budget_bytes / SETUP_BYTES, needs)?;
+                setup_bytes = SETUP_BYTES * batch.unread.as_ref().map_or(0, VecDeque::len);
                 self.batches.push_back(batch);
                 self.batches.len() - 1
             }
@@ -143,12 +150,18 @@ impl Snapshots {
         let batch = &mut self.batches[place];
         batch.reserved_bytes = size(credit);
         let unread = batch.unread.take().expect("it has no job");
-        Some(Reading { batch: batch.number, unread, max_bytes: batch.reserved_bytes })
+        Some(Reading { batch: batch.number, unread, max_bytes: batch.reserved_bytes, setup_bytes })
     }
 
     /// Aims a little low, so that one job can usually read all of it.
-    fn begin_batch(&mut self, bytes: usize, needs: &mut impl Needs) -> Option<Batch> {
+    fn begin_batch(
+        &mut self,
+        bytes: usize,
+        affordable: usize,
+        needs: &mut impl Needs,
+    ) -> Option<Batch> {
         let count = self.usual_bytes.map_or(1, |usual| bytes as u64 * 7 / 8 / usual.max(1));
+        let count = count.min(affordable.max(LEAST_AFFORDABLE) as u64);
         let (number, mut unread) = (self.batches_begun, VecDeque::new());
         let mut most_urgent = None;
         while (unread.len() as u64) < count.clamp(1, SNAPSHOTS_PER_BATCH)
@@ -216,7 +229,7 @@ impl Snapshots {
 
 impl Reading {
     pub fn run(self, chunk_bytes: usize) -> ReadingDone {
-        let Reading { batch, mut unread, max_bytes } = self;
+        let Reading { batch, mut unread, max_bytes, .. } = self;
         let (mut read, mut failure, mut bytes) = (Read::default(), None, 0);
         while let Some(outgoing) = unread.front_mut().filter(|_| bytes < max_bytes) {
             if read.frames.last().is_none_or(|frame| frame.len() >= chunk_bytes / 2) {

@@ -25,7 +25,7 @@ use self::prefetch::for_each_prefetched_with;
 use self::table::Table;
 use crate::checkpoint::LaneChanges;
 use crate::env::{Env, Review};
-use crate::format::message::Message;
+use crate::format::message::{Body, Message};
 use crate::format::record::Saved;
 use crate::outbox::Outbox;
 use crate::replica::{Event, Need, Replica, Step, answer_absent};
@@ -151,7 +151,11 @@ impl Lane {
                     self.out.counters.bad_frames += 1;
                     break;
                 };
-                self.push(shard, Event::Message(message, Channel::Live));
+                let is_news = message.body != Body::NotLeading
+                    || self.replica(shard).is_none_or(|it| !it.knows_not_leading(&message));
+                if is_news {
+                    self.push(shard, Event::Message(message, Channel::Live));
+                }
             }
         }
         for (shard, event) in std::mem::take(&mut self.after_messages) {

@@ -253,6 +253,15 @@ impl Replica {
         }
     }
 
+    /// A resync brings such a message for every shard, and nearly all can do without a visit.
+    pub fn knows_not_leading(&self, message: &Message) -> bool {
+        self.consensus.leader().is_some_and(|leader| leader != message.from)
+            && message.term <= self.consensus.term()
+            && message.to == self.id
+            && self.membership.get(message.from).is_some()
+            && !self.is_quarantined()
+    }
+
     pub(super) fn on_not_leading(&mut self, message: &Message) {
         if self.consensus.leader() == Some(message.from) && message.term >= self.consensus.term() {
             self.consensus.forget_leader();

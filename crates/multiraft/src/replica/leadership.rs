@@ -193,7 +193,8 @@ impl Replica {
             self.expire_requests(lead, env, out),
             self.settle_followers(lead, was_busy, env, out),
             self.may_transfer_later(env),
-            lead.misplaced,
+            // A learner that is being fed will be heard from.
+            lead.misplaced && lead.followers.lags().len() == 0,
             self.stopped.is_some(),
             self.newer_max_ages(env).is_some(),
         ];
