@@ -69,6 +69,7 @@ test-faults: faults-tool
 	$(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only crawling-link,lossy-link,slow-voter,slow-applier,rolling-restart'
 	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only restart-while-away,rationed-catch-up'
+	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 5 -rooms 8 -rate 2000 -only read-flood,stutter-beside-dead'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool
@@ -84,7 +85,7 @@ client-faults: build faults-tool target/venv/installed
 	  -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio' $(FAULT_FLAGS)
 
 # Times failover, restarts, catch-up and overload: see docs/resilience.md.
-drills: build
+drills: build faults-tool
 	python3 benchmarks/drills $(DRILLS)
 
 faults-tool:

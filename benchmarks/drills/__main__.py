@@ -33,6 +33,8 @@ def parse_options():
     parser.add_argument("--runs", type=int, default=10, help="of each fault")
     parser.add_argument("--soak", type=int, default=600, help="the seconds that the long drills take")
     parser.add_argument("--binary", default=str(harness.ROOT / "target/release/flotilla"))
+    parser.add_argument("--generator", help="another `flotilla` for the load; default: the same")
+    parser.add_argument("--faults", default=str(harness.ROOT / "target/release/faults"), help="for `read-flood`")
     parser.add_argument("--dir", type=Path, default=harness.ROOT / "target/drills", help="for the nodes' data")
     parser.add_argument("--verbose", action="store_true", help="print each second's figures too")
     options = parser.parse_args()

@@ -27,7 +27,8 @@ options = None
 
 def spawn(cores, *args, **popen):
     pinned = ["taskset", "-c", ",".join(map(str, cores))]
-    return subprocess.Popen([*pinned, options.binary, *map(str, args)], **popen)
+    binary = options.generator if args[0] == "bench" and options.generator else options.binary
+    return subprocess.Popen([*pinned, binary, *map(str, args)], **popen)
 
 
 def wait_until(condition, limit=120, pause=0.05):
@@ -94,6 +95,12 @@ class Node:
         rules = f"ip saddr {self.ip} drop; ip daddr {self.ip} drop;"
         table = f"table ip cut {{ chain cut {{ type filter hook input priority 0; {rules} }}; }}"
         subprocess.run(["nft", table], check=True)
+
+    def cut_off_from_peers(self):
+        """Clients still reach it."""
+        peers = "{ %s }" % ", ".join(node.ip for node in self.cluster.nodes if node is not self)
+        rules = f"ip saddr {self.ip} ip daddr {peers} drop; ip daddr {self.ip} ip saddr {peers} drop;"
+        subprocess.run(["nft", f"table ip cut {{ chain cut {{ type filter hook input priority 0; {rules} }}; }}"], check=True)
 
     def reconnect(self):
         subprocess.run(["nft", "delete table ip cut"], check=True)

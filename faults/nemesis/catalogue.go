@@ -39,6 +39,8 @@ var Catalogue = []Fault{
 	{"clock-step-all", stepAllClocks, rigged},
 	{"clock-scatter", scatterClocks, rigged | extra},
 	{"crowd", crowd, 0},
+	{"read-flood", readFlood, extra},
+	{"stutter-beside-dead", stutterBesideDead, extra},
 
 	{"isolate", isolate, rigged | mixes},
 	{"split", split, rigged | mixes},
