@@ -40,6 +40,13 @@ impl EncodedReplies {
         self.count += 1;
     }
 
+    pub fn append(&mut self, other: EncodedReplies) {
+        if other.count > 0 {
+            self.buffer().extend_from_slice(&other.bytes[PREFIX_BYTES..]);
+            self.count += other.count;
+        }
+    }
+
     /// The same error for each of `tags`. It is encoded only once.
     pub fn push_all(&mut self, tags: impl Iterator<Item = u64>, error: Error) {
         let result = v1::Reply::new(0, error).encode_to_vec();

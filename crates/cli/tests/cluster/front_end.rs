@@ -204,3 +204,30 @@ async fn a_node_listens_beyond_loopback_only_when_told_that_it_may() {
     run(&format!("{node} --listen 127.0.0.1:1 --http 0.0.0.0:0")).await.fails(1, "--insecure");
     run(&format!("{node} --listen 0.0.0.0:0 --insecure")).await.fails(1, "--advertise");
 }
+
+#[tokio::test]
+async fn a_node_that_is_cut_off_refuses_without_its_host_and_serves_again_once_it_is_not() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1, 2]);
+    let stub = StoreClient::new(connect(&cluster, 0).await);
+    let refused_by_host = async || cluster.metric(0, "flotilla_refused_total").await;
+    eventually("the front end refuses by itself", async || {
+        let get = v1::GetRequest { partition: "lobby".into(), key: "topic".into() };
+        let calls = vec![v1::Call { tag: 7, request: Some(call::Request::Get(get)) }; 500];
+        let message = futures::stream::iter([v1::StreamRequest { timeout_ms: 1000, calls }]);
+        let before = refused_by_host().await;
+        let mut messages = stub.clone().stream(message).await.unwrap().into_inner();
+        let replies = messages.message().await.unwrap().unwrap().replies;
+        // The host's counters are published a few times a second.
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        replies == vec![v1::Reply::new(7, Error::NoQuorum); 500]
+            && refused_by_host().await < before + 500
+    })
+    .await;
+
+    cluster.restart(1);
+    let client = cluster.client().await;
+    for room in 0..50 {
+        client.append(format!("room-{room}"), "messages", "Ahoy").await.unwrap();
+    }
+}

@@ -11,7 +11,7 @@ use flotilla_types::{Limit, NodeId, Query, ShardId};
 use super::budget::{Budget, Load};
 use super::copysets::Copysets;
 use super::queue_limit::QueueLimit;
-use super::{Admission, Admitted, LARGE_READ_BYTES};
+use super::{Account, Admission, Admitted, LARGE_READ_BYTES};
 use crate::{Operation, Reply};
 
 /// A read that may return more than this many items is a scan.
@@ -22,14 +22,18 @@ const READ_UNIT_BYTES: usize = 8 << 10;
 const UNKNOWN_ANSWER_BYTES: usize = 256 << 10;
 /// The mean is of about this many answers, so one large value among small ones changes little.
 const ANSWERS_AVERAGED: usize = 32;
+/// After this many large reads of the disk in a row, a connection's next read is taken to be another.
+/// It is charged as one on arrival, so a flood is refused before anything is spent on it.
+const LARGE_STREAK: usize = 32;
 
 /// What one request is charged, and to which budget. It is small enough to ride in the ticket.
 ///
 /// ```text
-/// | is a scan: 1 bit | payer: 3 | copyset: 8 | amount: 23 |
+/// | is looked up: 1 bit | is a scan: 1 | payer: 3 | copyset: 8 | amount: 23 |
 /// ```
 #[derive(Clone, Copy, Debug)]
 pub struct Charge {
+    is_looked_up: bool,
     is_scan: bool,
     payer: Payer,
     copyset: u8,
@@ -47,13 +51,14 @@ enum Payer {
 }
 
 impl Charge {
-    pub const BITS: u32 = 35;
+    pub const BITS: u32 = 36;
 
     #[inline]
     pub fn to_bits(self) -> u64 {
-        let Charge { is_scan, payer, copyset, amount } = self;
+        let Charge { is_looked_up, is_scan, payer, copyset, amount } = self;
         assert!(amount < 1 << 23, "a request is within the published limits");
-        u64::from(is_scan) << 34 | (payer as u64) << 31 | u64::from(copyset) << 23 | amount as u64
+        let flags = u64::from(is_looked_up) << 35 | u64::from(is_scan) << 34;
+        flags | (payer as u64) << 31 | u64::from(copyset) << 23 | amount as u64
     }
 
     /// Ignores the higher bits.
@@ -61,6 +66,7 @@ impl Charge {
     pub fn from_bits(bits: u64) -> Charge {
         use Payer::*;
         Charge {
+            is_looked_up: bits >> 35 & 1 == 1,
             is_scan: bits >> 34 & 1 == 1,
             payer: [Nobody, Node, Copyset, ColdReads, LargeReads][(bits >> 31 & 7) as usize],
             copyset: (bits >> 23) as u8,
@@ -122,6 +128,14 @@ impl Ledger {
     ) -> Result<Charge, Limit> {
         let (cost, place) = (operation.cost(), self.copysets.place_of(shard));
         let copyset = self.copysets.at(place);
+        let (payer, amount) = (Payer::Nobody, cost.bytes);
+        let charge = Charge {
+            is_looked_up: false,
+            is_scan: is_scan(operation),
+            payer,
+            copyset: place,
+            amount,
+        };
         let payer = match &mut admitted.payer {
             None => Payer::Nobody,
             Some(_) if copyset.is_slow() => {
@@ -131,6 +145,12 @@ impl Ledger {
                 copyset.budget.take(Load::requests(1))?;
                 Payer::Copyset
             }
+            Some((account, _))
+                if matches!(operation, Operation::Read(_))
+                    && account.large_streak.load(Relaxed) >= LARGE_STREAK =>
+            {
+                return self.charge_for_disk(account, charge);
+            }
             Some((_, permit)) => {
                 permit.cover(admitted.held + cost)?;
                 admitted.held += cost;
@@ -138,20 +158,32 @@ impl Ledger {
                 Payer::Node
             }
         };
-        Ok(Charge { is_scan: is_scan(operation), payer, copyset: place, amount: cost.bytes })
+        Ok(Charge { payer, ..charge })
     }
 
-    /// For a read that the host has confirmed, and that needs the disk. Nobody knows its size yet, so
-    /// it is taken to be like the connection's last ones. If it is refused, `charge` stands.
+    /// For a read that the host has confirmed, and that needs the disk. If it is refused, `charge` stands.
     pub fn look_up(&mut self, admitted: &mut Admitted, charge: Charge) -> Result<Charge, Limit> {
         let Some((account, _)) = &admitted.payer else { return Ok(charge) };
+        let is_paid = matches!(charge.payer, Payer::ColdReads | Payer::LargeReads);
+        let moved = if is_paid { Ok(charge) } else { self.charge_for_disk(account, charge) };
+        let is_large = moved.map_or_else(|limit| limit == Limit::LargeReads, Charge::is_large_read);
+        let streak = if is_large { account.large_streak.load(Relaxed) + 1 } else { 0 };
+        account.large_streak.store(streak, Relaxed);
+        let moved = moved?;
+        if !is_paid {
+            self.release(admitted, charge, true);
+        }
+        Ok(Charge { is_looked_up: true, ..moved })
+    }
+
+    /// Nobody knows a read's size beforehand, so it is taken to be like the connection's last ones.
+    fn charge_for_disk(&self, account: &Account, charge: Charge) -> Result<Charge, Limit> {
         let mean_bytes = account.answer_bytes[usize::from(charge.is_scan)].load(Relaxed);
         let is_large = charge.is_scan || mean_bytes >= LARGE_READ_BYTES;
         let bytes = if mean_bytes == 0 { UNKNOWN_ANSWER_BYTES } else { mean_bytes };
         // One that could never fit would never correct the mean.
         let amount = 1 + (bytes / READ_UNIT_BYTES).min(self.admission.least_requests / 4);
         account.reads[usize::from(is_large)].take(Load::requests(amount))?;
-        self.release(admitted, charge, true);
         let payer = if is_large { Payer::LargeReads } else { Payer::ColdReads };
         Ok(Charge { payer, amount, ..charge })
     }
@@ -160,9 +192,13 @@ impl Ledger {
     #[inline]
     pub fn finish(&mut self, admitted: &mut Admitted, charge: Charge, reply: &Reply) {
         self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
-        if matches!(charge.payer, Payer::ColdReads | Payer::LargeReads)
-            && let (Some((account, _)), Reply::Answer(answer)) = (&admitted.payer, reply)
-        {
+        let (Some((account, _)), Reply::Answer(answer)) = (&admitted.payer, reply) else { return };
+        if !charge.is_looked_up {
+            // Only if it must, since the front end's thread uses the same cache line.
+            if account.large_streak.load(Relaxed) > 0 {
+                account.large_streak.store(0, Relaxed);
+            }
+        } else {
             let mean = &account.answer_bytes[usize::from(charge.is_scan)];
             let (old, bytes) = (mean.load(Relaxed), Lookup::bytes_of(answer));
             let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
@@ -222,7 +258,6 @@ fn is_scan(operation: &Operation) -> bool {
 mod tests {
     use flotilla_types::{Answer, Item};
 
-    use super::super::{Account, OVERHEAD_BYTES};
     use super::*;
 
     struct Node {
@@ -236,12 +271,15 @@ mod tests {
             Node { account: admission.open_account(), ledger: Ledger::new(admission, NodeId(1)) }
         }
 
-        fn cold_read(&mut self, limit: u32) -> Result<(Admitted, Charge), Limit> {
+        fn enter(&mut self, limit: u32) -> Result<(Admitted, Charge), Limit> {
             let (partition, start) = Default::default();
             let read = Operation::Read(Query::Scan { partition, start, end: None, limit });
             let mut admitted = self.account.admit(Load::default())?;
-            let charge = self.ledger.enter(&mut admitted, ShardId(0), &read)?;
-            assert_eq!(self.ledger.admission.in_flight(), Load::one(OVERHEAD_BYTES));
+            self.ledger.enter(&mut admitted, ShardId(0), &read).map(|charge| (admitted, charge))
+        }
+
+        fn cold_read(&mut self, limit: u32) -> Result<(Admitted, Charge), Limit> {
+            let (mut admitted, charge) = self.enter(limit)?;
             let moved = self.ledger.look_up(&mut admitted, Charge::from_bits(charge.to_bits()));
             moved.inspect_err(|_| self.ledger.release(&mut admitted, charge, false))?;
             admitted.settle();
@@ -252,6 +290,20 @@ mod tests {
             let item = Item { key: "".into(), value: vec![0; bytes].into(), version: 1 };
             self.ledger.finish(&mut admitted, charge, &Reply::Answer(Answer::Item(Some(item))));
         }
+    }
+
+    #[test]
+    fn a_flood_of_large_reads_is_refused_on_arrival_until_one_is_answered_from_memory() {
+        let mut node = Node::new();
+        let first = node.cold_read(1).unwrap();
+        node.answer(first, 1 << 20);
+        let mut flood = Vec::from_iter(std::iter::from_fn(|| node.cold_read(1).ok()));
+        assert_eq!(node.enter(1).err(), Some(Limit::LargeReads));
+
+        node.answer(flood.pop().unwrap(), 1 << 20);
+        let from_memory = node.enter(1).unwrap();
+        node.answer(from_memory, 100);
+        assert!((0..1000).all(|_| node.enter(1).is_ok()));
     }
 
     #[test]

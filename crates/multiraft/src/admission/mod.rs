@@ -81,6 +81,7 @@ impl Admission {
             requests: self.requests.share(HELD_PER_FREE),
             reads: self.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
             answer_bytes: Default::default(),
+            large_streak: AtomicUsize::new(0),
         })
     }
 }
@@ -91,6 +92,8 @@ pub struct Account {
     reads: [Arc<Budget>; 2],
     /// The recent mean of what the disk has given its short reads, and its scans. 0 until it has.
     answer_bytes: [AtomicUsize; 2],
+    /// How many of its reads in a row were large, and needed the disk.
+    large_streak: AtomicUsize,
 }
 
 impl Account {

@@ -7,6 +7,7 @@ mod backup;
 mod follow;
 mod forward;
 mod framing;
+mod paced_refusals;
 mod service;
 mod stream;
 mod tail;

@@ -23,6 +23,7 @@ use tokio_util::sync::WaitForCancellationFutureOwned;
 use tonic::Status;
 
 use super::framing::Messages;
+use super::paced_refusals::PacedRefusals;
 use super::{Context, DEFAULT_TIMEOUT, Front};
 use crate::clock;
 use crate::encoded_replies::EncodedReplies;
@@ -39,6 +40,7 @@ pub struct Exchange {
     /// `None` on a node that is not secured.
     pass: Option<Arc<Pass>>,
     mailbox: Arc<Mailbox>,
+    refusals: PacedRefusals,
     requests: Messages,
     /// Of a token of its own, since each poll takes the token's lock.
     closing: Pin<Box<WaitForCancellationFutureOwned>>,
@@ -57,6 +59,7 @@ impl Front {
         Exchange {
             front: self.clone(),
             mailbox: Arc::new(Mailbox::for_stream(&buffers)),
+            refusals: PacedRefusals::new(buffers.permit()),
             account,
             pass,
             requests,
@@ -87,19 +90,28 @@ impl Exchange {
         context: &mut task::Context,
     ) -> Poll<Result<Option<EncodedReplies>, Status>> {
         loop {
+            if let Poll::Ready(refusals) = self.refusals.poll_due(context) {
+                return Poll::Ready(Ok(Some(refusals)));
+            }
             if self.unanswered > 0
-                && let Poll::Ready(replies) = self.mailbox.poll_encoded(context)
+                && let Poll::Ready((replies, refusals)) = self.mailbox.poll_encoded(context)
             {
-                self.unanswered -= replies.count();
-                return Poll::Ready(Ok(Some(replies)));
+                self.unanswered -= replies.count() + refusals.count();
+                self.refusals.waiting.append(refusals);
+                if replies.count() > 0 {
+                    return Poll::Ready(Ok(Some(replies)));
+                }
+                continue;
             }
             if !self.taking_requests {
-                return if self.unanswered > 0 { Poll::Pending } else { Poll::Ready(Ok(None)) };
+                let is_done = self.unanswered == 0 && self.refusals.is_empty();
+                return if is_done { Poll::Ready(Ok(None)) } else { Poll::Pending };
             }
             match self.requests.poll_next(context)? {
                 Poll::Ready(Some(message)) => {
-                    if let Some(replies) = self.on_message(message)? {
-                        return Poll::Ready(Ok(Some(replies)));
+                    let is_ping = self.on_message(message)? == 0;
+                    if is_ping {
+                        return Poll::Ready(Ok(Some(EncodedReplies::default())));
                     }
                 }
                 Poll::Ready(None) => self.taking_requests = false,
@@ -119,60 +131,49 @@ impl Exchange {
         self.closing.as_mut().poll(context)
     }
 
-    /// Returns what is to be said at once: refusals, or the empty answer to a ping.
-    fn on_message(&mut self, message: Bytes) -> Result<Option<EncodedReplies>, Status> {
+    /// Returns how many calls it had.
+    fn on_message(&mut self, message: Bytes) -> Result<usize, Status> {
         let tokens = self.tokens();
-        let mut refusals = EncodedReplies::default();
-        let is_ping = match (PlainMessage::check(&message), &tokens) {
-            (Some(message), Ok(tokens)) => {
-                let is_ping = message.call_count() == 0;
-                self.submit_plain(message, tokens, &mut refusals);
-                is_ping
+        if let Some(mut message) = PlainMessage::check(&message) {
+            let count = message.call_count();
+            match tokens {
+                Ok(tokens) => self.submit_plain(message, tokens),
+                Err(error) => self.refusals.waiting.push_all(message.split_off(0), error),
             }
-            _ => {
-                let message: v1::StreamRequest = flotilla_proto::decode(message)?;
-                if message.calls.len() > CALLS_PER_MESSAGE {
-                    return Err(Status::invalid_argument("a message holds too many calls"));
-                }
-                let is_ping = message.calls.is_empty();
-                self.submit_decoded(message, tokens, &mut refusals);
-                is_ping
-            }
-        };
-        Ok((is_ping || refusals.count() > 0).then_some(refusals))
+            return Ok(count);
+        }
+        let message: v1::StreamRequest = flotilla_proto::decode(message)?;
+        let count = message.calls.len();
+        if count > CALLS_PER_MESSAGE {
+            return Err(Status::invalid_argument("a message holds too many calls"));
+        }
+        self.submit_decoded(message, tokens);
+        Ok(count)
     }
 
     /// Of the calls that do not fit, only the tags are read.
-    fn submit_plain(
-        &mut self,
-        mut message: PlainMessage,
-        tokens: &TokenMap,
-        refusals: &mut EncodedReplies,
-    ) {
+    fn submit_plain(&mut self, mut message: PlainMessage, tokens: TokenMap) {
         while let count @ 1.. = message.call_count() {
             let bytes = message.byte_count() + count * OVERHEAD_BYTES;
             match self.account.admit(Load { requests: count, bytes }) {
                 Ok(admitted) => {
                     let (timeout_ms, pass) = (message.timeout_ms(), self.pass.clone());
-                    let calls = Calls::Plain { message, pass, tokens: tokens.clone() };
+                    let calls = Calls::Plain { message, pass, tokens };
                     return self.submit(calls, admitted, count, timeout_ms);
                 }
                 Err(limit) => {
                     let room = self.account.room();
                     let fitting = room.requests.min(room.bytes * count / bytes).min(count - 1);
                     refusals::count(limit, count - fitting);
-                    refusals.push_all(message.split_off(fitting), Error::Overloaded(limit));
+                    self.refusals
+                        .waiting
+                        .push_all(message.split_off(fitting), Error::Overloaded(limit));
                 }
             }
         }
     }
 
-    fn submit_decoded(
-        &mut self,
-        message: v1::StreamRequest,
-        tokens: Result<TokenMap, Error>,
-        refusals: &mut EncodedReplies,
-    ) {
+    fn submit_decoded(&mut self, message: v1::StreamRequest, tokens: Result<TokenMap, Error>) {
         let mut admitted = self.account.admit(Load::default()).expect("nothing always fits");
         let mut admit = |call: v1::Call| {
             let tag = call.tag;
@@ -185,7 +186,7 @@ impl Exchange {
         for call in message.calls {
             match admit(call) {
                 Ok(call) => calls.push(call),
-                Err((tag, error)) => refusals.push(&v1::Reply::new(tag, error)),
+                Err((tag, error)) => self.refusals.waiting.push(&v1::Reply::new(tag, error)),
             }
         }
         if let count @ 1.. = calls.len() {
@@ -208,6 +209,9 @@ impl Exchange {
         if !self.host_runs {
             self.front.host.check_running()?;
             self.host_runs = true;
+        }
+        if self.front.host.is_cut_off() {
+            return Err(Error::NoQuorum);
         }
         self.front.with_membership(|membership| membership.map.tokens().clone())
     }

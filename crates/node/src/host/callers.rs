@@ -9,7 +9,7 @@ use std::time::Instant;
 
 use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
-use flotilla_types::{Error, ShardId};
+use flotilla_types::{Error, Limit, ShardId};
 use foldhash::HashMap;
 
 use super::handle::HostHandle;
@@ -105,15 +105,17 @@ impl Callers {
     pub fn look_up(&mut self, ticket: &mut Ticket) -> bool {
         let number = ticket.caller >> Charge::BITS;
         let entry = self.entries.get_mut(&number).expect("it is unanswered");
-        let charge = self.ledger.look_up(&mut entry.admitted, charge_of(*ticket));
-        match charge {
-            Ok(charge) => {
-                entry.admitted.settle();
-                *ticket = ticket_for(number, charge, ticket.tag);
-            }
-            Err(limit) => self.reply(*ticket, Reply::Failed(Error::Overloaded(limit))),
-        }
-        charge.is_ok()
+        let moved = self.ledger.look_up(&mut entry.admitted, charge_of(*ticket));
+        let outcome = moved.and_then(|charge| {
+            entry.admitted.settle();
+            *ticket = ticket_for(number, charge, ticket.tag);
+            // Refusing it once it has been read would cost as much as answering it.
+            let is_wasted = charge.is_large_read() && entry.mailbox.is_backed_up();
+            if is_wasted { Err(Limit::Buffers) } else { Ok(()) }
+        });
+        outcome
+            .map_err(|limit| self.reply(*ticket, Reply::Failed(Error::Overloaded(limit))))
+            .is_ok()
     }
 
     /// Keeps a reply for the next `deliver`.

@@ -6,6 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use flotilla_multiraft::admission::Admitted;
@@ -28,6 +29,8 @@ use crate::runtime::Pause;
 pub(super) const WAKE: Token = Token(0);
 
 const ANSWER_BYTES: usize = 4 << 20;
+/// Longer than a starting node takes to find its neighbours.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 const VERDICT_POLL: Duration = Duration::from_millis(50);
 /// The longest wait for a verdict, which may queue behind another and then takes seconds itself.
 const VERDICT_PATIENCE: Duration = Duration::from_secs(20);
@@ -72,6 +75,9 @@ pub struct HostHandle {
     posted: Condvar,
     waker: Waker,
     status: Mutex<Option<Status>>,
+    /// Both follow from the status.
+    alone_since: Mutex<Option<Instant>>,
+    is_cut_off: AtomicBool,
     pub latencies: Latencies,
     pub(super) front_pause: Arc<Pause>,
 }
@@ -103,6 +109,8 @@ impl HostHandle {
             posted: Condvar::new(),
             waker: Waker::new(registry, WAKE)?,
             status: Mutex::default(),
+            alone_since: Mutex::default(),
+            is_cut_off: AtomicBool::new(false),
             latencies: Latencies::default(),
             front_pause,
         })
@@ -217,6 +225,11 @@ impl HostHandle {
         if self.status.lock().is_some() { Ok(()) } else { Err(Error::NotLeader { leader: None }) }
     }
 
+    /// Whether the node has led nothing and heard no neighbour for a while, so that it can only refuse.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_cut_off.load(Relaxed)
+    }
+
     pub fn status(&self) -> Option<Status> {
         self.status.lock().clone()
     }
@@ -235,6 +248,11 @@ impl HostHandle {
 /// The host thread's side.
 impl HostHandle {
     pub(super) fn publish(&self, status: Status) {
+        let is_alone = status.counters.leaders == 0 && status.neighbours_up().next().is_none();
+        let (mut alone_since, now) = (self.alone_since.lock(), Instant::now());
+        *alone_since = is_alone.then(|| alone_since.unwrap_or(now));
+        let is_cut_off = alone_since.is_some_and(|since| now > since + CUT_OFF_AFTER);
+        self.is_cut_off.store(is_cut_off && !status.neighbours.is_empty(), Relaxed);
         *self.status.lock() = Some(status);
     }
 

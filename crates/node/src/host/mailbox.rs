@@ -11,7 +11,7 @@ use std::task::{Context, Poll, Waker, ready};
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Load, OVERHEAD_BYTES, Permit};
 use flotilla_proto::v1;
-use flotilla_types::{Answer, Item, Limit, Record};
+use flotilla_types::{Answer, Error, Item, Limit, Record};
 use parking_lot::Mutex;
 
 use crate::encoded_replies::EncodedReplies;
@@ -39,10 +39,18 @@ struct Waiting {
     reply_bytes: usize,
     /// Only for a stream.
     encoded: Option<EncodedReplies>,
+    /// Those of its replies that say `Overloaded`, which the front end sends less often.
+    refusals: EncodedReplies,
     /// For all that waits, since the front end or the client may be slow to collect it.
     permit: Option<Permit>,
     /// Only while the mailbox is empty.
     collector: Option<Waker>,
+}
+
+struct Collection {
+    encoded: EncodedReplies,
+    refusals: EncodedReplies,
+    rest: Vec<(u64, Reply)>,
 }
 
 impl Mailbox {
@@ -56,6 +64,13 @@ impl Mailbox {
         let mut mailbox = Mailbox::for_call(buffers);
         mailbox.waiting.get_mut().encoded = Some(EncodedReplies::default());
         mailbox
+    }
+
+    /// Whether its client is so far behind that a large answer would probably be turned away.
+    pub(super) fn is_backed_up(&self) -> bool {
+        let waiting = self.waiting.lock();
+        let room = waiting.permit.as_ref().map_or(usize::MAX, |permit| permit.room().bytes);
+        waiting.bytes() > (MAILBOX_BYTES / 2).min(room)
     }
 
     /// Returns whom to wake.
@@ -78,18 +93,18 @@ impl Mailbox {
 
     /// Waits for at least one reply to calls that did not come on a stream. Cancelling it loses none.
     pub async fn collect(&self) -> Vec<(u64, Reply)> {
-        poll_fn(|context| self.poll_take(context)).await.1
+        poll_fn(|context| self.poll_take(context)).await.rest
     }
 
-    /// The same for a stream.
-    pub fn poll_encoded(&self, context: &mut Context) -> Poll<EncodedReplies> {
-        let (mut encoded, rest) = ready!(self.poll_take(context));
+    /// The same for a stream, with its refusals apart.
+    pub fn poll_encoded(&self, context: &mut Context) -> Poll<(EncodedReplies, EncodedReplies)> {
+        let Collection { mut encoded, refusals, rest } = ready!(self.poll_take(context));
         encoded.reserve(rest.iter().map(|(_, reply)| size_of_reply(reply)).sum());
         rest.into_iter().for_each(|(tag, reply)| encoded.push(&to_wire(tag, reply)));
-        Poll::Ready(encoded)
+        Poll::Ready((encoded, refusals))
     }
 
-    fn poll_take(&self, context: &mut Context) -> Poll<(EncodedReplies, Vec<(u64, Reply)>)> {
+    fn poll_take(&self, context: &mut Context) -> Poll<Collection> {
         let mut waiting = self.waiting.lock();
         if let Some(taken) = waiting.take() {
             return Poll::Ready(taken);
@@ -101,11 +116,17 @@ impl Mailbox {
 
 impl Waiting {
     fn bytes(&self) -> usize {
-        self.reply_bytes + self.encoded.as_ref().map_or(0, EncodedReplies::byte_count)
+        let encoded = self.encoded.as_ref().map_or(0, EncodedReplies::byte_count);
+        self.reply_bytes + encoded + self.refusals.byte_count()
     }
 
     fn push(&mut self, tag: u64, reply: Reply, bytes: usize) {
-        if let Some(encoded) = &mut self.encoded
+        if matches!(reply, Reply::Failed(Error::Overloaded(_)))
+            && self.encoded.is_some()
+            && self.refusals.byte_count() < COLLECTION_BYTES / 4
+        {
+            self.refusals.push(&to_wire(tag, reply));
+        } else if let Some(encoded) = &mut self.encoded
             && bytes <= SHORT_REPLY_BYTES
             && encoded.byte_count() < COLLECTION_BYTES / 2
         {
@@ -116,11 +137,11 @@ impl Waiting {
         }
     }
 
-    fn take(&mut self) -> Option<(EncodedReplies, Vec<(u64, Reply)>)> {
+    fn take(&mut self) -> Option<Collection> {
         let stop_at =
             Some(self.bytes()).filter(|&bytes| bytes > 0)?.saturating_sub(COLLECTION_BYTES);
         let encoded = self.encoded.as_mut().map(std::mem::take);
-        let mut replies = Vec::new();
+        let (refusals, mut replies) = (std::mem::take(&mut self.refusals), Vec::new());
         while let Some(reply) = self.replies.pop_front_if(|_| self.reply_bytes > stop_at) {
             self.reply_bytes -= size_of_reply(&reply.1);
             replies.push(reply);
@@ -129,7 +150,7 @@ impl Waiting {
             self.replies = VecDeque::new();
         }
         self.update_permit();
-        Some((encoded.unwrap_or_default(), replies))
+        Some(Collection { encoded: encoded.unwrap_or_default(), refusals, rest: replies })
     }
 
     fn update_permit(&mut self) {
@@ -166,7 +187,7 @@ fn size_of_reply(reply: &Reply) -> usize {
 mod tests {
     use std::sync::Arc;
 
-    use flotilla_types::{Error, NodeId, ShardId, Written};
+    use flotilla_types::{NodeId, ShardId, Written};
     use prost::Message;
 
     use super::*;
@@ -198,7 +219,7 @@ mod tests {
 
         let mut replies = Vec::new();
         while replies.len() < 400 {
-            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.finish(0);
+            let message = poll_fn(|context| mailbox.poll_encoded(context)).await.0.finish(0);
             assert!(message.len() < 2 * COLLECTION_BYTES);
             replies.extend(v1::StreamReply::decode(&message[PREFIX_BYTES..]).unwrap().replies);
         }

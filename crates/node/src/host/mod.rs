@@ -38,6 +38,8 @@ use crate::{clock, failure};
 const TURN_COST: usize = 2 << 20;
 /// Upkeep rides on any turn this long after the last, and gets one of its own after twice as long.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
+/// A node that can only refuse calls reads its sockets this seldom, since waking is most of their cost.
+const CUT_OFF_PAUSE: Duration = Duration::from_millis(25);
 
 pub struct HostThread {
     pub host: Host,
@@ -99,7 +101,9 @@ impl HostThread {
     fn take_turn(&mut self, began: Instant, now: Now, out: &mut Output, callers: &mut Callers) {
         self.host.turn(now, &self.crew, out);
         let until_requests = clock::until(self.host.takes_requests_at());
-        self.handle.front_pause.allow(self.host.batching_period(), until_requests);
+        let pause =
+            if self.handle.is_cut_off() { CUT_OFF_PAUSE } else { self.host.batching_period() };
+        self.handle.front_pause.allow(pause, until_requests);
         self.carry_out(began, out, callers);
         if callers.are_owed() {
             callers.deliver(&self.handle);
