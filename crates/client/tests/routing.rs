@@ -150,6 +150,24 @@ async fn a_call_that_reaches_no_node_names_the_addresses() {
 }
 
 #[tokio::test]
+async fn calls_for_a_shard_with_no_leader_take_only_half_of_the_clients_room() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::NoQuorum);
+    let addrs = cluster.state().addrs.clone();
+    let options = Options { timeout: HASTY, max_pending_calls: 100, ..Options::default() };
+    let client = Client::connect(&addrs, options).await.unwrap();
+    let later = async {
+        while cluster.state().calls.len() < 2 {
+            tokio::task::yield_now().await;
+        }
+        append_many(&client, 99).await
+    };
+    let (_, results) = tokio::join!(append(&client), later);
+    let refused = results.iter().filter(|&it| *it == Err(Error::Overloaded(Limit::Client)));
+    assert!((45..=55).contains(&refused.count()));
+}
+
+#[tokio::test]
 async fn overload_is_not_multiplied_by_retries() {
     let cluster = Cluster::start();
     cluster.state().refusal = Some(Error::Overloaded(Limit::Requests));

@@ -117,8 +117,11 @@ impl<T> Pipeline<T> {
     pub fn submit(&mut self, request: Request, token: T) {
         let (now, partition) = (Instant::now(), Token::of(request.partition()));
         let shard = self.routes().tokens().shard_at(partition);
-        let full = self.calls.len() >= self.options.max_pending_calls
-            || self.calls.bytes() >= self.options.max_pending_bytes
+        // Shards that have no leader must leave room for those that do.
+        let parts =
+            if !self.searches.is_empty() && self.searches.contains_key(&shard) { 2 } else { 1 };
+        let full = parts * self.calls.len() >= self.options.max_pending_calls
+            || parts * self.calls.bytes() >= self.options.max_pending_bytes
             || self.nodes.is_leader_swamped(shard, now);
         if let Err(error) = request.validate().and(if full {
             Err(Error::Overloaded(Limit::Client))
