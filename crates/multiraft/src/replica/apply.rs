@@ -4,7 +4,6 @@ use flotilla_shard::{Appended, Applied, Fetched, Slot};
 use flotilla_types::{Effects, Error, Written};
 
 use super::Replica;
-use super::requests::MAX_UNAPPLIED;
 use crate::balance::Reason;
 use crate::env::Env;
 use crate::format::message::Body;
@@ -76,8 +75,8 @@ impl Replica {
                         let later = later.filter(|entry| entry.kind == EntryKind::Command);
                         self.state.read_ahead(&mut fetch, later.map(|entry| entry.data));
                         self.fetching = true;
-                        out.has_apply_backlog |= index + MAX_UNAPPLIED < self.consensus.commit();
                         out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                        self.note_backlog(env, out);
                         break;
                     }
                 }
@@ -109,11 +108,15 @@ impl Replica {
         self.consensus.evict(self.replicated, env.entry_window_bytes, &mut out.spare_entries);
     }
 
-    pub(super) fn on_fetched(&mut self, slot: Slot, fetched: Fetched) {
+    pub(super) fn on_fetched(&mut self, slot: Slot, fetched: Fetched, env: &Env, out: &mut Outbox) {
         // A snapshot may have replaced the state that asked.
         if slot == self.state.slot() {
+            let was_full = self.is_backlog_full(env);
             self.state.supply(fetched);
             self.fetching = false;
+            if was_full {
+                self.ask_for_more(env, out);
+            }
         }
     }
 

@@ -315,7 +315,8 @@ impl Replica {
 
     pub(super) fn send_messages(&mut self, env: &Env, out: &mut Outbox) {
         let (vote_synced, all_synced) = (self.has_synced_vote(env), self.has_synced_all(env));
-        let (is_stopped, mut answered) = (self.stopped.is_some(), Vec::new());
+        let is_full = self.is_backlog_full(env);
+        let (is_stopped, mut answered) = (self.stopped.is_some() || is_full, Vec::new());
         self.consensus.take_messages(self.replicated, |message, entries| {
             if is_stopped && message.body.answers_a_leader() && !answered.contains(&message.to) {
                 answered.push(message.to);
@@ -328,6 +329,7 @@ impl Replica {
             let route = if may_go || is_trial { Route::Now } else { Route::AfterSync };
             out.send_with(route, self.shard, message, entries);
         });
-        answered.into_iter().for_each(|leader| self.tell_stopped(leader, env, out));
+        let tell = if is_full { Self::tell_backlog_full } else { Self::tell_stopped };
+        answered.into_iter().for_each(|leader| tell(self, leader, env, out));
     }
 }

@@ -9,11 +9,12 @@
 //! | A write | `fast_path`, `requests`, `time`, `durability`, `replication`, `apply` |
 //! | A read | `fast_path`, `read_index`, `reads`, or `watches` for a follow |
 //! | A change of leader | `role`, `election`, `leadership`, `transfer` |
-//! | A replica that is behind, or must move | `followers`, `lagging`, `reconfigure` |
+//! | A replica that is behind, or must move | `followers`, `backlog`, `lagging`, `reconfigure` |
 //! | A log-only voter | `stopped`, `rebase`, `doubts`, `tail`, `refill`, `replay` |
 //! | A disk that cannot be trusted, or is gone | `rejoin`, `quarantine`, `scrub`, `stopped`, `rescue` |
 
 mod apply;
+mod backlog;
 mod doubts;
 mod durability;
 mod election;
@@ -248,7 +249,7 @@ impl Replica {
             Event::Stop(reason) => self.stop(reason, env, out),
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
-            Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched),
+            Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched, env, out),
             Event::TailRead(to, found) => self.on_tail_read(to, found, env, out),
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),

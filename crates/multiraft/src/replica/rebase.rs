@@ -43,7 +43,10 @@ impl Replica {
     /// The follower whose catch-up the group is waiting for, if the rules allow it to be rebased.
     fn follower_to_rebase(&self, lead: &Leadership, env: &Env) -> Option<ReplicaId> {
         let is_sound = |member: &Member| self.is_sound(member, env);
-        if lead.followers.needs().next().is_none() || self.membership.has_quorum(is_sound) {
+        let is_backlogged = |id| lead.followers.stopped(id).is_some_and(|it| it.is_backlogged());
+        let any_trails =
+            lead.followers.needs().next().is_some() || self.others().any(|it| is_backlogged(it.id));
+        if !any_trails || self.membership.has_quorum(is_sound) {
             return None;
         }
         let entries = self.consensus.entries();
@@ -54,8 +57,14 @@ impl Replica {
         }
         let [a, b] = self.membership.other_two_voters(self.id)?;
         let may_rebase = |&(id, third): &(ReplicaId, ReplicaId)| {
-            let is_awaited = lead.followers.needs().any(|to| to == id)
-                && self.consensus.follower(id).matched.next() < entries.first_cached();
+            let matched = self.consensus.follower(id).matched;
+            let is_awaited = match is_backlogged(id) {
+                true => matched < entries.applied(),
+                false => {
+                    lead.followers.needs().any(|to| to == id)
+                        && matched.next() < entries.first_cached()
+                }
+            };
             let has_copy = |it: &Member| !env.has_lost(it) && !self.is_discarded(it);
             // A full disk could take no snapshot, and its group would take no write.
             let has_room = |it: &Member| env.health_of(it).is_some_and(|it| !it.disk_critical);

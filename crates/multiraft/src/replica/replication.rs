@@ -212,7 +212,10 @@ impl Replica {
         for member in self.others().filter(|member| !lead.followers.is_lagging(member.id)) {
             let follower = self.consensus.follower(member.id);
             let listens = env.health_of(member).is_some_and(|it| self.takes_entries(it, env))
-                && lead.followers.stopped(member.id).is_none_or(|it| !it.is_full);
+                && lead
+                    .followers
+                    .stopped(member.id)
+                    .is_none_or(|it| !it.is_full || it.is_backlogged());
             if listens && (follower.matched < last || follower.commit < commit) {
                 unsettled = true;
                 if !was_busy || follower.paused || !follower.streaming {

@@ -132,6 +132,25 @@ fn a_follower_that_applies_slowly_does_not_hold_its_shard_up_when_the_leader_die
     }
 }
 
+#[test]
+fn a_slow_followers_backlog_is_bounded_and_its_shard_resumes_though_it_is_needed() {
+    for victim in [0, 2] {
+        tell(Shape { job_time: ms(1), ..roomy(1) }, |sim| {
+            let replicas = sim.map().replicas(ROOM).to_vec();
+            sim.inject(Fault::SlowReads(replicas[1], ms(200)));
+            for key in 0..10_000 {
+                increment(sim, ROOM, key);
+                sim.run_for(ms(1) / 2);
+                let report = sim.host(replicas[1]).unwrap().shard_report(ROOM).unwrap();
+                assert!(report.last_index - report.applied < 8000, "{report:?}");
+            }
+            sim.inject(Fault::Kill(replicas[victim]));
+            let stall = longest_stall(sim, secs(3), ms(50), 10);
+            assert!(stall < secs(2), "{stall:?}");
+        });
+    }
+}
+
 fn increment(sim: &mut Sim, shard: ShardId, key: u32) {
     let increment = Mutation::Increment { key: format!("{key}").into(), delta: 1 };
     let write = sim.new_write(sim.partition_in(shard), Vec::new(), vec![increment]);
