@@ -82,6 +82,20 @@ async fn a_write_that_is_unanswered_at_its_deadline_is_unknown() {
 }
 
 #[tokio::test]
+async fn a_majority_is_said_to_be_missing_only_if_a_replica_says_so() {
+    let cluster = Cluster::start();
+    cluster.state().refusal = Some(Error::NotLeader { leader: None });
+    let client = cluster.client(HASTY).await;
+    // All but the scout are held, and it may be in flight at its deadline.
+    let outcomes = join_all([(); 4].map(|()| append(&client))).await;
+    assert!(
+        outcomes.contains(&Err(Error::DeadlinePassed)) && !outcomes.contains(&Err(Error::NoQuorum))
+    );
+    cluster.state().refusal = Some(Error::NoQuorum);
+    assert!(join_all([(); 4].map(|()| append(&client))).await.contains(&Err(Error::NoQuorum)));
+}
+
+#[tokio::test]
 async fn a_final_refusal_is_reported_as_not_applied() {
     let cluster = Cluster::start();
     cluster.state().script.extend(

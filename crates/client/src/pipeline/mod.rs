@@ -293,7 +293,10 @@ impl<T> Pipeline<T> {
                     link.distrust_bulk();
                 }
                 self.nodes.on_failed(node, now);
-                self.hold(tag, node, now)
+                self.hold(tag, node, now);
+                self.searches
+                    .entry(shard)
+                    .and_modify(|it| it.lacks_quorum |= error == Error::NoQuorum);
             }
             error => {
                 self.finish(tag, Err(error));

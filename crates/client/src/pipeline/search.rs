@@ -34,6 +34,8 @@ pub struct Search {
     /// The scout's place in its circle.
     turn: usize,
     began: Instant,
+    /// A replica has said so. A search also begins when a leader moves, or is only slow.
+    pub lacks_quorum: bool,
 }
 
 impl Search {
@@ -57,7 +59,13 @@ impl<T> Pipeline<T> {
             None => {
                 let replicas = self.nodes.routes().replicas(shard);
                 let turn = replicas.iter().position(|&each| each == node).unwrap_or(replicas.len());
-                let search = Search { held: [tag].into(), scout: None, turn, began: now };
+                let search = Search {
+                    held: [tag].into(),
+                    scout: None,
+                    turn,
+                    began: now,
+                    lacks_quorum: false,
+                };
                 self.searches.insert(shard, search);
             }
         }

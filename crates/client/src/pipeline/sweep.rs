@@ -82,11 +82,12 @@ impl<T> Pipeline<T> {
             link.distrust_bulk();
         }
         let shard = call.shard;
+        let lacks_quorum = self.searches.get(&shard).is_some_and(|it| it.lacks_quorum);
         let error = match (self.nodes.why_unreachable(shard), call.place) {
             (_, Place::BackingOff(limit)) => Error::Overloaded(limit),
             (Some(tried), _) => Error::Unreachable { tried: tried.into(), in_doubt: false },
-            (None, Place::Held) => Error::NoQuorum,
-            (None, Place::Queued(_) | Place::Sent(..)) => Error::DeadlinePassed,
+            (None, Place::Held) if lacks_quorum => Error::NoQuorum,
+            (None, Place::Held | Place::Queued(_) | Place::Sent(..)) => Error::DeadlinePassed,
         };
         self.finish(tag, Err(error));
         self.replace_scout(tag, shard, now);
