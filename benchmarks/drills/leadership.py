@@ -114,7 +114,7 @@ def rolling_restart():
     for shards in (400, 40_000):
         rate = holding_rate(3, shards) * 0.6
         with Cluster(3, shards) as cluster:
-            load = cluster.load(rate, 50, warmup=5)
+            load = cluster.load(rate, 80, warmup=5)
             for node in cluster.nodes:
                 wait_until(lambda: node.get("/stoppable") is not None)
                 node.signal(SIGTERM)

@@ -23,6 +23,9 @@ const RETRY_AFTER: Duration = Duration::from_secs(1);
 const STEADY_TIME: Duration = Duration::from_secs(2);
 /// How long a new leader may spend on applying what earlier ones committed.
 const APPLY_PATIENCE: Duration = Duration::from_millis(250);
+/// More transfers would queue behind each other, with their clients waiting. So a node that leads
+/// more and can still serve leaves them to its leaders' ticks, which are spread over a second.
+const MOST_AT_ONCE: u64 = 1000;
 
 pub struct Transfer {
     to: ReplicaId,
@@ -46,7 +49,7 @@ impl Replica {
         }
         // A newer map may no longer want the successor.
         lead.transfer.take_if(|it| !it.told && it.map_version != env.map_version());
-        let trouble = self.trouble(lead, env);
+        let trouble = self.trouble(lead, is_tick, env);
         if lead.transfer.is_some() || !(is_tick || lead.misplaced || trouble.is_some()) {
             return None;
         }
@@ -80,13 +83,14 @@ impl Replica {
         None
     }
 
-    fn trouble(&self, lead: &Leadership, env: &Env) -> Option<Reason> {
+    fn trouble(&self, lead: &Leadership, is_tick: bool, env: &Env) -> Option<Reason> {
         let entries = self.consensus.entries();
         let is_behind = self.fetching
             && lead.since + APPLY_PATIENCE <= env.now
             && entries.id_at(entries.applied().next()).is_some_and(|it| it.term < lead.term);
         let stopped = self.stopped.as_ref().map(|_| Reason::Stopped);
-        stopped.or(env.trouble).or(is_behind.then_some(Reason::ApplyBacklog))
+        let is_due = |it: &Reason| it.is_stall() || is_tick || env.beat.leaders <= MOST_AT_ONCE;
+        stopped.or(env.trouble.filter(is_due)).or(is_behind.then_some(Reason::ApplyBacklog))
     }
 
     pub(super) fn voter(&self, member: &Member, env: &Env) -> Voter {

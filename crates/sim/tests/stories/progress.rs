@@ -151,6 +151,25 @@ fn a_slow_followers_backlog_is_bounded_and_its_shard_resumes_though_it_is_needed
     }
 }
 
+#[test]
+fn a_rolling_restart_that_waits_until_each_node_is_stoppable_stalls_no_write() {
+    tell(roomy(12), |sim| {
+        let run = |sim: &mut Sim| {
+            let stall = longest_stall(sim, secs(1), ms(10), 100);
+            assert!(stall < ms(200), "{stall:?}");
+        };
+        for node in sim.nodes() {
+            while sim.check_stoppable(node).is_err() {
+                run(sim);
+            }
+            let stop = sim.inject(Fault::Retire(node));
+            (0..3).for_each(|_| run(sim));
+            sim.heal(&stop);
+            run(sim);
+        }
+    });
+}
+
 fn increment(sim: &mut Sim, shard: ShardId, key: u32) {
     let increment = Mutation::Increment { key: format!("{key}").into(), delta: 1 };
     let write = sim.new_write(sim.partition_in(shard), Vec::new(), vec![increment]);
