@@ -53,6 +53,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Control calls](control-calls.md) | A node has itself dialled, and joins one cluster; readers share one survey | Trusting links `d949b89`; a cached status: on paper |
 | [Scale](scale.md) | Links rest between frames, and turns stay short | Longer turns: still `batch_delay` |
 | [Slow nodes](slow-nodes.md) | A node that commits much more slowly than its neighbours gives leadership away | Eager rules `ef36592`; none: still `yield_when_slow = false` |
+| [Leader capacity](leader-capacity.md) | One number for each node and one function choose leaders, and followers replace one that makes no progress | Eight triggers and three detectors `22cc793` |
 | [The directory](directory.md) | The map is kept in an ordinary shard, and spreads between neighbours | Polling, or pushing: on paper |
 | [Lives](lives.md) | A node keeps its id, and each disk gets a random life | A new id for each disk, or a mark against voting: on paper |
 | [Quarantine](quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |

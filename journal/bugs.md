@@ -133,3 +133,7 @@
 | The Go client hung up on a node after 400 ms and never had a call forwarded, so a cut, a stutter or a large value stalled it without end | Reviews, and [the clients' faults](client-faults.md) | `cut-from-one`, `stutter`, `slow-link` |
 | On a slow link every client took a large call for silence and sent it again, so that it never arrived | The clients' faults | `large-batch`, `crawling-link` |
 | The Rust and Go clients could not use a node that held no replica of the shard, nor the address that they were given | A review, and the clients' faults | `port-forward`, `cut-from-most` |
+| A leader whose link crawled kept its shards, which stalled for up to 40 s | A review | `progress::a_leader_whose_link_crawls_is_replaced_within_three_seconds_and_does_not_flap`, and the fault `crawling-link` |
+| No election ended while the deciding voter's syncs took over a second | A review | `progress::writes_resume_within_five_syncs_when_the_deciding_voter_is_slow`, and the fault `slow-voter` |
+| A follower that applied slowly piled up entries without bound, and could then be elected | A review | The two stories of a slow follower in `progress` |
+| The Rust client reported any call that expired during a search for the leader as a lost majority | Reading the code, after such errors with no fault | `routing::a_majority_is_said_to_be_missing_only_if_a_replica_says_so` |

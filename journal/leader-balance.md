@@ -1,5 +1,7 @@
 # Balancing leaders by count and by load
 
+These rules are now part of [leader capacity](leader-capacity.md), and the files named here are gone.
+
 The map deals each shard a home, evenly, and leadership goes home when it can. That balances the count with no coordination. A
 node with over 5,000 requests/s also sheds one hot shard every three seconds to a much lighter follower.
 

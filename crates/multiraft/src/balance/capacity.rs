@@ -89,13 +89,15 @@ pub struct Controller {
     calm: u32,
 }
 
-impl Controller {
-    pub const STEP: Duration = Duration::from_secs(1);
-
-    pub fn new() -> Controller {
+impl Default for Controller {
+    fn default() -> Controller {
         let (capacity, reason) = (Capacity::FULL, Reason::SlowCommits);
         Controller { capacity, reason, was_slow: false, was_stalled: false, lapses: 0, calm: 1 }
     }
+}
+
+impl Controller {
+    pub const STEP: Duration = Duration::from_secs(1);
 
     pub fn step(&mut self, signs: Signs, neighbours: Neighbours) {
         let usual = neighbours.commit.map(|it| it.max(HARMLESS.div_f64(SLOW)));

@@ -112,7 +112,7 @@ fn each_case_has_one_leader_and_one_reason() {
 
 /// One step for each letter. Returns the capacity after each, in hexadecimal, with `F` for full.
 fn capacities(script: &str, neighbours: Neighbours) -> String {
-    let mut controller = Controller::new();
+    let mut controller = Controller::default();
     let step = |letter| {
         let (writes, millis) = match letter {
             's' => (1000, 13),

@@ -11,6 +11,7 @@ use crate::peers::Peer;
 use crate::pressure::{SLOWED, THROTTLED};
 use crate::report::Counters;
 
+#[derive(Default)]
 pub struct CapacityMeter {
     pub controller: Controller,
     /// The mean over the last step, or zero if that had no writes.
@@ -30,21 +31,6 @@ pub struct CapacityMeter {
 }
 
 impl CapacityMeter {
-    pub fn new() -> CapacityMeter {
-        CapacityMeter {
-            controller: Controller::new(),
-            commit: Duration::ZERO,
-            wait: Duration::ZERO,
-            utilisation: 0.0,
-            trouble: None,
-            links_stalled: false,
-            stall: None,
-            pressed_for: Duration::ZERO,
-            sampled: Counters::default(),
-            next_step_at: Moment(0),
-        }
-    }
-
     pub fn capacity(&self) -> Capacity {
         if self.trouble.is_some() { Capacity::NONE } else { self.controller.capacity }
     }

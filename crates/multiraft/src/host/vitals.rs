@@ -47,7 +47,7 @@ impl Vitals {
             even_share: 0.0,
             leaders: 0,
             routine_tick: Duration::from_secs(1),
-            meter: CapacityMeter::new(),
+            meter: CapacityMeter::default(),
             fetches: Fetches::default(),
             storage: Storage {
                 free_bytes: u64::MAX,
