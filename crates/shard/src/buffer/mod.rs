@@ -105,7 +105,7 @@ impl Buffer {
     /// An empty buffer in the same memory, unless that is far more than the `expected_bytes`.
     pub fn recycle(self, expected_bytes: usize) -> Buffer {
         let Buffer { mut index, open, .. } = self;
-        if open.len() + open.room() > 2 * expected_bytes + 512 {
+        if open.len() + open.room() > expected_bytes * 3 / 2 + 256 {
             return Buffer::default();
         }
         index.clear();
@@ -234,7 +234,7 @@ impl Buffer {
     fn make_room(&mut self, bytes: usize) {
         let used = self.open.len();
         if self.full.is_empty() && used + bytes <= FIRST_PAGE_BYTES {
-            return self.open.reserve((bytes + used / 2).min(FIRST_PAGE_BYTES - used));
+            return self.open.reserve((bytes + used / 4).min(FIRST_PAGE_BYTES - used));
         }
         let page = mem::take(&mut self.open);
         self.full.extend((used > 0).then(|| Arc::new(page)));

@@ -45,7 +45,7 @@ impl IdSet {
 
     /// An empty set in the same memory, unless that is far more than the `expected` ids need.
     pub fn recycle(mut self, expected: usize) -> IdSet {
-        if self.sorted.capacity() > 3 * expected + 16 {
+        if self.sorted.capacity() > 2 * expected + 6 {
             return IdSet::default();
         }
         self.sorted.clear();
@@ -106,7 +106,7 @@ impl IdSet {
         };
         if self.sorted.len() == self.sorted.capacity() {
             // Doubling would leave a node's ids in nearly twice the memory that is counted for them.
-            self.reserve(4 + self.sorted.len() / 2);
+            self.reserve(4 + self.sorted.len() / 4);
         }
         match self.place_near_the_end(id) {
             Some(at) => self.sorted.insert(at, (id, code)),
