@@ -110,8 +110,8 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
     });
 }
 
-/// The process aims to stay within three quarters of `memory`. Rows count for only half their size,
-/// since they never surge and can be let go of at once, but they never take it past the whole.
+/// All but the rows aim to stay within three quarters of `memory`. The rows may fill the rest, since
+/// they never surge and can be let go of at once.
 struct Budget {
     memory_bytes: u64,
     /// The most that everything but the rows has taken lately.
@@ -120,20 +120,18 @@ struct Budget {
 
 impl Budget {
     fn headroom(&self, resident_bytes: u64, row_bytes: u64) -> u64 {
-        (self.memory_bytes / 4 * 3 + row_bytes / 2)
-            .min(self.memory_bytes)
-            .saturating_sub(resident_bytes)
+        let limit = (self.memory_bytes / 4 * 3 + row_bytes).min(self.memory_bytes);
+        limit.saturating_sub(resident_bytes)
     }
 
     /// What leaves a sixteenth of `memory` as headroom, though the rows may always have a sixteenth.
+    /// They give up no more than the rest takes: their misses add to an overload, and so to the rest.
     fn room_for_rows(&mut self, others_bytes: u64, elapsed: Duration) -> u64 {
         let forgotten = self.memory_bytes as f64 * elapsed.div_duration_f64(BORROWING_TIME);
         self.others_peak_bytes =
             others_bytes.max(self.others_peak_bytes.saturating_sub(forgotten as u64));
         let sixteenth = self.memory_bytes / 16;
-        let left_of =
-            |sixteenths: u64| (sixteenths * sixteenth).saturating_sub(self.others_peak_bytes);
-        (2 * left_of(11)).min(left_of(15)).max(sixteenth)
+        (15 * sixteenth).saturating_sub(self.others_peak_bytes).max(sixteenth)
     }
 }
 
@@ -157,8 +155,8 @@ mod tests {
         let mut budget = Budget { memory_bytes: 1600, others_peak_bytes: 0 };
         let mut room = |others, seconds| budget.room_for_rows(others, Duration::from_secs(seconds));
         let rooms = [room(600, 0), room(1400, 0), room(600, 16), room(600, 80), room(600, 100)];
-        assert_eq!(rooms, [900, 100, 100, 600, 900]);
+        assert_eq!(rooms, [900, 100, 200, 700, 900]);
         assert_eq!(budget.headroom(600 + 900, 900), 100);
-        assert_eq!(budget.headroom(800 + 600, 600), 100);
+        assert_eq!(budget.headroom(1150 + 100, 100), 50);
     }
 }
