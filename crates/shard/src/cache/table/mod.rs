@@ -9,6 +9,7 @@
 //! Eviction is CLOCK with a probationary share. A hit earns a row credit, a small row more than a
 //! large one. A hand goes round and evicts the rows that have none. It takes credit from the others
 //! only while too few have none, so a flood of rows that are never read again displaces only its like.
+//! Among those, a small row's chance to be passed over makes it last as much longer as it is smaller.
 
 mod index;
 mod pages;
@@ -37,6 +38,8 @@ const PREAMBLE_BYTES: usize = 4;
 const PROBATION: usize = 4;
 /// A hit earns one credit, and one more for each time that its row fits into this.
 const CREDIT_BYTES: usize = 2 << 10;
+/// A row without credit that is at least this large is evicted as soon as the hand comes to it.
+const NEVER_SPARED_BYTES: usize = 512;
 /// Odd, so that the hand comes to every bucket. Long, so that it empties the index evenly.
 const STRIDE: usize = 0x9e37_79b1;
 /// About as long as a row takes to rewrite.
@@ -273,8 +276,11 @@ impl Stripe {
                 continue;
             }
             if bucket.credit() == 0 {
-                self.remove(self.hand);
-                self.evictions += 1;
+                let draw = self.hasher.hash_one(self.hand) as usize % NEVER_SPARED_BYTES;
+                if draw < self.slab.get(bucket.cell).len() {
+                    self.remove(self.hand);
+                    self.evictions += 1;
+                }
             } else if self.probation_bytes <= self.cell_bytes / PROBATION {
                 bucket.set_credit(bucket.credit() - 1);
                 if bucket.credit() == 0 {

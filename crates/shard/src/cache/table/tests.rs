@@ -77,3 +77,11 @@ fn memory_follows_the_rows_when_nearly_all_of_them_change_size() {
     table.set_capacity(0);
     assert_eq!((table.stats().rows, table.stats().bytes), (0, 64));
 }
+
+#[test]
+fn among_rows_that_were_never_read_the_small_outlast_the_large() {
+    let table = Table::new(1 << 20, 1);
+    (0..40_000).for_each(|key| set(&table, key, &vec![1; [50, 500][key as usize % 2]]));
+    let kept = |parity| (parity..40_000).step_by(2).filter_map(|key| get(&table, key)).count();
+    assert!(kept(0) > 4 * kept(1));
+}
