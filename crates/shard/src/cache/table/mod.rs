@@ -24,7 +24,7 @@ use foldhash::quality::FixedState;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::index::{Bucket, Index, MOST_CREDIT};
-use self::pages::{Pages, SPARE_PAGES};
+use self::pages::{HUGE_PAGE_BYTES, Pages, SPARE_PAGES};
 use self::slab::{Cell, LARGEST_PAGE_BYTES, Slab};
 
 /// Smaller stripes would waste too much in pages that are partly used, above all when they shrink.
@@ -73,6 +73,8 @@ struct Stripe {
     slab: Slab,
     hasher: FixedState,
     capacity_bytes: usize,
+    /// Differs between stripes, so that together they round their sizes neither up nor down.
+    rounding_bytes: usize,
     /// Of the cells in use, and of those whose rows have no credit.
     cell_bytes: usize,
     probation_bytes: usize,
@@ -99,18 +101,22 @@ impl Table {
         let page_bytes = (bytes / count / 128).next_power_of_two();
         let page_bytes = page_bytes.clamp(SMALLEST_PAGE_BYTES, LARGEST_PAGE_BYTES);
         let hasher = FixedState::with_seed(seed);
-        let stripe = || Stripe {
+        let stripe = |number| Stripe {
             index: Index::new(),
-            slab: Slab::new(Pages::new(bytes / count / page_bytes + 1, page_bytes)),
+            slab: Slab::new(Pages::new(
+                (bytes / count + HUGE_PAGE_BYTES) / page_bytes + 1,
+                page_bytes,
+            )),
             hasher: hasher.clone(),
             capacity_bytes: bytes / count,
+            rounding_bytes: HUGE_PAGE_BYTES * number / count,
             cell_bytes: 0,
             probation_bytes: 0,
             hand: 0,
             evictions: 0,
         };
         Table {
-            stripes: (0..count).map(|_| Aligned(Mutex::new(stripe()))).collect(),
+            stripes: (0..count).map(|number| Aligned(Mutex::new(stripe(number)))).collect(),
             hasher,
             most_bytes: bytes,
             page_bytes,
@@ -251,8 +257,12 @@ impl Stripe {
     }
 
     fn is_overfull(&self) -> bool {
-        let pages = &self.slab.pages;
-        (pages.used() + SPARE_PAGES) * pages.page_bytes() + self.index.bytes() > self.capacity_bytes
+        let mut room = self.capacity_bytes.saturating_sub(self.index.bytes());
+        // The kernel keeps all of a huge page that is partly used.
+        if room >= 2 * HUGE_PAGE_BYTES {
+            room = (room + self.rounding_bytes) / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+        }
+        (self.slab.pages.used() + SPARE_PAGES) * self.slab.pages.page_bytes() > room
     }
 
     fn remove(&mut self, place: usize) -> Bucket {
