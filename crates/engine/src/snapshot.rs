@@ -65,6 +65,12 @@ impl Snapshot {
         later.take_while(is_in_reach).any(|partition| partition.may_hold(probe))
     }
 
+    /// `false` if it surely does not hold `key`. Never reads the disk.
+    pub fn may_contain_key(&self, key: &[u8]) -> bool {
+        let Some(probe) = self.context.probe_for(key) else { return true };
+        self.version.partition_of(key).is_some_and(|partition| partition.may_hold(probe))
+    }
+
     pub fn get<'a>(&'a self, key: &[u8], access: impl Into<Access<'a>>) -> Result<Option<Bytes>> {
         let version = &self.version;
         let Some(partition) = version.partition_of(key) else { return Ok(None) };

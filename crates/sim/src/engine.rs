@@ -150,6 +150,10 @@ impl View for SimView {
         })
     }
 
+    fn may_contain_key(&self, key: &[u8]) -> bool {
+        !self.has_filters || self.real.may_contain_key(key)
+    }
+
     fn may_contain(&self, key: &[u8]) -> bool {
         !self.has_filters || self.real.may_contain(key)
     }

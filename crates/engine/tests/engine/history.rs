@@ -177,6 +177,7 @@ impl History {
 
         let found = read(batched, |batch| snapshot.get(key, batch));
         assert!(!matches!(found, Ok(Some(_))) || snapshot.may_contain(key));
+        assert!(!matches!(found, Ok(Some(_))) || snapshot.may_contain_key(key));
         if let Some(found) = self.excuse(found, key..&[&key[..], &[0]].concat())? {
             let found = found.map(Vec::from);
             assert_eq!(live(Some(key).zip(found.as_ref()), all), live(all.get_key_value(key), all));

@@ -192,6 +192,10 @@ impl View for CachedView {
         self.view.scan_with(range, direction, access, visit)
     }
 
+    fn may_contain_key(&self, key: &[u8]) -> bool {
+        self.view.may_contain_key(key)
+    }
+
     fn may_contain(&self, key: &[u8]) -> bool {
         self.view.may_contain(key)
     }

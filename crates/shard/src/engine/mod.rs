@@ -113,6 +113,11 @@ pub trait View: Send + Sync + Debug {
         true
     }
 
+    /// The same for `key` alone.
+    fn may_contain_key(&self, key: &[u8]) -> bool {
+        self.may_contain(key)
+    }
+
     fn approximate_bytes(&self, range: &Range<Key>) -> u64;
 
     /// A view of the same checkpoint, if one has come to be that holds on to less and reads faster.

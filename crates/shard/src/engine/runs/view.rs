@@ -47,6 +47,10 @@ impl View for RunsView {
         self.0.scan(scan_of(range, direction), access, visit)
     }
 
+    fn may_contain_key(&self, key: &[u8]) -> bool {
+        self.0.may_contain_key(key)
+    }
+
     fn may_contain(&self, key: &[u8]) -> bool {
         self.0.may_contain(key)
     }
