@@ -8,6 +8,7 @@ use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep};
 
 use crate::agenda::{CONNECTION, Slot};
@@ -18,6 +19,7 @@ use crate::{Limits, Service};
 const READ_BYTES: usize = 64 << 10;
 /// After this many reads or writes, the thread's other connections get their turn.
 const ROUNDS_PER_POLL: usize = 8;
+const CALLS_PER_ROUND: usize = 128;
 const TICK: Duration = Duration::from_secs(20);
 /// A client is pinged at this tick since it was last heard, and hung up on at the next.
 const PING_AT_TICK: u32 = 4;
@@ -75,7 +77,7 @@ where
             if self.session.collect_woken() {
                 self.tend()?;
             }
-            self.session.run_calls();
+            self.run_calls(context);
             let is_blocked = self.poll_write(context)?.is_pending();
             if !is_blocked && self.session.is_finished() {
                 return Pin::new(&mut self.socket).poll_shutdown(context);
@@ -89,6 +91,11 @@ where
         }
         context.waker().wake_by_ref();
         Poll::Pending
+    }
+
+    /// Tokio's budget is meant for one call. Shared, it would run out, and have the rest polled in vain.
+    fn run_calls(&mut self, context: &mut Context) {
+        _ = pin!(unconstrained(async { self.session.run_calls(CALLS_PER_ROUND) })).poll(context);
     }
 
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {

@@ -252,9 +252,12 @@ impl<S: Service> Session<S> {
         !self.queue.is_empty() || (!self.starved.is_empty() && self.send_windows.connection > 0)
     }
 
-    /// Runs the queued calls in turn, until the output is full.
-    pub fn run_calls(&mut self) {
-        while !self.out.is_full() {
+    /// Runs so many of the queued calls in turn, or fewer if the output fills.
+    pub fn run_calls(&mut self, most: usize) {
+        for _ in 0..most {
+            if self.out.is_full() {
+                break;
+            }
             let starved = self.starved.pop_front_if(|_| self.send_windows.connection > 0);
             let Some(stream) = starved.or_else(|| self.queue.pop_front()) else { break };
             let Some(call) = self.calls.get_mut(&stream) else { continue };

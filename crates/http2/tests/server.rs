@@ -1,6 +1,7 @@
 //! The server, against `h2`'s client and against frames that no library would send.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -209,6 +210,26 @@ async fn padding_priorities_continuations_and_unknown_frames_are_understood() {
 async fn a_call_beyond_the_limit_is_refused() {
     let calls = Vec::from_iter((0..=LIMITS.calls).map(|number| begin(2 * number + 1, "/never")));
     assert!(hear(&calls).await.ends_with(&frame(3, 0, 2 * LIMITS.calls + 1, &[0, 0, 0, 7])));
+}
+
+#[tokio::test(start_paused = true)]
+async fn thousands_of_calls_that_wake_together_are_each_polled_once_for_it() {
+    static POLLS: AtomicUsize = AtomicUsize::new(0);
+    let answer = async |_| {
+        let mut timer = std::pin::pin!(sleep(Duration::from_secs(1)));
+        let counted = std::future::poll_fn(|context| {
+            POLLS.fetch_add(1, Relaxed);
+            timer.as_mut().poll(context)
+        });
+        counted.await;
+        Response::new(Empty::new())
+    };
+    let (mut client, socket) = tokio::io::duplex(1 << 20);
+    tokio::spawn(serve(socket, Limits { calls: 5000, ..LIMITS }, answer, std::future::pending()));
+    let calls = Vec::from_iter((0..5000).flat_map(|number| begin(2 * number + 1, "/")));
+    client.write_all(&[OPENING, &calls].concat()).await.unwrap();
+    sleep(Duration::from_secs(2)).await;
+    assert_eq!(POLLS.load(Relaxed), 2 * 5000);
 }
 
 #[tokio::test(start_paused = true)]
