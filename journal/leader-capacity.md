@@ -48,6 +48,9 @@ they ran, so we take the cause to be the machine. **That is not proven:** these 
 - A node first stepped down as soon as its own links were late. But its neighbours' beats are as old as the delay, so when all links slow together each node
   takes itself for the only one. It now waits twice as long as its followers do. Links overloaded more than about twice over can still cause one wave of elections.
 - Making a replica wait out a whole round trip after granting a pre-vote did not help on a link that flaps: both ends then waited. It was taken out.
+- Commit time was not every sign. In the simulator a node that ran for 10 ms in every 510 committed quickly whenever it ran. With another node dead, its
+  neighbours waited for it, took themselves for slow, and gave it more: it went from 19 shards to 27. Time that a node loses is now a sign, a node's
+  slower half-second is left out while a neighbour is down, and nobody yields to a node that is twice as slow.
 - A node must lead something to learn that it has recovered. So a link that stays slow is tried once after 2 s and then every 40 s or more, and a lossy one keeps a sixteenth of its shards.
 - The "no majority" errors at 480,000 writes/s were not reproduced at that rate. The client gave that error to every call that expired while it looked for a leader,
   whatever the nodes had said, which would explain them. It no longer does.

@@ -8,6 +8,7 @@ import time
 
 import harness
 from harness import CHAT, Cluster, holding_rate, report, spread
+from leadership import leader_changes
 
 HOT_ROOM = '[rooms]\ncount = 1\n[[writes]]\nop = "append"\nsize = 200\n'
 # A follower would take another generator's appends for wrong answers.
@@ -134,7 +135,9 @@ def read_flood():
         load = cluster.load(rate, 36, workload=UNFOLLOWED_CHAT)
         time.sleep(6)
         began, moves = time.time(), cluster.total("transfers") + cluster.total("elections")
+        changes = leader_changes(cluster)
         reads = flood_with_reads(cluster, "-duration", "20s")
+        harness.detail(dict(leader_changes(cluster) - changes))
         ended, moves = time.time(), cluster.total("transfers") + cluster.total("elections") - moves
         load.show()
         during = load.seconds(began + 1, ended - 1)

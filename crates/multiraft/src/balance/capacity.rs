@@ -51,8 +51,8 @@ pub struct Signs {
     pub writes: u32,
     /// Their mean time from proposal to reply.
     pub commit: Duration,
-    /// Storage pressure slowed its writers for much of the step.
-    pub is_pressed: bool,
+    /// What held its clients up for a quarter of the step, before their writes were even proposed.
+    pub strain: Option<Reason>,
     pub stall: Option<Reason>,
 }
 
@@ -103,7 +103,7 @@ impl Controller {
         let usual = neighbours.commit.map(|it| it.max(HARMLESS.div_f64(SLOW)));
         let times_usual = usual.map_or(0.0, |usual| signs.commit.div_duration_f64(usual));
         let lost = signs.commit.saturating_sub(usual.unwrap_or_default()) * signs.writes;
-        let is_slow = signs.is_pressed || (times_usual > SLOW && lost >= LEAST_LOSS);
+        let is_slow = signs.strain.is_some() || (times_usual > SLOW && lost >= LEAST_LOSS);
         let stall = signs.stall.filter(|_| neighbours.are_prompt);
         let was_slow = std::mem::replace(&mut self.was_slow, is_slow);
         let was_stalled = std::mem::replace(&mut self.was_stalled, stall.is_some());
@@ -114,8 +114,8 @@ impl Controller {
             let is_forgiven = was_stalled || (self.lapses == 0 && !is_slow && !was_slow);
             self.lapse(reason, if is_forgiven { self.capacity.0 } else { 0 });
         } else if is_slow && room > 0 && (was_slow || self.capacity < Capacity::FULL) {
-            if signs.is_pressed {
-                return self.lapse(Reason::StoragePressure, self.capacity.0.saturating_sub(room));
+            if let Some(reason) = signs.strain {
+                return self.lapse(reason, self.capacity.0.saturating_sub(room));
             }
             // The writes of the last sixteenth will show when the node has recovered.
             let cut = room.min((6.0 * (times_usual - 1.0)).ceil() as u8);

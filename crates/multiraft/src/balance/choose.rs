@@ -3,6 +3,8 @@
 //! The map deals preferred leaders out evenly, so following it balances by count, with no coordination.
 //! A shard is led elsewhere while that node's capacity does not cover it, or if it is hot and that node busy.
 
+use std::time::Duration;
+
 use flotilla_types::ShardId;
 
 use super::{Capacity, Reason};
@@ -44,6 +46,7 @@ pub struct Voter {
     /// The group's move could go on if it led.
     pub ends_move: bool,
     pub is_leaving: bool,
+    pub commit: Duration,
     pub load: u64,
     pub leaders: u64,
 }
@@ -103,6 +106,7 @@ pub fn choose(group: &Group, me: &Voter, others: &[Voter]) -> Choice {
     // A shard that is much of a node's load would take the slowness with it.
     let must_go = !me.capacity.covers(group.shard) && group.load < BUSY_LOAD.max(me.load / 4);
     let is_crowded = |it: &Voter| it.leaders as f64 >= 1.75 * group.even_share.max(2.0);
+    let is_slower = |it: &Voter| !me.commit.is_zero() && it.commit > me.commit * 2;
     let is_hot = me.load >= BUSY_LOAD && group.load * 50 >= me.load;
     // Load moves leaders only while each node stays within a tenth of an even share, or one.
     let is_even = |leaders: u64| {
@@ -120,7 +124,7 @@ pub fn choose(group: &Group, me: &Voter, others: &[Voter]) -> Choice {
             && is_even(it.leaders + 1)
             && is_even(me.leaders.saturating_sub(1))
     };
-    best(group.cut_for, &|it| must_go && can_take(it) && !is_crowded(it))
+    best(group.cut_for, &|it| must_go && can_take(it) && !is_crowded(it) && !is_slower(it))
         .or_else(|| {
             best(Reason::Preferred, &|it| it.place == Some(0) && can_take(it) && may_return(it))
         })

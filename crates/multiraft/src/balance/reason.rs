@@ -38,6 +38,8 @@ reasons! {
     ReadsStalled = "reads_stalled",
     LinksStalled = "links_stalled",
     SlowCommits = "slow_commits",
+    /// The process is kept from running, again and again.
+    Starved = "starved",
     StoragePressure = "storage_pressure",
     /// The map wants the shard on other nodes.
     Moved = "moved",

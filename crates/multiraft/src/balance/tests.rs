@@ -31,6 +31,7 @@ impl Case {
             is_fit: true,
             is_willing: true,
             is_steady: true,
+            commit: Duration::from_millis(20),
             load: 10_000,
             leaders: 100,
             ..Voter::default()
@@ -80,6 +81,7 @@ fn each_case_has_one_leader_and_one_reason() {
         ("the next is cut too", |it| it.cut().others[0].capacity = Capacity(3), Transfer(1, SlowCommits)),
         ("all are cut", |it| _ = it.cut().both(|it| it.capacity = Capacity(3)), Stay),
         ("the others lead too many", |it| _ = it.cut().both(|it| it.leaders = 175), Stay),
+        ("they are slower still", |it| _ = it.cut().both(|it| it.commit *= 3), Stay),
         ("the shard is the slowness", |it| it.cut().group.load = 9000, Stay),
         ("hot", |it| _ = it.hot(), Transfer(0, HotShard)),
         ("hot, among busy nodes", |it| _ = it.hot().both(|it| it.load = 25_000), Stay),
@@ -123,7 +125,10 @@ fn capacities(script: &str, neighbours: Neighbours) -> String {
         };
         let stall = (letter == 'X').then_some(SyncsStalled);
         let commit = Duration::from_millis(millis);
-        controller.step(Signs { writes, commit, is_pressed: letter == 'p', stall }, neighbours);
+        controller.step(
+            Signs { writes, commit, strain: (letter == 'p').then_some(StoragePressure), stall },
+            neighbours,
+        );
         char::from_digit(controller.capacity.0.into(), 16).unwrap_or('F')
     };
     script.chars().map(step).collect()

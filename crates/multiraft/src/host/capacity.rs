@@ -26,8 +26,11 @@ pub struct CapacityMeter {
     pub links_stalled: bool,
     stall: Option<Reason>,
     pressed_for: Duration,
+    /// The writes of each beat of this step, and their commit times summed.
+    beats: Vec<(u64, u64)>,
     sampled: Counters,
-    next_step_at: Moment,
+    /// On the real clock, and on the awake one.
+    stepped_at: (Moment, Moment),
 }
 
 impl CapacityMeter {
@@ -70,18 +73,32 @@ impl Host {
         self.needs_review |= self.config.is_prompt(waited) != self.config.is_prompt(meter.wait);
         meter.pressed_for +=
             self.config.beat_interval * u32::from(is_pressed && !health.disk_stalled);
-        if awake < meter.next_step_at {
+        let before = std::mem::replace(&mut meter.sampled, counters);
+        let beat = (counters.writes - before.writes, counters.commit_micros - before.commit_micros);
+        meter.beats.extend(Some(beat).filter(|&(writes, _)| writes > 0));
+        // Not on the awake clock, which hardly runs on a node that is starved.
+        let elapsed = self.vitals.now.moment - meter.stepped_at.0;
+        if elapsed < Controller::STEP {
             return;
         }
-        meter.next_step_at = awake + Controller::STEP;
-        let before = std::mem::replace(&mut meter.sampled, counters);
-        let writes = counters.writes - before.writes;
-        meter.commit =
-            Duration::from_micros((counters.commit_micros - before.commit_micros) / writes.max(1));
+        let is_starved = awake - meter.stepped_at.1 < elapsed * 3 / 4;
+        let was_pressed = std::mem::take(&mut meter.pressed_for) >= Controller::STEP / 4;
+        meter.stepped_at = (self.vitals.now.moment, awake);
+        let mut beats = std::mem::take(&mut meter.beats);
+        beats.sort_by_key(|&(writes, micros)| micros / writes);
+        // With a node down, some shards wait for their one follower. Those writes end in bursts, and
+        // are not this node's fault.
+        if self.neighbours.iter().any(|&node| self.peers.up(node).is_none()) {
+            beats.truncate(beats.len().div_ceil(2));
+        }
+        let (writes, micros) = beats.iter().fold((0, 0), |sum, it| (sum.0 + it.0, sum.1 + it.1));
+        meter.commit = Duration::from_micros(micros / writes.max(1));
         let signs = Signs {
             writes: writes as u32,
             commit: if self.config.yield_when_slow { meter.commit } else { Duration::ZERO },
-            is_pressed: std::mem::take(&mut meter.pressed_for) >= Controller::STEP / 4,
+            strain: was_pressed
+                .then_some(Reason::StoragePressure)
+                .or(is_starved.then_some(Reason::Starved)),
             stall: meter.stall.take(),
         };
         let had_some = meter.controller.capacity > Capacity::NONE;

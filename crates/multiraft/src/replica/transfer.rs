@@ -111,6 +111,7 @@ impl Replica {
                 && (is_wanted || self.membership.is_joint())
                 && self.is_in_the_way(env),
             is_leaving,
+            commit: beat.commit,
             load: beat.load,
             leaders: beat.leaders,
         }

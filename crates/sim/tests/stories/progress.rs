@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::Reason;
-use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, cast, leaders_on, tell};
@@ -168,6 +168,63 @@ fn a_rolling_restart_that_waits_until_each_node_is_stoppable_stalls_no_write() {
             run(sim);
         }
     });
+}
+
+/// A write to each shard in turn, with no retries.
+fn offer_writes(sim: &mut Sim, span: Duration) {
+    let shards: Vec<_> = sim.map().shards().collect();
+    for &shard in shards.iter().cycle().take(span.as_millis() as usize / 2) {
+        let write = sim.new_append(shard, "hello");
+        sim.leader(shard).into_iter().for_each(|leader| sim.send_to(leader, write));
+        sim.run_for(ms(2));
+    }
+}
+
+#[test]
+fn a_node_that_hardly_runs_sheds_its_leaders_while_another_is_dead() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(5, 80).with_checkpoints_of(4 << 20));
+    let slow = NodeId(4);
+    sim.inject(Fault::Kill(NodeId(5)));
+    offer_writes(&mut sim, secs(3));
+    let share = leaders_on(&sim, slow);
+    for _ in 0..16 {
+        let pause = sim.inject(Fault::Pause(slow));
+        offer_writes(&mut sim, ms(500));
+        sim.heal(&pause);
+        offer_writes(&mut sim, ms(10));
+    }
+    assert!(leaders_on(&sim, slow) < share / 2, "{} of {share}", leaders_on(&sim, slow));
+    sim.finish();
+}
+
+#[test]
+fn a_slow_node_gives_nothing_to_neighbours_that_are_full() {
+    let mut sim = Sim::new(Seed(0), Shape { cpu_share: 0.9, ..roomy(48) });
+    sim.run_for(secs(20));
+    let (before, delay) = (moves(&sim), ms(30));
+    sim.inject(Fault::BadNetwork(
+        NodeId(1),
+        Quality { live_delay: delay, bulk_delay: delay, loss: 0.0 },
+    ));
+    offer_writes(&mut sim, secs(8));
+    assert_eq!(moves(&sim), before);
+    sim.finish();
+}
+
+#[test]
+fn leaders_stay_put_while_every_nodes_reads_queue() {
+    let mut sim = Sim::new(Seed(0), roomy(48));
+    offer_writes(&mut sim, secs(3));
+    let before = moves(&sim);
+    for (node, millis) in sim.nodes().into_iter().zip([900, 600, 400]) {
+        sim.inject(Fault::SlowReads(node, ms(millis)));
+    }
+    for key in 0..2000 {
+        increment(&mut sim, ShardId(key % 48), key);
+        sim.run_for(ms(5));
+    }
+    assert_eq!(moves(&sim), before);
+    sim.finish();
 }
 
 fn increment(sim: &mut Sim, shard: ShardId, key: u32) {
