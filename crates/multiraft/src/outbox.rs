@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use flotilla_shard::{Lookup, Slot};
+use flotilla_types::prefetch::prefetch_end;
 use flotilla_types::{Error, NodeId, ShardId};
 
 use crate::catch_up::Need;
@@ -13,6 +14,9 @@ use crate::pool::Pool;
 use crate::replica::Proposal;
 use crate::report::Counters;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
+
+/// Cache lines that a typical entry takes.
+const ENTRY_LINES: usize = 4;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -71,6 +75,14 @@ impl Outbox {
             self.addressed.push(message.to.node);
         }
         message.encode(shard, lent, &mut routes[route as usize]);
+    }
+
+    /// Gets ready for the lane's next append. A turn writes too little of each lane's for the
+    /// processor to see it coming.
+    #[inline]
+    pub fn prefetch_for_append(&self) {
+        prefetch_end(&self.records, ENTRY_LINES);
+        self.spare_entries.peek().inspect(|spare| prefetch_end(spare, ENTRY_LINES));
     }
 
     /// A read is asked for in a few bytes, and may be answered in a megabyte. Once a lane has copied

@@ -15,6 +15,12 @@ impl<T: Default> Pool<T> {
         self.0.pop().unwrap_or_default()
     }
 
+    /// What will be taken next.
+    #[inline]
+    pub fn peek(&self) -> Option<&T> {
+        self.0.last()
+    }
+
     /// It must be empty, and small.
     #[inline]
     pub fn give_back(&mut self, buffer: T) {

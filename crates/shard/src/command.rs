@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::prefetch::prefetch_start;
 use flotilla_types::{
     Condition, Epoch, MaxAgeRules, Mutation, RequestId, Token, WallTime, Write, limits,
 };
@@ -135,6 +136,11 @@ impl Command {
     pub fn id(&self) -> Option<RequestId> {
         let id = self.bytes[BODY_AT..].first_chunk().filter(|_| self.bytes[0] == WRITE)?;
         Some(RequestId(*id)).filter(|&id| id != RequestId::NONE)
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        prefetch_start(&self.bytes[..], self.len().min(256));
     }
 
     pub fn only_frees_space(&self) -> bool {

@@ -20,8 +20,7 @@ use flotilla_types::{BatchNo, Error, Moment, NodeId, ShardId};
 use self::agenda::Agenda;
 pub use self::births::{Birth, Grave};
 pub use self::fast_path::Ready;
-pub use self::prefetch::for_each_prefetched;
-use self::prefetch::for_each_prefetched_with;
+pub use self::prefetch::{for_each_prefetched, for_each_prefetched_with};
 use self::table::Table;
 use crate::checkpoint::LaneChanges;
 use crate::env::{Env, Review};
@@ -224,9 +223,8 @@ impl Lane {
         );
         let mut releases = self.changes.take_to_release(stride);
         let mut saves = self.changes.take_to_save(stride - releases.len());
-        let (lanes, need) = (slice::from_mut(self), |&shard: &ShardId| (shard, Need::Term));
-        let also = |replica: &Replica, _: &ShardId, reach| replica.prefetch_for_release(reach);
-        for_each_prefetched_with(lanes, &mut releases, need, also, |lane, shard| {
+        let (lanes, need) = (slice::from_mut(self), |&shard: &ShardId| (shard, Need::Buffers));
+        for_each_prefetched(lanes, &mut releases, need, |lane, shard| {
             if let Some(seat) = lane.seats.get_mut(shard) {
                 seat.replica.state().checkpointed();
             }

@@ -70,7 +70,7 @@ fn fetch<T, const STAGE: usize>(
     let Some((item, (shard, need))) = item.filter(|(_, (_, need))| STAGE < need.stages()) else {
         return;
     };
-    let seats = &lane(lanes, shard).seats;
+    let Lane { seats, out, .. } = lane(lanes, shard);
     if STAGE == 0 {
         return seats.prefetch(shard);
     }
@@ -82,6 +82,9 @@ fn fetch<T, const STAGE: usize>(
         return seat.replica.prefetch_fields(need);
     }
     let reach = if STAGE == 2 { Reach::Near } else { Reach::Far };
+    if need == Need::Log {
+        out.prefetch_for_append();
+    }
     seat.replica.prefetch(need, reach);
     also(&seat.replica, item, reach);
 }

@@ -15,9 +15,9 @@ use crate::format::multi_append::{
     ACKNOWLEDGED, APPENDS, Address, Append, CATCH_UP_ACKNOWLEDGED, CONFIRMED, ListReply, Number,
     READS,
 };
-use crate::lane::{Lane, for_each_prefetched};
+use crate::lane::{Lane, for_each_prefetched, for_each_prefetched_with};
 use crate::numbers::Term;
-use crate::replica::{Event, Need, Sent, Step};
+use crate::replica::{Event, Need, Replica, Sent, Step};
 use crate::{Map, Operation, Request};
 
 /// How long a follower is told to keep entries for a slower one.
@@ -72,9 +72,16 @@ impl Draft {
             Operation::Write(_) => (request.shard, Need::Log),
             _ => (request.shard, Need::Members),
         };
-        for_each_prefetched(lanes, requests, need, |lane, request| match request.operation {
-            Operation::Write(_) => self.add_write(request, lane, env),
-            _ => self.add_read(request, lane, env),
+        let command = |_: &Replica, request: &Request, _| {
+            if let Operation::Write(command) = &request.operation {
+                command.prefetch();
+            }
+        };
+        for_each_prefetched_with(lanes, requests, need, command, |lane, request| {
+            match request.operation {
+                Operation::Write(_) => self.add_write(request, lane, env),
+                _ => self.add_read(request, lane, env),
+            }
         });
     }
 

@@ -219,15 +219,6 @@ impl Replica {
         }
     }
 
-    /// For a caller that has fetched none of the replica's own fields.
-    #[inline]
-    pub fn prefetch_for_release(&self, reach: Reach) {
-        match reach {
-            Reach::Near => prefetch(&self.state),
-            Reach::Far => self.state.prefetch_for_freeze(Reach::Near),
-        }
-    }
-
     /// This replica's record for a checkpoint. Call it between visits.
     pub fn save(&self) -> Vec<u8> {
         Saved::encode(self.id.serial, self.disk.last_batch, Some(self.image()))

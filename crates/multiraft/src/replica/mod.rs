@@ -129,9 +129,11 @@ pub enum Event {
     },
 }
 
-/// How much of a replica's memory is about to be used. Each includes those before it.
+/// How much of a replica's memory is about to be used. Each includes those before it, but the first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Need {
+    /// Only its state's, to release those that are checkpointed.
+    Buffers,
     /// To tell whom it follows.
     Term,
     /// To tell whether it leads steadily, and whom.
@@ -150,7 +152,7 @@ impl Need {
     pub fn stages(self) -> usize {
         match self {
             Need::Term => 2,
-            Need::Members | Need::Log => 3,
+            Need::Buffers | Need::Members | Need::Log => 3,
             Need::Read | Need::Apply | Need::Everything => 4,
         }
     }
@@ -186,6 +188,7 @@ impl Replica {
     #[inline(always)]
     pub fn prefetch_fields(&self, need: Need) {
         let bytes = match need {
+            Need::Buffers => return prefetch(&self.state),
             Need::Term => offset_of!(Replica, consensus) + Consensus::TERM_BYTES,
             Need::Members => offset_of!(Replica, replicated),
             Need::Log => offset_of!(Replica, state),
@@ -196,6 +199,9 @@ impl Replica {
 
     #[inline(always)]
     pub fn prefetch(&self, need: Need, reach: Reach) {
+        if need == Need::Buffers {
+            return self.state.prefetch_for_freeze(reach);
+        }
         let entries = self.consensus.entries();
         let will_apply = need >= Need::Apply && entries.applied() < entries.last();
         if will_apply {
