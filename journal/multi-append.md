@@ -41,7 +41,7 @@ At 120,000 writes/s on three virtual machines of two cores, from `perf` on one n
 
 The last three rows are mostly paid for each turn, and shrink as the rate rises. Nearly half of the first is waiting for memory: a write and its
 read reach a replica nine times, and each finds it cold. A replica takes 904 bytes, and by our count the nine fetch about 220 cache lines. A row of 32 bytes in an array, as the prototype had, would save 2 to 3 µs (*projected*).
-That is the next design to try.
+[A closer profile](host-cost.md) showed that to be too hopeful.
 
 | Tried | Result |
 |---|---|

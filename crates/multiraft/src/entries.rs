@@ -187,7 +187,6 @@ impl Entries {
     pub fn prefetch(&self) {
         let unapplied = &self.bytes[self.offset(self.applied.next())..];
         prefetch(&unapplied[..unapplied.len().min(256)]);
-        flotilla_types::prefetch::prefetch_end(&self.bytes, 3);
     }
 
     #[inline]

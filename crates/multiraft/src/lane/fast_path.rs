@@ -33,7 +33,7 @@ impl Lane {
         let before = seat.replica.progress();
         let outcome = act(&mut seat.replica, &mut self.out);
         self.agenda.note(shard, seat, before, seat.replica.tick_at(), &mut self.changes, env);
-        if seat.replica.progress() != before || seat.has_evicted() {
+        if seat.replica.progress().applied != before.applied || seat.has_evicted() {
             seat.recount_bytes(&mut self.out.counters);
         }
         match outcome {
@@ -64,10 +64,7 @@ impl Ready {
             self.reads.append(&mut ready.reads);
             ready.shrink();
         }
-        let need = |(shard, step): &(ShardId, Step)| match step {
-            Step::Committed(_) => (*shard, Need::Log),
-            _ => (*shard, Need::Apply),
-        };
+        let need = |&(shard, _): &(ShardId, Step)| (shard, Need::Apply);
         for_each_prefetched(lanes, &mut self.steps, need, |lane, (shard, step)| {
             lane.fast(shard, env, |replica, out| replica.step(step, env, out));
         });

@@ -229,7 +229,7 @@ impl Lane {
                 seat.replica.state().checkpointed();
             }
         });
-        let need = |&shard: &ShardId| (shard, Need::Apply);
+        let need = |&shard: &ShardId| (shard, Need::Read);
         let also = |replica: &Replica, _: &ShardId, reach| replica.prefetch_for_save(reach);
         for_each_prefetched_with(lanes, &mut saves, need, also, |lane, shard| {
             lane.save(shard, env)
@@ -238,7 +238,6 @@ impl Lane {
 
     fn save(&mut self, shard: ShardId, env: &Env) {
         if let Some(seat) = self.seats.get_mut(shard) {
-            seat.replica.apply_backlog(env, &mut self.out);
             let frozen = seat.replica.state().freeze();
             let tail = seat.replica.take_tail(env, &mut self.out);
             self.changes.saved(shard, seat.replica.save(), frozen);

@@ -17,9 +17,6 @@ use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::{Channel, Operation, Request};
 
-/// A follower applies this many entries at once, or fewer when it is saved or visited.
-const FOLLOWER_BATCH: u64 = 16;
-
 #[must_use]
 pub enum Outcome {
     Done,
@@ -217,18 +214,9 @@ impl Replica {
             self.consensus.commit_by_majority(voters);
             self.replicated = self.replicated_index(lead, env);
         }
-        let backlog = self.consensus.commit() - self.consensus.entries().applied();
-        if matches!(step, Step::Committed(_)) && backlog < FOLLOWER_BATCH {
-            return Outcome::Done;
-        }
         self.apply_commands(env, out);
         self.evict(env, out);
         if self.is_at_rest(env) { Outcome::Done } else { Outcome::Visit }
-    }
-
-    pub fn apply_backlog(&mut self, env: &Env, out: &mut Outbox) {
-        self.apply_commands(env, out);
-        self.evict(env, out);
     }
 
     /// Whether raising `matched` is all that an acknowledgement calls for (rule 4).

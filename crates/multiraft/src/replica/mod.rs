@@ -212,7 +212,7 @@ impl Replica {
         match (reach, self.role.leader()) {
             (Reach::Near, lead) => {
                 lead.into_iter().for_each(prefetch);
-                if will_apply || need == Need::Log {
+                if will_apply {
                     entries.prefetch();
                 }
                 if need == Need::Everything {

@@ -48,7 +48,7 @@ impl Replica {
 
     #[inline]
     pub fn buffered_bytes(&self) -> usize {
-        self.state.buffered_bytes() + self.consensus.entries().unapplied_bytes()
+        self.state.buffered_bytes()
     }
 
     #[inline]
