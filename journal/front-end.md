@@ -4,7 +4,7 @@ The design study put the front end at 7.2 us for a `chat` write and its read, an
 It blamed objects that one thread allocates and another frees, and wake-ups and system calls for each message. Its budget was 3.6 us.
 
 **The budget is not met.** The front end's threads cost 30-40% less under the same clients, part of which moved to the host's thread.
-Clients that no longer linger spend that gain. With 1,000 small clients little has changed.
+Clients that no longer linger spend that gain. With 1,000 small clients little changed, until [HTTP/2 was replaced](http2.md).
 
 ## The design
 

@@ -40,6 +40,15 @@ Seven nodes of one core, each with 6 neighbours and 5,000 writes/s, logs in memo
 With so few neighbours and free syncs, the two extra wake-ups cost what the longer period saves. The gain needs more neighbours or a
 real disk. Reads pay about 1 ms. A sync of between half a period and a whole one is the worst case, and adds up to a period (*projected*).
 
+The same on the disk, with LTO, in turn with the builds before. Here "now" includes [the new HTTP/2](http2.md), and nothing else that is
+meant to save CPU. Seventeen nodes had to share seven cores, and so led only half of the customer's rate.
+
+| µs a write; write p50, p99 (ms) | `d949b89` | Before | Now | Of `d949b89`'s CPU |
+|---|---|---|---|---|
+| 7 nodes, 5,000 writes/s each | 88.7; 9.4, 15.6 | 53.0; 11.7, 16.5 | 45.5; 11.2, 18.0 | 51% |
+| The same again | 77.8; 12.3, 31.2 | 47.0; 11.8, 21.8 | 48.0; 10.8, 24.2 | 62% |
+| 17 nodes, 2,500 writes/s each | 142; 11.5, 23.2 | 120; 9.5, 15.2 | 81.1; 11.3, 24.7 | 57% |
+
 ## A longer period when the cores are full
 
 On three nodes of one core at 55,000 writes/s, side by side on the disk, twice:
@@ -55,6 +64,8 @@ So the period of a node with few neighbours now grows from 1 to 2 ms as its core
 
 - **A short rest after every turn**, of a quarter or half of the period, on nodes with cores to spare. Five runs at 50,000 writes/s on
   two cores gave 33 to 50 µs and medians of 2.7 to 7.8 ms, with no order between the settings.
+- **Resting when the host's thread is full**, though the cores are not. At 120,000 writes/s on two cores, a turn every 1.5 ms took the WAL's
+  thread from 1.9 to 1.5 µs. The total did not change in three pairs of runs, and the median was worse in each.
 - On paper: **timers in phase** across nodes. Each frame would then wait a whole period at both ends, instead of one period in all.
 - On paper: **sending each append to one follower first**. In a copyset all three nodes lead, so only one link in three could slow down.
 
