@@ -81,10 +81,10 @@ def flip_every_copy(node, marker):
 
 
 def bad_block():
-    """One block of a node with 1 GB is damaged, and the scrub comes across it."""
+    """One block of records on a node with 1 GB is damaged, and the scrub comes across it."""
     with Cluster(3, 400, scrub_interval="20s") as cluster:
         node, marker = cluster.nodes[2], secrets.token_urlsafe(48).replace("-", "_")
-        cluster.admin("put", "lobby", "marker", marker)
+        cluster.admin("append", "lobby", "chat", marker)
         fill(cluster, 1)
         wait_until(lambda: flip_every_copy(node, marker.encode()), pause=1)
         received, checkpoints = node.metric("catch_up_received_bytes"), node.metric("checkpoints")

@@ -19,6 +19,9 @@ use crate::membership::{Member, Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 
+/// A third voter that is up, but overloaded or stalled, usually comes back by itself.
+const PATIENCE_WITH_THIRD_UP: u32 = 3;
+
 impl Replica {
     /// A short catch-up is worth waiting for, since a rebase costs a whole snapshot later.
     pub(super) fn rebase_if_stalled(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
@@ -26,8 +29,11 @@ impl Replica {
             lead.followers.rebase_at = None;
             return;
         };
-        let next_at = env.now + env.config.log_only_after;
+        let is_third_up = self.membership.voters().all(|voter| env.is_up(voter));
+        let patience = if is_third_up { PATIENCE_WITH_THIRD_UP } else { 1 };
+        let next_at = env.now + patience * env.config.log_only_after;
         let due = lead.followers.rebase_at.get_or_insert(next_at);
+        *due = next_at.min(*due);
         if *due <= env.now {
             *due = next_at;
             let base = self.consensus.entries().applied_id();

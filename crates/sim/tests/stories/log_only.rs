@@ -183,8 +183,7 @@ fn a_voter_that_has_been_refilled_lets_another_become_log_only() {
 #[test]
 fn a_replica_on_an_old_or_empty_disk_catches_up_before_it_votes() {
     for is_wiped in [false, true] {
-        let shape = Shape { stamp_file: false, strict_rejoin: !is_wiped, ..Shape::plain(3, 2) };
-        tell(shape, |sim| {
+        tell(Shape::plain(3, 2), |sim| {
             let [_, other, victim] = cast(sim, ROOM);
             sim.back_up(victim);
             append_many(sim, ROOM, 100);
@@ -199,6 +198,18 @@ fn a_replica_on_an_old_or_empty_disk_catches_up_before_it_votes() {
             assert_eq!(sim.coverage().count(Rare::Rebased), 0);
         });
     }
+}
+
+#[test]
+fn a_replica_that_cannot_know_its_disk_to_be_its_own_does_not_skip() {
+    tell(Shape { strict_rejoin: true, ..Shape::plain(3, 2) }, |sim| {
+        let [_, other, rejoining] = cast(sim, ROOM);
+        leave_behind(sim, rejoining);
+        sim.run_for(secs(3));
+        sim.inject(Fault::Kill(other));
+        assert!(!takes_a_write_within(sim, 10));
+        assert_eq!(sim.coverage().count(Rare::Rebased), 0);
+    });
 }
 
 #[test]
