@@ -3,9 +3,10 @@
 use flotilla_shard::{Damage, EngineError};
 
 use super::Host;
+use crate::ReadFailure;
 use crate::lane::Lane;
+use crate::refill::Refill;
 use crate::replica::Event;
-use crate::{ReadFailure, StopReason};
 
 /// A disk with this many bad blocks, or one for each so many replicas if that is more, has others
 /// that are yet to be found. Refilling the whole node gets rid of those too.
@@ -18,33 +19,44 @@ impl Host {
         if let Some(shard) = shard {
             self.push(shard, Event::Stop(reason));
         }
-        if let EngineError::Damaged(damage) | EngineError::Unreadable(damage) = error {
-            self.on_damage(*damage);
+        if let EngineError::Damaged(damage) | EngineError::Unreadable(damage) = error
+            && self.note_bad_block(&damage)
+        {
+            self.tell_replicas_in(&damage);
         }
     }
 
-    pub(super) fn on_damage(&mut self, damage: Damage) {
+    /// Each checkpoint reports a block again, until the last replica in it has been refilled.
+    pub(super) fn on_damage_reported(&mut self, damage: Damage) {
+        if self.note_bad_block(&damage) || self.refill == Refill::NotNeeded {
+            self.tell_replicas_in(&damage);
+        }
+    }
+
+    /// Returns whether it is news, and of shards' data alone.
+    fn note_bad_block(&mut self, damage: &Damage) -> bool {
         if damage.touches_host() {
-            return self.refill.on_damage(self.vitals.now.moment);
+            self.refill.on_damage(self.vitals.now.moment);
+            return false;
         }
-        // Slots are never reused, so it cannot touch a replica that it did not touch before.
-        if self.bad_blocks.iter().any(|known| known.includes(&damage)) {
-            return;
-        }
-        let replicas = self.lanes.iter().flat_map(Lane::replicas);
-        // A sole voter has nobody to refill it, so it serves until it needs those keys.
-        let touched = replicas.filter(|(_, it)| {
-            damage.touches(it.slot_range()) && it.membership().voters().count() > 1
-        });
-        for shard in touched.map(|(shard, _)| shard).collect::<Vec<_>>() {
-            self.push(shard, Event::Stop(StopReason::Damaged));
+        if self.bad_blocks.iter().any(|known| known.includes(damage)) {
+            return false;
         }
         self.counters.bad_blocks += 1;
         self.bad_blocks.truncate(MOST_REMEMBERED);
-        self.bad_blocks.push(damage);
+        self.bad_blocks.push(damage.clone());
         let replicas = self.counters().replicas as usize;
         if self.bad_blocks.len() >= MANY_BAD_BLOCKS.max(replicas / REPLICAS_PER_BAD_BLOCK) {
             self.refill.on_damage(self.vitals.now.moment);
+        }
+        true
+    }
+
+    fn tell_replicas_in(&mut self, damage: &Damage) {
+        let replicas = self.lanes.iter().flat_map(Lane::replicas);
+        let touched = replicas.filter(|(_, replica)| damage.touches(replica.slot_range()));
+        for shard in touched.map(|(shard, _)| shard).collect::<Vec<_>>() {
+            self.push(shard, Event::InBadBlock);
         }
     }
 }

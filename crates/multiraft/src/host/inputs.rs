@@ -197,7 +197,7 @@ impl Host {
             Finished::Digest(shard, index, step) => self.push(shard, Event::Digested(index, step)),
             Finished::Tail(shard, to, found) => self.push(shard, Event::TailRead(to, found)),
             Finished::Checkpoint(view, damage) => {
-                damage.into_iter().for_each(|it| self.on_damage(it));
+                damage.into_iter().for_each(|it| self.on_damage_reported(it));
                 self.on_checkpoint(view)
             }
             Finished::CatchUp(peer, number, done) => {

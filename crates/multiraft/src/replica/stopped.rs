@@ -84,6 +84,17 @@ impl Replica {
         }
     }
 
+    /// A replica that may be its group's only usable one serves until it needs the damaged keys.
+    pub(super) fn stop_if_refillable(&mut self, env: &Env, out: &mut Outbox) {
+        let has_donor = match self.role.leader() {
+            Some(lead) => self.others().any(|it| it.votes() && self.is_complete(lead, it, env)),
+            None => self.consensus.leader().is_some(),
+        };
+        if has_donor {
+            self.stop(StopReason::Damaged, env, out);
+        }
+    }
+
     /// For a replica whose log has just begun, or been read back from the disk.
     pub(super) fn stop_as(&mut self, log_only: LogOnly) {
         let applied = self.consensus.entries().applied();
