@@ -7,6 +7,7 @@
 //! The rules are numbered as in `docs/log-only-voters.md`.
 
 use super::Replica;
+use super::followers::Lag;
 use super::leadership::Leadership;
 use crate::StopReason;
 use crate::balance::Reason;
@@ -32,18 +33,29 @@ impl Replica {
         let is_third_up = self.membership.voters().all(|voter| env.is_up(voter));
         let patience = if is_third_up { PATIENCE_WITH_THIRD_UP } else { 1 };
         let next_at = env.now + patience * env.config.log_only_after;
-        let due = lead.followers.rebase_at.get_or_insert(next_at);
+        let needs_snapshot = lead.followers.lag(follower) == Some(Lag::AwaitsSnapshot);
+        let first_at = if needs_snapshot && !is_third_up { env.now } else { next_at };
+        let due = lead.followers.rebase_at.get_or_insert(first_at);
         *due = next_at.min(*due);
         if *due <= env.now {
             *due = next_at;
-            let base = self.consensus.entries().applied_id();
-            // Rule 3.
-            self.doubt(follower, base.index);
-            let membership = Box::new(self.membership.clone());
-            self.tell_synced(follower, Body::Rebase { base, membership }, env, out);
+            self.send_rebase(follower, env, out);
         }
         let due = *due;
         lead.tick_by(due);
+    }
+
+    fn send_rebase(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
+        let base = self.consensus.entries().applied_id();
+        // Rule 3.
+        self.doubt(to, base.index);
+        let membership = Box::new(self.membership.clone());
+        self.tell_synced(to, Body::Rebase { base, membership }, env, out);
+        // The first entries go with it, so that one sync of the follower's serves both.
+        let waiting = self.consensus.entries().from(base.index.next());
+        if (1..=env.config.chunk_bytes()).contains(&waiting.byte_len()) {
+            self.tell_synced(to, self.append_after(base, waiting.iter().collect()), env, out);
+        }
     }
 
     /// The follower whose catch-up the group is waiting for, if the rules allow it to be rebased.
