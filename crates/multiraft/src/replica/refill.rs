@@ -30,7 +30,7 @@ impl Replica {
         }
         if stopped.is_some() && !lead.followers.needs().any(|to| to == id) {
             lead.followers.set_refill(id, None);
-            self.renew_refill(id, env, out);
+            self.renew_refill(lead, id, env, out);
         }
     }
 
@@ -47,16 +47,19 @@ impl Replica {
         }
     }
 
-    /// Refreshes each need, and asks again for news that may have been lost. Returns whether there are any.
+    /// Refreshes each need. Returns whether there are any.
     pub(super) fn renew_refills(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
-        lead.followers.refills().map(|(id, _)| self.renew_refill(id, env, out)).count() > 0
+        lead.followers.refills().map(|(id, _)| self.renew_refill(lead, id, env, out)).count() > 0
     }
 
-    fn renew_refill(&self, id: ReplicaId, env: &Env, out: &mut Outbox) {
+    fn renew_refill(&self, lead: &Leadership, id: ReplicaId, env: &Env, out: &mut Outbox) {
         let need = self.need(Lag::AwaitsSnapshot, env);
         let need = Need { urgency: need.urgency.max(Urgency::AtRisk), ..need };
         out.needs.push((self.shard, id, Some(need)));
-        self.tell(id, Body::Refill, out);
+        // Any other is log-only already, and its answer would only bring the next tick forward.
+        if lead.followers.stopped(id).is_some_and(|it| it.reason == StopReason::Damaged) {
+            self.tell(id, Body::Refill, out);
+        }
     }
 
     /// Only a leader that has the state may make a damaged replica log-only. So the last copy of a
