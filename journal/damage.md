@@ -58,7 +58,6 @@ All measured, on a busy machine.
 
 ## What is left
 
-- The whole node is still refilled, because RocksDB cannot drop a bad block without reading it.
-- Damage that only a merge has met belongs to no known shard, so the node's replicas count as complete until each is read.
+- Since [the log-only voter](log-only-voter.md), a bad block refills only its own shards, and they take entries meanwhile.
 - Damage that keeps the engine from opening or loading still ends the node's life at once.
 - Blocks hold the rows of adjacent shards, so one bad block can stop more than one replica.
