@@ -21,15 +21,17 @@ const (
 	// retryBudget is the client's side of the promise that failover sets off no avalanche.
 	retryBudget check.Promise = "retry-budget"
 
-	waitingCalls = 400
+	refusingShards = 400
 	// Of docs/api.md's rules, that for a search allows the most: a try for each shard every 0.5 to 1 s.
-	retriesPerSecond = 2 * waitingCalls
+	retriesPerSecond = 2 * refusingShards
 	// A client may hurry for as long as a failover takes.
 	hurry, counted = 4 * time.Second, 4 * time.Second
+	clientTimeout  = 10 * time.Second
 )
 
 // countRetries has each library make calls to many shards that refuse them all, and counts how often it asks again.
-func (s *stage) countRetries(reason api.Error_Reason) {
+// If isSustained, each shard gets a call every second, and the count begins once the first have timed out.
+func (s *stage) countRetries(reason api.Error_Reason, isSustained bool) {
 	var players sync.WaitGroup
 	for _, p := range s.players {
 		if p.IsCommandLine {
@@ -43,17 +45,31 @@ func (s *stage) countRetries(reason api.Error_Reason) {
 			continue
 		}
 		s.atEnd(session.close)
-		for _, r := range roomsOn(waitingCalls, p.Name) {
-			go session.append(r.name, "r0", smallBytes, 0)
+		rooms := roomsOn(refusingShards, p.Name)
+		callAll := func() {
+			for _, r := range rooms {
+				go session.append(r.name, "r0", smallBytes, 0)
+			}
 		}
 		players.Go(func() {
+			callAll()
+			if isSustained {
+				ctx, stop := context.WithCancel(context.Background())
+				defer stop()
+				go func() {
+					for sleep(ctx, time.Second) {
+						callAll()
+					}
+				}()
+				time.Sleep(clientTimeout - hurry)
+			}
 			time.Sleep(hurry)
 			before := nodes.attempts.Load()
 			time.Sleep(counted)
 			rate := float64(nodes.attempts.Load()-before) / counted.Seconds()
 			p.verdict.Figure = fmt.Sprintf("%.0f/s", rate)
 			if rate > retriesPerSecond || nodes.attempts.Load() == 0 {
-				p.verdict.add(retryBudget, "%d calls made %.0f retries a second", waitingCalls, rate)
+				p.verdict.add(retryBudget, "the calls to %d shards made %.0f retries a second", refusingShards, rate)
 			}
 		})
 	}
@@ -71,10 +87,10 @@ type refusers struct {
 
 func startRefusers(reason api.Error_Reason) *refusers {
 	r := &refusers{
-		routes:  &api.RoutesReply{ClusterId: 1, Version: 1, ShardCount: waitingCalls, EqualShards: waitingCalls},
+		routes:  &api.RoutesReply{ClusterId: 1, Version: 1, ShardCount: refusingShards, EqualShards: refusingShards},
 		refusal: &api.Error{Outcome: api.Error_NOT_APPLIED, Reason: reason},
 	}
-	for shard := range uint32(waitingCalls) {
+	for shard := range uint32(refusingShards) {
 		r.routes.Replicas = append(r.routes.Replicas, 1+shard%3, 1+(shard+1)%3, 1+(shard+2)%3)
 	}
 	r.server = grpc.NewServer(grpc.UnaryInterceptor(r.unary))

@@ -22,7 +22,8 @@ type Scenario struct {
 	nodes int // 3 by default. They are in three racks.
 	play  func(*stage)
 	// In place of a cluster, nodes that refuse every call for this reason.
-	refusal api.Error_Reason
+	refusal     api.Error_Reason
+	isSustained bool
 }
 
 const (
@@ -44,6 +45,7 @@ var Scenarios = []Scenario{
 	{Name: "silent-rack", Quick: true, nodes: 9, play: silentRack},
 	{Name: "start-in-silent-rack", nodes: 9, play: func(s *stage) { s.silence(s.nodes[:3]); s.begin(); s.hold() }},
 	{Name: "rolling-restart", play: rollingRestart},
+	{Name: "paused-client", play: pausedClient},
 	{Name: "lost-majority", play: lostMajority},
 
 	{Name: "cut-from-one", Quick: true, play: spoilFirst(1, cut, cut)},
@@ -66,12 +68,13 @@ var Scenarios = []Scenario{
 	{Name: "large-and-pause", play: largeAndPause},
 	{Name: "oversized", Quick: true, play: oversized},
 
-	{Name: "port-forward", Quick: true, play: func(s *stage) { s.hideBehind(s.nodes[:1]); s.begin(); s.hold() }},
+	{Name: "port-forward", Quick: true, play: portForward},
 	{Name: "balancer-and-pause", nodes: 9, play: loadBalancer(func(s *stage) { s.pauseFor(s.Hold, s.nodes[0]) })},
 	{Name: "balancer-and-isolated", nodes: 9, play: loadBalancer(func(s *stage) { s.isolate(s.nodes[:1]); s.hold() })},
 
 	{Name: "overloaded", Quick: true, refusal: api.Error_OVERLOADED},
 	{Name: "no-quorum", Quick: true, refusal: api.Error_NO_QUORUM},
+	{Name: "no-quorum-under-load", refusal: api.Error_NO_QUORUM, isSustained: true},
 }
 
 func stutter(s *stage) {
@@ -99,6 +102,24 @@ func rollingRestart(s *stage) {
 		}
 		time.Sleep(s.Hold / 4)
 	}
+}
+
+// pausedClient stops the libraries' processes for longer than they give a node.
+func pausedClient(s *stage) {
+	s.begin()
+	signal := func(signal syscall.Signal) {
+		for _, p := range s.players {
+			if d, isLibrary := p.session.(*driver); isLibrary {
+				s.note(d.cmd.Process.Signal(signal))
+			}
+		}
+	}
+	s.repeat(func() {
+		signal(syscall.SIGSTOP)
+		time.Sleep(2500 * time.Millisecond)
+		signal(syscall.SIGCONT)
+		time.Sleep(time.Second)
+	})
 }
 
 func lostMajority(s *stage) {
@@ -216,6 +237,20 @@ func oversized(s *stage) {
 			}
 		}
 	})
+}
+
+func portForward(s *stage) {
+	s.hideBehind(s.nodes[:1])
+	s.begin()
+	for _, p := range s.players {
+		if commands, is := p.session.(*commandLine); is {
+			var status struct{ Shards, Leaderless int }
+			if failure := commands.run(&status, "", "status"); failure != nil || status.Shards == 0 || status.Leaderless > 0 {
+				p.verdict.add(check.WellFormed, "status gave %+v, %+v", status, failure)
+			}
+		}
+	}
+	s.hold()
 }
 
 // loadBalancer sends every connection to one node, until a second after that node has been harmed.

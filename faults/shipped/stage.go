@@ -70,7 +70,7 @@ func (suite *Suite) Play(scenario Scenario, dir string) (verdicts []Verdict, err
 		s.players = append(s.players, &player{Client: client, machine: machine, verdict: Verdict{Client: client.Name}})
 	}
 	if scenario.refusal != 0 {
-		s.countRetries(scenario.refusal)
+		s.countRetries(scenario.refusal, scenario.isSustained)
 	} else if err := s.playOnCluster(scenario, dir); err != nil {
 		return nil, err
 	}
