@@ -19,10 +19,11 @@ const (
 // A search looks for a shard's leader. Only one call, the scout, is in flight, so that a failover's
 // traffic does not grow with the load. Either there is a scout, or a timer will send one.
 type search struct {
-	held  []*call
-	scout *call
-	turn  int // The scout's place in its circle.
-	began time.Time
+	held     []*call
+	scout    *call
+	turn     int // The scout's place in its circle.
+	began    time.Time
+	failures int // Counted here, since scouts expire and are replaced.
 }
 
 // hold keeps a call that the node at addr could not serve, and starts a search if there is none.
@@ -31,15 +32,19 @@ func (c *Client) hold(k *call, addr string) {
 	s := c.searches[k.shard]
 	switch {
 	case s == nil:
-		s = &search{held: []*call{k}, turn: slices.Index(c.routes.replicas(k.shard), addr), began: time.Now()}
+		s = &search{held: []*call{k}, turn: slices.Index(c.routes.replicas(k.shard), addr), began: time.Now(), failures: k.failures}
 		c.searches[k.shard] = s
 	case s.scout == k:
-		s.scout, s.held = nil, slices.Insert(s.held, 0, k)
+		s.scout, s.held, s.failures = nil, slices.Insert(s.held, 0, k), s.failures+1
 	default:
 		s.held = append(s.held, k)
 		return
 	}
-	c.sendScoutAfter(backoff(k.failures-1, minScoutPause, c.longestPause(s)), k.shard, s)
+	c.pauseSearch(k.shard, s)
+}
+
+func (c *Client) pauseSearch(shard int, s *search) {
+	c.sendScoutAfter(backoff(s.failures-1, minScoutPause, c.longestPause(s)), shard, s)
 }
 
 func (c *Client) sendScoutAfter(pause time.Duration, shard int, s *search) {
@@ -83,7 +88,7 @@ func (c *Client) probeFor(k *call) *call {
 func (c *Client) replaceScout(expired *call) {
 	if s := c.searches[expired.shard]; s != nil && s.scout == expired {
 		s.scout = nil
-		c.sendScoutAfter(0, expired.shard, s)
+		c.pauseSearch(expired.shard, s)
 	}
 }
 

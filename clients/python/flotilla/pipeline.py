@@ -51,6 +51,7 @@ class Search:
     held: deque[Call]
     turn: int  # The scout's place in its circle.
     began: float
+    failures: int  # Counted here, since scouts expire and are replaced.
     scout: Call | None = None
 
 
@@ -200,14 +201,18 @@ class Pipeline:
         if not (search := self.searches.get(call.shard)):
             replicas = self.nodes.routes.replicas(call.shard)
             turn = replicas.index(addr) if addr in replicas else -1
-            search = self.searches[call.shard] = Search(deque([call]), turn, monotonic())
+            search = Search(deque([call]), turn, monotonic(), call.failures)
+            self.searches[call.shard] = search
         elif search.scout is call:
-            search.scout = None
+            search.scout, search.failures = None, search.failures + 1
             search.held.appendleft(call)
         else:
             return search.held.append(call)
-        pause = backoff(call.failures - 1, MIN_SCOUT_PAUSE, self.longest_pause(search))
-        self.loop.call_later(pause, self.send_scout, call.shard, search)
+        self.pause_search(call.shard, search)
+
+    def pause_search(self, shard: int, search: Search) -> None:
+        pause = backoff(search.failures - 1, MIN_SCOUT_PAUSE, self.longest_pause(search))
+        self.loop.call_later(pause, self.send_scout, shard, search)
 
     def send_scout(self, shard: int, search: Search) -> None:
         if self.searches.get(shard) is not search:
@@ -314,7 +319,7 @@ class Pipeline:
         self.fail(call, exception_for(call.failure, joined(*places)))
         if (search := self.searches.get(call.shard)) and search.scout is call:
             search.scout = None
-            self.loop.call_soon(self.send_scout, call.shard, search)
+            self.pause_search(call.shard, search)
 
     # Routes.
 

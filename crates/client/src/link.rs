@@ -99,10 +99,6 @@ impl Link {
         }
     }
 
-    pub fn is_to(&self, addr: &str) -> bool {
-        self.connection.endpoint.uri().authority().is_some_and(|ours| ours == addr)
-    }
-
     pub fn why_lost(&self) -> Option<&str> {
         self.lost.as_deref()
     }

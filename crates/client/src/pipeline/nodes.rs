@@ -242,7 +242,7 @@ impl Nodes {
         newly_lost
     }
 
-    /// Returns the nodes that we had links to and that have left the cluster, or their address.
+    /// Returns the nodes that we had links to and that have left the cluster.
     pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
         self.next_refresh = Some(now + REFRESH_PAUSE);
         if reply.is_none_or(|reply| self.routes.update(reply).is_err()) {
@@ -258,9 +258,7 @@ impl Nodes {
                 self.warm(shard, now);
             }
         }
-        let removed = self
-            .links
-            .extract_if(|&node, link| !self.routes.addr(node).is_some_and(|addr| link.is_to(addr)));
+        let removed = self.links.extract_if(|&node, _| self.routes.addr(node).is_none());
         removed.map(|(node, _)| node).collect()
     }
 

@@ -36,6 +36,8 @@ pub struct Search {
     began: Instant,
     /// A replica has said so. A search also begins when a leader moves, or is only slow.
     pub lacks_quorum: bool,
+    /// Counted here, since scouts expire and are replaced.
+    failures: u32,
 }
 
 impl Search {
@@ -53,7 +55,7 @@ impl<T> Pipeline<T> {
         match self.searches.get_mut(&shard) {
             Some(search) if !search.is_scout(tag) => return search.held.push_back(tag),
             Some(search) => {
-                search.scout = None;
+                (search.scout, search.failures) = (None, search.failures + 1);
                 search.held.push_front(tag);
             }
             None => {
@@ -65,11 +67,17 @@ impl<T> Pipeline<T> {
                     turn,
                     began: now,
                     lacks_quorum: false,
+                    failures,
                 };
                 self.searches.insert(shard, search);
             }
         }
-        let pause = backoff(failures.saturating_sub(1), MIN_PAUSE, self.longest_pause(shard, now));
+        self.pause_search(shard, now);
+    }
+
+    fn pause_search(&mut self, shard: ShardId, now: Instant) {
+        let retries = self.searches[&shard].failures.saturating_sub(1);
+        let pause = backoff(retries, MIN_PAUSE, self.longest_pause(shard, now));
         self.timers.push(Reverse((now + pause, Timer::Scout(shard))));
     }
 
@@ -115,7 +123,7 @@ impl<T> Pipeline<T> {
         if let Some(search) = self.searches.get_mut(&shard)
             && search.scout.take_if(|scout| *scout == expired).is_some()
         {
-            self.timers.push(Reverse((now, Timer::Scout(shard))));
+            self.pause_search(shard, now);
         }
     }
 
