@@ -85,8 +85,10 @@ func (l *link) isFailing() bool { return l.failed.After(l.served) }
 
 // isBehind reports whether the node is working through a queue, and has yet to come to a call.
 func (l *link) isBehind(k *call, now time.Time) bool {
-	return k.request.Tag > l.newestServed && now.Sub(l.served) < patience
+	return k.request.Tag > l.newestServed && l.isServing(now)
 }
+
+func (l *link) isServing(now time.Time) bool { return now.Sub(l.served) < patience }
 
 func (l *link) enqueue(k *call) {
 	k.place, k.link, k.due = queued, l, time.Now().Add(patience)

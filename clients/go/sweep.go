@@ -58,8 +58,10 @@ func (c *Client) recheck(k *call, now time.Time) {
 	k.due = now.Add(recheckPause)
 	s := c.searches[k.shard]
 	isScout, stays := s != nil && s.scout == k, k.isLarge() || !k.isWrite() && !k.isProbe()
+	// A sound node forwards a large call itself, which beats starting it again.
+	mayMove := !isScout && !(k.isLarge() && k.link.isAnswering() && k.link.isServing(now))
 	switch {
-	case !isScout && c.leaderOf(k.shard) != k.link.addr:
+	case mayMove && c.leaderOf(k.shard) != k.link.addr:
 		k.abandonAttempt()
 		c.route(k)
 	case k.link.isBehind(k, now):

@@ -74,7 +74,10 @@ class Link:
 
     def is_behind(self, call: Call, now: float) -> bool:
         """The node is working through a queue, and has yet to come to this call."""
-        return call.tag > self.newest_served and now < self.served + PATIENCE
+        return call.tag > self.newest_served and self.is_serving(now)
+
+    def is_serving(self, now: float) -> bool:
+        return now < self.served + PATIENCE
 
     def close(self) -> None:
         for task in self.tasks:

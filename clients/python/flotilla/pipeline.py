@@ -289,7 +289,10 @@ class Pipeline:
         call.due, search = now + RECHECK, self.searches.get(call.shard)
         is_scout = search and search.scout is call
         stays = call.is_large or (call.future and not call.is_write)
-        if not is_scout and self.nodes.leader(call.shard) != call.link.addr:
+        # A sound node forwards a large call itself, which beats starting it again.
+        is_sound = call.link.is_answering and call.link.is_serving(now)
+        may_move = not (is_scout or (call.is_large and is_sound))
+        if may_move and self.nodes.leader(call.shard) != call.link.addr:
             call.abandon_attempt()
             self.route(call)
         elif call.link.is_behind(call, now):

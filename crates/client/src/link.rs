@@ -152,7 +152,11 @@ impl Link {
 
     /// Whether the node is working through a queue, and has yet to come to this call.
     pub fn is_behind(&self, tag: Tag, now: Instant) -> bool {
-        tag > self.newest_served && now < self.served + PATIENCE
+        tag > self.newest_served && self.is_serving(now)
+    }
+
+    pub fn is_serving(&self, now: Instant) -> bool {
+        now < self.served + PATIENCE
     }
 
     /// If `is_shared`, the address may lead to many nodes, and another connection may do better.

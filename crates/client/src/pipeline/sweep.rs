@@ -5,6 +5,7 @@ use tokio::time::Instant;
 
 use super::Pipeline;
 use crate::calls::{Call, Place, Tag};
+use crate::link::Link;
 use crate::unary::RECHECK;
 
 impl<T> Pipeline<T> {
@@ -54,7 +55,10 @@ impl<T> Pipeline<T> {
         let search = self.searches.get(&shard);
         let is_scout = search.is_some_and(|search| search.is_scout(tag));
         let stays = is_large || !(call.is_write || call.is_probe());
-        if !is_scout && self.nodes.leader(shard, now) != node {
+        // A sound node forwards a large call itself, which beats starting it again.
+        let is_sound = |link: &mut Link| link.is_answering() && link.is_serving(now);
+        let may_move = !(is_scout || is_large && self.nodes.link(node).is_some_and(is_sound));
+        if may_move && self.nodes.leader(shard, now) != node {
             call.abandon_attempt();
             return self.route(tag, shard, now);
         }
