@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"os/exec"
 	"strings"
+	"time"
 
 	"flotilla/faults/network"
 )
@@ -23,7 +24,9 @@ type printedRecord struct {
 	Value    string
 }
 
-func (r printedRecord) answer() answer { return answer{ok, r.Position, labelOf(r.Value)} }
+func (r printedRecord) answer() answer {
+	return answer{outcome: ok, position: r.Position, text: labelOf(r.Value)}
+}
 
 func newCommandLine(binary string, machine *network.Machine, addrs []string) *commandLine {
 	ctx, stop := context.WithCancel(context.Background())
@@ -35,18 +38,18 @@ func (c *commandLine) close() { c.stop() }
 // append leaves the puts out: a batch's values are arguments, which cannot be large.
 func (c *commandLine) append(room, label string, size, _ int) answer {
 	var printed printedRecord
-	if failure := c.run(&printed, padded(label, size), "append", room, logName, "-"); failure != nil {
-		return *failure
-	}
-	return printed.answer()
+	got := c.run(&printed, padded(label, size), "append", room, logName, "-")
+	got.position = printed.Position
+	return got
 }
 
 func (c *commandLine) latest(room string) answer {
 	var printed struct{ Records []printedRecord }
-	if failure := c.run(&printed, "", "read", room, logName, "--latest", "1"); failure != nil {
-		return *failure
+	got := c.run(&printed, "", "read", room, logName, "--latest", "1")
+	for _, record := range printed.Records {
+		got.position, got.text = record.Position, labelOf(record.Value)
 	}
-	return append(printed.Records, printedRecord{})[0].answer()
+	return got
 }
 
 func (c *commandLine) follow(room string, deliver func(answer)) {
@@ -67,22 +70,25 @@ func (c *commandLine) follow(room string, deliver func(answer)) {
 	}()
 }
 
-func (c *commandLine) run(result any, stdin string, args ...string) (failure *answer) {
+func (c *commandLine) run(result any, stdin string, args ...string) answer {
 	ctx, cancel := context.WithTimeout(c.ctx, hang)
 	defer cancel()
 	cmd, stderr := c.command(ctx, args...)
 	var stdout bytes.Buffer
 	cmd.Stdin, cmd.Stdout = strings.NewReader(stdin), &stdout
-	if c.machine.Start(cmd) == nil && cmd.Wait() == nil && json.Unmarshal(stdout.Bytes(), result) == nil {
-		return nil
+	asked := time.Now()
+	err := c.machine.Start(cmd)
+	delay := time.Since(asked)
+	if err == nil && cmd.Wait() == nil && json.Unmarshal(stdout.Bytes(), result) == nil {
+		return answer{outcome: ok, delay: delay}
 	}
 	switch text := strings.TrimSpace(stderr.String()); cmd.ProcessState.ExitCode() {
 	case 1:
-		return &answer{outcome: failed, text: text}
+		return answer{outcome: failed, text: text, delay: delay}
 	case 4:
-		return &answer{outcome: unknown, text: text}
+		return answer{outcome: unknown, text: text, delay: delay}
 	}
-	return &noAnswer
+	return noAnswer
 }
 
 func (c *commandLine) command(ctx context.Context, args ...string) (*exec.Cmd, *bytes.Buffer) {

@@ -52,6 +52,8 @@ type answer struct {
 	outcome  outcome
 	position uint64
 	text     string // A record's label, or an error.
+	// How long the call waited for the suite to start its process, which it does one at a time.
+	delay time.Duration
 }
 
 var noAnswer = answer{outcome: unknown, text: "the client never answered"}

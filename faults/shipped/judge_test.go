@@ -10,14 +10,14 @@ import (
 
 func TestTheJudgeSeesEachBrokenPromise(t *testing.T) {
 	at := func(seconds int64) time.Time { return time.Unix(seconds, 0) }
-	first, second := answer{ok, 10, "r0"}, answer{ok, 20, "r1"}
+	first, second := answer{ok, 10, "r0", 0}, answer{ok, 20, "r1", 0}
 	for name, story := range map[string]struct {
 		spoil func(r *room, log *[]answer, o *outage)
 		want  check.Promise
 	}{
 		"nothing wrong": {func(*room, *[]answer, *outage) {}, ""},
 		"a lost write":  {func(_ *room, log *[]answer, _ *outage) { *log = (*log)[:1] }, check.Durable},
-		"a repeat":      {func(_ *room, log *[]answer, _ *outage) { *log = append(*log, answer{ok, 30, "r0"}) }, check.AtMostOnce},
+		"a repeat":      {func(_ *room, log *[]answer, _ *outage) { *log = append(*log, answer{ok, 30, "r0", 0}) }, check.AtMostOnce},
 		"a false no":    {func(r *room, _ *[]answer, _ *outage) { r.calls[1].outcome = failed }, check.NotAppliedIsTrue},
 		"a stale read":  {func(r *room, _ *[]answer, _ *outage) { r.calls[2].answer = first }, check.Linearizable},
 		"a gap":         {func(r *room, _ *[]answer, _ *outage) { r.deliveries = r.deliveries[1:] }, check.FollowIsWhole},

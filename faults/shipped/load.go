@@ -68,6 +68,7 @@ func (r *room) read(s session) { r.record("", func() answer { return s.latest(r.
 func (r *room) record(label string, ask func() answer) {
 	began := time.Now()
 	got := ask()
+	began, got.delay = began.Add(got.delay), 0
 	r.calls = append(r.calls, call{label, began, time.Now(), got})
 }
 

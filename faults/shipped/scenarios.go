@@ -245,8 +245,8 @@ func portForward(s *stage) {
 	for _, p := range s.players {
 		if commands, is := p.session.(*commandLine); is {
 			var status struct{ Shards, Leaderless int }
-			if failure := commands.run(&status, "", "status"); failure != nil || status.Shards == 0 || status.Leaderless > 0 {
-				p.verdict.add(check.WellFormed, "status gave %+v, %+v", status, failure)
+			if got := commands.run(&status, "", "status"); got.outcome != ok || status.Shards == 0 || status.Leaderless > 0 {
+				p.verdict.add(check.WellFormed, "status gave %+v %s", status, got.text)
 			}
 		}
 	}

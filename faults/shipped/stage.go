@@ -193,7 +193,7 @@ func readLog(store api.StoreClient, room string) (log []answer, _ error) {
 			return nil, err
 		}
 		for _, record := range page.Records {
-			log, from.From = append(log, answer{ok, record.Position, labelOf(string(record.Value))}), record.Position+1
+			log, from.From = append(log, answer{outcome: ok, position: record.Position, text: labelOf(string(record.Value))}), record.Position+1
 		}
 		more = page.More
 	}
