@@ -9,7 +9,7 @@ from .v1 import store_pb2 as pb
 ABSENT = 0
 """The version of a key that does not exist."""
 
-MAX_OPERATIONS = 4096
+MAX_OPERATIONS, MAX_BYTES = 4096, 4 << 20
 
 Data = bytes | str
 
@@ -22,12 +22,13 @@ class Batch:
     """For `Client.write`. The guards are checked first, and then the writes are applied in order.
 
     Each method returns the batch, and means the same as the client's method of that name. The one
-    that takes it over 4,096 guards and writes raises an `Error`.
+    that takes it over 4,096 guards and writes, or 4 MiB of values, raises an `Error`.
     """
 
     def __init__(self) -> None:
         self.guards: list[pb.Guard] = []
         self.mutations: list[pb.Mutation] = []
+        self._value_bytes = 0
 
     def if_version(self, key: Data, version: int | None) -> "Batch":
         """Requires the key to be at this version, which may be `ABSENT`. None requires nothing."""
@@ -54,6 +55,9 @@ class Batch:
         return self._add(log, max_age_ms=-(-age // timedelta(milliseconds=1)))
 
     def _add(self, name: Data, **kind: Any) -> "Batch":
+        self._value_bytes += len(kind.get("put") or kind.get("append") or b"")
+        if self._value_bytes > MAX_BYTES:  # Before it is copied, which holds up the event loop.
+            raise Error("INVALID", f"a batch has at most {MAX_BYTES} bytes")
         self.mutations.append(pb.Mutation(name=to_bytes(name), **kind))
         return self._checked()
 
