@@ -24,7 +24,7 @@ const (
 	refusingShards = 400
 	// Of docs/api.md's rules, that for a search allows the most: a try for each shard every 0.5 to 1 s.
 	retriesPerSecond = 2 * refusingShards
-	// A client may hurry for as long as a failover takes.
+	// A client may hurry for as long as a failover takes, from when its last call first arrived.
 	hurry, counted = 4 * time.Second, 4 * time.Second
 	clientTimeout  = 10 * time.Second
 )
@@ -53,6 +53,12 @@ func (s *stage) countRetries(reason api.Error_Reason, isSustained bool) {
 		}
 		players.Go(func() {
 			callAll()
+			for deadline := time.Now().Add(clientTimeout); nodes.roomCount.Load() < refusingShards; time.Sleep(pace) {
+				if time.Now().After(deadline) {
+					p.verdict.add(check.WellFormed, "only %d calls were ever sent", nodes.roomCount.Load())
+					return
+				}
+			}
 			if isSustained {
 				ctx, stop := context.WithCancel(context.Background())
 				defer stop()
@@ -68,7 +74,7 @@ func (s *stage) countRetries(reason api.Error_Reason, isSustained bool) {
 			time.Sleep(counted)
 			rate := float64(nodes.attempts.Load()-before) / counted.Seconds()
 			p.verdict.Figure = fmt.Sprintf("%.0f/s", rate)
-			if rate > retriesPerSecond || nodes.attempts.Load() == 0 {
+			if rate > retriesPerSecond {
 				p.verdict.add(retryBudget, "the calls to %d shards made %.0f retries a second", refusingShards, rate)
 			}
 		})
@@ -79,10 +85,12 @@ func (s *stage) countRetries(reason api.Error_Reason, isSustained bool) {
 // Refusers are three nodes that answer pings and give routes, and refuse everything else.
 type refusers struct {
 	api.UnimplementedStoreServer
-	server   *grpc.Server
-	routes   *api.RoutesReply
-	refusal  *api.Error
-	attempts atomic.Int64
+	server    *grpc.Server
+	routes    *api.RoutesReply
+	refusal   *api.Error
+	attempts  atomic.Int64
+	rooms     sync.Map // Those that have been written to.
+	roomCount atomic.Int64
 }
 
 func startRefusers(reason api.Error_Reason) *refusers {
@@ -121,6 +129,9 @@ func (r *refusers) Stream(stream api.Store_StreamServer) error {
 		}
 		answer := &api.StreamReply{}
 		for _, call := range message.Calls {
+			if _, seen := r.rooms.LoadOrStore(string(call.GetBatch().GetPartition())+string(call.GetAppend().GetPartition()), true); !seen {
+				r.roomCount.Add(1)
+			}
 			answer.Replies = append(answer.Replies, &api.Reply{Tag: call.Tag, Result: &api.Reply_Error{Error: r.refusal}})
 		}
 		r.attempts.Add(int64(len(message.Calls)))
