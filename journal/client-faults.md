@@ -4,7 +4,7 @@
 node's shards while it alone was cut off, stalled while a leader stuttered, and could not send 1 MiB over a slow link; that Python stalled
 when a rack fell silent; and that through a port-forward the command line reported a lost majority. Three clients had three policies.
 
-All figures are measured, on 16 cores of a machine whose load average was 80 to 130.
+All figures are measured, on 16 cores of a machine whose load average was 80 to 130, unless it says otherwise.
 
 ## The suite
 
@@ -12,31 +12,37 @@ All figures are measured, on 16 cores of a machine whose load average was 80 to 
 through the suite by a pair of tunnel devices. The kernel had no `netem`, and a TCP proxy cannot lose a packet or leave a dial unanswered.
 So one small function gives cuts, loss, delay, rates and dead connections, for each client apart, and all the clients share one cluster.
 
-It was written first. The longest wait in seconds, with a fault held for 12 s before and 10 s after; **bold** failed:
+It was written first. The longest wait in seconds, with a fault held for 12 s before and 10 s after; **bold** failed.
+The last column is the final policy, with faults of 20 s, at a load average of about 200 on 32 cores:
 
-| Scenario | Rust | Go | Python | Command line |
-|---|---|---|---|---|
-| `cut-from-one`, `no-requests`, `no-replies` | 1.9 | **10** | 0.7 | 2.2 |
-| `stutter` | 1.3 | **9.9** | 0.6 | 3.1 |
-| `flap` | 2.0 | **10** | 0.2 | 2.2 |
-| `silent-rack` | 0.7 | 0.8 | **7.2** | 0.7 |
-| `start-in-silent-rack` | 0.8 | **6.3** | 1.6 | 0.8 |
-| `cut-from-most`, `cut-and-isolated` | **10** | **10** | 2.2 | **10** |
-| `lossy-node` | 1.8 | 4.0 | 0.4 | **5.9** |
-| `distant` | 3.0 | **10** | 1.0 | **a follower gave up** |
-| `forgotten-connections` | 4.5 | 0.8 | 2.0 | 2.4 |
-| `slow-link` | 1.0 | **10** | 0.6 | 0.2 |
-| `large-batch` | **10** | **10** | **10** | Not run |
-| `crawling-link` | **10** | **10** | **10** | **10** |
-| `slow-link-and-cut` | 4.2 | **10** | **no answer in 20** | 2.7 |
-| `port-forward` | **10** | **10** | 0.3 | **10** |
-| `balancer-and-pause`, `balancer-and-isolated` | **10** | **10** | **10** | **10** |
-| `unreachable` | **No address** | **No address** | **No address** | Passed |
-| `overloaded`, retries a second | 0 | 2 | **1,581** | |
-| `no-quorum`, retries a second | **10,041** | **9,802** | **1,628** | |
+| Scenario | Rust | Go | Python | Command line | After, all clients | The same, starved |
+|---|---|---|---|---|---|---|
+| `cut-from-one`, `no-requests`, `no-replies` | 1.9 | **10** | 0.7 | 2.2 | 1.4 to 2.3 | 1.5 to 2.5 |
+| `stutter` | 1.3 | **9.9** | 0.6 | 3.1 | 1.2 to 1.3 | 1.5 to 2.3 |
+| `flap` | 2.0 | **10** | 0.2 | 2.2 | 1.4 to 2.2 | 2.2 to 3.3 |
+| `silent-rack` | 0.7 | 0.8 | **7.2** | 0.7 | 0.9 to 1.8 | 1.0 to 2.0 |
+| `start-in-silent-rack` | 0.8 | **6.3** | 1.6 | 0.8 | 0.6 to 1.8 | 0.7 to 1.7 |
+| `cut-from-most`, `cut-and-isolated` | **10** | **10** | 2.2 | **10** | 2.0 to 3.5 | 2.4 to **5.6** |
+| `lossy-node` | 1.8 | 4.0 | 0.4 | **5.9** | 0.7 to 1.9 | 1.7 to **6.2** |
+| `distant` | 3.0 | **10** | 1.0 | **a follower gave up** | 1.0 to 2.7 | 1.3 to 3.5 |
+| `forgotten-connections` | 4.5 | 0.8 | 2.0 | 2.4 | 1.9 to 2.3 | 1.9 to 2.4 |
+| `slow-link` | 1.0 | **10** | 0.6 | 0.2 | 0.3 to 0.6 | 0.9 to 1.2 |
+| `large-batch` | **10** | **10** | **10** | Not run | 0.5 to 0.6 | 0.9 to 1.4 |
+| `crawling-link` | **10** | **10** | **10** | **10** | 1.2 to 2.1 | 1.5 to 2.7 |
+| `slow-link-and-cut` | 4.2 | **10** | **no answer in 20** | 2.7 | 2.1 to 2.2 | 2.4 to 3.3 |
+| `port-forward` | **10** | **10** | 0.3 | **10** | 0.4 to 1.0 | 1.0 to 1.9 |
+| `balancer-and-pause`, `balancer-and-isolated` | **10** | **10** | **10** | **10** | 2.1 to 4.1 | 2.9 to **6.6** |
+| `unreachable` | **No address** | **No address** | **No address** | Passed | All name one | All name one |
+| `overloaded`, retries a second | 0 | 2 | **1,581** | | 0 to 3 | 0 to 12 |
+| `no-quorum`, retries a second | **10,041** | **9,802** | **1,628** | | 522 to **1086** | 460 to **974** |
 
 No client gave a wrong answer in any run. `oversized` passed from the start, since Go had been given its check of the number of operations.
 The old Python client only stalled in `silent-rack` when its first node was in the rack, so libraries are given just that one.
+
+**Starved of CPU, the suite does not pass.** At a load of about 200, 7 of 33 scenarios failed, and at 250 to 380, 6 did. All were late, by up to 3.7 s, but for
+one large call that timed out and one count of retries. Two causes were the suite's own, and were corrected: it counted its queue for starting commands, and
+the time that a driver took to make its calls. One was Python copying an oversized batch. The rest are put down to starvation, which is inferred:
+the scenarios with two faults take 3 to 4.5 s at best, and so have little to spare. They are not in `make test`.
 
 Python is now slower when it alone is cut off from a leader: 2 s, where it used to forward everything. That is the price of routing.
 
@@ -65,6 +71,19 @@ What the first version of this policy got wrong, and the suite found:
 | `cut-and-isolated` | A node with no replica names the preferred leader, as a guess. That was the isolated node, so nothing was ever forwarded | 10 s, 3 |
 | `balancer-and-isolated` | A read that was itself the scout waited for a probe, which is never sent during a search. Inferred: the two were fixed together | 10 s, 3 to 4 |
 | `crowded-link` | Calls that were only queueing were taken back and sent again, behind their own first copies. The link alone needs 3.4 s | 5 to 10 s, 3.5 to 4.6 |
+| `no-quorum-under-load` | The oldest call is the scout, so under a lasting load scouts keep expiring, and each new one began its backoff afresh | 4,000 retries a second, 525 |
+
+## A node that is cut off
+
+Two nodes of three were paused under `chat` at 10,000 writes/s, and the third was measured for 12 s. The server is the same in each pair of runs.
+
+| Shards | Refusals a second, before and after | Its cores |
+|---|---|---|
+| 400 | 24,900 (another run: 37,900); 1,060 | 0.20 (0.28); 0.08 |
+| 40,000 | 132,000 (167,000); 57,700 | 0.35 (0.49); 0.25 |
+
+The floor is one scout a second for each shard that has calls waiting. A circuit breaker for each node would go below it, but one shard that recovers among
+thousands would then wait for its turn for far longer than 5 s. Nodes in practice have some 400 replicas, so it was not built.
 
 ## Python
 
@@ -97,4 +116,6 @@ Rust's cost did not change: 1.35-1.56 s of CPU for 300,000 puts before, and 1.32
 
 - A large reply holds up the small ones behind it on the stream, for as long as it takes to arrive.
 - If only the link to one node is too slow for the load, calls queue there, though another path would serve them.
+- A Rust follower, on its own connection to a node that loses a quarter of its packets, can wait for over 5 s: 6.2 s in one run of six.
+- A follow that is refused tries again every 250 ms until its timeout, outside the retry budget.
 - `backup` and `restore` dial leaders themselves, so they do not work through a port-forward.
