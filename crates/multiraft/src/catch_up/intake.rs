@@ -4,6 +4,7 @@
 //! arrives. Only when all of it is durable does one record in the shared log switch the replica
 //! over. A crash before that leaves a slot that nothing refers to, which recovery drops.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -24,6 +25,10 @@ const GRANT_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CREDIT_BYTES: usize = 3 << 20;
 /// Senders repeat their want on every beat, so this much silence ends it.
 const WANT_LIFETIME: Duration = Duration::from_millis(600);
+/// A commit's snapshots are installed this far apart, since each sets off work on its neighbours. But
+/// all are within the least time between two commits.
+const INSTALL_GAP: Duration = Duration::from_millis(1);
+const INSTALL_SPREAD: Duration = Duration::from_millis(400);
 const STAGING_LIFETIME: Duration = Duration::from_secs(5);
 
 pub struct Intake {
@@ -37,6 +42,8 @@ pub struct Intake {
     finished: Vec<Staged>,
     /// Received in full, and durable when the commit under way is.
     saving: Vec<Staged>,
+    /// Durable, and to be installed at these moments.
+    saved: VecDeque<(Moment, Staged)>,
     staged_bytes: usize,
     saving_bytes: usize,
     abandoned: Vec<Slot>,
@@ -78,6 +85,7 @@ impl Intake {
             senders: Map::default(),
             finished: Vec::new(),
             saving: Vec::new(),
+            saved: VecDeque::new(),
             staged_bytes: 0,
             saving_bytes: 0,
             abandoned: Vec::new(),
@@ -233,7 +241,7 @@ impl Intake {
     }
 
     pub fn wake_at(&self) -> Moment {
-        self.next_grant_at
+        self.next_grant_at.min(self.saved.front().map_or(Moment::NEVER, |&(due, _)| due))
     }
 
     fn wants(&self) -> impl Iterator<Item = Want> {
@@ -281,11 +289,18 @@ impl Intake {
         self.shards().filter_map(Shard::freeze).collect()
     }
 
-    /// Returns the snapshots that the commit has made wholly durable.
-    pub fn on_written(&mut self) -> Vec<Staged> {
+    /// The commit has made some snapshots wholly durable.
+    pub fn on_written(&mut self, now: Moment, are_clients_near: bool) {
         self.shards().for_each(Shard::checkpointed);
         self.saving_bytes = 0;
-        std::mem::take(&mut self.saving)
+        let can_wait = are_clients_near && self.wants().all(|it| it.urgency < Urgency::Stalled);
+        let gap = INSTALL_GAP.min(INSTALL_SPREAD / self.saving.len().max(1) as u32);
+        let moments = (0..).map(|place| now + gap * place * u32::from(can_wait));
+        self.saved.extend(moments.zip(self.saving.drain(..)));
+    }
+
+    pub fn next_to_install(&mut self, now: Moment) -> Option<Staged> {
+        self.saved.pop_front_if(|(due, _)| *due <= now).map(|(_, staged)| staged)
     }
 
     fn shards(&mut self) -> impl Iterator<Item = &mut Shard> {

@@ -11,7 +11,7 @@ use crate::Config;
 /// A pause after reaching the head of the WAL, for acknowledgements to arrive.
 const REST: Duration = Duration::from_millis(10);
 /// The longest that a scan waits for more shards before it sets out.
-const GATHERING_TIME: Duration = Duration::from_secs(4);
+const GATHERING_TIME: Duration = Duration::from_secs(10);
 const MAX_READ_BYTES: usize = 4 << 20;
 /// Both hosts deal with what a step sends in one turn.
 const MAX_SENT_CHUNKS: usize = 4;

@@ -23,7 +23,7 @@ use crate::{JobError, Map};
 const HELD_BYTES_PER_SHARD: usize = 2 << 10;
 const APPEND_HEADER_BYTES: usize = 16;
 /// Ending a shard's catch-up takes a few visits, which cost about as much as scanning this much.
-const ENDING_BYTES: usize = 4 << 10;
+const ENDING_BYTES: usize = 8 << 10;
 /// A busy shard ends in the second round at the head, since the first only has its entries cached.
 const ENDING_ROUNDS: u32 = 4;
 

@@ -217,9 +217,7 @@ impl Host {
         self.view = view;
         let now = self.vitals.now.moment;
         if self.checkpointer.on_snapshots_written(now) {
-            for (header, state) in self.intake.on_written() {
-                self.lanes[lane_of(header.shard)].push_birth(Birth::Snapshot(header, state));
-            }
+            self.intake.on_written(now, self.peers.any_has_load());
             return;
         }
         self.counters.checkpoints += 1;
@@ -230,6 +228,12 @@ impl Host {
             2 * self.config.suspect_after,
         );
         self.release = Some(Release { needed, wanted: self.retention.wanted() });
+    }
+
+    pub(super) fn install_snapshots(&mut self) {
+        while let Some((header, state)) = self.intake.next_to_install(self.vitals.now.moment) {
+            self.lanes[lane_of(header.shard)].push_birth(Birth::Snapshot(header, state));
+        }
     }
 
     /// Does nothing for a shard that the map lacks.

@@ -162,6 +162,7 @@ impl Host {
         }
         self.take_stock(awake);
         self.tend_throttle();
+        self.install_snapshots();
 
         let began_review = self.tend_review();
         let fires = self.tend_batching_timer();

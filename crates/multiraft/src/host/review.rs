@@ -9,14 +9,16 @@ use flotilla_types::{Moment, NodeId};
 
 use super::Host;
 use crate::balance::Capacity;
+use crate::catch_up::Strain;
 use crate::env::Review;
 use crate::format::frame::Beat;
 use crate::health::Health;
 use crate::lane::Lane;
 use crate::peers::Progress;
 
-/// How long a review takes if nothing waits for it, at most.
+/// How long a review takes if nothing waits for it, at most. And if the node is strained throughout.
 const SPREAD_OVER: Duration = Duration::from_secs(3);
+const STRAINED_SLOWDOWN: u32 = 3;
 /// A node's return gives several causes in quick succession, and one review will do for all.
 const RESTART_WITHIN: Duration = Duration::from_millis(600);
 const STEP_INTERVAL: Duration = Duration::from_millis(1);
@@ -42,15 +44,18 @@ impl Host {
             return began;
         }
         let (now, most) = (self.vitals.now.moment, self.config.review_stride);
+        let is_strained = self.vitals.traffic.strain == Strain::Present;
+        let slowdown = if is_strained { STRAINED_SLOWDOWN } else { 1 };
+        let interval = STEP_INTERVAL * slowdown;
         let (can_wait, reviews) = (self.can_review_wait(), &mut self.reviews);
         (reviews.stride, reviews.next_step_at) = if !can_wait {
             (most, Moment(0))
-        } else if began || reviews.stepped_at + STEP_INTERVAL <= now {
-            let share = (now - reviews.stepped_at).div_duration_f64(SPREAD_OVER);
+        } else if began || reviews.stepped_at + interval <= now {
+            let share = (now - reviews.stepped_at).div_duration_f64(SPREAD_OVER * slowdown);
             let due = (self.lanes[0].out.counters.replicas as f64 * share).round() as usize;
-            (if began { 1 } else { due.clamp(1, most) }, now + STEP_INTERVAL)
+            (if began { 1 } else { due.clamp(1, most) }, now + interval)
         } else {
-            (0, reviews.stepped_at + STEP_INTERVAL)
+            (0, reviews.stepped_at + interval)
         };
         if reviews.stride > 0 {
             reviews.stepped_at = now;
