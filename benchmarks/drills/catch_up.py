@@ -22,7 +22,7 @@ rooms = { count = 1000, keys = 4 }
 op = "overwrite"
 size = 65536
 """
-FEW_BYTES = 'rooms = { count = 100_000 }\n[[writes]]\nop = "append"\nsize = 16\n'
+FEW_BYTES = 'rooms = { count = 100_000 }\n[[writes]]\nop = "append"\nsize = 24\n'
 BUSY_SHARD = 'arrivals = "even"\n[rooms]\ncount = 100\n[[writes]]\nop = "{}"\nsize = 4000\n'
 FILL_WRITES, FILL_RATE = 540_000, 12_000
 
