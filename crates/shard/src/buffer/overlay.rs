@@ -3,6 +3,7 @@
 use std::cmp::Ordering;
 use std::collections::BinaryHeap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -14,6 +15,12 @@ use crate::header::Header;
 use crate::keys::{self, Key, Space};
 use crate::{Blocks, Direction, EngineError, View, Visitor};
 
+/// Opening a scan searches every page. After this many, as a snapshot makes, one index of all is cheaper.
+const SCANS_BEFORE_INDEXING: u32 = 64;
+
+/// The page and the offset of each key's last entry, in key order.
+type Index = Box<[(u32, u32)]>;
+
 #[derive(Debug)]
 pub(crate) struct Overlay {
     /// Oldest first. The base may hold some of the oldest already.
@@ -21,6 +28,9 @@ pub(crate) struct Overlay {
     pub(super) copied_bytes: usize,
     base: Arc<dyn View>,
     frozen: Option<FrozenPages>,
+    scans: AtomicU32,
+    /// Of all the pages, and of those that are not frozen.
+    indexes: [OnceLock<Index>; 2],
 }
 
 /// The pages of a checkpoint that is under way.
@@ -34,7 +44,8 @@ struct FrozenPages {
 
 impl Overlay {
     pub fn new(base: Arc<dyn View>) -> Overlay {
-        Overlay { pages: Vec::new(), copied_bytes: 0, base, frozen: None }
+        let (scans, indexes) = Default::default();
+        Overlay { pages: Vec::new(), copied_bytes: 0, base, frozen: None, scans, indexes }
     }
 
     /// Says that the pages so far are those of `freeze`, which is saved under `header`.
@@ -73,6 +84,26 @@ impl Overlay {
         self.pages.iter().rev().find_map(find).map_or_else(|| base.get(key), Ok)
     }
 
+    fn changes<'a>(
+        &'a self,
+        pages: &'a [Arc<Page>],
+        range: &Range<Key>,
+        way: Direction,
+    ) -> Changes<'a> {
+        let is_worth_it =
+            || pages.len() > 1 && self.scans.fetch_add(1, Relaxed) >= SCANS_BEFORE_INDEXING;
+        if way == Direction::Backward || !is_worth_it() {
+            return Changes::Merged(Merge::new(pages, range, way));
+        }
+        let index = &self.indexes[usize::from(pages.len() < self.pages.len())];
+        let index = index.get_or_init(|| Merge::index(pages));
+        let before = |bound: &[u8]| {
+            index.partition_point(|&(page, at)| pages[page as usize].entry(at).key < bound)
+        };
+        let start = before(&range.start);
+        Changes::Indexed(pages, &index[start..before(&range.end).max(start)])
+    }
+
     fn scan_over(
         &self,
         base: &dyn View,
@@ -80,7 +111,7 @@ impl Overlay {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
-        let mut changes = Merge::new(self.pages_for(range, base)?, range, direction);
+        let mut changes = self.changes(self.pages_for(range, base)?, range, direction);
         let mut going = true;
         base.scan(range, direction, &mut |key, value| {
             let mut replaced = false;
@@ -139,11 +170,34 @@ impl View for Overlay {
     }
 }
 
+enum Changes<'a> {
+    Merged(Merge<'a>),
+    /// Only forward.
+    Indexed(&'a [Arc<Page>], &'a [(u32, u32)]),
+}
+
+impl<'a> Changes<'a> {
+    /// The next entry, unless it lies past `limit`.
+    fn next_through(&mut self, limit: Option<&[u8]>) -> Option<Entry<'a>> {
+        match self {
+            Changes::Merged(merge) => merge.next_through(limit),
+            Changes::Indexed(pages, left) => {
+                let (&(page, offset), rest) = left.split_first()?;
+                let entry = pages[page as usize].entry(offset);
+                limit.is_none_or(|limit| entry.key <= limit).then_some(())?;
+                *left = rest;
+                Some(entry)
+            }
+        }
+    }
+}
+
 /// Each key's last entry among several pages, in order.
 struct Merge<'a>(BinaryHeap<Cursor<'a>>);
 
 struct Cursor<'a> {
     entry: Entry<'a>,
+    offset: u32,
     rest: &'a [u32],
     page: &'a Page,
     page_number: usize,
@@ -156,6 +210,16 @@ impl<'a> Merge<'a> {
             Cursor::new(page, number, page.sorted(&range.start, &range.end), direction)
         });
         Merge(cursors.collect())
+    }
+
+    fn index(pages: &'a [Arc<Page>]) -> Index {
+        let everything = Key::new()..Key::from_slice(&[u8::MAX]);
+        let mut merge = Merge::new(pages, &everything, Direction::Forward);
+        let next = || {
+            let place = merge.0.peek().map(|it| (it.page_number as u32, it.offset))?;
+            merge.next_through(None).map(|_| place)
+        };
+        std::iter::from_fn(next).collect()
     }
 
     /// The next entry, unless it lies past `limit`.
@@ -178,7 +242,14 @@ impl<'a> Cursor<'a> {
             Direction::Forward => offsets.split_first()?,
             Direction::Backward => offsets.split_last()?,
         };
-        Some(Cursor { entry: page.entry(offset), rest, page, page_number: number, direction: way })
+        Some(Cursor {
+            entry: page.entry(offset),
+            offset,
+            rest,
+            page,
+            page_number: number,
+            direction: way,
+        })
     }
 }
 
