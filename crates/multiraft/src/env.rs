@@ -8,7 +8,6 @@ use flotilla_shard::View;
 use flotilla_types::{BatchNo, Epoch, Moment, NodeId, ShardId, WallTime};
 
 use crate::balance::{Reason, TransferBudget};
-use crate::catch_up::LearnerPermits;
 use crate::entries::LogSpan;
 use crate::format::frame::Beat;
 use crate::health::Health;
@@ -56,7 +55,6 @@ pub struct Env<'a> {
     /// How many shards each node would lead, were they spread evenly.
     pub even_share: f64,
     pub transfer_budget: &'a TransferBudget,
-    pub learner_permits: &'a LearnerPermits,
     /// Set for one visit to every replica, after peers, health or the map have changed.
     pub review: Option<&'a Review>,
 }

@@ -44,8 +44,6 @@ impl Host {
             self.retention.hold();
         }
         self.transfer_budget.refill(self.config.beat_interval, self.vitals.traffic.requests_per_s);
-        let waiting = self.sessions.values().filter_map(|it| it.feed.want()).map(|it| it.shards);
-        self.learner_permits.refill(waiting.sum(), self.vitals.traffic.requests_per_s > 0);
         self.begin_scrubs();
         self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);

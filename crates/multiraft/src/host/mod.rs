@@ -28,7 +28,7 @@ use self::gate::Healing;
 use self::review::Reviews;
 use self::vitals::Vitals;
 use crate::balance::TransferBudget;
-use crate::catch_up::{Feed, Intake, LearnerPermits};
+use crate::catch_up::{Feed, Intake};
 use crate::checkpoint::Checkpointer;
 use crate::entries::LogSpan;
 use crate::env::Env;
@@ -74,7 +74,6 @@ pub struct Host {
     reviews: Reviews,
     entry_window: EntryWindow,
     transfer_budget: TransferBudget,
-    learner_permits: LearnerPermits,
     scrubbed_until: WallTime,
     multi_appends: MultiAppends,
     batching: Batching,
@@ -139,7 +138,6 @@ impl Host {
             needs_review: false,
             reviews: Reviews::default(),
             transfer_budget: TransferBudget::default(),
-            learner_permits: LearnerPermits::default(),
             scrubbed_until: now.wall,
             multi_appends: MultiAppends::default(),
             batching: Batching::default(),
@@ -289,7 +287,6 @@ impl Host {
             cut_for: self.vitals.meter.controller.reason,
             even_share: self.vitals.even_share,
             transfer_budget: &self.transfer_budget,
-            learner_permits: &self.learner_permits,
             review: None,
         }
     }

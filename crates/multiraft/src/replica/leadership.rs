@@ -43,8 +43,6 @@ pub struct Leadership {
     pub next_transfer_at: Moment,
     /// The members may differ from what the map asks for.
     pub misplaced: bool,
-    /// It would add a learner, if the node had fewer waiting.
-    pub lacks_permit: bool,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
     /// Where it last proposed maximum ages.
@@ -73,7 +71,6 @@ impl Leadership {
             transfer: None,
             next_transfer_at: now,
             misplaced: true,
-            lacks_permit: false,
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
             requests: 0,
@@ -192,15 +189,12 @@ impl Replica {
         if self.nudge_lagging(lead, env, out) | self.renew_refills(lead, env, out) | was_busy {
             lead.tick_by(env.now + env.routine_tick);
         }
-        if lead.lacks_permit {
-            lead.tick_spread_by(env.now + env.routine_tick, env);
-        }
         let unfinished = [
             self.expire_requests(lead, env, out),
             self.settle_followers(lead, was_busy, env, out),
             self.may_transfer_later(env),
             // A learner that is being fed will be heard from.
-            lead.misplaced && !lead.lacks_permit && lead.followers.lags().len() == 0,
+            lead.misplaced && lead.followers.lags().len() == 0,
             self.stopped.is_some(),
             self.newer_max_ages(env).is_some(),
         ];

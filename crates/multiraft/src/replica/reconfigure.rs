@@ -16,10 +16,7 @@ impl Replica {
             return;
         }
         lead.misplaced = !self.is_placed(env);
-        let next = self.next_membership(lead, env);
-        let adds_learner = |it: &Membership| it.members.len() > self.membership.members.len();
-        lead.lacks_permit = next.as_ref().is_some_and(adds_learner) && !env.learner_permits.take();
-        if let Some(mut next) = next.filter(|_| !lead.lacks_permit) {
+        if let Some(mut next) = self.next_membership(lead, env) {
             next.map_version = next.map_version.max(env.map_version());
             self.consensus.propose(EntryKind::Membership, &[next.to_entry()]);
         }
