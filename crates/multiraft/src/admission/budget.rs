@@ -8,9 +8,12 @@
 
 use std::ops::{Add, AddAssign, SubAssign};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use flotilla_types::Limit;
+
+/// A budget can count a terabyte, and 16 million requests.
+const BYTE_BITS: u32 = 40;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Load {
@@ -34,6 +37,10 @@ impl Load {
     #[inline]
     pub fn fits_in(self, room: Load) -> bool {
         self.requests <= room.requests && self.bytes <= room.bytes
+    }
+
+    pub(super) fn beyond(self, other: Load) -> Load {
+        self.zip(other, usize::saturating_sub)
     }
 
     #[inline]
@@ -68,8 +75,8 @@ impl SubAssign for Load {
 pub struct Budget {
     limit: Limit,
     bound: Bound,
-    requests: AtomicUsize,
-    bytes: AtomicUsize,
+    /// Requests above bytes, so that one atomic operation changes both.
+    used: AtomicU64,
 }
 
 enum Bound {
@@ -88,11 +95,12 @@ impl Budget {
     }
 
     fn with(limit: Limit, bound: Bound) -> Arc<Budget> {
-        Arc::new(Budget { limit, bound, requests: 0.into(), bytes: 0.into() })
+        Arc::new(Budget { limit, bound, used: 0.into() })
     }
 
     pub fn used(&self) -> Load {
-        Load { requests: self.requests.load(Relaxed), bytes: self.bytes.load(Relaxed) }
+        let used = self.used.load(Relaxed);
+        Load { requests: (used >> BYTE_BITS) as usize, bytes: (used % (1 << BYTE_BITS)) as usize }
     }
 
     /// The most that can be taken now.
@@ -143,16 +151,15 @@ impl Budget {
                 (Load { requests: times * requests, bytes: times * bytes }, times * fall)
             }
         };
-        (bound.zip(self.used(), usize::saturating_sub), fall + 1)
+        (bound.beyond(self.used()), fall + 1)
     }
 
-    fn change(&self, from: Load, to: Load) {
-        let Load { requests, bytes } = to.zip(from, usize::wrapping_sub);
-        for (counter, growth) in [(&self.requests, requests), (&self.bytes, bytes)] {
-            if growth != 0 {
-                counter.fetch_add(growth, Relaxed);
-            }
+    pub(super) fn change(&self, from: Load, to: Load) {
+        if from == to {
+            return;
         }
+        let [old, new] = [from, to].map(|it| (it.requests as u64) << BYTE_BITS | it.bytes as u64);
+        self.used.fetch_add(new.wrapping_sub(old), Relaxed);
         if let Bound::Share { whole, .. } = &self.bound {
             whole.change(from, to);
         }
@@ -178,15 +185,6 @@ impl Permit {
 
     pub fn grow(&mut self, more: Load) -> Result<(), Limit> {
         self.budget.take(more).map(|()| self.load += more)
-    }
-
-    /// Grows only by what it lacks of `load`.
-    #[inline]
-    pub fn cover(&mut self, load: Load) -> Result<(), Limit> {
-        if load.fits_in(self.load) {
-            return Ok(());
-        }
-        self.grow(load.zip(self.load, usize::saturating_sub))
     }
 
     /// Whether or not there is room, for what cannot be refused.

@@ -29,21 +29,13 @@ const LARGE_STREAK: usize = 32;
 /// What one request is charged, and to which budget. It is small enough to ride in the ticket.
 ///
 /// ```text
-/// | is looked up: 1 bit | is a scan: 1 | payer: 3 | copyset: 8 | amount: 23 |
+/// | is looked up: 1 bit | is a scan: 1 | payer: 2 | copyset: 8 | amount: 23 |
 /// ```
 #[derive(Clone, Copy, Debug)]
-pub struct Charge {
-    is_looked_up: bool,
-    is_scan: bool,
-    payer: Payer,
-    copyset: u8,
-    /// Bytes, or for a read of the disk the requests that it counts as.
-    amount: usize,
-}
+pub struct Charge(u64);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Payer {
-    Nobody,
     Node,
     Copyset,
     ColdReads,
@@ -51,32 +43,47 @@ enum Payer {
 }
 
 impl Charge {
-    pub const BITS: u32 = 36;
+    pub const BITS: u32 = 35;
+    const LOOKED_UP: u64 = 1 << 34;
+    const SCAN: u64 = 1 << 33;
 
     #[inline]
     pub fn to_bits(self) -> u64 {
-        let Charge { is_looked_up, is_scan, payer, copyset, amount } = self;
-        assert!(amount < 1 << 23, "a request is within the published limits");
-        let flags = u64::from(is_looked_up) << 35 | u64::from(is_scan) << 34;
-        flags | (payer as u64) << 31 | u64::from(copyset) << 23 | amount as u64
+        self.0
     }
 
     /// Ignores the higher bits.
     #[inline]
     pub fn from_bits(bits: u64) -> Charge {
-        use Payer::*;
-        Charge {
-            is_looked_up: bits >> 35 & 1 == 1,
-            is_scan: bits >> 34 & 1 == 1,
-            payer: [Nobody, Node, Copyset, ColdReads, LargeReads][(bits >> 31 & 7) as usize],
-            copyset: (bits >> 23) as u8,
-            amount: bits as usize % (1 << 23),
-        }
+        Charge(bits % (1 << Charge::BITS))
     }
 
     /// Whether its lookup must be kept off the threads of the short ones.
     pub fn is_large_read(self) -> bool {
-        self.is_scan || self.payer == Payer::LargeReads
+        self.has(Charge::SCAN) || self.payer() == Payer::LargeReads
+    }
+
+    /// Bytes, or for a read of the disk the requests that it counts as.
+    #[inline]
+    pub fn amount(self) -> usize {
+        self.0 as usize % (1 << 23)
+    }
+
+    fn has(self, flag: u64) -> bool {
+        self.0 & flag != 0
+    }
+
+    fn payer(self) -> Payer {
+        [Payer::Node, Payer::Copyset, Payer::ColdReads, Payer::LargeReads]
+            [self.0 as usize >> 31 & 3]
+    }
+
+    fn copyset(self) -> u8 {
+        (self.0 >> 23) as u8
+    }
+
+    fn moved_to(self, payer: Payer, amount: usize) -> Charge {
+        Charge(self.0 & !(3 << 31 | ((1 << 23) - 1)) | (payer as u64) << 31 | amount as u64)
     }
 }
 
@@ -118,7 +125,7 @@ impl Ledger {
         }
     }
 
-    /// For a request that is about to go to the host. [Settle](Admitted::settle) after the last.
+    /// For a request that is about to go to the host.
     #[inline]
     pub fn enter(
         &mut self,
@@ -127,44 +134,31 @@ impl Ledger {
         operation: &Operation,
     ) -> Result<Charge, Limit> {
         let (cost, place) = (operation.cost(), self.copysets.place_of(shard));
-        let copyset = self.copysets.at(place);
-        let (payer, amount) = (Payer::Nobody, cost.bytes);
-        let charge = Charge {
-            is_looked_up: false,
-            is_scan: is_scan(operation),
-            payer,
-            copyset: place,
-            amount,
-        };
-        let payer = match &mut admitted.payer {
-            None => Payer::Nobody,
-            Some(_) if copyset.is_slow() => {
-                let bytes = Load::bytes(cost.bytes);
-                copyset.budget.check(Load::requests(1))?;
-                self.slow_bytes.take(bytes).or(Err(Limit::Copyset))?;
-                copyset.budget.take(Load::requests(1))?;
-                Payer::Copyset
-            }
-            Some((account, _))
-                if matches!(operation, Operation::Read(_))
-                    && account.large_streak.load(Relaxed) >= LARGE_STREAK =>
-            {
-                return self.charge_for_disk(account, charge);
-            }
-            Some((_, permit)) => {
-                permit.cover(admitted.held + cost)?;
-                admitted.held += cost;
-                copyset.on_node += 1;
-                Payer::Node
-            }
-        };
-        Ok(Charge { payer, ..charge })
+        assert!(cost.bytes < 1 << 23, "a request is within the published limits");
+        let flags = if is_scan(operation) { Charge::SCAN } else { 0 };
+        let charge = Charge(flags | u64::from(place) << 23 | cost.bytes as u64);
+        let Some(account) = &admitted.account else { return Ok(charge) };
+        if self.copysets.at(place).is_slow() {
+            return self.charge_copyset(charge);
+        }
+        if account.large_streak.load(Relaxed) >= LARGE_STREAK
+            && matches!(operation, Operation::Read(_))
+        {
+            return self.charge_for_disk(account, charge);
+        }
+        let held = admitted.held + cost;
+        if !held.fits_in(admitted.taken) {
+            admitted.add(held.beyond(admitted.taken))?;
+        }
+        admitted.held = held;
+        self.copysets.at(place).on_node += 1;
+        Ok(charge)
     }
 
     /// For a read that the host has confirmed, and that needs the disk. If it is refused, `charge` stands.
     pub fn look_up(&mut self, admitted: &mut Admitted, charge: Charge) -> Result<Charge, Limit> {
-        let Some((account, _)) = &admitted.payer else { return Ok(charge) };
-        let is_paid = matches!(charge.payer, Payer::ColdReads | Payer::LargeReads);
+        let Some(account) = &admitted.account else { return Ok(charge) };
+        let is_paid = matches!(charge.payer(), Payer::ColdReads | Payer::LargeReads);
         let moved = if is_paid { Ok(charge) } else { self.charge_for_disk(account, charge) };
         let is_large = moved.map_or_else(|limit| limit == Limit::LargeReads, Charge::is_large_read);
         let streak = if is_large { account.large_streak.load(Relaxed) + 1 } else { 0 };
@@ -173,60 +167,66 @@ impl Ledger {
         if !is_paid {
             self.release(admitted, charge, true);
         }
-        Ok(Charge { is_looked_up: true, ..moved })
-    }
-
-    /// Nobody knows a read's size beforehand, so it is taken to be like the connection's last ones.
-    fn charge_for_disk(&self, account: &Account, charge: Charge) -> Result<Charge, Limit> {
-        let mean_bytes = account.answer_bytes[usize::from(charge.is_scan)].load(Relaxed);
-        let is_large = charge.is_scan || mean_bytes >= LARGE_READ_BYTES;
-        let bytes = if mean_bytes == 0 { UNKNOWN_ANSWER_BYTES } else { mean_bytes };
-        // One that could never fit would never correct the mean.
-        let amount = 1 + (bytes / READ_UNIT_BYTES).min(self.admission.least_requests / 4);
-        account.reads[usize::from(is_large)].take(Load::requests(amount))?;
-        let payer = if is_large { Payer::LargeReads } else { Payer::ColdReads };
-        Ok(Charge { payer, amount, ..charge })
+        Ok(Charge(moved.0 | Charge::LOOKED_UP))
     }
 
     /// For a request's last reply. [Settle](Admitted::settle) before the client hears of it.
     #[inline]
     pub fn finish(&mut self, admitted: &mut Admitted, charge: Charge, reply: &Reply) {
-        self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
-        let (Some((account, _)), Reply::Answer(answer)) = (&admitted.payer, reply) else { return };
-        if !charge.is_looked_up {
-            // Only if it must, since the front end's thread uses the same cache line.
-            if account.large_streak.load(Relaxed) > 0 {
-                account.large_streak.store(0, Relaxed);
+        let Some(account) = &admitted.account else { return };
+        match reply {
+            Reply::Answer(answer) if charge.has(Charge::LOOKED_UP) => {
+                let mean = &account.answer_bytes[usize::from(charge.has(Charge::SCAN))];
+                let (old, bytes) = (mean.load(Relaxed), Lookup::bytes_of(answer));
+                let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
+                mean.store(if old == 0 { bytes } else { new }.max(1), Relaxed);
             }
-        } else {
-            let mean = &account.answer_bytes[usize::from(charge.is_scan)];
-            let (old, bytes) = (mean.load(Relaxed), Lookup::bytes_of(answer));
-            let new = (old * (ANSWERS_AVERAGED - 1) + bytes) / ANSWERS_AVERAGED;
-            mean.store(if old == 0 { bytes } else { new }.max(1), Relaxed);
+            Reply::Answer(_) => account.large_streak.store(0, Relaxed),
+            _ => {}
         }
+        self.release(admitted, charge, !matches!(reply, Reply::Failed(_)));
+    }
+
+    #[cold]
+    fn charge_copyset(&mut self, charge: Charge) -> Result<Charge, Limit> {
+        let (budget, one) = (&self.copysets.at(charge.copyset()).budget, Load::requests(1));
+        budget.check(one)?;
+        self.slow_bytes.take(Load::bytes(charge.amount())).or(Err(Limit::Copyset))?;
+        budget.take(one).map(|()| charge.moved_to(Payer::Copyset, charge.amount()))
+    }
+
+    /// Nobody knows a read's size beforehand, so it is taken to be like the connection's last ones.
+    fn charge_for_disk(&self, account: &Account, charge: Charge) -> Result<Charge, Limit> {
+        let is_scan = charge.has(Charge::SCAN);
+        let mean_bytes = account.answer_bytes[usize::from(is_scan)].load(Relaxed);
+        let is_large = is_scan || mean_bytes >= LARGE_READ_BYTES;
+        let bytes = if mean_bytes == 0 { UNKNOWN_ANSWER_BYTES } else { mean_bytes };
+        // One that could never fit would never correct the mean.
+        let amount = 1 + (bytes / READ_UNIT_BYTES).min(self.admission.least_requests / 4);
+        account.reads[usize::from(is_large)].take(Load::requests(amount))?;
+        Ok(charge.moved_to(if is_large { Payer::LargeReads } else { Payer::ColdReads }, amount))
     }
 
     #[inline]
     fn release(&mut self, admitted: &mut Admitted, charge: Charge, has_succeeded: bool) {
-        let (copyset, done) = (self.copysets.at(charge.copyset), usize::from(has_succeeded));
-        match charge.payer {
-            Payer::Nobody => {}
+        let (copyset, done) = (self.copysets.at(charge.copyset()), usize::from(has_succeeded));
+        match charge.payer() {
             Payer::Node => {
-                admitted.held -= Load::one(charge.amount);
+                admitted.held -= Load::one(charge.amount());
                 copyset.on_node -= 1;
                 copyset.finished += done;
                 self.requests.finished += done;
             }
             Payer::Copyset => {
-                self.slow_bytes.give_back(Load::bytes(charge.amount));
+                self.slow_bytes.give_back(Load::bytes(charge.amount()));
                 copyset.budget.give_back(Load::requests(1));
                 copyset.finished += done;
             }
-            Payer::ColdReads | Payer::LargeReads => {
-                let (account, _) = admitted.payer.as_ref().expect("somebody was charged");
-                let kind = usize::from(charge.payer == Payer::LargeReads);
-                account.reads[kind].give_back(Load::requests(charge.amount));
-                self.reads[kind].finished += done * charge.amount;
+            payer => {
+                let account = admitted.account.as_ref().expect("somebody was charged");
+                let kind = usize::from(payer == Payer::LargeReads);
+                account.reads[kind].give_back(Load::requests(charge.amount()));
+                self.reads[kind].finished += done * charge.amount();
             }
         }
     }

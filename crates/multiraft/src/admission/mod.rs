@@ -107,27 +107,44 @@ impl Account {
 
     /// `load` may be a guess. The ledger asks for more if it is too low, and gives back the rest.
     pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
-        let permit = self.requests.acquire(load)?;
-        Ok(Admitted { payer: Some((self.clone(), permit)), held: Load::default() })
+        self.requests.take(load)?;
+        Ok(Admitted { account: Some(self.clone()), taken: load, held: Load::default() })
     }
 }
 
 /// Requests that were admitted together. The default is for those that are exempt.
 #[derive(Default)]
 pub struct Admitted {
-    payer: Option<(Arc<Account>, Permit)>,
-    /// By those of them that are charged to the node now. The permit catches up when it is settled.
+    account: Option<Arc<Account>>,
+    /// From the account's share of the node's budget.
+    taken: Load,
+    /// By those of the requests that are charged to the node now.
     held: Load,
 }
 
 impl Admitted {
-    /// Admits more, before any of them is entered in the ledger.
+    /// Admits more.
     pub fn add(&mut self, load: Load) -> Result<(), Limit> {
-        self.payer.as_mut().map_or(Ok(()), |(_, permit)| permit.grow(load))
+        let Some(account) = &self.account else { return Ok(()) };
+        account.requests.take(load).map(|()| self.taken += load)
+    }
+
+    /// Whether some of the requests are no longer charged to the node, or never were.
+    pub fn has_spare_requests(&self) -> bool {
+        self.held.requests < self.taken.requests
     }
 
     /// Gives back what is no longer held. It touches shared counters, so do it once for many requests.
     pub fn settle(&mut self) {
-        self.payer.iter_mut().for_each(|(_, permit)| permit.resize(self.held));
+        if let Some(account) = &self.account {
+            account.requests.change(std::mem::replace(&mut self.taken, self.held), self.held);
+        }
+    }
+}
+
+impl Drop for Admitted {
+    fn drop(&mut self) {
+        self.held = Load::default();
+        self.settle();
     }
 }

@@ -40,7 +40,7 @@ impl PacedRefusals {
         let bytes = self.waiting.byte_count();
         if let Some(pause) = &mut self.pause
             && bytes <= MOST_BYTES
-            && self.permit.cover(Load::bytes(bytes)).is_ok()
+            && self.permit.grow(Load::bytes(bytes - self.permit.load().bytes)).is_ok()
         {
             ready!(pause.as_mut().poll(context));
         }

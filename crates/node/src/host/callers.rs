@@ -74,7 +74,7 @@ impl Callers {
                         entry.watch = Some((shard, ticket));
                     }
                     entry.unanswered += 1;
-                    total_bytes += operation.cost().bytes;
+                    total_bytes += charge.amount();
                     host(Input::Request(Request { ticket, shard, deadline, operation }));
                 }
                 Err((tag, error)) => {
@@ -83,7 +83,9 @@ impl Callers {
                 }
             }
         });
-        entry.admitted.settle();
+        if entry.admitted.has_spare_requests() {
+            entry.admitted.settle();
+        }
         if !entry.replies.is_empty() {
             self.touched.push(number);
         }
