@@ -43,6 +43,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |
 | [Leader balance](leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |
 | [Overload](overload.md) | A node admits what it gets through in 50 ms, and a swamped node's clients refuse too | No allowance for bursts `3209801`; admission alone `6574036^` |
+| [Budgets](budgets.md) | A request is charged to what it waits for: the node, a slow copyset or the disk | One limit for all `22cc793`; charging large reads only at the disk `0fe50a3` |
 | | A hot shard has at most 1,024 entries under way | A bound in bytes alone `4055333^` |
 | [Memory](memory.md) | Connections pay a fixed price, and free pages go back only near the limit | Always returning them: still `MIMALLOC_PURGE_DELAY=0` |
 | | Every connection is a guest until it shows credentials; HTTP/2's windows stay uncounted | A reserve or a time limit for strangers; small or charged windows: on paper |
