@@ -38,7 +38,7 @@ pub struct Stats {
     /// What the compactions that are due have to read.
     pub due_bytes: u64,
     /// From 0, while compaction keeps up, to 1, where no more should be written. Garbage alone
-    /// takes it no higher than a half.
+    /// takes it to well under a half.
     pub debt: f32,
     pub partitions: usize,
     pub runs: usize,

@@ -28,6 +28,8 @@ const LEAST_CHECKPOINT_LEAD: f64 = 2.0;
 const COMPACTION_LEAD: f64 = 3.0;
 /// A shard may be waiting for its snapshot, and its receiver has a budget of its own.
 const LEAST_SNAPSHOT_BYTES_PER_S: f64 = 64e6;
+/// So that ten gigabytes which were trimmed at once are back within a minute.
+const LEAST_DELETION_BYTES_PER_S: f64 = 256e6;
 /// Discarding costs a disk about as much as writing this share of the bytes.
 const DELETION_WEIGHT: f64 = 0.25;
 
@@ -123,7 +125,7 @@ impl Policy {
             IoClass::Checkpoint => share.max(CHECKPOINT_LEAD * self.wal_bytes_per_s),
             IoClass::Snapshot => share.max(LEAST_SNAPSHOT_BYTES_PER_S),
             IoClass::Compaction => compaction,
-            IoClass::Deletion => compaction / DELETION_WEIGHT,
+            IoClass::Deletion => (compaction / DELETION_WEIGHT).max(LEAST_DELETION_BYTES_PER_S),
         };
         unhurried / (1.0 - self.classes[class as usize].urgency).powi(2)
     }
@@ -185,12 +187,13 @@ mod tests {
     #[test]
     fn each_class_gets_what_the_disk_can_spare_and_what_it_needs() {
         #[rustfmt::skip]
-        let table: [(_, _, _, &[_], &[_]); 8] = [
+        let table: [(_, _, _, &[_], &[_]); 9] = [
             // Sync ms, WAL MB/s, urgency, the classes at work, and their MB/s.
             (1, 0, 0.0, &[Compaction], &[640]),
             (3, 0, 0.0, &[Compaction, Snapshot], &[320, 320]),
             (1, 0, 0.0, &[Deletion], &[2560]),
             (20, 0, 0.0, &[Compaction], &[16]),
+            (20, 0, 0.0, &[Deletion], &[256]),
             (20, 0, 0.0, &[Checkpoint, Compaction], &[8, 8]),
             (20, 40, 0.0, &[Checkpoint, Compaction], &[120, 120]),
             (20, 0, 0.5, &[Compaction, Snapshot], &[32, 64]),

@@ -339,8 +339,12 @@ impl Planner {
             least_share =
                 richest.map_or(least_share, |it| least_share.max(it.1.best_share / RICHER));
             let gap = interval / version.partitions.len() as u32;
-            let earliest = now.saturating_sub(interval / 8);
-            self.next_survey_at = self.next_survey_at.max(earliest) + gap;
+            self.next_survey_at = self.next_survey_at.max(now.saturating_sub(interval)) + gap;
+            // How fast garbage is collected depends on how much is known of, so surveys that have
+            // fallen behind only look.
+            if self.next_survey_at + interval / 8 < now {
+                least_share = f64::INFINITY;
+            }
         }
         self.status(&partition.keys.start).surveyed = Some((now, version.checkpoint));
         let expects_garbage = !is_routine || partition.lifetime.is_some();

@@ -117,9 +117,9 @@ pub(super) fn least_share_if_dated(usual: f64, garbage: f64) -> f64 {
     if usual > 0.4 && garbage < 0.2 { 0.95 } else { usual }
 }
 
-/// Up to a half, which hurries compaction and slows no writer.
+/// Enough to hurry compaction tenfold. A half would let it loose, and more would slow writers.
 pub(super) fn garbage_debt(garbage: f64) -> f32 {
-    (2.0 * (garbage - 0.2)).clamp(0.0, 0.5) as f32
+    (2.0 * (garbage - 0.2)).clamp(0.0, 0.35) as f32
 }
 
 /// A partition is split at one and a half times this, and two are joined if they hold half of it.
