@@ -102,7 +102,8 @@ impl Survey {
             let freed = (share * bytes_per_sample).min(bytes);
             let score = freed / (bytes - freed + READ_COST * bytes);
             let harvest = Harvest { runs: window, share: freed / bytes };
-            (3.0 * freed >= self.garbage_bytes() as f64).then_some((score, harvest))
+            // A single find says little of a small run: it may be the only garbage there.
+            (share > 1.0 && 3.0 * freed >= self.garbage_bytes() as f64).then_some((score, harvest))
         });
         scored.max_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, harvest)| harvest)
     }
