@@ -45,6 +45,20 @@ has any of it, and they are a sixth of the bytes. Without jitter, the second tie
 It then opened in 74 ms. *Projected* to 400 GB: two rewrites, about 400 partitions of 40 runs, 80 MB for the lists of segments, and a start of
 about 1.5 s if it grows in proportion. The filters would take 900 MB, so most would be paged, and a lookup would read up to a page for each old run.
 
+`compare fill` did the same to a whole node of 400 shards, capped at 2 GB, with records of 1,500 bytes. After each step it served 20,000 `chat` writes/s for 10 s, and was killed. The last step
+resumed after a pause, at `3356e53`; the others are `22cc793`.
+
+| `state/`, GB | Resident, MB | Restart, s | Disk bytes for a user byte, filling | Bytes read, and lookups' µs, for a write | Worst p99, ms |
+|---|---|---|---|---|---|
+| 11.0 | 662 | 0.36 | 3.1 | 911; 4.2 | 20 |
+| 23.1 | 723 | 0.26 | 3.6 | 1,343; 7.0 | 68 |
+| 33.8 | 788 | 0.48 | 3.3 | 2,126; 11.6 | 22 |
+| 41.3 | 783 | 0.78 and 1.00 | 3.2 | 3,392; 14.7 | 46 |
+
+Memory grew by 4 MB for a gigabyte, as filters and caches filled their budgets. Reads grow since rooms have more records to return, each in a run of its own; that ends at ten.
+The last step was measured with 1.7 GB of compaction still due, and 124 runs in one partition. *Projected* to 400 GB: 4.3 bytes written for one, 80 MB more memory, and a cold latest-ten of
+ten to twelve blocks, with a page of filter for each old run. The engine's share of the last restart was at most 0.47 s on a busy machine. If all of that grew in proportion, 400 GB would miss 2 s.
+
 Opening a log's runs four at a time, newest first, was meant to halve a cold latest-ten's reads. For rooms drawn evenly it saved about a tenth
 (2.45 against 2.87, where the second store was 5% larger), since most have fewer than ten records. What it does do is bound the reads of a busy room.
 
@@ -70,8 +84,55 @@ So the gradual bar lies on the same curve as the thresholds, and is kept because
 A tier then spans more than half of a lifetime, and spare space is a sixth of so small a store. With 120 checkpoints the files peaked at 1.39, under the first rule.
 On three real nodes under that rule, `chat-steady` at 80,000 writes/s with 64 MiB checkpoints kept 2.4 GiB in `state/`, of which we estimate 1.6 to be live.
 
-Runs of request ids go the same way. We did not build dropping them unread, by their dates. That needs a scan of every header, which by our estimate
-costs as much as reading the ids once, and one idle shard could hold it back.
+## Runs that die young
+
+That miss, and the rewrite, both come from merging records shortly before they expire. So a partition now notes the age at which its runs were last found
+mostly garbage. If that is within two fan-ins of checkpoints (four, once it is known), younger runs are left alone, and only what survives is tiered. It is the
+generational hypothesis of garbage collectors. With the same flags as above, in the last quarter:
+
+| Lifetime, in checkpoints | Files over live data | Rewrites | Jobs' µs a record | Runs | Reads for a cold latest-ten |
+|---|---|---|---|---|---|
+| 40, before; after | 1.57; **1.33** | 1.23; **0.00** | 0.56; 0.26 | 15; 44 | 0.14; 0.19 |
+| 65, before; after | 1.40; **1.26** | 1.16; **0.06** | 0.52; 0.25 | 17; 68 | 0.20; 0.31 |
+| 90, which is tiered as before | 1.32 | 1.13 | 0.45 | 18 | 0.29 |
+
+The price is more runs for a cold read. Deferring every first merge would need no evidence, but a growing store would then rewrite all of itself at once; that stayed on paper.
+With a limit of three fan-ins, a lifetime of 65 flapped between the two regimes, and its files reached 1.49.
+
+## Request ids
+
+Each run of ids records its latest date. A survey asks whether every shard in the oldest runs has forgotten that date, and stops at the first that has not, so
+asking is cheap. If all have, the runs are dropped unread. One idle shard can hold that back for a whole window, and then sampling finds the garbage as before.
+
+A run is left to expire wholly only while its partition is under a fifth garbage. At first it always was. At a low rate one merged run held two thirds of the window's
+ids, and `state/` came to 1.48 times a backup, against 1.37 without. Ids are still merged once. Never merging them would save a twenty-fifth of all that is
+written, and make a snapshot read some 150 runs for each shard.
+
+## A node at three tenths of full size
+
+One node, 12,000 shards, 3 million rooms, 45,000 writes/s and checkpoints of 40 MiB, with its files in memory. The bytes are those that its threads wrote for each write, which has 116 of the user's.
+
+| | WAL | Checkpoints | Compaction | For a user byte | `state/` over a backup |
+|---|---|---|---|---|---|
+| `chat`, 10 minutes | 211 | 172 | 145 | 4.55 | 1.24 |
+| `chat-steady`, 16 minutes | 206 | 173 | 97 | 4.11 | 1.31 |
+
+**`chat` misses 4.5 by 1% here.** The WAL pads each sync to a page, and took 188 bytes when its batches were larger, which would make 4.35 (*projected*). Records are rewritten
+once, and the rest of compaction is items and ids. `chat-steady` was level from its fourth minute; the hour was not run.
+
+CPUTEXT
+
+## Trimming nine tenths
+
+`compare trim --fill-gb 10`, on one node and a shared disk, under 20,000 `chat` writes/s. No request failed in either run.
+
+| | Space back | Windows' p99 |
+|---|---|---|
+| Before | Not in 120 s: 5.3 of 10.9 GB were left | 14 to 21 ms |
+| Late surveys only look; garbage hurries compaction tenfold, not without limit; deletion gets 256 MB/s | **84 s** | 14 to 53 ms. Three of the four windows over 25 were during compaction, and one was after all had ended |
+
+Surveys had queued behind unhurried compactions, so for 40 s the engine did not know that it should hurry. Then discarding took 90 s. It must still read what it drops, so
+the time grows with the store: 40 GB would take about four minutes on this disk (*projected*). Skipping the rest of a trimmed log would help only logs of megabytes, and is not built.
 
 ## On real nodes
 

@@ -21,6 +21,13 @@ wipes the bytes too. So we punch, and also cut off or delete files whose ends ar
 Only space that went unused for a whole 15 s is given back, less a margin of a sixteenth of the store. Under steady expiry that still discards 4% of what is
 committed (`fill --gigabytes 6 --checkpoint-megabytes 8 --fan-in 24 --max-age 120`). Without the margin a similar run discarded 8%. Records that live only 40 checkpoints make it 13%.
 
+The margin is no more than was written in those 15 s, so an idle store keeps none, and small ones shrink as far as they did on RocksDB.
+
+## Mirrors
+
+Lowest fit put the two copies of a record of the manifest side by side, where one misdirected write or one lost file took both. The second now goes to any other file.
+Files that held only second copies would need a reserve of their own. A set distance within one file would not outlast the file. If the disk is full, the copies may share one.
+
 ## A full disk
 
 The first reserve was a count of spare bytes. A test filled the disk, and no compaction could finish: the reserve was all fragments, each shorter than a segment.

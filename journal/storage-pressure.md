@@ -17,9 +17,25 @@ more than can be served, so many writes are refused in every run.
 | RocksDB merges in pieces (`eb076df`) | | 3.0 s; 24.2 | |
 | The engine of runs, in place of RocksDB (`77acf07`) | | 37.8 s; 19.8 | 57.7 s, and a crash; 5.8 |
 | And it spares the WAL some disk, and collects eagerly when room is short | 1.3 s; 18.0 | 6.4 s; 56.4 | 10.0 s; 26.7 |
+| The same code, on another day (`22cc793`) | | 0.9 s; 69.0, at pressure 1, with a second of 0.3 | |
+| Borrowing is bounded (`3356e53`); the nodes were starved of CPU for a minute | 0.8 s; 18.3, for 80 s | | 0.8 s; 75.6 |
+| **And the throttle eases off** (`4e01653`), with the nodes given a fair share of the CPU | FFILL | **0.6 s**; 79.4 | **0.4 s**; 75.2 |
 
-So no node crashes now, but **the target of 1 s is missed**, narrowly on a slow disk and widely on a full one. Free space still falls by some 700 MB within seconds now and then, faster than writers can be
-slowed. We suspect that compactions run while an old view pins their inputs, and did not confirm it.
+In the last row's two runs on a full disk, pressure stayed under 0.9, and the slowest seconds served 67 and 64 MB/s. The stalls include the drill's own polling.
+
+## Why a full disk stopped writers
+
+Free space fell by hundreds of megabytes within seconds, faster than writers can be slowed. We suspected an old view. Reading the code showed two other holders of a compaction's
+inputs: the last manifest, until a checkpoint came or 2 s had passed, and any checkpoint under way. Slowing the writers made checkpoints rarer while it let
+compaction loose, so the cure fed the disease. Three rules replaced the flag for a "tight" disk ([`room.rs`](../crates/engine/src/jobs/room.rs)):
+
+- **Writers feel only what they have taken.** What a compaction has borrowed counts as room, as long as a third of the room is really free for the WAL.
+- **Borrowing is bounded.** The manifest is saved as soon as that frees much, partitions shrink with the room, and no compaction starts while a quarter of it is
+  out. About 30 MB was borrowed at each checkpoint of `small-reserve`. An old view now delays compaction, and cannot make it fill the disk.
+- **The engine and the host share one scale.** The bar for garbage falls over the same range of room as the pressure rises. Before, with large checkpoints,
+  writers could be throttled before the engine thought the disk tight.
+
+Installing a compaction's output piece by piece would bound the borrowing too. Smaller partitions do the same with no new state, so that stayed on paper.
 
 ## The scheduler
 
@@ -37,6 +53,9 @@ followed the checkpoints' own rate (`4069cac^`) could not tell that the disk had
 | Refuse a share of the writes | A retry may lose again and again, so the longest wait has no bound. A writer that would gladly wait gets errors |
 | A rate that is a fixed function of the pressure | It needs a scale, and checkpoints of 1 MiB and of 128 MiB differ a hundredfold in what they allow |
 | **A multiple of the recent rate, and a short queue** | It needs no estimate of the disk, and settles where the disk keeps up |
+
+Pressure falls in a step when a checkpoint ends. The limit used to jump to twice the usual rate then, which crosses the whole ramp within two beats. Now it
+resumes at four fifths, and rises over 3 s. In one pair of 80 s runs of `fast-fill`, the slowest second of the second half went from 5.3 to 10.3 MB/s, and the mean from 18.3 to 17.3.
 
 A leader also feels the median of its neighbours' pressures. Otherwise leadership moves to the one node that is well off, which then floods
 the others. In a large cluster that median only stands in for each copyset's majority.
