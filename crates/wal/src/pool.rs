@@ -56,6 +56,8 @@ pub struct Shelf {
     pub in_hand_bytes: u64,
     /// The most that needed segments have ever taken: what the log uses between two releases.
     pub peak_bytes: u64,
+    /// Whether the writer is waiting for a spare.
+    pub is_awaited: bool,
     /// Why the log takes no more writes.
     pub failure: Option<(ErrorKind, String)>,
 }
@@ -162,7 +164,8 @@ impl Pool {
             let spare = match chore {
                 None => return Ok(false),
                 Some(Chore::Create { size }) => {
-                    Some(Segment::create(disk, DIRECTORY, *sequence, size)?)
+                    let is_awaited = || self.shelf.lock().is_awaited;
+                    Some(Segment::create(disk, DIRECTORY, *sequence, size, is_awaited)?)
                 }
                 Some(Chore::Recycle(old)) => Some(old.recycle(disk, *sequence)?),
                 Some(Chore::Delete(old)) => {
@@ -185,11 +188,13 @@ impl Pool {
     pub fn next_segment(&self, first: BatchNo) -> io::Result<Arc<Segment>> {
         let ready = || self.shelf.lock().spares.len() >= SPARES;
         while !ready() {
+            self.shelf.lock().is_awaited = true;
             if !self.do_chore()? && !ready() {
                 return Err(io::Error::new(ErrorKind::StorageFull, "no space for another segment"));
             }
         }
         let mut shelf = self.shelf.lock();
+        shelf.is_awaited = false;
         let (segment, bytes) = shelf.spares.pop_front().expect("spares are ready");
         shelf.used.push_back(Used { segment: segment.clone(), first, bytes });
         Ok(segment)

@@ -75,8 +75,8 @@ pub fn recover(
 fn create(disk: &dyn Disk, options: &Options) -> io::Result<()> {
     let dir = format!("{DIRECTORY}.new");
     disk.create_dir(&dir)?;
-    let first = Segment::create(disk, &dir, 1, options.smallest_segment())?;
-    Segment::create(disk, &dir, 2, options.smallest_segment())?;
+    let first = Segment::create(disk, &dir, 1, options.smallest_segment(), || true)?;
+    Segment::create(disk, &dir, 2, options.smallest_segment(), || true)?;
     first.file.write_at(PAGE, GroupBuilder::new().finish(BatchNo(1), first.header.seed(PAGE)))?;
     first.file.sync()?;
     disk.rename(&dir, DIRECTORY)

@@ -66,11 +66,18 @@ impl Segment {
     }
 
     /// Fills a new file with zeros, because a sync that has to allocate blocks takes twice as long.
-    pub fn create(disk: &dyn Disk, dir: &str, sequence: u64, size: u64) -> io::Result<Segment> {
+    /// Once it `is_awaited` by the writer, small steps would only make that wait longer.
+    pub fn create(
+        disk: &dyn Disk,
+        dir: &str,
+        sequence: u64,
+        size: u64,
+        is_awaited: impl Fn() -> bool,
+    ) -> io::Result<Segment> {
         let file = disk.create(&format!("{dir}/{DRAFT}"))?;
         let zeros = vec![0; FILL_STEP_BYTES.min(size) as usize];
         for offset in (0..size).step_by(zeros.len()) {
-            if offset > 0 {
+            if offset > 0 && !is_awaited() {
                 file.sync()?;
             }
             file.write_at(offset, &zeros[..zeros.len().min((size - offset) as usize)])?;
