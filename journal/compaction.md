@@ -120,7 +120,9 @@ One node, 12,000 shards, 3 million rooms, 45,000 writes/s and checkpoints of 40 
 **`chat` misses 4.5 by 1% here.** The WAL pads each sync to a page, and took 188 bytes when its batches were larger, which would make 4.35 (*projected*). Records are rewritten
 once, and the rest of compaction is items and ids. `chat-steady` was level from its fourth minute; the hour was not run.
 
-CPUTEXT
+Side by side for seven minutes of `chat-steady`, compaction wrote 143 bytes for a write at `22cc793` and 98 afterwards, and `state/` came to 1.27 and 1.18 times a backup.
+**Its CPU did not fall:** 0.66 and 0.65 µs a write. Dead runs of records are still read and judged, log by log, and surveys take about 12 ms in each second, which is a quarter
+of it at this size. The rest of the profile is flat.
 
 ## Trimming nine tenths
 

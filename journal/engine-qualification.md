@@ -44,6 +44,22 @@ No failure since the last of those fixes. The engine went on changing, so the la
 Three further simulator seeds never ended. That was the simulator's fault: damage that was reported at every checkpoint kept restarting its 5 s.
 They pass now. The `engine` fuzzer is slow, and deserves hours.
 
+## After the changes to space and compaction
+
+With mirrors in separate files, bounded borrowing and runs dropped by date: 780 more random histories, and all the sweeps on 21 more seeds.
+The fuzzers `engine` and `blocks` ran for five minutes, from
+nothing, for 63,839 and 6,133 executions. None failed.
+
+The real-process faults were run with large compactions: `-bulky` with values eight times as large again, and a build whose partitions hold at least 400 MiB. Only faults of processes, power and sick
+disks were dealt. In three rounds, 227 faults and 1.36 million operations gave no wrong answer and lost no write, but **all three rounds failed on time**, on an overloaded machine.
+
+| Seed | Compactions | What failed |
+|---|---|---|
+| 2501, 2502 | Up to 237 MiB | Shards took 5.9 and 5.2 s to resume. Each time, the only live follower was still catching up |
+| 2503, with a purge always under way | 49 of 200 to 492 MiB | One shard of 32 was still being refilled after 60 s, at 1.4 MB/s |
+
+A fourth round, with values twice as large, reached 568 MiB, but its drives used up the machine's memory before it was judged.
+
 ## Still open
 
 - A read that fails with `EIO` stops the node, as any I/O error does. It names no range, and a mirror is not tried. A compaction will meet it again

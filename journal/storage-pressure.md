@@ -19,7 +19,7 @@ more than can be served, so many writes are refused in every run.
 | And it spares the WAL some disk, and collects eagerly when room is short | 1.3 s; 18.0 | 6.4 s; 56.4 | 10.0 s; 26.7 |
 | The same code, on another day (`22cc793`) | | 0.9 s; 69.0, at pressure 1, with a second of 0.3 | |
 | Borrowing is bounded (`3356e53`); the nodes were starved of CPU for a minute | 0.8 s; 18.3, for 80 s | | 0.8 s; 75.6 |
-| **And the throttle eases off** (`4e01653`), with the nodes given a fair share of the CPU | FFILL | **0.6 s**; 79.4 | **0.4 s**; 75.2 |
+| **And the throttle eases off** (`4e01653`), with the nodes given a fair share of the CPU | 1.1 s; 18.4 | **0.6 s**; 79.4 | **0.4 s**; 75.2 |
 
 In the last row's two runs on a full disk, pressure stayed under 0.9, and the slowest seconds served 67 and 64 MB/s. The stalls include the drill's own polling.
 
@@ -36,6 +36,12 @@ compaction loose, so the cure fed the disease. Three rules replaced the flag for
   writers could be throttled before the engine thought the disk tight.
 
 Installing a compaction's output piece by piece would bound the borrowing too. Smaller partitions do the same with no new state, so that stayed on paper.
+
+## Why a slow disk stopped writers
+
+The longest stalls of `fast-fill` came in its first seconds, with pressure well under 1. A trace of system calls showed the WAL waiting for its next segment, which was being
+filled with zeros, and synced after each 256 KiB so as to keep out of the WAL's way. Now those syncs are skipped once the WAL is waiting.
+In four runs of the first 8 s each, the longest stall went from 0.6-0.9 s to 0.2-0.3 s.
 
 ## The scheduler
 
