@@ -79,8 +79,27 @@ With the `memory` that a cap of 200 MiB gives, the largest node of `small-node-f
 |---|---|---|---|
 | Before | 219 | 155 | 148 |
 | `0fe50a3` | 165 | 172 | 149 |
+| Now | 162 | 178 | 184 |
+
+Those runs had no cgroup. Another of `chat` peaked at 46 MiB, so its load cannot have arrived. The one in the table served only 6,800 of
+the 400,000 writes/s offered, and we did not find out why.
 
 The floors of the smallest nodes' budgets still add up to more than 200 MiB, so a flood of every kind at once may exceed it.
+
+## Twice the capacity
+
+Three nodes with one shared core each, of which they got about half. Each rate ran for 10 s on a fresh cluster.
+
+| Offered, writes/s | Served | CPU for each write served | p99 in each second after the drop |
+|---|---|---|---|
+| 50,000 | 50,400 | 31 µs | 11, 12, 13 ms |
+| 60,000 | 59,100 | 26 µs | 37, 20, 19 ms |
+| 70,000 | 47,600 | 26 µs | 114, 17, 18 ms |
+| 140,000 | 55,500 | 23 µs | 102, 17, 22 ms |
+| 140,000 | 51,500 | 26 µs | 46, 15, 21 ms |
+
+So it served 94% and 87% of the best rate, and refusing added no CPU that shows. The `overload` drill itself **missed** in its one run, with 53% of
+65,500 and 8 s. Its generator had three shared cores, and fell 4 s behind.
 
 ## What it cost
 
