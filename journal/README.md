@@ -16,6 +16,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [host-cost.md](host-cost.md) | What the host's thread spends on a write, why a dense row was not the answer, and why followers still apply at once |
 | | A node rests between turns as its cores fill, and forks all of a big turn | Always at once `8cca101^`; forking only to apply `35d19b1^` |
 | [Ten minutes on separate machines](sustained.md) | None yet: what keeps the sustained rate from its target | |
+| [Staying level](level.md) | Rows give up only the memory that the rest takes, and share it with cached blocks | Two bytes for one `73d4f71`; a block cache in the engine: on paper |
+| | A busy shard recycles its buffers, and background work yields its core while it is ahead | Freeing them `c86a555^`; `nice` alone `00e7f29^`; sleeping: not kept; rolling checkpoints: on paper |
 | [Threads and batching](threads-and-batching.md) | Work gathers only while many requests are in flight | A fixed timer `a1cf217` |
 | | A beat wakes nobody | Waking for each `fd5348c` |
 | | The host's thread takes back lanes that no other has begun | Waiting for every thread `3209801` |

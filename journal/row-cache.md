@@ -13,7 +13,7 @@ to the host, of its own.
 - **A row for a room's items, and one for each log's tail.** A room over 4 KiB has a row for each item instead.
 - **A checkpoint makes the rows of new rooms**, if their shard is being read and the filters show that they are new. The filters
   also answer for rooms that do not exist. So in a young store almost nothing leaves the host's thread.
-- **Rows borrow memory.** They take what the rest of the node leaves, from a sixteenth to a half of `memory` (`node/allocator.rs`).
+- **Rows borrow memory.** They take what the rest of the node leaves, from a sixteenth to three quarters of `memory` (`node/allocator.rs`).
 - **Lookups are retried, not suspended** (`shard/batch.rs`, `disk/batch/`). Each notes the blocks that it lacks and gives up. One
   io_uring submission reads them all, and each runs again. Without io_uring the same code runs on more threads.
 
@@ -82,6 +82,5 @@ was never sampled above 417 MiB, as a mean of the three.
 
 ## Not built
 
-- **Scans, and reads from a position, are never cached,** and with direct I/O nothing else caches their blocks. Each of `ycsb-e`'s scans made 7 disk reads.
-- Items and tails over 32 KiB are not cached.
+- Scans, reads from a position and values over 32 KiB have no rows. Their blocks [are now cached](level.md#blocks-among-the-rows).
 - A shard that has just gained a leader starts cold.

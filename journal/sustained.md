@@ -26,7 +26,7 @@ virtual machines whose nodes had two cores and 2.5 GiB each, 40,000 shards, and 
    a little more, and was not in these runs.
 3. **A node near its limit gives leadership away,** every 20 to 40 s in the second run, to neighbours that are nearly as full and have none of its rows.
 
-Checkpoints and compaction stayed level.
+Checkpoints and compaction stayed level. The memory was [found later](level.md#where-the-memory-was).
 
 ## At a lower rate
 
