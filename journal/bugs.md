@@ -138,3 +138,4 @@
 | A follower that applied slowly piled up entries without bound, and could then be elected | A review | The two stories of a slow follower in `progress` |
 | The Rust client reported any call that expired during a search for the leader as a lost majority | Reading the code, after such errors with no fault | `routing::a_majority_is_said_to_be_missing_only_if_a_replica_says_so` |
 | Thousands of calls that woke together on one connection were polled in vain over and over, and its writes waited meanwhile | Reading the code | `thousands_of_calls_that_wake_together_are_each_polled_once_for_it` in `crates/http2` |
+| With one node dead, shards were given to a stalling node between two of its stalls, and each way cost four syncs | The fault `slow-applier` | The same |

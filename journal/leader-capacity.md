@@ -36,14 +36,18 @@ The simulator's story took 8.9 s without them, with syncs of up to 1.2 s, and un
 | Sends at 10 Mbit/s | 40,000 | 5.0 s | **65, 29** and 2.7 s | 668, 389; not counted |
 | Loses 15% | 40,000 | 11 s | **45 s** | 143 |
 | One dead, one slow to sync (48 shards) | 200 | No leader after a minute, with 400 shards | 6.4 and 6.5 s, where a commit's two syncs took 2.9 s | |
-| Rolling restart | 12,000 | Not run | 72 ms; **11 s** in a run beside the test suite | |
+| Rolling restart | 12,000 | Not run | 72 ms; **7 and 11 s** in runs beside test suites | |
 
 At 40,000 writes/s the long stalls came while the slow node led few shards or none. In the runs that were watched, the hosts' threads waited for a core about as long as
 they ran, so we take the cause to be the machine. **That is not proven:** these rows need a run on quiet cores.
 
+Beside other work: in `read-flood --holds 40000` no leader moved for slowness, and two hot shards moved and came back. With the machine three times as busy, 32 moved.
+A kill stalled 58 to 177 ms and a pause 811 to 846 ms (`--holds 10000`, three runs each). An idle node took 0.005 to 0.008 core, against 0.004 to 0.006 before.
+A rolling restart with 40,000 shards stalled 2.6 s before its transfers were spread over a second, and no run since has finished.
+
 ## Wrong guesses and misses
 
-- **There is more code, not less.** Without comments and tests, the files that decide transfers had 631 lines, and have 773. Of those, 60 name and count the reasons,
+- **There is more code, not less.** Without comments and tests, the files that decide transfers had 631 lines, and have about 790. Of those, 60 name and count the reasons,
   which is new. Elections and liveness went from 317 to 388. What fell is the number of rules: one function, one controller, one guard.
 - A node first stepped down as soon as its own links were late. But its neighbours' beats are as old as the delay, so when all links slow together each node
   takes itself for the only one. It now waits twice as long as its followers do. Links overloaded more than about twice over can still cause one wave of elections.

@@ -44,6 +44,8 @@ pub struct Peer {
     pub progress: Progress,
     /// How much longer than it should a round trip takes.
     pub lag: Duration,
+    /// When it was last not prompt, on the awake clock.
+    pub slow_at: Moment,
     /// When we sent the last frame that it is known to have read. Both are on the awake clock.
     echoed: Moment,
     heard_at: Moment,
@@ -95,6 +97,7 @@ impl Peers {
             up_since: None,
             progress: Progress::Prompt,
             lag: Duration::ZERO,
+            slow_at: Moment(0),
             echoed: awake,
             heard_at: awake,
             heard: false,
@@ -173,6 +176,9 @@ impl Peers {
                 Progress::Slow
             };
             self.changed |= std::mem::replace(&mut peer.progress, progress) != progress;
+            if progress != Progress::Prompt {
+                peer.slow_at = awake;
+            }
             lags.push(peer.lag);
         }
         lags.sort_unstable();

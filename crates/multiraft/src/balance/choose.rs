@@ -41,7 +41,7 @@ pub struct Voter {
     pub is_fit: bool,
     /// Nor is it catching up, or congested.
     pub is_willing: bool,
-    /// It has been up for a while.
+    /// It has been up and prompt for a while.
     pub is_steady: bool,
     /// The group's move could go on if it led.
     pub ends_move: bool,

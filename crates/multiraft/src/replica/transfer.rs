@@ -19,7 +19,7 @@ use crate::outbox::Outbox;
 /// And two commits more, on a node that is slow.
 const TRANSFER_TIME: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
-/// A node must have been up, and a leader have led, this long before leadership moves by choice.
+/// A node must have been up and prompt, and a leader have led, this long before leadership moves by choice.
 const STEADY_TIME: Duration = Duration::from_secs(2);
 /// How long a new leader may spend on applying what earlier ones committed.
 const APPLY_PATIENCE: Duration = Duration::from_millis(250);
@@ -97,7 +97,9 @@ impl Replica {
         let Some(beat) = env.beat_of(member) else { return Voter::default() };
         let place = env.target(self.shard).iter().position(|&node| node == member.id.node);
         let is_fit = env.is_prompt(member) && !beat.health.retiring && !beat.health.disk_low;
-        let up_since = env.peers.holding(member).and_then(|peer| peer.up_since);
+        let peer =
+            env.peers.holding(member).filter(|it| it.slow_at + STEADY_TIME <= env.beat.awake);
+        let up_since = peer.and_then(|peer| peer.up_since);
         // By another map the successor may be the one in the way, or take us for its own successor.
         let is_wanted = place.is_some() && beat.map_version == env.map_version();
         let is_leaving = member.role == MemberRole::Outgoing;
