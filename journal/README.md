@@ -41,6 +41,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Snapshots](snapshots.md) | A snapshot fills a fresh slot through ordinary checkpoints | Ingesting its own files: on paper |
 | [The speed of snapshots](snapshot-speed.md) | Snapshots are read in batches and written in commits of their own, and give way only to clients | One chunk for each turn `3f84f4d^`; whole checkpoints `fab90d7^`; always giving way to syncs `18dc234^` |
 | [Catch-up](catch-up.md) | The receiver grants a budget, which yields to live writes | No budget: still `catch_up_budget = false` |
+| [What a node's return costs](catch-up-pacing.md) | Each end paces catch-up for its own clients, above a floor at which it ends. A return's visits are spread over seconds | Passes, and one budget at the receiver: `4303391^`; a limit on waiting learners `6c74d46` |
 | [Failure detection](failure-detection.md) | Silence for 750 ms is a failure, and survivors campaign by rank | Randomized timeouts `e4503e7` |
 | | Merges wait for their own writes, so that they cannot stall the log | A fixed limit on their rate `1d9daea` |
 | [Leader balance](leader-balance.md) | Load moves leaders only within 10% of an even count | No such limit `19f797a^` |

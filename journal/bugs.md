@@ -139,3 +139,5 @@
 | The Rust client reported any call that expired during a search for the leader as a lost majority | Reading the code, after such errors with no fault | `routing::a_majority_is_said_to_be_missing_only_if_a_replica_says_so` |
 | Thousands of calls that woke together on one connection were polled in vain over and over, and its writes waited meanwhile | Reading the code | `thousands_of_calls_that_wake_together_are_each_polled_once_for_it` in `crates/http2` |
 | With one node dead, shards were given to a stalling node between two of its stalls, and each way cost four syncs | The fault `slow-applier` | The same |
+| A leader and a lagging follower kept each other ticking once a second, which at 40,000 shards turned a node's return into a lasting overload | Counting visits by the second, during a catch-up | None: it cost only time |
+| A busy shard that was large beside `log_cap` was sent snapshots for ever | A review of `d949b89` | `one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log` |

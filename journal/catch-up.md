@@ -9,7 +9,7 @@ The receiver grants it, because only the receiver sees the sum. It starts at an 
 thirty-second on each beat. It loses a third whenever the receiver or a sender finds its commits half as slow again as usual.
 It never falls below 1.5 times the shards' own growth, so catch-up always ends. Entries and snapshots draw on the same budget.
 
-(The rate has since been raised, and now rises faster until it first meets strain: see [the speed of snapshots](snapshot-speed.md).)
+(That was the first design. Each end now has a budget of its own: see [what a node's return costs](catch-up-pacing.md).)
 
 The only alternative that was run is no budget. A fixed rate was not tried, and the constants were not tuned.
 

@@ -87,7 +87,7 @@ With a node away for 60 s at 100,000 writes/s, the others stayed on the fast pat
 
 **Catch-up still shows in the tail.** It ends and refuses nothing, but p99 is over 25 ms for as long as it lasts. One profile of a survivor, at 70,000 writes/s after 30 s away, found no overload of
 its host, which was at most 65% busy. Scanning the WAL took up to 78% of its other core in bursts, since only the bytes that are *sent* are paced. A pass also serves only the shards that lagged when it
-began, and the first began with 342 of 40,000, so the WAL is scanned several times. Whether that or the shared disk makes the tail is not known. Neither has been changed yet.
+began, and the first began with 342 of 40,000, so the WAL is scanned several times. Whether that or the shared disk makes the tail is not known. It turned out to be [mostly something else](catch-up-pacing.md).
 
 `d949b89` was once seen to burn 1.3 cores on nodes that were cut off. We could not reproduce that. One of three machines, cut off under load, used 0.01 cores in both
 builds. A node that had lost both peers, while clients went on sending it 60,000 requests a second and retrying them, used 0.3 to 0.5 in both.

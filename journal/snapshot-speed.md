@@ -45,11 +45,19 @@ the second in which the node returned had a p99 of 72 to 99 ms.
 | RocksDB, three runs | 41, 41, 63 | 9.6-14.1 | **23.1-25.8** |
 | Runs, two runs | 58, 82 | 10.7 | 16.3-19.7 |
 
+## Scans that can be opened again
+
+A snapshot opens a new scan for each chunk. A scan that can be resumed would have had to pass through the engine, the overlay and the sieve. Opening one again was made cheap instead.
+
+- **It searched every page of the shard's unsaved buffer,** which a profile put at 57% of the sender's CPU. After 64 scans an overlay now builds one index of all its pages (`7419386`).
+  With `refill-large` in memory, just after the fill, sending went from 6.6 CPU s/GB to **2.5**, and from 126-161 MB/s to **210-286** (measured, two runs each, on an overloaded machine).
+- **It read again what the last scan had read ahead.** Only two reads of each scan went through the read-ahead cache, and 97% of that cache was kept for what is used again and again.
+  Every read now takes a fixed stretch of 192 KiB through a cache that is mostly a queue (`3872ba2`). **This has not been measured on a disk.**
+
+`refill-small` ran at 183 and 357 MB/s in memory.
+
 ## What is left
 
-- **A large shard is read by one thread, which opens a new scan for each chunk.** That reads 1.3 bytes for each that it sends, and never reads
-  while it computes. Runs that began just after the fill cost the sender two or three times the CPU of later ones, probably because each scan
-  merges the shard's unsaved buffer again. Chunks of 1 MiB were tried, and not kept: the sender's CPU fell by a quarter, but it read 2.4 bytes for each,
-  and a chunk is installed in one turn. That was on a later build of the engine, so the comparison is rough. A scan that can be resumed would mend both.
+- **A large shard is read by one thread, which never reads while it computes.** Reading several ranges of tokens at once would mend that.
 - **Small shards cost the sender nearly twice as much from the disk as from memory.** Each is a short range in every run, and the engine reads ahead through
   the slots of shards that another node is sending.
