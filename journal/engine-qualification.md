@@ -46,7 +46,7 @@ They pass now. The `engine` fuzzer is slow, and deserves hours.
 
 ## After the changes to space and compaction
 
-With mirrors in separate files, bounded borrowing and runs dropped by date: 780 more random histories, and all the sweeps on 21 more seeds.
+With mirrors in separate files, bounded borrowing and runs dropped by date: 840 more random histories, and all the sweeps on 22 more seeds.
 The fuzzers `engine` and `blocks` ran for five minutes, from
 nothing, for 63,839 and 6,133 executions. None failed.
 

@@ -20,8 +20,9 @@ more than can be served, so many writes are refused in every run.
 | The same code, on another day (`22cc793`) | | 0.9 s; 69.0, at pressure 1, with a second of 0.3 | |
 | Borrowing is bounded (`3356e53`); the nodes were starved of CPU for a minute | 0.8 s; 18.3, for 80 s | | 0.8 s; 75.6 |
 | **And the throttle eases off** (`4e01653`), with the nodes given a fair share of the CPU | 1.1 s; 18.4 | **0.6 s**; 79.4 | **0.4 s**; 75.2 |
+| And the WAL does not wait for a new segment's syncs | **0.4 s**; 17.4, and a slowest second of 5.4 | | |
 
-In the last row's two runs on a full disk, pressure stayed under 0.9, and the slowest seconds served 67 and 64 MB/s. The stalls include the drill's own polling.
+In the last two runs on a full disk, pressure stayed under 0.9, and the slowest seconds served 67 and 64 MB/s. The stalls include the drill's own polling.
 
 ## Why a full disk stopped writers
 
