@@ -96,3 +96,6 @@ were refused meanwhile. Even in the 200 s after that, 12 windows of 20 missed, t
 
 Nothing drifted. A write cost 26.3 µs, and 25.7 in the second minute against 27.1 in the last. Lookups went from 0.5 µs to 0.7. The rest of the node stayed between 990 and 1,100 MB after the overload, while rows
 grew to 990 MB. But they had only just begun to be evicted, so **this says little about the tenth minute.**
+
+`aged --cap-mib 512 --fill-gb 2.5 --rate 70000 --duration 40` held, with a worst window of 24 ms. That is a store of only eight times the cap, for 40 s. A write cost 53 µs, of which lookups
+took 14, **no less than [before](row-cache.md).**
