@@ -41,6 +41,9 @@ The simulator's story took 8.9 s without them, with syncs of up to 1.2 s, and un
 At 40,000 writes/s the long stalls came while the slow node led few shards or none. In the runs that were watched, the hosts' threads waited for a core about as long as
 they ran, so we take the cause to be the machine. **That is not proven:** these rows need a run on quiet cores.
 
+On `d9aebb6`, with the machine about half as busy, the longest stalls were 2.4 and 2.9 s at 10 Mbit/s (10,000 and 40,000 writes/s; 216 and 158 moves), and 1.4 and 2.6 s
+with 15% loss (60 and 40,000; 172 and 266 moves). The three heavier runs had 24,000 to 71,000 errors. 1 Mbit/s was not run again.
+
 Beside other work: in `read-flood --holds 40000` no leader moved for slowness, and two hot shards moved and came back. With the machine three times as busy, 32 moved.
 A kill stalled 58 to 177 ms and a pause 811 to 846 ms (`--holds 10000`, three runs each). An idle node took 0.005 to 0.008 core, against 0.004 to 0.006 before.
 A rolling restart with 40,000 shards stalled 2.6 s before its transfers were spread over a second, and no run since has finished.
