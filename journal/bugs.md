@@ -2,6 +2,7 @@
 
 | What | How it was found | Regression test |
 |---|---|---|
+| A replica that was rejoining strictly waited for ever for a voter that its group removed after the others had reported. It now asks its leader again at each ping | The simulator, seed 40969 | None yet |
 | A replica that applied a change of membership while leaderless never campaigned, because the visit had already decided that no quorum was in reach. A rescued directory hung | Real processes | `recover::a_lone_survivor_carries_on_and_reuses_no_position` |
 | A node still reading its log reported that it had no replicas, so `recover` chose to start the directory afresh beside its survivor | Real processes | The same test, which runs `recover` right after the survivor starts |
 | `status` called a group whole during the joint step from two voters to three. Killing an old voter then stalled it. The cause was inferred from one failure | Real processes | `recover::two_emptied_disks_are_refilled_from_the_third_only_on_an_operators_word` |

@@ -92,8 +92,10 @@ impl Replica {
             Body::Enquire { .. } | Body::Attest { .. } => true,
             Body::AskStatus { .. } | Body::Status(_) => true,
             _ if rejoin.rules.is_asking() => {
-                // The group has moved on, perhaps from every voter that we know.
-                if !rejoin.membership.get(message.from).is_some_and(Member::votes) {
+                // The group has moved on, perhaps from every voter that we know. A leader that has
+                // reported already may also have removed, since then, a voter that we wait for.
+                let is_ping = matches!(message.body, Body::Ping { .. });
+                if is_ping || !rejoin.membership.get(message.from).is_some_and(Member::votes) {
                     self.tell(message.from, Body::Enquire { round: 0 }, out);
                 }
                 false
