@@ -10,12 +10,9 @@ use tonic::Status;
 
 use crate::capacity::ReplicaSize;
 use crate::new_rack::{Arrivals, seat_for};
-use crate::survey::Survey;
+use crate::survey::{Survey, is_outage};
 use crate::wire::{self, change::Kind};
 use crate::{max_ages, refill};
-
-/// When more than one node in this many is down, it is an outage to wait out, not a death to mend.
-const OUTAGE_ONE_IN: usize = 4;
 
 /// A refusal carries its reason. It is `Aborted` if time will cure it, so that callers ask again.
 type Verdict = Result<(), Status>;
@@ -170,9 +167,9 @@ impl Draft<'_> {
         if !self.node(id)?.state.holds_replicas() {
             return Ok(());
         }
-        let holders = || self.map.nodes().iter().filter(|node| node.state.holds_replicas());
-        let down = holders().filter(|node| !self.survey.is_up(node.id)).count();
-        if down > (holders().count() / OUTAGE_ONE_IN).max(1) {
+        let holders = self.map.nodes().iter().filter(|node| node.state.holds_replicas());
+        let down = holders.filter(|node| !self.survey.is_up(node.id)).count();
+        if is_outage(self.map, down) {
             return Err(refusal(format!("{down} nodes are down, which looks like an outage")));
         }
         self.node(id)?.state = NodeState::Dead;

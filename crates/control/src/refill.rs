@@ -4,13 +4,13 @@
 //! once, so the shards are whole much sooner. The price is that the node's share is copied twice,
 //! the second time with three copies in place.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState, have_room};
 use flotilla_types::NodeId;
 
 use crate::capacity::{ReplicaSize, capacities};
-use crate::survey::Survey;
+use crate::survey::{Survey, is_outage};
 
 /// With fewer nodes to share the work, copying twice does not pay.
 const LEAST_RECEIVERS: usize = 3;
@@ -22,16 +22,30 @@ pub(crate) fn is_better_rebuilt(
     node: NodeId,
     refill_bytes: u64,
 ) -> bool {
-    let Some((seat, held)) = map.node(node).zip(held_replicas(survey, node)) else { return false };
-    // A replica that is moving here still has its three copies elsewhere.
-    let owed = map.shards_on(node).filter(|&shard| map.previous_replicas(shard).is_empty());
-    let lacking = owed.count().saturating_sub(held);
+    let emptied = emptied_nodes(map, survey, refill_bytes);
+    let Some(seat) = map.node(node).filter(|_| emptied.contains(&node)) else { return false };
     let others: Vec<_> = map.nodes().iter().filter(|it| it.id != node).cloned().collect();
     let mut without = map.nodes().to_vec();
     without[node.0 as usize - 1].state = NodeState::Dead;
-    ReplicaSize::estimate(survey).times(lacking) > refill_bytes
+    // Many refills are in parallel already, and giving up those nodes would leave fewer to share them.
+    !is_outage(map, emptied.len())
         && receivers(seat, &others, survey) >= LEAST_RECEIVERS
         && have_room(&without, map.shard_count(), &capacities(map, survey))
+}
+
+/// The nodes that are up, and lack more than `refill_bytes` of their replicas.
+fn emptied_nodes(map: &ClusterMap, survey: &Survey, refill_bytes: u64) -> Vec<NodeId> {
+    let mut owed = BTreeMap::<NodeId, usize>::new();
+    // A replica that is moving still has its three copies elsewhere.
+    for shard in map.shards().filter(|&shard| map.previous_replicas(shard).is_empty()) {
+        map.replicas(shard).iter().for_each(|&node| *owed.entry(node).or_default() += 1);
+    }
+    let size = ReplicaSize::estimate(survey);
+    owed.retain(|&node, owed| {
+        held_replicas(survey, node)
+            .is_some_and(|held| size.times(owed.saturating_sub(held)) > refill_bytes)
+    });
+    owed.into_keys().collect()
 }
 
 /// Whether a dead node that answers should stay dead for now: it lacks replicas that are being rebuilt,
@@ -101,6 +115,18 @@ mod tests {
             let survey = survey(&map, held, free_bytes);
             let verdict = is_better_rebuilt(&map, &survey, NodeId(1), refill_bytes);
             assert_eq!(verdict, expected, "{nodes} nodes, {held} held, {free_bytes} free");
+        }
+    }
+
+    /// As after a restore of every node: each shard is rescued on one, and the other two lack it.
+    #[test]
+    fn many_nodes_that_lack_their_replicas_are_all_refilled_in_place() {
+        let map = map(1, 8);
+        let mut survey = survey(&map, 0, 1_000_000);
+        for (emptied, expected) in [(2, true), (3, false)] {
+            let report = survey.reports.get_mut(&NodeId(emptied)).unwrap();
+            report.quarantined_replicas = report.replicas;
+            assert_eq!(is_better_rebuilt(&map, &survey, NodeId(1), 10_000), expected, "{emptied}");
         }
     }
 

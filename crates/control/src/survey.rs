@@ -24,6 +24,13 @@ const PATIENCE_PER_NODE: Duration = Duration::from_millis(2);
 /// Between the surveys that clients ask a node for, so that it makes at most 250 calls a second.
 const INTERVAL_PER_NODE: Duration = Duration::from_millis(4);
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(50);
+/// When more than one node in this many has failed, it is an outage to wait out, not a death to mend.
+const OUTAGE_ONE_IN: usize = 4;
+
+pub(crate) fn is_outage(map: &ClusterMap, failed_nodes: usize) -> bool {
+    let holders = map.nodes().iter().filter(|node| node.state.holds_replicas());
+    failed_nodes > (holders.count() / OUTAGE_ONE_IN).max(1)
+}
 
 /// A survey, with the map that it followed.
 pub(crate) struct Snapshot {
