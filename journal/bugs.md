@@ -142,3 +142,8 @@
 | With one node dead, shards were given to a stalling node between two of its stalls, and each way cost four syncs | The fault `slow-applier` | The same |
 | A leader and a lagging follower kept each other ticking once a second, which at 40,000 shards turned a node's return into a lasting overload | Counting visits by the second, during a catch-up | None: it cost only time |
 | A busy shard that was large beside `log_cap` was sent snapshots for ever | A review of `d949b89` | `one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log` |
+| `recover` went on from a log-only voter's old state before a checkpoint had saved it. A power loss then left that replica without records that it had served and copied to the others | By reading | `log_only::a_rescue_does_not_go_on_from_an_old_state_that_a_power_loss_could_take_back` |
+| If a leader's disk was lost while it refilled two damaged followers, the shard was down for good: no restart ends being log-only, and `recover` saw nothing to do. A rescue would also have dropped a tail that followed on from the state | By reading | `log_only::a_rescue_keeps_the_tail_of_a_voter_that_skipped_nothing` |
+| One bad block in a tail failed every later read of it, so a busy log-only voter was sent snapshot after snapshot and never became complete | By reading | `log_only::a_bad_block_in_its_tail_does_not_keep_a_busy_voter_log_only` |
+| A log-only voter whose replay had once been near its end kept all later entries in memory, however far it then fell behind | By reading | `log_only::a_voter_that_replays_more_slowly_than_it_is_written_to_keeps_its_tail_on_disk` |
+| When most nodes lacked their replicas at once, as after a restore of all of them, one after another would be marked dead and its shards moved to the rest | By reading | `refill::tests::many_nodes_that_lack_their_replicas_are_all_refilled_in_place` |

@@ -90,7 +90,8 @@ pub(crate) enum Finished {
     /// With all the damage that the engine knows of.
     Checkpoint(Arc<dyn View>, Vec<Damage>),
     CatchUp(NodeId, u64, CatchUpReadDone),
-    FailedFetch,
+    FailedFetch(ShardId, Slot),
+    FailedTail(ShardId, ReplicaId),
     /// Only its replica was waiting for it, and that is now stopped.
     Failed,
 }
@@ -162,7 +163,7 @@ impl Job {
             Work::Tail { shard, to, replica, after, view } => {
                 match read_tail(replica, after, &*view) {
                     Ok(found) => (Finished::Tail(shard, to, found), None),
-                    Err(error) => (Finished::Tail(shard, to, None), Some((Some(shard), error))),
+                    Err(error) => (Finished::FailedTail(shard, to), Some((Some(shard), error))),
                 }
             }
             Work::Checkpoint(parts, rows) => {
@@ -200,7 +201,7 @@ impl FetchFor {
             Ok(fetched) => Done { finished: Finished::Fetch(shard, slot, fetched), failure: None },
             Err(error) => {
                 let failure = Some(ReadFailure::new(Some(shard), error)?);
-                Done { finished: Finished::FailedFetch, failure }
+                Done { finished: Finished::FailedFetch(shard, slot), failure }
             }
         })
     }

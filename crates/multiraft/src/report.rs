@@ -170,7 +170,7 @@ pub struct ShardReport {
     /// It may have been restored from a copy, and waits for its peers before it votes.
     pub rejoining: bool,
     pub stopped: Option<StopReason>,
-    /// If it is log-only and awaits a snapshot, the term and index of the last entry that its old state reflects.
+    /// If it is log-only and awaits a snapshot, the term and index of the last entry that a rescue would keep.
     pub log_only: Option<(u64, u64)>,
     /// If it leads while stopped, the followers that need a snapshot, which it cannot send.
     pub beyond_log: Vec<NodeId>,

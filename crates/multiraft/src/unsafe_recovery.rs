@@ -89,10 +89,12 @@ pub struct Remains(pub Vec<Remnant>);
 
 impl Remains {
     /// Whether the group will never serve again without help. A majority needs none if every copy
-    /// is damaged, since a rescue could do no better.
+    /// is damaged, and a restart makes one run again, since a rescue could do no better.
     pub fn needs_rescue(&self) -> bool {
         let can_serve = |it: &Remnant| it.has_state() || self.can_pass_log_on(it);
-        !self.electable().any(|it| can_serve(it) || self.are_all_damaged())
+        let runs_again = |it: &Remnant| it.log_only.is_none() && !it.quarantined;
+        let awaits_restart = self.are_all_damaged() && self.0.iter().any(runs_again);
+        !self.electable().any(|it| can_serve(it) || awaits_restart)
     }
 
     fn are_all_damaged(&self) -> bool {

@@ -122,7 +122,8 @@ impl Sim {
         });
     }
 
-    fn peek_log(&self, node: NodeId, shard: ShardId) -> Option<Vec<Bytes>> {
+    /// What `node` would answer, whether or not it may.
+    pub fn peek_log(&self, node: NodeId, shard: ShardId) -> Option<Vec<Bytes>> {
         let answer = match self.host(node)?.peek(shard, self.whole_log(shard))? {
             Read::Ready(answer) => answer,
             Read::Deferred(lookup) => lookup.run().expect("an undamaged engine answers"),

@@ -188,7 +188,11 @@ impl Host {
             self.on_read_failed(failure);
         }
         match finished {
-            Finished::FailedFetch => self.vitals.fetches.end(self.vitals.awake.now()),
+            Finished::FailedFetch(shard, slot) => {
+                self.vitals.fetches.end(self.vitals.awake.now());
+                self.push(shard, Event::FetchFailed(slot))
+            }
+            Finished::FailedTail(shard, to) => self.push(shard, Event::TailReadFailed(to)),
             Finished::Failed => {}
             Finished::Fetch(shard, slot, fetched) => {
                 self.vitals.fetches.end(self.vitals.awake.now());

@@ -118,8 +118,11 @@ pub enum Event {
     /// The host has something to say to another member.
     Tell(ReplicaId, Body),
     Fetched(Slot, Fetched),
+    /// This and a failed read of the tail each follow a `Stop`.
+    FetchFailed(Slot),
     /// Entries for this follower, or for this replica itself, and the one before them.
     TailRead(ReplicaId, Option<(EntryId, Run)>),
+    TailReadFailed(ReplicaId),
     /// It is this shard's turn.
     Scrub,
     /// A step of the scrub at this index.
@@ -259,7 +262,9 @@ impl Replica {
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched, env, out),
+            Event::FetchFailed(slot) => self.fetching &= slot != self.state.slot(),
             Event::TailRead(to, found) => self.on_tail_read(to, found, env, out),
+            Event::TailReadFailed(to) => self.on_tail_read_failed(to, env, out),
             Event::Scrub => self.begin_scrub(env, out),
             Event::Digested(index, step) => self.on_digested(index, step, env, out),
             Event::CatchUpFailed { to, log_gone } => {

@@ -26,8 +26,8 @@ pub struct Replay {
     /// Entries from the engine, and the one before them.
     read: Option<(EntryId, Run)>,
     read_at: Moment,
-    /// Where the entries that were stored last begin.
-    last_stored_after: Option<LogIndex>,
+    /// How far the log was committed at the last two checkpoints, the older first.
+    checkpointed: Option<[LogIndex; 2]>,
 }
 
 impl Replay {
@@ -36,14 +36,12 @@ impl Replay {
         self.read = found;
     }
 
-    /// Call before storing more. Once it is within one checkpoint of the end, the rest stays in
-    /// memory, or it might chase checkpoints for ever.
-    pub fn is_near(&mut self, replayed: LogIndex, stored: LogIndex) -> bool {
-        let is_near = replayed >= self.last_stored_after.unwrap_or(stored);
-        if !is_near {
-            self.last_stored_after = Some(stored);
-        }
-        is_near
+    /// Call at each checkpoint. While it is within two checkpoints of the end, the rest stays in
+    /// memory, or it might chase them for ever.
+    pub fn is_near(&mut self, replayed: LogIndex, stored: LogIndex, committed: LogIndex) -> bool {
+        let [older, newer] = self.checkpointed.unwrap_or([stored; 2]);
+        self.checkpointed = Some([newer, committed]);
+        replayed >= older
     }
 }
 
@@ -66,14 +64,25 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> Option<Slot> {
-        self.records(out).refilled(state.slot(), applied);
-        self.note_recorded(env);
         let earlier = std::mem::replace(&mut self.state, state).slot();
+        self.fetching = false;
+        self.begin_replay(applied, env, out);
+        Some(earlier).filter(|&slot| self.slots().all(|it| it != slot))
+    }
+
+    /// The state is durable, as of `applied`.
+    pub(super) fn begin_replay(&mut self, applied: EntryId, env: &Env, out: &mut Outbox) {
+        self.records(out).refilled(self.state.slot(), applied);
+        self.note_recorded(env);
         let stopped = self.stopped.as_mut().expect("it is log-only");
         stopped.log_only = stopped.log_only.map(|it| it.refilled(applied));
         (stopped.reason, stopped.replay) = (StopReason::Replaying, Replay::default());
-        self.fetching = false;
-        Some(earlier).filter(|&slot| self.slots().all(|it| it != slot))
+    }
+
+    /// Where its old state stands, if it has skipped nothing since. A rescue can then replay its tail.
+    pub(super) fn state_that_tail_follows(&self) -> Option<EntryId> {
+        let log_only = self.stopped.as_ref().filter(|it| !it.is_tail_damaged)?.log_only?;
+        (log_only.base.index <= log_only.state.index).then_some(log_only.state)
     }
 
     pub(super) fn replay_at(&self, env: &Env) -> Option<Moment> {

@@ -35,7 +35,7 @@ const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
 
 impl Replica {
     /// Does nothing to a group that has elected a leader since the rescue was planned, nor to a
-    /// replica whose removal is committed.
+    /// replica whose removal is committed, or that has become log-only since the last checkpoint.
     pub(super) fn rescue(
         &mut self,
         high_water: HighWater,
@@ -46,8 +46,15 @@ impl Replica {
         let has_elected =
             self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
         if !has_elected && self.lacks_state() {
+            // The record of either way out says that the state is durable.
+            if !self.state.is_stored() {
+                return;
+            }
             self.close(env, out);
-            self.return_to_old_state(env, out);
+            match self.state_that_tail_follows() {
+                Some(state) => self.begin_replay(state, env, out),
+                None => self.return_to_old_state(env, out),
+            }
         }
         if !has_elected && self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env) {
             // The peers that a strict rejoin waits for will never answer.

@@ -150,7 +150,10 @@ impl Replica {
             log_only: self
                 .log_only()
                 .filter(|_| self.lacks_state())
-                .map(|it| (it.state.term.0, it.state.index.0)),
+                .map(|it| {
+                    self.state_that_tail_follows().map_or(it.state, |_| self.consensus.last())
+                })
+                .map(|kept| (kept.term.0, kept.index.0)),
             beyond_log: self.beyond_log(),
             slot: self.state.slot(),
             tokens: self.state.tokens(),

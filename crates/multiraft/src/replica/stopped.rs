@@ -38,6 +38,7 @@ pub struct Stopped {
     pub replay: Replay,
     /// The followers for which the tail is being read.
     pub reading_for: Vec<ReplicaId>,
+    pub is_tail_damaged: bool,
 }
 
 impl Stopped {
@@ -51,6 +52,7 @@ impl Stopped {
             log_only: None,
             replay: Replay::default(),
             reading_for: Vec::new(),
+            is_tail_damaged: false,
         })
     }
 

@@ -29,7 +29,7 @@ impl Replica {
         };
         let (log_only, through) = (stopped.log_only.expect("it stores entries"), stopped.obeyed);
         if stopped.reason == StopReason::Replaying
-            && stopped.replay.is_near(log_only.state.index, applied)
+            && stopped.replay.is_near(log_only.state.index, applied, through)
         {
             return Vec::new();
         }
@@ -108,6 +108,29 @@ impl Replica {
         // They are committed, so they are in this replica's log in any term.
         if let Some((previous, entries)) = found.filter(|_| self.role.leads()) {
             self.tell(to, self.append_after(previous, entries), out);
+        }
+    }
+
+    pub(super) fn on_tail_read_failed(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
+        self.stopped.iter_mut().for_each(|stopped| stopped.is_tail_damaged = true);
+        self.on_tail_read(to, None, env, out);
+    }
+
+    /// One bad block can fail every later read of a tail, so no snapshot would ever be replayed. The
+    /// tail begins again in the slot of the last snapshot. Call only for a leader that has the state.
+    pub(super) fn abandon_damaged_tail(&mut self, out: &mut Outbox) {
+        let (base, tail) = (self.consensus.entries().applied_id(), self.state.slot());
+        if let Some(Stopped {
+            reason: StopReason::Damaged,
+            log_only: Some(log_only),
+            is_tail_damaged: is_tail_damaged @ true,
+            ..
+        }) = self.stopped.as_deref_mut()
+            && log_only.tail != tail
+        {
+            out.spent_slots.push(log_only.tail);
+            out.has_replayed = true;
+            (log_only.base, log_only.tail, *is_tail_damaged) = (base, tail, false);
         }
     }
 }

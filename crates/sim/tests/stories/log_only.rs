@@ -2,7 +2,7 @@
 
 use flotilla_multiraft::{ShardReport, StopReason};
 use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
-use flotilla_types::NodeId;
+use flotilla_types::{Mutation, NodeId};
 
 use crate::{ROOM, append, append_many, cast, each_seed, tell};
 
@@ -245,5 +245,106 @@ fn a_rescue_from_a_log_only_voter_goes_on_from_its_old_state() {
         restart(sim, log_only);
         sim.wait_until_settled();
         assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+#[test]
+fn a_voter_that_replays_more_slowly_than_it_is_written_to_keeps_its_tail_on_disk() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 1).with_checkpoints_of(1 << 20));
+    let Scene { log_only, slow, .. } = make_a_log_only_voter(&mut sim);
+    let increment = |sim: &mut Sim, key: u32| {
+        let increment = Mutation::Increment { key: format!("{key:0200}").into(), delta: 1 };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+        sim.send_to(sim.leader(ROOM).unwrap(), write);
+        sim.run_for(ms(2));
+    };
+    (0..500).for_each(|key| increment(&mut sim, key));
+    sim.run_for(secs(40));
+    // So little follows the snapshot that the replay begins near its end.
+    (0..20).for_each(|key| increment(&mut sim, key));
+    sim.inject(Fault::SlowReads(log_only, secs(30)));
+    sim.heal(&slow);
+    sim.run_for(secs(1));
+    for key in 0..3000 {
+        increment(&mut sim, key % 500);
+        let replica = report(&sim, log_only);
+        assert!(replica.last_index - replica.applied < 1500, "{replica:?}");
+    }
+    assert_eq!(report(&sim, log_only).stopped, Some(StopReason::Replaying));
+    sim.finish();
+}
+
+#[test]
+fn a_bad_block_in_its_tail_does_not_keep_a_busy_voter_log_only() {
+    tell(Shape::plain(3, 1), |sim| {
+        let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
+        let text = "in the bad block".repeat(12);
+        (0..100).for_each(|_| append(sim, ROOM, &text));
+        sim.damage_block(log_only, text.as_bytes(), false);
+        sim.heal(&slow);
+        // So that a checkpoint comes between the capture of any snapshot and its arrival.
+        sim.inject(Fault::SlowCatchUp(log_only, ms(100)));
+        let is_complete = (0..100).any(|_| {
+            append_many(sim, ROOM, 20);
+            report(sim, log_only).stopped.is_none()
+        });
+        assert!(is_complete, "{:?}", sim.host(log_only).unwrap().counters());
+    });
+}
+
+#[test]
+fn a_rescue_keeps_the_tail_of_a_voter_that_skipped_nothing() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let [leader, followers @ ..] = cast(sim, ROOM);
+        for node in followers {
+            sim.inject(Fault::SlowCatchUp(node, secs(10_000)));
+            // A read fails, and would succeed the next time.
+            sim.stop_replica(node, ROOM, StopReason::Damaged);
+        }
+        sim.run_for(secs(1));
+        append_many(sim, ROOM, 100);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        sim.inject(Fault::Wipe(leader));
+        followers.into_iter().for_each(|node| restart(sim, node));
+        sim.heal_all();
+        sim.run_for(secs(5));
+        assert!(sim.recover_shards() > 0);
+        sim.wait_until_settled();
+        assert_eq!(sim.read_log(ROOM).len(), 100);
+    });
+}
+
+#[test]
+fn a_rescue_does_not_go_on_from_an_old_state_that_a_power_loss_could_take_back() {
+    each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [gone, complete, log_only] = cast(sim, ROOM);
+        append(sim, ROOM, "old");
+        sim.run_for(secs(1));
+        sim.inject(Fault::SlowCatchUp(log_only, secs(10_000)));
+        let cut = sim.inject(sim.isolation(log_only));
+        append_many(sim, ROOM, 100);
+        sim.heal(&cut);
+        sim.run_for(secs(1));
+        sim.inject(Fault::PowerLoss(gone));
+        assert!(takes_a_write_within(sim, 2) && is_log_only(sim, log_only));
+        sim.run_for(secs(3));
+        let old = sim.peek_log(log_only, ROOM).unwrap();
+
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        for node in [gone, complete] {
+            let wipe = sim.inject(Fault::Wipe(node));
+            sim.heal(&wipe);
+        }
+        assert!(sim.run_until(secs(2), secs(60), |sim| {
+            sim.recover_shards();
+            sim.leader(ROOM).is_some()
+        }));
+        sim.heal_all();
+        assert_eq!(sim.read_log(ROOM), old);
+        restart(sim, log_only);
+        sim.wait_until_settled();
+        for node in sim.nodes() {
+            assert_eq!(sim.peek_log(node, ROOM).unwrap().len(), old.len(), "on node {node}");
+        }
     });
 }
