@@ -13,7 +13,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | | Replicas are prefetched, and entries kept as encoded runs | Cold visits `cf1bb05^`; an allocation for each entry `4687c42^` |
 | | A turn uses three quarters of the cores, and a checkpoint's saves follow the load | A thread on every core `6d2af4d^`; 1,024 saves in each turn `1b4e5bf^` |
 | [Replication by node pair](multi-append.md) | Lists of whole appends, each acknowledged by one number, with no state shared between nodes | A turn of Raft for each shard `d949b89`; shards that are "in sync": on paper |
-| [host-cost.md](host-cost.md) | What the host's thread spends on a write, why a dense row was not the answer, and why followers still apply at once |
+| [The host's cost](host-cost.md) | The routine case first, and fetching what an append will fill | Followers that apply in batches `34c8862`; a dense row: priced only |
 | | A node rests between turns as its cores fill, and forks all of a big turn | Always at once `8cca101^`; forking only to apply `35d19b1^` |
 | [Ten minutes on separate machines](sustained.md) | None yet: what keeps the sustained rate from its target | |
 | [Staying level](level.md) | Rows give up only the memory that the rest takes, and share it with cached blocks | Two bytes for one `73d4f71`; a block cache in the engine: on paper |

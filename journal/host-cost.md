@@ -35,7 +35,7 @@ The rest was 23,800 instructions, spread over many small things.
 | Before | 6.5-7.0 | |
 | The routine case first: three voters, three clocks, the last term, a lone put or append, keys sized once | 15% less, and 21,200 instructions | Kept |
 | Buffers kept from one checkpoint to the next, and then fetching the lines that an append fills, only as far as the second cache | 5.5; 20% less in all | Kept |
-| Followers apply sixteen entries at once, or when saved ("let a follower apply sixteen entries at once") | 6.5; 15% **more** than the row above | Removed |
+| Followers apply sixteen entries at once, or when saved (`34c8862`) | 6.5; 15% **more** than the row above | Removed |
 | Encoding several integers with one look for room | More instructions | Not kept |
 | Fat link-time optimisation, or one code unit | No change | Not kept |
 | Profile-guided optimisation of the example, trained on itself | 15-20% less | It needs a build in two stages, so it belongs to a release |
