@@ -113,7 +113,7 @@ impl Controller {
             // One stall that comes out of the blue is forgiven as soon as it ends.
             let is_forgiven = was_stalled || (self.lapses == 0 && !is_slow && !was_slow);
             self.lapse(reason, if is_forgiven { self.capacity.0 } else { 0 });
-        } else if is_slow && room > 0 && (was_slow || self.capacity < Capacity::FULL) {
+        } else if is_slow && was_slow && room > 0 {
             if let Some(reason) = signs.strain {
                 return self.lapse(reason, self.capacity.0.saturating_sub(room));
             }
