@@ -39,6 +39,11 @@ disk's, and that a joint configuration must not end on the strength of a log-onl
 A rebase turns a catch-up from the log into a snapshot, which may be far larger. So the leader waits 500 ms, and three times that while the third
 voter is up and may recover. It does not wait if the third is down and a snapshot is needed anyway. Filling the gap from the WAL instead was not built.
 
+That was too eager. A node whose disk had stalled counted as not keeping up, even the leader itself, so a stall of every disk rebased every shard that had a follower behind.
+That is the likely cause of the 12,000 snapshots in [one run at 40,000 shards](catch-up-pacing.md), which was not repeated; the simulator shows it with one shard. A leader now rebases only when that would let
+something commit sooner, and a node with thousands of shards [waits longer](../docs/log-only-voters.md#when-a-rebase-is-put-off). The price is that such a node resumes in about 3 s, not 2 (projected).
+A limit on rebases a second was rejected, since the last shards would miss promise 4. A third voter that is away for longer than the wait still costs every shard that is behind a snapshot, even an idle one.
+
 ## A bad block
 
 The engine already named a bad block's keys, so the host now stops the replicas in that range and leaves the node alone. Three bad blocks, or one for

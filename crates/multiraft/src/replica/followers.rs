@@ -16,7 +16,7 @@ pub struct Followers {
     stopped: Vec<(ReplicaId, StoppedFollower)>,
     /// Each with the index at which its snapshot was captured. A follower never also lags.
     refills: Vec<(ReplicaId, Option<LogIndex>)>,
-    /// Set while the group waits for a catch-up that a rebase would cut short.
+    /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
     pub rebase_at: Option<Moment>,
 }
 

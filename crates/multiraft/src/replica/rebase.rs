@@ -22,27 +22,32 @@ use crate::outbox::Outbox;
 
 /// A third voter that is up, but overloaded or stalled, usually comes back by itself.
 const PATIENCE_WITH_THIRD_UP: u32 = 3;
+/// A node's shards stall together, and so many snapshots would be an overload of their own. So each
+/// thousand that it leads adds to the wait, as far as promise 4 allows.
+const LEADERS_PER_PATIENCE: u64 = 1000;
+const MOST_ADDED_PATIENCE: u64 = 3;
 
 impl Replica {
     /// A short catch-up is worth waiting for, since a rebase costs a whole snapshot later.
     pub(super) fn rebase_if_stalled(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
-        let Some(follower) = self.follower_to_rebase(lead, env) else {
+        let Some((follower, third)) = self.follower_to_rebase(lead, env) else {
             lead.followers.rebase_at = None;
             return;
         };
-        let is_third_up = self.membership.voters().all(|voter| env.is_up(voter));
-        let patience = if is_third_up { PATIENCE_WITH_THIRD_UP } else { 1 };
-        let next_at = env.now + patience * env.config.log_only_after;
-        let needs_snapshot = lead.followers.lag(follower) == Some(Lag::AwaitsSnapshot);
-        let first_at = if needs_snapshot && !is_third_up { env.now } else { next_at };
+        let (now, is_third_up) = (env.beat.awake, env.is_up(&third));
+        let added = MOST_ADDED_PATIENCE.min(env.beat.leaders / LEADERS_PER_PATIENCE) as u32;
+        let patience = added + if is_third_up { PATIENCE_WITH_THIRD_UP } else { 1 };
+        let next_at = now + patience * env.config.log_only_after;
+        let needs_snapshot = lead.followers.lag(follower.id) == Some(Lag::AwaitsSnapshot);
+        let first_at = if needs_snapshot && !is_third_up { now } else { next_at };
         let due = lead.followers.rebase_at.get_or_insert(first_at);
-        *due = next_at.min(*due);
-        if *due <= env.now {
+        *due = if shares_overload(&follower, &third, env) { next_at } else { next_at.min(*due) };
+        if *due <= now {
             *due = next_at;
-            self.send_rebase(follower, env, out);
+            self.send_rebase(follower.id, env, out);
         }
-        let due = *due;
-        lead.tick_by(due);
+        let wait = *due - now;
+        lead.tick_by(env.now + wait);
     }
 
     fn send_rebase(&mut self, to: ReplicaId, env: &Env, out: &mut Outbox) {
@@ -59,7 +64,8 @@ impl Replica {
     }
 
     /// The follower whose catch-up the group is waiting for, if the rules allow it to be rebased.
-    fn follower_to_rebase(&self, lead: &Leadership, env: &Env) -> Option<ReplicaId> {
+    /// With it, the third voter.
+    fn follower_to_rebase(&self, lead: &Leadership, env: &Env) -> Option<(Member, Member)> {
         let is_sound = |member: &Member| self.is_sound(member, env);
         let is_backlogged = |id| lead.followers.stopped(id).is_some_and(|it| it.is_backlogged());
         let any_trails =
@@ -92,7 +98,9 @@ impl Replica {
                 && lead.followers.stopped(third).is_none()
                 && self.trusts_all_but(id, &self.membership)
         };
-        [(a, b), (b, a)].into_iter().find(may_rebase).map(|(id, _)| id)
+        let members = |(id, third)| Some((*self.membership.get(id)?, *self.membership.get(third)?));
+        let pairs = [(a, b), (b, a)].into_iter().filter(may_rebase).filter_map(members);
+        pairs.min_by_key(|(follower, third)| shares_overload(follower, third, env))
     }
 
     pub(super) fn on_rebase(&mut self, message: Message, env: &Env, out: &mut Outbox) {
@@ -142,4 +150,14 @@ impl Replica {
         out.membership_changed = true;
         out.counters.rebases += 1;
     }
+}
+
+/// Whether this node or the follower's is about as badly off as the third's. A rebase would then wait
+/// as long as the third does, and add a snapshot to the load.
+fn shares_overload(follower: &Member, third: &Member, env: &Env) -> bool {
+    let Some(third) = env.beat_of(third) else { return false };
+    [Some(&env.beat), env.beat_of(follower)].into_iter().flatten().any(|beat| {
+        let is_stalled = !env.config.is_prompt(beat.wait) && 2 * beat.wait >= third.wait;
+        is_stalled || (beat.health.congested && !third.health.disk_stalled)
+    })
 }

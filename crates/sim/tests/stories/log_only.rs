@@ -87,6 +87,23 @@ fn a_short_catch_up_is_waited_for() {
 }
 
 #[test]
+fn a_stall_that_the_leader_shares_turns_no_catch_up_into_a_snapshot() {
+    for count in [2, 3] {
+        tell(Shape::plain(3, 2), |sim| {
+            let [leader, other, behind] = cast(sim, ROOM);
+            leave_behind(sim, behind);
+            let stalled = [leader, other, behind].into_iter().take(count);
+            let stalls: Vec<_> = stalled.map(|node| sim.inject(Fault::HungDisk(node))).collect();
+            assert!(!takes_a_write_within(sim, 10));
+            stalls.iter().for_each(|stall| sim.heal(stall));
+            assert!(takes_a_write_within(sim, 3));
+            sim.run_for(secs(3));
+            assert_eq!(sim.coverage().count(Rare::Rebased), 0);
+        });
+    }
+}
+
+#[test]
 fn a_log_only_voter_stays_on_the_fast_path_and_its_memory_stays_flat() {
     let shape = Shape::plain(3, 1);
     let most_bytes = 2 * shape.config.checkpoint_bytes as u64 / 200;
