@@ -147,3 +147,5 @@
 | One bad block in a tail failed every later read of it, so a busy log-only voter was sent snapshot after snapshot and never became complete | By reading | `log_only::a_bad_block_in_its_tail_does_not_keep_a_busy_voter_log_only` |
 | A log-only voter whose replay had once been near its end kept all later entries in memory, however far it then fell behind | By reading | `log_only::a_voter_that_replays_more_slowly_than_it_is_written_to_keeps_its_tail_on_disk` |
 | When most nodes lacked their replicas at once, as after a restore of all of them, one after another would be marked dead and its shards moved to the rest | By reading | `refill::tests::many_nodes_that_lack_their_replicas_are_all_refilled_in_place` |
+| A stall of all disks made leaders rebase every follower that was behind, which turned one catch-up from the log into thousands of snapshots | A run at 40,000 shards, and reading the code | `log_only::a_stall_that_the_leader_shares_turns_no_catch_up_into_a_snapshot` |
+| Once a node's leader capacity had been cut, any one slow second cut it again, so on a noisy machine it stayed low for minutes | Two failures of `a_drained_node_leads_nothing_until_it_is_resumed`, and reading the code | `capacity_is_cut_quickly_and_restored_slowly` |
