@@ -93,18 +93,6 @@ func (v *Volume) Unfill() error {
 	)
 }
 
-// TimeSync returns how long a small synced write takes at present.
-func (v *Volume) TimeSync() (time.Duration, error) {
-	began, name := time.Now(), filepath.Join(v.dir, "timed")
-	file, err := os.Create(name)
-	if err != nil {
-		return 0, err
-	}
-	_, err = file.WriteString("timed")
-	err = errors.Join(err, file.Sync())
-	return time.Since(began), errors.Join(err, file.Close(), os.Remove(name))
-}
-
 func (v *Volume) ballast() string { return filepath.Join(v.dir, "ballast") }
 
 // Close unmounts the volume and forgets its contents.

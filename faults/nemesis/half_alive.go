@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"flotilla/faults/check"
-	"flotilla/faults/cluster"
 	"flotilla/faults/disk"
 	"flotilla/faults/history"
 	"flotilla/faults/network"
@@ -69,43 +68,10 @@ func slowApplier(t *turn) {
 	defer t.victim.Disk.SetHealth(disk.Health{})
 	time.Sleep(3 * time.Second)
 	dead := t.others()[0]
-	t.note(doubtful(t.victim, dead), "killing %v", dead)
-	dead.Kill()
-	for until := t.Load.Now() + check.ResumeWithin; t.Load.Now() < until; {
-		t.expectWritesDespite(dead)
-	}
+	t.kill(dead)
+	t.outlastPromise()
 	t.victim.Disk.SetHealth(disk.Health{})
 	t.start(dead)
-}
-
-// expectWritesDespite requires every shard to take a write within 5 s, or within five of the victim's
-// syncs if that is longer. Its drive does one thing at a time, so slow reads delay syncs too.
-func (t *turn) expectWritesDespite(dead *cluster.Node) {
-	since, served := t.Load.Now(), make(chan struct{})
-	longest := make(chan time.Duration, 1)
-	go func() {
-		for most := time.Duration(0); ; {
-			if took, err := t.victim.Disk.TimeSync(); err == nil {
-				most = max(most, took)
-			}
-			select {
-			case <-served:
-				longest <- most
-				return
-			case <-time.After(100 * time.Millisecond):
-			}
-		}
-	}()
-	for len(t.waitingShards(down(dead), since)) > 0 && t.Load.Now() < since+patience {
-		time.Sleep(20 * time.Millisecond)
-	}
-	waited := t.Load.Now() - since
-	close(served)
-	sync := <-longest
-	t.note(doubtful(t.victim, dead), "a shard waited %v, and a sync took up to %v", waited, sync)
-	if waited > max(check.ResumeWithin, 5*sync) {
-		t.Load.Lapse(fmt.Sprintf("%s: a shard took no write for %v, with syncs of %v", t.name, waited, sync))
-	}
 }
 
 // rollingRestart follows the advice in deploy/README.md.
