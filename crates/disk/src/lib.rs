@@ -6,6 +6,7 @@
 
 mod aligned;
 mod batch;
+mod queue_depth;
 mod real;
 mod schedule;
 #[cfg(any(test, feature = "sim"))]
@@ -23,6 +24,7 @@ use std::time::SystemTime;
 
 pub use aligned::AlignedBuf;
 pub use batch::{ReadBatch, ReadMethod};
+pub use queue_depth::QueueDepth;
 pub use real::RealDisk;
 pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};
 #[cfg(any(test, feature = "sim"))]
@@ -83,6 +85,10 @@ pub trait File: Debug + Send + Sync {
     fn sector_bytes(&self) -> usize;
     /// For a [`ReadBatch`] to hand to the kernel. A simulated file has none.
     fn fd(&self) -> Option<BorrowedFd<'_>>;
+    /// What limits its reads, which [`File::read_at`] obeys by itself.
+    fn queue_depth(&self) -> Option<&QueueDepth> {
+        None
+    }
     fn metadata(&self) -> io::Result<Metadata>;
     fn set_modified(&self, time: SystemTime) -> io::Result<()>;
 }

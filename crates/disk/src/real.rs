@@ -14,12 +14,13 @@ use rustix::fs::{fallocate, fcntl_getfl, fcntl_setfl, statx};
 use rustix::io::{Errno, pread, retry_on_intr};
 
 use crate::aligned::is_aligned;
-use crate::{AlignedBuf, Disk, File, Metadata, PAGE_BYTES, check_direct_write};
+use crate::{AlignedBuf, Disk, File, Metadata, PAGE_BYTES, QueueDepth, check_direct_write};
 
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     root: PathBuf,
     writable: bool,
+    depth: Arc<QueueDepth>,
 }
 
 impl RealDisk {
@@ -31,12 +32,12 @@ impl RealDisk {
         for parent in root.ancestors().skip(1).take(missing) {
             fs::File::open(parent).and_then(|dir| dir.sync_all()).map_err(naming(parent))?;
         }
-        Ok(RealDisk { root, writable: true })
+        Ok(RealDisk { root, writable: true, depth: Arc::default() })
     }
 
     /// For looking at a directory, even on a read-only mount. Files that it opens refuse writes.
     pub fn for_reading(root: impl AsRef<Path>) -> RealDisk {
-        RealDisk { root: root.as_ref().to_owned(), writable: false }
+        RealDisk { root: root.as_ref().to_owned(), writable: false, depth: Arc::default() }
     }
 
     pub fn root(&self) -> &Path {
@@ -69,7 +70,8 @@ impl Disk for RealDisk {
     }
 
     fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(RealFile::direct(self.open_with(path, &mut OpenOptions::new())?)))
+        let file = self.open_with(path, &mut OpenOptions::new())?;
+        Ok(Arc::new(RealFile::direct(file, self.depth.clone())))
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
@@ -117,18 +119,25 @@ struct RealFile {
     /// Whether direct I/O was asked for, granted or not.
     is_direct: bool,
     sector_bytes: usize,
+    /// Reads through the page cache say little about the disk.
+    depth: Option<Arc<QueueDepth>>,
 }
 
 impl RealFile {
     fn buffered(file: fs::File) -> RealFile {
-        RealFile { file, is_direct: false, sector_bytes: 1 }
+        RealFile { file, is_direct: false, sector_bytes: 1, depth: None }
     }
 
-    fn direct(file: fs::File) -> RealFile {
+    fn direct(file: fs::File, depth: Arc<QueueDepth>) -> RealFile {
         let sector_bytes = direct_sector_bytes(&file).filter(|_| {
             fcntl_getfl(&file).and_then(|flags| fcntl_setfl(&file, flags | OFlags::DIRECT)).is_ok()
         });
-        RealFile { file, is_direct: true, sector_bytes: sector_bytes.unwrap_or(1) }
+        RealFile {
+            file,
+            is_direct: true,
+            sector_bytes: sector_bytes.unwrap_or(1),
+            depth: sector_bytes.map(|_| depth),
+        }
     }
 
     /// Reads the sectors around the range, of which the last may be cut short by the file's end.
@@ -168,11 +177,13 @@ fn direct_sector_bytes(file: &fs::File) -> Option<usize> {
 
 impl File for RealFile {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        if self.sector_bytes == 1 || is_aligned(offset, buffer, self.sector_bytes) {
-            self.file.read_exact_at(buffer, offset)
-        } else {
-            self.read_widened(offset, buffer)
-        }
+        QueueDepth::with_room(self.queue_depth(), 1, |_| {
+            if self.sector_bytes == 1 || is_aligned(offset, buffer, self.sector_bytes) {
+                self.file.read_exact_at(buffer, offset)
+            } else {
+                self.read_widened(offset, buffer)
+            }
+        })
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -208,6 +219,10 @@ impl File for RealFile {
 
     fn fd(&self) -> Option<BorrowedFd<'_>> {
         Some(self.file.as_fd())
+    }
+
+    fn queue_depth(&self) -> Option<&QueueDepth> {
+        self.depth.as_deref()
     }
 
     fn set_modified(&self, time: SystemTime) -> io::Result<()> {

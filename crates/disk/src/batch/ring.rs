@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use io_uring::{IoUring, opcode, types};
 
 use super::Read;
-use crate::AlignedBuf;
+use crate::{AlignedBuf, QueueDepth};
 
 const DEPTH: usize = 128;
 
@@ -22,10 +22,16 @@ impl Ring {
 
     /// Gives an outcome to each read that succeeds. Returns the ring if it can be used again.
     pub fn read(mut self, reads: &mut [Read], buffer: &mut AlignedBuf) -> Option<Ring> {
-        let bytes = buffer.len();
-        for chunk in reads.chunks_mut(DEPTH) {
-            let in_flight = self.queue(chunk, buffer);
-            if !self.complete(chunk, in_flight) {
+        let (bytes, mut done) = (buffer.len(), 0);
+        while let Some(file) = reads.get(done).map(|read| read.file.clone()) {
+            let wanted = DEPTH.min(reads.len() - done);
+            let have_ended = QueueDepth::with_room(file.queue_depth(), wanted, |count| {
+                let chunk = &mut reads[done..done + count];
+                done += count;
+                let in_flight = self.queue(chunk, buffer);
+                self.complete(chunk, in_flight)
+            });
+            if !have_ended {
                 // The kernel may still write to that memory, so it must never be reused.
                 std::mem::forget(std::mem::replace(buffer, AlignedBuf::zeroed(bytes)));
                 reads.iter_mut().for_each(|read| read.outcome = None);
