@@ -80,6 +80,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [The model of multi-appends](multi-append-model.md) | A model of our own design, under the design study's faults, with a planted bug for each rule | Keeping the study's model, of a design with 44 rules: on paper |
 | [Roles as types](roles.md) | An enum, whose state is lent to the functions that need it | Splitting the replica in two, or a type for each role: on paper |
 | [Qualifying the engine](engine-qualification.md) | Each fault at every operation, two engines side by side, and the real one in the simulator | Random histories alone, which passed with seven bugs in |
+| [Reads in flight](read-queue-depth.md) | One limit for all direct reads, set by how long they take | Limiting only the batched ones: stalls of 14 s |
 | [Fault runs](fault-runs.md) | A judge written from the documents alone, and real ext4 on a drive that we can cut | Copied images, or our own file system: on paper |
 
 [bugs.md](bugs.md) lists the bugs that lost data, gave a wrong answer or hung, with how each was found and the test that guards it.

@@ -149,3 +149,4 @@
 | When most nodes lacked their replicas at once, as after a restore of all of them, one after another would be marked dead and its shards moved to the rest | By reading | `refill::tests::many_nodes_that_lack_their_replicas_are_all_refilled_in_place` |
 | A stall of all disks made leaders rebase every follower that was behind, which turned one catch-up from the log into thousands of snapshots | A run at 40,000 shards, and reading the code | `log_only::a_stall_that_the_leader_shares_turns_no_catch_up_into_a_snapshot` |
 | Once a node's leader capacity had been cut, any one slow second cut it again, so on a noisy machine it stayed low for minutes | Two failures of `a_drained_node_leads_nothing_until_it_is_resumed`, and reading the code | `capacity_is_cut_quickly_and_restored_slowly` |
+| On a drive with slow reads, a node's syncs and checkpoints waited behind its own reads, and shards that needed it stalled for up to a minute | The fault `slow-applier` | The same, and `queue_depth::tests` |
