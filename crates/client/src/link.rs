@@ -33,6 +33,9 @@ const REFUSAL_LIFETIME: Duration = Duration::from_millis(500);
 const BUSY_CALLS: usize = 8;
 /// A message ends with the call that takes it past this size.
 const MESSAGE_BYTES: usize = 64 << 10;
+/// So many followers of a node share the connection that is pinged, where trouble shows soonest. More
+/// could use up its streams, or its window.
+const PINGED_FOLLOWERS: usize = 8;
 
 pub struct Link {
     connection: Connection,
@@ -220,6 +223,8 @@ impl Link {
             let apart = || dialer.connect_lazy(endpoint.keep_alive_timeout(GIVE_UP_AFTER));
             (if is_shared { open.channel.clone() } else { apart() }, watch::Sender::new(()))
         });
+        let channel =
+            if alive.receiver_count() < PINGED_FOLLOWERS { &open.channel } else { channel };
         Some(Attachment { channel: channel.clone(), alive: alive.subscribe(), may_forward })
     }
 
