@@ -150,3 +150,5 @@
 | A stall of all disks made leaders rebase every follower that was behind, which turned one catch-up from the log into thousands of snapshots | A run at 40,000 shards, and reading the code | `log_only::a_stall_that_the_leader_shares_turns_no_catch_up_into_a_snapshot` |
 | Once a node's leader capacity had been cut, any one slow second cut it again, so on a noisy machine it stayed low for minutes | Two failures of `a_drained_node_leads_nothing_until_it_is_resumed`, and reading the code | `capacity_is_cut_quickly_and_restored_slowly` |
 | On a drive with slow reads, a node's syncs and checkpoints waited behind its own reads, and shards that needed it stalled for up to a minute | The fault `slow-applier` | The same, and `queue_depth::tests` |
+| A damaged log-only leader took a follower that lacked its base to be beyond its log, while it was sending that log from its WAL. `recover` would then have dropped acknowledged writes for nothing | By reading | `log_only::recover_waits_while_a_damaged_voter_passes_on_its_log_from_before_the_damage` |
+| With two damaged voters and a sound one that needed a snapshot, the shard was down for good: `recover` counted on the damaged one that did not lead | By reading | `log_only::recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date` |

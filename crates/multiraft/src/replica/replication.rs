@@ -78,8 +78,8 @@ impl Replica {
                 return;
             }
         }
-        let lacks_base = matches!(message.body, Body::Rejected { index, .. }
-            if self.log_only().is_some_and(|it| it.base.index == index));
+        let lacks_base =
+            matches!(message.body, Body::Rejected { index, .. } if self.log_begins_after(index));
         self.consensus.step(message);
         if lacks_base
             && self.consensus.standing() == Standing::Leader

@@ -56,6 +56,15 @@ impl Replica {
         segments
     }
 
+    /// Whether it is log-only, and can send nothing up to `index`, its base. One that skipped nothing
+    /// may still have earlier entries in its WAL.
+    pub(super) fn log_begins_after(&self, index: LogIndex) -> bool {
+        let entries = self.consensus.entries();
+        self.log_only().is_some_and(|it| it.base.index == index)
+            && index < entries.first_cached()
+            && entries.locate(index).is_none()
+    }
+
     /// For a follower that needs what this leader has neither cached nor in its WAL. Each segment
     /// is sent when the one before has been acknowledged.
     pub(super) fn send_tail(&mut self, to: ReplicaId, base: EntryId, env: &Env, out: &mut Outbox) {

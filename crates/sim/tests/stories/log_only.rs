@@ -365,3 +365,45 @@ fn a_rescue_does_not_go_on_from_an_old_state_that_a_power_loss_could_take_back()
         }
     });
 }
+
+#[test]
+fn recover_waits_while_a_damaged_voter_passes_on_its_log_from_before_the_damage() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [leader, damaged, behind] = cast(sim, ROOM);
+        let slow = sim.inject(Fault::SlowCatchUp(damaged, secs(10_000)));
+        let absence = sim.inject(Fault::Kill(behind));
+        append_many(sim, ROOM, 100);
+        sim.run_for(secs(3));
+        sim.stop_replica(damaged, ROOM, StopReason::Damaged);
+        sim.run_for(secs(1));
+        sim.inject(Fault::Kill(leader));
+        sim.heal(&absence);
+        sim.run_for(secs(6));
+        assert_eq!(sim.leader(ROOM), Some(damaged));
+        assert_eq!(sim.recover_shards(), 0);
+        sim.heal(&slow);
+        assert!(takes_a_write_within(sim, 5));
+    });
+}
+
+#[test]
+fn recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let [leader, damaged, behind] = cast(sim, ROOM);
+        append(sim, ROOM, "old");
+        sim.run_for(secs(3));
+        let absence = sim.inject(Fault::Kill(behind));
+        append_many(sim, ROOM, 200);
+        sim.inject(Fault::SlowCatchUp(damaged, secs(10_000)));
+        for node in [damaged, leader] {
+            sim.stop_replica(node, ROOM, StopReason::Damaged);
+            sim.run_for(secs(1));
+        }
+        sim.heal(&absence);
+        sim.run_for(secs(10));
+        sim.allow_divergence(ROOM);
+        assert_eq!(sim.recover_shards(), 1);
+        sim.run_for(secs(2));
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
