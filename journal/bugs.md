@@ -152,3 +152,4 @@
 | On a drive with slow reads, a node's syncs and checkpoints waited behind its own reads, and shards that needed it stalled for up to a minute | The fault `slow-applier` | The same, and `queue_depth::tests` |
 | A damaged log-only leader took a follower that lacked its base to be beyond its log, while it was sending that log from its WAL. `recover` would then have dropped acknowledged writes for nothing | By reading | `log_only::recover_waits_while_a_damaged_voter_passes_on_its_log_from_before_the_damage` |
 | With two damaged voters and a sound one that needed a snapshot, the shard was down for good: `recover` counted on the damaged one that did not lead | By reading | `log_only::recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date` |
+| A leader whose reads were each just short of a stall kept a shard that needed many in a row, and that shard took no write for over 5 s | Simulator seed 20544 | `progress::a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_for_them` |

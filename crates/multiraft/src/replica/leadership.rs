@@ -55,6 +55,8 @@ pub struct Leadership {
     ticked_at: Moment,
     tick_at: Moment,
     ask_if_removed_at: Option<Moment>,
+    /// The commit index at a tick, and when that was. It stays until that much is applied.
+    pub to_apply: (LogIndex, Moment),
 }
 
 impl Leadership {
@@ -79,6 +81,7 @@ impl Leadership {
             ticked_at: now,
             tick_at: Moment::NEVER,
             ask_if_removed_at: None,
+            to_apply: (LogIndex::ZERO, now),
         }
     }
 
@@ -183,6 +186,9 @@ impl Replica {
         lead.load = std::mem::take(&mut lead.requests) * 1000 / (elapsed.as_millis() as u64).max(1);
         let was_busy = std::mem::take(&mut lead.proposed);
         lead.tick_at = Moment::NEVER;
+        if lead.to_apply.0 <= self.consensus.entries().applied() {
+            lead.to_apply = (self.consensus.commit(), env.now);
+        }
 
         self.ask_if_removed(&mut lead.ask_if_removed_at, env, out);
         // Thousands of shards lag together, and a review brings their ticks forward if need be.

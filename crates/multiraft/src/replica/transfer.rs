@@ -84,13 +84,22 @@ impl Replica {
     }
 
     fn trouble(&self, lead: &Leadership, is_tick: bool, env: &Env) -> Option<Reason> {
-        let entries = self.consensus.entries();
-        let is_behind = self.fetching
-            && lead.since + APPLY_PATIENCE <= env.now
-            && entries.id_at(entries.applied().next()).is_some_and(|it| it.term < lead.term);
+        let is_behind = self.fetching && self.has_applied_for_too_long(lead, env);
         let stopped = self.stopped.as_ref().map(|_| Reason::Stopped);
         let is_due = |it: &Reason| it.is_stall() || is_tick || env.beat.leaders <= MOST_AT_ONCE;
         stopped.or(env.trouble.filter(is_due)).or(is_behind.then_some(Reason::ApplyBacklog))
+    }
+
+    fn has_applied_for_too_long(&self, lead: &Leadership, env: &Env) -> bool {
+        let entries = self.consensus.entries();
+        let is_inherited = lead.since + APPLY_PATIENCE <= env.now
+            && entries.id_at(entries.applied().next()).is_some_and(|it| it.term < lead.term);
+        // Reads that are each short of a stall add up to one. Those that only queue would do so anywhere.
+        let (index, since) = lead.to_apply;
+        let is_stalled = entries.applied() < index
+            && since + env.config.disk_stall_after <= env.now
+            && !env.config.is_prompt(env.beat.wait);
+        is_inherited || is_stalled
     }
 
     pub(super) fn voter(&self, member: &Member, env: &Env) -> Voter {

@@ -132,6 +132,21 @@ fn a_follower_that_applies_slowly_does_not_hold_its_shard_up_when_the_leader_die
     }
 }
 
+/// Some read ends every second, so the node has not stalled, but each shard needs many in a row.
+#[test]
+fn a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_for_them() {
+    tell(roomy(1), |sim| {
+        let leader = sim.leader(ROOM).unwrap();
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        sim.run_for(secs(40));
+        sim.inject(Fault::SlowReads(leader, ms(950)));
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        sim.run_for(ms(50));
+        let stall = longest_stall(sim, secs(1), ms(50), 10);
+        assert!(stall < secs(4), "{stall:?}");
+    });
+}
+
 #[test]
 fn a_slow_followers_backlog_is_bounded_and_its_shard_resumes_though_it_is_needed() {
     for victim in [0, 2] {
