@@ -125,11 +125,16 @@ pub struct Voters {
     pub new: Vec<Serial>,
 }
 
+type SerialAndTerm = (Serial, u64);
+
 /// Reads the frames that one process sends, and spells out the replies that only give a number.
 #[derive(Default)]
 pub struct Frames {
     /// What each list asked of this node, by its sender, its reply's tag and its number.
     received: BTreeMap<(NodeId, u8, Number), Vec<Sent>>,
+    /// What the WAL said at each request to confirm a round, by its shard, term and round. An answer's
+    /// frame may be held until a later turn, by when the replica may have entered a later term.
+    asked: BTreeMap<(ShardId, u64, u64), VecDeque<Option<SerialAndTerm>>>,
     /// What each peer will take it to mean, when a number is settled.
     unsettled: BTreeMap<NodeId, VecDeque<(Number, Sent)>>,
 }
@@ -161,6 +166,13 @@ impl Frames {
                     |it: &Address| answer(*it, Claim::Confirms { had: replica(it.shard) });
                 self.received
                     .insert((peer, CONFIRMED, number), reads.iter().map(confirm).collect());
+            } else if channel == Channel::Live && usize::from(tag) < LANES {
+                for (shard, Message { term: Term(term), body, .. }) in messages(section)? {
+                    if let Body::Confirm { round } = body {
+                        let asked = self.asked.entry((shard, term, round)).or_default();
+                        asked.push_back(replica(shard));
+                    }
+                }
             }
         }
         Ok(())
@@ -207,13 +219,13 @@ impl Frames {
                     sent.extend(accepted.map(|(_, answer)| answer));
                 }
                 lane if usize::from(lane) < LANES => {
-                    let mut input = Decoder(section);
-                    while !input.is_empty() {
-                        let (shard, message) =
-                            Message::decode(&mut input, &payload, NodeId(0), NodeId(0))?;
+                    for (shard, message) in messages(section)? {
                         let mut one = Sent::of(shard, &message);
-                        if let Body::Confirmed { .. } = message.body
-                            && let had @ Some((serial, _)) = replica(shard)
+                        if let Body::Confirmed { round } = message.body
+                            && let asked = self.asked.get_mut(&(shard, one.term, round))
+                            && let had @ Some((serial, _)) = asked
+                                .and_then(VecDeque::pop_front)
+                                .unwrap_or_else(|| replica(shard))
                             && serial == one.from
                         {
                             one.claim = Claim::Confirms { had };
@@ -235,6 +247,14 @@ impl Sent {
     fn of(shard: ShardId, message: &Message) -> Sent {
         Sent { shard, from: message.from.serial, term: message.term.0, claim: claim(message) }
     }
+}
+
+fn messages(section: &[u8]) -> Result<Vec<(ShardId, Message)>, Malformed> {
+    let section = Bytes::copy_from_slice(section);
+    let mut input = Decoder(&section);
+    let next =
+        || (!input.is_empty()).then(|| Message::decode(&mut input, &section, NodeId(0), NodeId(0)));
+    std::iter::from_fn(next).collect()
 }
 
 /// What the header says is settled, and the sections.
