@@ -153,3 +153,4 @@
 | A damaged log-only leader took a follower that lacked its base to be beyond its log, while it was sending that log from its WAL. `recover` would then have dropped acknowledged writes for nothing | By reading | `log_only::recover_waits_while_a_damaged_voter_passes_on_its_log_from_before_the_damage` |
 | With two damaged voters and a sound one that needed a snapshot, the shard was down for good: `recover` counted on the damaged one that did not lead | By reading | `log_only::recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date` |
 | A leader whose reads were each just short of a stall kept a shard that needed many in a row, and that shard took no write for over 5 s | Simulator seed 20544 | `progress::a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_for_them` |
+| A damaged leader that could not bring a returning voter up to date led for ever, although the log-only voter's tail had all that was needed | The simulator, with far more log-only voters than it usually makes | `log_only::a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs` |

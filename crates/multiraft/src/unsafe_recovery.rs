@@ -102,7 +102,7 @@ impl Remains {
     }
 
     /// Whether a `leader` with no state, which can send no snapshot, has a sound voter to hand over to.
-    /// One that has found that it has none goes on leading, so no other gets to try.
+    /// One that has found that it has none goes on leading only if no other could do better.
     fn can_pass_log_on(&self, leader: &Remnant) -> bool {
         self.0.iter().filter(|it| it.has_state() && !it.quarantined).any(|it| {
             leader.membership.get(it.id()).is_some_and(Member::votes)

@@ -159,7 +159,9 @@ impl Replica {
     fn rank(&self, env: &Env) -> u32 {
         let Some(me) = self.membership.get(self.id) else { return 0 };
         if self.stopped.is_some() {
-            return self.membership.voters().count() as u32;
+            // One that has just led in vain goes after any other that is stopped.
+            let has_led_in_vain = !self.beyond_log().is_empty();
+            return self.membership.voters().count() as u32 + 2 * u32::from(has_led_in_vain);
         }
         let mine = self.precedence(me, env);
         let rivals = self.membership.voters().filter(|voter| env.is_up(voter));

@@ -45,6 +45,8 @@ pub struct StoppedFollower {
     pub reason: StopReason,
     pub applied: LogIndex,
     pub is_full: bool,
+    /// If so, `applied` is its base.
+    pub is_log_only: bool,
 }
 
 impl Lag {
@@ -198,7 +200,8 @@ mod tests {
         let mut followers = Followers::default();
         for is_full in [false, true] {
             let (reason, applied) = (StopReason::Damaged, LogIndex(3));
-            followers.mark_stopped(A, StoppedFollower { reason, applied, is_full });
+            followers
+                .mark_stopped(A, StoppedFollower { reason, applied, is_full, is_log_only: false });
         }
         followers.mark_running(B);
         assert!(followers.stopped(A).is_some_and(|it| it.is_full));

@@ -355,7 +355,7 @@ impl Replica {
                     self.doubt(message.from, applied);
                 }
                 if let Some(lead) = self.role.leader_mut() {
-                    let stopped = StoppedFollower { reason, applied, is_full };
+                    let stopped = StoppedFollower { reason, applied, is_full, is_log_only };
                     lead.followers.mark_stopped(message.from, stopped);
                 }
             }

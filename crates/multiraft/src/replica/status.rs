@@ -154,7 +154,7 @@ impl Replica {
                     self.state_that_tail_follows().map_or(it.state, |_| self.consensus.last())
                 })
                 .map(|kept| (kept.term.0, kept.index.0)),
-            beyond_log: self.beyond_log(),
+            beyond_log: if self.role.leads() { self.beyond_log() } else { Vec::new() },
             slot: self.state.slot(),
             tokens: self.state.tokens(),
             quarantined: self.quarantined,

@@ -194,6 +194,19 @@ impl Replica {
         noted.filter(|(term, _)| *term == self.consensus.term()).map(|&(_, node)| node).collect()
     }
 
+    /// Whether a log-only follower may have what this stopped leader cannot send. Each that takes over
+    /// has an earlier base than the last, so that ends.
+    pub(super) fn should_yield_to_longer_tail(&self, lead: &Leadership, env: &Env) -> bool {
+        let own_base = self.log_only().map_or(LogIndex::MAX, |it| it.base.index);
+        let has_longer_tail = |member: &Member| {
+            let stopped = lead.followers.stopped(member.id);
+            stopped.is_some_and(|it| it.is_log_only && it.applied < own_base)
+                && member.votes()
+                && self.is_sound(member, env)
+        };
+        !self.beyond_log().is_empty() && self.others().any(has_longer_tail)
+    }
+
     /// Whether, as its leader sees it, `member` keeps up and has a state that it could serve.
     pub(super) fn is_complete(&self, lead: &Leadership, member: &Member, env: &Env) -> bool {
         let is_stopped = match member.id == self.id {

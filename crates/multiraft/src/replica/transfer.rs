@@ -70,6 +70,9 @@ impl Replica {
             even_share: env.even_share,
         };
         match choose(&group, &self.voter(self.membership.get(self.id)?, env), &others) {
+            Choice::Stay if self.stopped.is_some() => {
+                return self.should_yield_to_longer_tail(lead, env).then_some(Reason::Stopped);
+            }
             Choice::Stay => {}
             Choice::StepDown(reason) => return Some(reason),
             Choice::Transfer(_, Reason::Preferred | Reason::HotShard)

@@ -407,3 +407,18 @@ fn recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date()
         assert_eq!(sim.read_log(ROOM), ["old"]);
     });
 }
+
+#[test]
+fn a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs() {
+    tell(Shape::plain(3, 1), |sim| {
+        let Scene { complete, log_only, loss, .. } = make_a_log_only_voter(sim);
+        append_many(sim, ROOM, 300);
+        sim.inject(Fault::Kill(log_only));
+        sim.stop_replica(complete, ROOM, StopReason::Damaged);
+        sim.heal(&loss);
+        sim.run_for(secs(5));
+        assert_eq!(sim.leader(ROOM), Some(complete));
+        sim.heal_all();
+        assert!(takes_a_write_within(sim, 5));
+    });
+}
