@@ -154,3 +154,5 @@
 | With two damaged voters and a sound one that needed a snapshot, the shard was down for good: `recover` counted on the damaged one that did not lead | By reading | `log_only::recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date` |
 | A leader whose reads were each just short of a stall kept a shard that needed many in a row, and that shard took no write for over 5 s | Simulator seed 20544 | `progress::a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_for_them` |
 | A damaged leader that could not bring a returning voter up to date led for ever, although the log-only voter's tail had all that was needed | The simulator, with far more log-only voters than it usually makes | `log_only::a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs` |
+| A leader that had stepped down for its slow links kept its reads waiting, so it refused all requests as overloaded, and clients stayed with it for 10 s | The drill `link-1-mbit` | `overload::a_leader_that_steps_down_for_its_links_lets_go_of_its_requests` |
+| The Rust client's followers waited up to 7 s on a lossy link, on a connection of their own that no ping watched | The clients' faults | `lossy-node` |

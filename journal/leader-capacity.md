@@ -41,6 +41,10 @@ The simulator's story took 8.9 s without them, with syncs of up to 1.2 s, and un
 At 40,000 writes/s the long stalls came while the slow node led few shards or none. In the runs that were watched, the hosts' threads waited for a core about as long as
 they ran, so we take the cause to be the machine. **That is not proven:** these rows need a run on quiet cores.
 
+That guess was wrong, at least in part. On quiet cores 1 Mbit/s at 40,000 writes/s still stalled for 9.5 and 10.1 s, though the shards had new leaders after 2 s. Reads on the fast path went on waiting
+in the old leader for confirmations, and kept its budget of requests full. Clients took each refusal for a busy leader's, and stayed. Turning away parked requests alone left 6.3 and 7.7 s.
+With the reads let go too, two runs of 20 s stalled for 2.0 s.
+
 On `d9aebb6`, with the machine about half as busy, the longest stalls were 2.4 and 2.9 s at 10 Mbit/s (10,000 and 40,000 writes/s; 216 and 158 moves), and 1.4 and 2.6 s
 with 15% loss (60 and 40,000; 172 and 266 moves). The three heavier runs had 24,000 to 71,000 errors. 1 Mbit/s was not run again.
 

@@ -123,8 +123,10 @@ impl Host {
         if !has_changed && resync.is_empty() {
             return false;
         }
+        // Its leaders are about to step down, and their reads would go on waiting, and fill the node.
+        let is_cut_off = self.vitals.meter.links_stalled;
         for &peer in self.sessions.keys() {
-            if resync.contains(&peer) || self.peers.up(peer).is_none() {
+            if is_cut_off || resync.contains(&peer) || self.peers.up(peer).is_none() {
                 self.multi_appends.sender.abandon_reads(peer, &mut self.lanes);
             }
         }

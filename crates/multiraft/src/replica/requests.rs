@@ -14,6 +14,7 @@ use super::Replica;
 use super::leadership::Leadership;
 use super::read_index::ClientRead;
 use super::time::WallBounds;
+use crate::balance::Reason;
 use crate::env::Env;
 use crate::membership::Member;
 use crate::numbers::LogIndex;
@@ -122,6 +123,10 @@ impl Replica {
             self.waiting.fail_all(Error::NotLeader { leader: Some(leader.node) }, out);
         } else if !self.reaches_quorum(env) {
             self.waiting.fail_all(Error::NoQuorum, out);
+        } else if env.trouble == Some(Reason::LinksStalled) {
+            // It will hear of no election in time. Parked requests would fill the node, and clients
+            // would take its refusals for a busy leader's.
+            self.waiting.fail_all(Error::NotLeader { leader: None }, out);
         }
         while let Some(request) = self.waiting.pop_if(|_, since| since + PARK_TIME <= env.now) {
             out.fail(request.ticket, Error::NotLeader { leader: None });

@@ -106,3 +106,24 @@ fn a_burst_of_large_writes_is_refused_by_its_bytes() {
     assert!(sim.refusals(Limit::Requests) > 0);
     sim.finish();
 }
+
+/// A client takes a refusal for a leader's, and would not look for the new one.
+#[test]
+fn a_leader_that_steps_down_for_its_links_lets_go_of_its_requests() {
+    let mut sim = Sim::new(Seed(0), busy(Shape::plain(3, 1).with_checkpoints_of(4 << 20)));
+    let node = sim.leader(ROOM).unwrap();
+    sim.inject(Fault::SlowLink(node, 2000));
+    let write = sim.new_append(ROOM, vec![7; 1000]);
+    let refusals_after = |sim: &mut Sim, millis| {
+        for _ in 0..millis / 5 {
+            sim.ask_as(CLIENT, node, sim.whole_log(ROOM));
+            sim.send_to(node, write);
+            sim.run_for(ms(5));
+        }
+        sim.refusals(Limit::Requests) + sim.refusals(Limit::Copyset)
+    };
+    let refusals = refusals_after(&mut sim, 3000);
+    assert!(refusals > 0 && sim.leader(ROOM) != Some(node));
+    assert_eq!(refusals_after(&mut sim, 1500), refusals);
+    sim.finish();
+}
