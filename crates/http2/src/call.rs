@@ -17,6 +17,9 @@ pub struct Call<S: Service> {
     waker: Waker,
     /// `None` once the request has ended.
     pub window: Option<ReceiveWindow>,
+    /// What its `content-length` has yet to bring.
+    pub bytes_due: Option<u64>,
+    pub has_run: bool,
     /// See [`SendWindows`].
     pub credit: i64,
     /// Whether it is in line for the connection's window.
@@ -42,16 +45,30 @@ pub enum Stop {
 }
 
 impl<S: Service> Call<S> {
-    pub fn new(slot: Arc<Slot>, window: Option<ReceiveWindow>, answer: S::Future) -> Call<S> {
+    pub fn new(
+        slot: Arc<Slot>,
+        window: Option<ReceiveWindow>,
+        bytes_due: Option<u64>,
+        answer: S::Future,
+    ) -> Call<S> {
         Call {
             waker: slot.clone().into(),
             slot,
             window,
+            bytes_due,
+            has_run: false,
             credit: 0,
             is_starved: false,
             unsent: Bytes::new(),
             answer: Answer::Awaited(Box::pin(answer)),
         }
+    }
+
+    /// Returns whether so many more bytes of its request agree with its `content-length`.
+    pub fn count_received(&mut self, bytes: usize, ends: bool) -> bool {
+        let Some(due) = self.bytes_due else { return true };
+        self.bytes_due = due.checked_sub(bytes as u64);
+        self.bytes_due.is_some_and(|due| due == 0 || !ends)
     }
 
     pub fn is_held_back(&self) -> bool {

@@ -7,7 +7,7 @@
 use bytes::{Buf, BufMut};
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
-const HEADER_BYTES: usize = 9;
+pub const HEADER_BYTES: usize = 9;
 /// The longest payload that we take.
 pub const MOST_BYTES: usize = 256 << 10;
 /// The longest that every peer takes, and so the longest that we send.
@@ -99,16 +99,18 @@ impl Frame<'_> {
         let (stream, has) = (bytes.get_u32() & LARGEST, |flag| flags & flag != 0);
         Ok(match (kind, stream, length) {
             (DATA, 1.., _) => {
-                let data = strip(bytes, has(PADDED), 0)?;
+                let data = strip(bytes, has(PADDED))?;
                 let padding = bytes.len() - data.len();
                 Frame::Data { stream, data, padding, ends: has(END_STREAM) }
             }
-            (HEADERS, 1.., _) => Frame::Headers {
-                stream,
-                fragment: strip(bytes, has(PADDED), if has(PRIORITISED) { 5 } else { 0 })?,
-                is_whole: has(END_HEADERS),
-                ends: has(END_STREAM),
-            },
+            (HEADERS, 1.., _) => {
+                let mut fragment = strip(bytes, has(PADDED))?;
+                if has(PRIORITISED) {
+                    skip_priority(&mut fragment, stream)?;
+                }
+                let (is_whole, ends) = (has(END_HEADERS), has(END_STREAM));
+                Frame::Headers { stream, fragment, is_whole, ends }
+            }
             (CONTINUATION, 1.., _) => {
                 Frame::Continuation { stream, fragment: bytes, is_last: has(END_HEADERS) }
             }
@@ -122,7 +124,8 @@ impl Frame<'_> {
             (WINDOW_UPDATE, _, 4) => {
                 Frame::WindowUpdate { stream, bytes: bytes.get_u32() & LARGEST }
             }
-            (PRIORITY, 1.., 5) | (GOAWAY, 0, 8..) | (10.., ..) => Frame::Other,
+            (PRIORITY, 1.., 5) => skip_priority(&mut bytes, stream).map(|()| Frame::Other)?,
+            (GOAWAY, 0, 8..) | (10.., ..) => Frame::Other,
             (PRIORITY | RST_STREAM, 1.., _)
             | (SETTINGS | PING | GOAWAY, 0, _)
             | (WINDOW_UPDATE, ..) => {
@@ -134,12 +137,22 @@ impl Frame<'_> {
     }
 }
 
-/// Takes off the padding, and `skipped` more bytes at the start.
-fn strip(payload: &[u8], is_padded: bool, skipped: usize) -> Result<&[u8], Violation> {
+/// Takes off the padding.
+fn strip(payload: &[u8], is_padded: bool) -> Result<&[u8], Violation> {
     let padding = payload.first().filter(|_| is_padded).map_or(0, |&bytes| bytes.into());
     payload
-        .get(usize::from(is_padded) + skipped..payload.len().saturating_sub(padding))
+        .get(usize::from(is_padded)..payload.len().saturating_sub(padding))
         .ok_or(Violation(Code::Protocol, "a frame is shorter than its padding"))
+}
+
+fn skip_priority(payload: &mut &[u8], stream: u32) -> Result<(), Violation> {
+    match payload.split_off(..5).map(|mut priority| priority.get_u32() & LARGEST) {
+        None => Err(Violation(Code::FrameSize, "a priority is cut short")),
+        Some(parent) if parent == stream => {
+            Err(Violation(Code::Protocol, "a call depends on itself"))
+        }
+        Some(_) => Ok(()),
+    }
 }
 
 /// Cuts what a client sends into frames. Holds no memory between them.
@@ -150,11 +163,12 @@ pub struct Splitter {
 }
 
 impl Splitter {
-    pub fn feed(
+    /// Stops early if `deliver` returns false. Returns the bytes that it has not taken.
+    pub fn feed<'a>(
         &mut self,
-        mut bytes: &[u8],
-        mut deliver: impl FnMut(Frame) -> Result<(), Violation>,
-    ) -> Result<(), Violation> {
+        mut bytes: &'a [u8],
+        mut deliver: impl FnMut(Frame) -> Result<bool, Violation>,
+    ) -> Result<&'a [u8], Violation> {
         if self.preface_seen < PREFACE.len() {
             let part = take(&mut bytes, PREFACE.len() - self.preface_seen);
             if !PREFACE[self.preface_seen..].starts_with(part) {
@@ -162,20 +176,21 @@ impl Splitter {
             }
             self.preface_seen += part.len();
         }
-        while !bytes.is_empty() {
+        let mut wants_more = true;
+        while wants_more && !bytes.is_empty() {
             if self.partial.is_empty()
                 && let Some(frame) = bytes.split_off(..known_length(bytes)?)
             {
-                deliver(Frame::parse(frame)?)?;
+                wants_more = deliver(Frame::parse(frame)?)?;
                 continue;
             }
             let missing = known_length(&self.partial)? - self.partial.len();
             self.partial.extend_from_slice(take(&mut bytes, missing));
             if self.partial.len() == known_length(&self.partial)? {
-                deliver(Frame::parse(&std::mem::take(&mut self.partial))?)?;
+                wants_more = deliver(Frame::parse(&std::mem::take(&mut self.partial))?)?;
             }
         }
-        Ok(())
+        Ok(bytes)
     }
 }
 

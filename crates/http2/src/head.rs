@@ -10,20 +10,21 @@ use crate::hpack::{self, Decoder, Field};
 /// Of a request's headers, once they are decoded.
 pub const MOST_BYTES: usize = 16 << 10;
 
-/// `None` if the request is malformed or too large. Its URI is only a path, since every host is this one.
-pub fn decode(decoder: &mut Decoder, block: &[u8]) -> Result<Option<Request<()>>, Violation> {
+/// A request's headers or trailers. `None` if they are malformed or too large.
+pub fn decode(decoder: &mut Decoder, block: &[u8]) -> Result<Option<Head>, Violation> {
     let mut head = Some(Head::default());
     decoder.decode(block, |field| _ = head.take_if(|head| head.add(field).is_none()))?;
-    Ok(head.and_then(Head::finish))
+    Ok(head)
 }
 
 #[derive(Default)]
-struct Head {
+pub struct Head {
     method: Option<Bytes>,
     scheme: Option<Bytes>,
     authority: Option<Bytes>,
     path: Option<Bytes>,
     headers: HeaderMap,
+    pub content_length: Option<u64>,
     bytes: usize,
 }
 
@@ -37,7 +38,12 @@ impl Head {
             b":path" => &mut self.path,
             b"connection" | b"keep-alive" | b"proxy-connection" | b"transfer-encoding"
             | b"upgrade" => return None,
+            b"te" if field.value != "trailers" => return None,
             name => {
+                if name == b"content-length" {
+                    let length = str::from_utf8(&field.value).ok()?.parse().ok()?;
+                    (*self.content_length.get_or_insert(length) == length).then_some(())?;
+                }
                 let value = HeaderValue::from_maybe_shared(field.value).ok()?;
                 let name = HeaderName::from_lowercase(name).ok()?;
                 return self.headers.try_append(name, value).ok().map(drop);
@@ -46,7 +52,12 @@ impl Head {
         (pseudo_header.replace(field.value).is_none() && self.headers.is_empty()).then_some(())
     }
 
-    fn finish(self) -> Option<Request<()>> {
+    pub fn are_trailers(&self) -> bool {
+        [&self.method, &self.scheme, &self.authority, &self.path].iter().all(|it| it.is_none())
+    }
+
+    /// Its URI is only a path, since every host is this one.
+    pub fn into_request(self) -> Option<Request<()>> {
         let mut request = self.scheme.map(|_| Request::new(()))?;
         let path = self.path.filter(|path| path.starts_with(b"/"))?;
         *request.method_mut() = Method::from_bytes(&self.method?).ok()?;

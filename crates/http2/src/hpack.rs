@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use httlib_huffman::DecoderSpeed;
+use httlib_huffman::encoder::table::ENCODE_TABLE;
 
 use crate::frame::{Code, Violation};
 
@@ -135,7 +136,12 @@ fn string(input: &mut &[u8]) -> Option<Bytes> {
     }
     let mut text = Vec::with_capacity(length * 8 / 5);
     httlib_huffman::decode(bytes, &mut text, DecoderSpeed::FourBits).ok()?;
-    Some(text.into())
+    // The library takes some padding that is not all ones.
+    let bits: usize = text.iter().map(|&byte| usize::from(ENCODE_TABLE[usize::from(byte)].0)).sum();
+    let padding = (8 * length).checked_sub(bits).filter(|&bits| bits < 8)?;
+    // Long codes would leave it several times the room that the limits count.
+    text.shrink_to(2 * text.len());
+    bytes.last().is_none_or(|last| last.trailing_ones() as usize >= padding).then(|| text.into())
 }
 
 pub fn encode(name: &[u8], value: &[u8], block: &mut Vec<u8>) {
@@ -179,6 +185,26 @@ mod tests {
             let (value, mut block) = ("x".repeat(length), vec![EMPTY_TABLE]);
             encode(b"name", value.as_bytes(), &mut block);
             assert_eq!(decode(&mut Decoder::default(), &block), Some(format!("name={value} ")));
+        }
+    }
+
+    #[test]
+    fn a_huffman_code_is_padded_with_fewer_than_eight_ones() {
+        // The code of `a` is 00011.
+        assert_eq!(string(&mut &b"\x81\x1f"[..]).unwrap(), "a");
+        for code in [&b"\x81\x18"[..], b"\x81\x1b", b"\x82\x1f\xff", b"\x84\xff\xff\xff\xff"] {
+            assert_eq!(string(&mut &code[..]), None);
+        }
+    }
+
+    #[test]
+    fn the_table_keeps_to_its_size_whatever_is_put_in_it() {
+        let (decoder, mut entry) = (&mut Decoder::default(), Vec::new());
+        encode(b"name", &[b'x'; TABLE_BYTES], &mut entry);
+        entry[0] = 0x40;
+        for (block, fields) in [(b"\x40\0\0".repeat(1000), 128), (vec![0x20], 0), (entry, 0)] {
+            decode(decoder, &[b"\x3f\xe1\x1f", &block[..]].concat()).unwrap();
+            assert_eq!((decoder.table.len(), decoder.bytes), (fields, 32 * fields));
         }
     }
 

@@ -10,11 +10,12 @@
 //!    └───── serve ◄────┴─ call ◄─ agenda ◄──── its waker
 //! ```
 //!
-//! What a peer can make it hold is bounded: one frame and one header block, the windows, the calls
-//! that [`Limits`] allows, one piece of each answer, and what one write left unsent.
+//! What a peer can make it hold is bounded: one read, one frame and one header block, the windows, the
+//! calls that [`Limits`] allows, one piece of each answer, and what one write left unsent. So is the
+//! work that it does before the thread's other tasks get their turn.
 //!
-//! It pushes nothing, ignores priorities, a request's trailers and its `content-length`, and does not
-//! compress the headers that it sends.
+//! It pushes nothing, ignores priorities and a request's trailers, and does not compress the headers
+//! that it sends.
 
 mod agenda;
 mod call;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::task::coop::unconstrained;
 use tokio::time::{Instant, Sleep, sleep};
@@ -38,6 +39,7 @@ pub async fn serve(
     let mut connection = Connection {
         socket,
         splitter: Splitter::default(),
+        backlog: None,
         session,
         is_flushed: true,
         silent_ticks: 0,
@@ -51,6 +53,8 @@ pub async fn serve(
 struct Connection<'a, T, S: Service, C> {
     socket: T,
     splitter: Splitter,
+    /// What is left of the last read, if the session could not take it all.
+    backlog: Option<Bytes>,
     session: Session<S>,
     /// TLS may hold back what it was given.
     is_flushed: bool,
@@ -69,8 +73,8 @@ where
 {
     fn poll(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         for _ in 0..ROUNDS_PER_POLL {
-            let was_flooded = self.session.out.is_flooded();
-            let read = if was_flooded { Poll::Pending } else { self.poll_read(context)? };
+            let was_behind = !self.session.takes_frames();
+            let read = if was_behind { Poll::Pending } else { self.poll_read(context)? };
             if read == Poll::Ready(0) {
                 return Poll::Ready(Ok(()));
             }
@@ -79,11 +83,15 @@ where
             }
             self.run_calls(context);
             let is_blocked = self.poll_write(context)?.is_pending();
-            if !is_blocked && self.session.is_finished() {
-                return Pin::new(&mut self.socket).poll_shutdown(context);
+            // TLS may have to wait for room to say goodbye, and the timer must still be heard.
+            if !is_blocked
+                && self.session.is_finished()
+                && Pin::new(&mut self.socket).poll_shutdown(context)?.is_ready()
+            {
+                return Poll::Ready(Ok(()));
             }
 
-            let can_read = (read.is_ready() || was_flooded) && !self.session.out.is_flooded();
+            let can_read = (read.is_ready() || was_behind) && self.session.takes_frames();
             let can_run = self.session.has_calls_to_run() && !self.session.out.is_full();
             if !can_read && !can_run && self.session.agenda.prepare_to_sleep(context.waker()) {
                 return Poll::Pending;
@@ -99,18 +107,32 @@ where
     }
 
     fn poll_read(&mut self, context: &mut Context) -> Poll<io::Result<usize>> {
+        if let Some(backlog) = self.backlog.take() {
+            let rest = self.feed(context, &backlog)?;
+            self.backlog = (!rest.is_empty()).then(|| backlog.slice_ref(rest));
+            return Poll::Ready(Ok(backlog.len()));
+        }
         let mut buffer = [MaybeUninit::uninit(); READ_BYTES];
         let mut buffer = ReadBuf::uninit(&mut buffer);
         ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
+        let rest = self.feed(context, buffer.filled())?;
+        self.backlog = (!rest.is_empty()).then(|| Bytes::copy_from_slice(rest));
+        Poll::Ready(Ok(buffer.filled().len()))
+    }
+
+    /// Returns what the session has no room for yet.
+    fn feed<'b>(&mut self, context: &mut Context, bytes: &'b [u8]) -> io::Result<&'b [u8]> {
         self.silent_ticks = 0;
-        let fed = self.splitter.feed(buffer.filled(), |frame| self.session.on_frame(frame));
-        if let Err(violation) = fed {
+        let session = &mut self.session;
+        let fed = self
+            .splitter
+            .feed(bytes, |frame| session.on_frame(frame).map(|()| session.takes_frames()));
+        fed.map_err(|violation| {
             self.session.fail(violation.0);
             // It is told why only if that takes no waiting.
             _ = self.poll_write(context);
-            return Poll::Ready(Err(io::Error::new(ErrorKind::InvalidData, violation)));
-        }
-        Poll::Ready(Ok(buffer.filled().len()))
+            io::Error::new(ErrorKind::InvalidData, violation)
+        })
     }
 
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {

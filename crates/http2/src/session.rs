@@ -1,7 +1,7 @@
 //! A connection's state, with no socket or clock: frames come in, calls run, and frames go out.
 //!
-//! Whatever breaks a rule ends the connection, except that a bad request only ends its call. Frames
-//! for a call that has ended are ignored, as they may have crossed its end.
+//! Whatever breaks a rule ends the connection, except that a bad request only ends its call. However
+//! a call ends, its future is dropped there and then, so resets can leave no work behind.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -12,11 +12,16 @@ use foldhash::HashMap;
 use crate::agenda::{Agenda, CONNECTION, Slot};
 use crate::call::{Call, Stop};
 use crate::frame::{self, Code, Frame, LARGEST, Output, Violation, setting};
+use crate::head::{self, Head};
 use crate::window::{self, ReceiveWindow, SendWindows};
-use crate::{Incoming, Limits, Service, head, hpack};
+use crate::{Incoming, Limits, Service, hpack};
 
 /// Well over the limit on headers, so that a request that is merely too large fails alone.
 const BLOCK_BYTES: usize = 4 * head::MOST_BYTES;
+/// A few bytes can stand for the largest headers, so a round is bounded in calls as well as in bytes.
+const BLOCKS_PER_ROUND: usize = 128;
+/// The service may charge nothing for a call that it means to refuse, so few may wait for their first run.
+const MOST_NEW_CALLS: usize = 1024;
 /// The ping that follows the first GOAWAY.
 const FAREWELL: &[u8; 8] = b"farewell";
 
@@ -33,6 +38,12 @@ pub struct Session<S: Service> {
     have_windows_grown: bool,
     window: ReceiveWindow,
     last_stream: u32,
+    /// The highest stream that we have reset. Frames up to it may have crossed their call's end.
+    last_reset: u32,
+    /// Those that have yet to run.
+    new_calls: usize,
+    /// Decoded since the calls last ran.
+    blocks: usize,
     phase: Phase,
     block: Option<Block>,
     decoder: hpack::Decoder,
@@ -53,6 +64,7 @@ struct Block {
     stream: u32,
     ends: bool,
     bytes: Vec<u8>,
+    frames: usize,
 }
 
 impl<S: Service> Session<S> {
@@ -77,6 +89,9 @@ impl<S: Service> Session<S> {
             have_windows_grown: false,
             window: ReceiveWindow::new(limits.connection_window_bytes),
             last_stream: 0,
+            last_reset: 0,
+            new_calls: 0,
+            blocks: 0,
             phase: Phase::Open,
             block: None,
             decoder: hpack::Decoder::default(),
@@ -100,6 +115,11 @@ impl<S: Service> Session<S> {
         self.phase == Phase::Draining && self.calls.is_empty()
     }
 
+    /// If not, the calls must run or the output be written first.
+    pub fn takes_frames(&self) -> bool {
+        self.blocks < BLOCKS_PER_ROUND && self.new_calls < MOST_NEW_CALLS && !self.out.is_flooded()
+    }
+
     pub fn on_frame(&mut self, frame: Frame) -> Result<(), Violation> {
         let broken = |rule| Err(Violation(Code::Protocol, rule));
         match (frame, self.block.take()) {
@@ -107,10 +127,12 @@ impl<S: Service> Session<S> {
                 return self.on_data(stream, data, padding, ends);
             }
             (Frame::Headers { stream, fragment, is_whole: true, ends }, None) => {
+                check_block(fragment.len())?;
                 return self.on_headers(stream, fragment, ends);
             }
             (Frame::Headers { stream, fragment, ends, .. }, None) => {
-                return self.extend(Block { stream, ends, bytes: Vec::new() }, fragment, false);
+                let block = Block { stream, ends, bytes: Vec::new(), frames: 0 };
+                return self.extend(block, fragment, false);
             }
             (Frame::Continuation { stream, fragment, is_last }, Some(block))
                 if stream == block.stream =>
@@ -146,9 +168,9 @@ impl<S: Service> Session<S> {
         fragment: &[u8],
         is_last: bool,
     ) -> Result<(), Violation> {
-        if block.bytes.len() + fragment.len() > BLOCK_BYTES {
-            return Err(Violation(Code::EnhanceYourCalm, "a block of headers is too long"));
-        }
+        // Empty frames count too, or they could go on for ever.
+        block.frames += 1;
+        check_block(block.bytes.len() + fragment.len() + block.frames * frame::HEADER_BYTES)?;
         block.bytes.extend_from_slice(fragment);
         if is_last {
             return self.on_headers(block.stream, &block.bytes, block.ends);
@@ -158,29 +180,47 @@ impl<S: Service> Session<S> {
     }
 
     fn on_headers(&mut self, stream: u32, block: &[u8], ends: bool) -> Result<(), Violation> {
-        let request = head::decode(&mut self.decoder, block)?;
-        if stream <= self.last_stream && !ends {
-            return Err(Violation(Code::Protocol, "a call was begun twice, or out of order"));
-        } else if stream <= self.last_stream {
-            // Trailers.
-            return self.on_data(stream, &[], 0, true);
+        self.blocks += 1;
+        let head = head::decode(&mut self.decoder, block)?;
+        if stream <= self.last_stream {
+            return self.on_trailers(stream, head, ends);
         }
         self.last_stream = stream;
         self.check_begun(stream)?;
         let has_room = self.phase != Phase::Draining && self.calls.len() < self.limits.calls as _;
-        match request {
-            None => self.out.reset(stream, Code::Protocol),
-            Some(_) if !has_room => self.out.reset(stream, Code::RefusedStream),
+        let bytes_due = head.as_ref().and_then(|head| head.content_length);
+        match head.and_then(Head::into_request).filter(|_| !ends || bytes_due.unwrap_or(0) == 0) {
+            None => self.reset(stream, Code::Protocol),
+            Some(_) if !has_room => self.reset(stream, Code::RefusedStream),
             Some(request) => {
                 let slot = Slot::new(stream, self.agenda.clone());
                 slot.inbox.lock().deliver(&[], 0, ends);
                 self.queue.extend(slot.make_due().then_some(stream));
                 let window = (!ends).then(|| ReceiveWindow::new(self.limits.call_window_bytes));
                 let answer = self.service.call(request.map(|()| Incoming(slot.clone())));
-                self.calls.insert(stream, Call::new(slot, window, answer));
+                self.calls.insert(stream, Call::new(slot, window, bytes_due, answer));
+                self.new_calls += 1;
             }
         }
         Ok(())
+    }
+
+    fn on_trailers(
+        &mut self,
+        stream: u32,
+        head: Option<Head>,
+        ends: bool,
+    ) -> Result<(), Violation> {
+        self.check_begun(stream)?;
+        let call = self.calls.get(&stream);
+        if !ends || call.is_none() && stream > self.last_reset {
+            return Err(Violation(Code::Protocol, "a call was begun twice, or out of order"));
+        }
+        let is_open = call.is_some_and(|call| call.window.is_some());
+        if is_open && !head.is_some_and(|head| head.are_trailers()) {
+            self.reset(stream, Code::Protocol);
+        }
+        self.on_data(stream, &[], 0, true)
     }
 
     fn on_data(
@@ -195,11 +235,19 @@ impl<S: Service> Session<S> {
         self.window.charge(bytes)?;
         let Some(call) = self.calls.get_mut(&stream) else {
             self.window.release(bytes, CONNECTION, &mut self.out);
+            if stream > self.last_reset {
+                self.reset(stream, Code::StreamClosed);
+            }
             return Ok(());
         };
         let ended = Violation(Code::StreamClosed, "a request goes on after its end");
         call.window.as_mut().ok_or(ended)?.charge(bytes)?;
         call.window.take_if(|_| ends);
+        if !call.count_received(data.len(), ends) {
+            self.window.release(bytes, CONNECTION, &mut self.out);
+            self.reset(stream, Code::Protocol);
+            return Ok(());
+        }
         call.slot.inbox.lock().deliver(data, padding, ends);
         self.queue.extend(call.slot.make_due().then_some(stream));
         Ok(())
@@ -212,8 +260,14 @@ impl<S: Service> Session<S> {
             return Ok(());
         }
         if let Some(call) = self.calls.get_mut(&stream) {
-            call.credit += window::check_update(*initial + call.credit, bytes)?;
-            self.queue.extend((call.is_held_back() && call.slot.make_due()).then_some(stream));
+            match window::check_update(*initial + call.credit, bytes) {
+                Ok(bytes) => {
+                    call.credit += bytes;
+                    let is_due = call.is_held_back() && call.slot.make_due();
+                    self.queue.extend(is_due.then_some(stream));
+                }
+                Err(Violation(code, _)) => self.reset(stream, code),
+            }
         }
         self.check_begun(stream)
     }
@@ -254,6 +308,7 @@ impl<S: Service> Session<S> {
 
     /// Runs so many of the queued calls in turn, or fewer if the output fills.
     pub fn run_calls(&mut self, most: usize) {
+        self.blocks = 0;
         for _ in 0..most {
             if self.out.is_full() {
                 break;
@@ -261,6 +316,7 @@ impl<S: Service> Session<S> {
             let starved = self.starved.pop_front_if(|_| self.send_windows.connection > 0);
             let Some(stream) = starved.or_else(|| self.queue.pop_front()) else { break };
             let Some(call) = self.calls.get_mut(&stream) else { continue };
+            self.new_calls -= usize::from(!std::mem::replace(&mut call.has_run, true));
             match starved {
                 Some(_) => call.is_starved = false,
                 None => call.slot.begin_poll(),
@@ -271,10 +327,10 @@ impl<S: Service> Session<S> {
                 Stop::Starved => self.starved.push_back(stream),
                 Stop::OutputFull => self.queue.extend(call.slot.make_due().then_some(stream)),
                 Stop::Ended(code) => {
-                    if code != Code::NoError || call.window.is_some() {
-                        self.out.reset(stream, code);
+                    match (code, &call.window) {
+                        (Code::NoError, None) => self.remove(stream),
+                        _ => self.reset(stream, code),
                     }
-                    self.remove(stream);
                     continue;
                 }
             }
@@ -286,8 +342,15 @@ impl<S: Service> Session<S> {
         }
     }
 
+    fn reset(&mut self, stream: u32, code: Code) {
+        self.out.reset(stream, code);
+        self.last_reset = self.last_reset.max(stream);
+        self.remove(stream);
+    }
+
     fn remove(&mut self, stream: u32) {
         let Some(call) = self.calls.remove(&stream) else { return };
+        self.new_calls -= usize::from(!call.has_run);
         let slot = call.slot.clone();
         drop(call);
         self.window.release(slot.inbox.lock().take_read_bytes(), CONNECTION, &mut self.out);
@@ -303,4 +366,9 @@ impl<S: Service> Session<S> {
             }
         }
     }
+}
+
+fn check_block(bytes: usize) -> Result<(), Violation> {
+    let too_long = Violation(Code::EnhanceYourCalm, "a block of headers is too long");
+    (bytes <= BLOCK_BYTES).then_some(()).ok_or(too_long)
 }

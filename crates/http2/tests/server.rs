@@ -1,7 +1,11 @@
 //! The server, against `h2`'s client and against frames that no library would send.
 
+use std::cell::RefCell;
+use std::pin::Pin;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -10,7 +14,7 @@ use futures::future::join_all;
 use h2::client::SendRequest;
 use http::{Request, Response};
 use http_body_util::{BodyExt, Empty, Full, combinators::BoxBody};
-use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream};
+use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt, DuplexStream};
 use tokio::sync::Notify;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep, timeout};
@@ -161,6 +165,16 @@ fn begin(stream: u32, path: &str) -> Vec<u8> {
     frame(1, 4, stream, &[b"\x83\x86\x04", &[path.len() as u8][..], path.as_bytes()].concat())
 }
 
+/// A call to `/never`, with one more header.
+fn begin_with(stream: u32, name: &str, value: &str) -> Vec<u8> {
+    let [name, value] = [name, value].map(|text| [&[text.len() as u8], text.as_bytes()].concat());
+    frame(1, 4, stream, &[&begin(stream, "/never")[9..], &[0], &name, &value].concat())
+}
+
+fn cancel(stream: u32) -> Vec<u8> {
+    frame(3, 0, stream, &[0, 0, 0, 8])
+}
+
 /// All that the server says to `frames`.
 async fn hear(frames: &[Vec<u8>]) -> Vec<u8> {
     let ((mut socket, _server), mut heard) = (start(1 << 20), Vec::new());
@@ -178,20 +192,49 @@ async fn a_client_that_breaks_a_rule_is_told_which() {
         (vec![begin(3, "/never"), never.clone()], 1),
         (vec![frame(1, 0, 1, b"\x83"), frame(6, 0, 0, &[0; 8])], 1),
         (vec![never.clone(), frame(0, 8, 1, &[9, 0])], 1),
+        (vec![never.clone(), cancel(1), frame(1, 5, 1, &[])], 1),
+        (vec![frame(2, 0, 1, &[0, 0, 0, 1, 0])], 1),
+        (vec![frame(1, 0x24, 1, b"\0\0\0\x01\0\x83\x86\x84")], 1),
         (vec![never.clone(), frame(0, 0, 1, &[0; 70_001])], 3),
         (vec![frame(8, 0, 0, &widest)], 3),
-        (vec![never.clone(), frame(8, 0, 1, &widest)], 3),
         (vec![never.clone(), frame(0, 1, 1, &[]), frame(0, 0, 1, &[0])], 5),
+        (vec![never.clone(), frame(0, 1, 1, &[]), frame(1, 5, 1, b"\x83")], 5),
         (vec![frame(6, 0, 0, &[0; 7])], 6),
         (vec![frame(0, 0, 1, &[0; 300_000])], 6),
         (vec![frame(1, 4, 1, b"\xff\x01")], 9),
         (vec![frame(1, 0, 1, &[]), frame(9, 0, 1, &[0x90; 1000]).repeat(70)], 11),
+        (vec![frame(1, 0, 1, &[]), frame(9, 0, 1, &[]).repeat(10_000)], 11),
+        (vec![frame(1, 4, 1, &[0x90; 70_000])], 11),
     ];
     for (number, (frames, code)) in cases.into_iter().enumerate() {
         let heard = hear(&frames).await;
         let go_away = &heard[heard.len() - 17..];
         assert_eq!((go_away[3], go_away[16]), (7, code), "case {number}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_request_ends_only_its_own_call() {
+    let (never, sized) = (begin(1, "/never"), begin_with(1, "content-length", "2"));
+    let cases = [
+        (vec![begin_with(1, "te", "gzip")], 1),
+        (vec![begin_with(1, "content-length", "two")], 1),
+        (vec![sized.clone(), frame(0, 0, 1, b"abc")], 1),
+        (vec![sized.clone(), frame(0, 1, 1, b"a")], 1),
+        (vec![never.clone(), frame(1, 5, 1, b"\x83")], 1),
+        (vec![never.clone(), frame(8, 0, 1, &[0; 4])], 1),
+        (vec![never.clone(), frame(8, 0, 1, &[0x7f, 0xff, 0xff, 0xff])], 3),
+        (vec![never.clone(), cancel(1), frame(0, 0, 1, b"late")], 5),
+    ];
+    // These may have crossed the reset.
+    let after = [frame(0, 0, 1, b"more"), frame(1, 5, 1, &[]), frame(6, 0, 0, &[7; 8])].concat();
+    for (number, (frames, code)) in cases.into_iter().enumerate() {
+        let said = [frame(3, 0, 1, &[0, 0, 0, code]), frame(6, 1, 0, &[7; 8])].concat();
+        assert!(hear(&[frames.concat(), after.clone()]).await.ends_with(&said), "case {number}");
+    }
+    let whole =
+        [sized, frame(0, 0, 1, b"ab"), frame(1, 5, 1, &[]), begin_with(3, "te", "trailers")];
+    assert!(hear(&whole).await.ends_with(&frame(4, 1, 0, &[])));
 }
 
 #[tokio::test(start_paused = true)]
@@ -233,8 +276,89 @@ async fn thousands_of_calls_that_wake_together_are_each_polled_once_for_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_client_that_pings_and_never_reads_is_not_read_either() {
-    let (mut socket, _server) = start(1000);
-    let flood = [OPENING, &frame(6, 0, 0, &[0; 8]).repeat(20_000)].concat();
-    assert!(timeout(Duration::from_secs(1), socket.write_all(&flood)).await.is_err());
+async fn a_client_that_asks_for_acknowledgements_and_never_reads_is_not_read_either() {
+    for asking in [frame(6, 0, 0, &[0; 8]), frame(4, 0, 0, &[])] {
+        let (mut socket, _server) = start(1000);
+        let flood = [OPENING, &asking.repeat(20_000)].concat();
+        assert!(timeout(Duration::from_secs(1), socket.write_all(&flood)).await.is_err());
+    }
+}
+
+/// What a flood has made of a server whose client does not read.
+#[derive(Default)]
+struct Toll {
+    begun: usize,
+    most_alive: usize,
+    most_begun_in_one_poll: usize,
+}
+
+async fn flood(frames: impl Fn(u32) -> Vec<u8>) -> Toll {
+    let (toll, alive) = (RefCell::new(Toll::default()), Rc::new(()));
+    let refuse = |_| {
+        let (mut toll, held) = (toll.borrow_mut(), alive.clone());
+        toll.begun += 1;
+        toll.most_alive = toll.most_alive.max(Rc::strong_count(&alive) - 1);
+        async move { (Response::new(Empty::new()), held).0 }
+    };
+    let sent = Vec::from_iter((0..50_000).flat_map(|number| frames(2 * number + 1)));
+    let (_unread, writer) = tokio::io::duplex(1);
+    let socket = tokio::io::join(OPENING.chain(&sent[..]), writer);
+    let limits = Limits { calls: u32::MAX, ..LIMITS };
+    let mut serving = Box::pin(serve(socket, limits, refuse, std::future::pending()));
+    let polled = std::future::poll_fn(|context| {
+        let before = toll.borrow().begun;
+        let poll = serving.as_mut().poll(context);
+        let mut toll = toll.borrow_mut();
+        toll.most_begun_in_one_poll = toll.most_begun_in_one_poll.max(toll.begun - before);
+        poll
+    });
+    _ = timeout(Duration::from_secs(1), polled).await;
+    toll.take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_are_reset_at_once_leave_nothing_behind_and_let_other_tasks_run() {
+    // The client resets each call, or makes the server do so.
+    for end in [cancel, |stream| frame(8, 0, stream, &[0; 4])] {
+        let toll = flood(|stream| [begin(stream, "/"), end(stream)].concat()).await;
+        assert!(toll.begun > 10_000 && toll.most_alive == 1, "{}", toll.begun);
+        assert!(toll.most_begun_in_one_poll <= 1024, "{}", toll.most_begun_in_one_poll);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_do_not_pile_up_behind_answers_that_are_not_read() {
+    let toll = flood(|stream| begin(stream, "/")).await;
+    assert!(toll.most_alive <= 1024, "{}", toll.most_alive);
+}
+
+/// Like TLS, when the client has left no room for its last record.
+struct NeverShut(DuplexStream);
+
+impl AsyncWrite for NeverShut {
+    fn poll_write(
+        mut self: Pin<&mut Self>,
+        context: &mut Context,
+        bytes: &[u8],
+    ) -> Poll<std::io::Result<usize>> {
+        Pin::new(&mut self.0).poll_write(context, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<std::io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<std::io::Result<()>> {
+        Poll::Pending
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_cannot_keep_a_closing_connection_for_ever() {
+    let ((mut client, reader), (_heard, writer)) = (tokio::io::duplex(99), tokio::io::duplex(999));
+    let socket = tokio::io::join(reader, NeverShut(writer));
+    let server = tokio::spawn(serve(socket, LIMITS, answer, async {}));
+    sleep(Duration::from_secs(1)).await;
+    client.write_all(&[OPENING, &frame(6, 1, 0, b"farewell")].concat()).await.unwrap();
+    timeout(Duration::from_secs(101), server).await.expect("it is stuck").unwrap().unwrap_err();
 }
