@@ -97,18 +97,30 @@ impl Sample {
 
     pub(crate) async fn read_back(&self, client: &Client) -> ReadBack {
         let mut counts = ReadBack { sampled: self.writes.len() as u64, ..ReadBack::default() };
-        for chunk in self.writes.chunks(READS_AT_ONCE) {
+        let (mut unread, mut at_once) = (self.writes.clone(), READS_AT_ONCE);
+        while !unread.is_empty() {
+            let chunk = unread.split_off(unread.len().saturating_sub(at_once));
             let fates =
                 join_all(chunk.iter().map(|&(place, ack)| self.fate(client, place, ack))).await;
-            for fate in fates.iter().flatten() {
+            let (mut answered, mut refused) = (0, 0);
+            for (write, fate) in chunk.into_iter().zip(fates) {
+                answered += usize::from(fate.is_ok());
                 match fate {
-                    Fate::Intact => counts.intact += 1,
-                    Fate::Superseded => counts.superseded += 1,
-                    Fate::Lost => counts.lost += 1,
+                    Ok(Fate::Intact) => counts.intact += 1,
+                    Ok(Fate::Superseded) => counts.superseded += 1,
+                    Ok(Fate::Lost) => counts.lost += 1,
+                    // A thousand large values are more than a node reads for one client at once.
+                    Err(Error::Overloaded(_)) if at_once > 1 => {
+                        refused += 1;
+                        unread.push(write);
+                    }
+                    Err(_) => {}
                 }
             }
-            // The cluster is down. Each further chunk would take another timeout to say so.
-            if fates.iter().all(Result::is_err) {
+            if refused > 0 {
+                at_once = answered.clamp(1, at_once / 2);
+            } else if answered == 0 {
+                // The cluster is down. Each further chunk would take another timeout to say so.
                 break;
             }
         }

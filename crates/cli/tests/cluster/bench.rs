@@ -43,6 +43,18 @@ async fn bench_passes_right_answers_and_notices_a_write_that_is_gone() {
 }
 
 #[tokio::test]
+async fn bench_reads_back_more_large_values_than_a_node_serves_at_once() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 4).await;
+    let path = cluster.data_dir(0).with_file_name("workload.toml");
+    let workload = "rooms = { count = 50 }\nwrites = [{ op = 'insert', size = 1000000 }]";
+    std::fs::write(&path, workload).unwrap();
+    let bench = format!("bench --workload {} --rate 60 --duration 4s --json", path.display());
+    let report = cluster.run(&bench).await.json();
+    assert_eq!(report["read_back"]["intact"], report["read_back"]["sampled"]);
+}
+
+#[tokio::test]
 async fn bench_accepts_records_that_expire_on_time_and_notices_those_that_go_early() {
     let cluster = Cluster::start().await;
     let dir = tempfile::tempdir().unwrap();
