@@ -55,8 +55,10 @@ impl Host {
     fn tell_replicas_in(&mut self, damage: &Damage) {
         let replicas = self.lanes.iter().flat_map(Lane::replicas);
         let touched = replicas.filter(|(_, replica)| damage.touches(replica.slot_range()));
-        for shard in touched.map(|(shard, _)| shard).collect::<Vec<_>>() {
-            self.push(shard, Event::InBadBlock);
+        for (shard, slot) in
+            Vec::from_iter(touched.map(|(shard, it)| (shard, it.slot_range().slot)))
+        {
+            self.push(shard, Event::InBadBlock(slot));
         }
     }
 }

@@ -112,8 +112,8 @@ pub enum Event {
     Request(Request),
     Unwatch(Ticket),
     Stop(StopReason),
-    /// A block that another read could not use spans some of its keys.
-    InBadBlock,
+    /// A block that another read could not use spans some of the keys in this slot.
+    InBadBlock(Slot),
     Rescue(HighWater, Epoch),
     /// The host has something to say to another member.
     Tell(ReplicaId, Body),
@@ -258,7 +258,9 @@ impl Replica {
                 }
             }
             Event::Stop(reason) => self.stop(reason, env, out),
-            Event::InBadBlock => self.stop_if_refillable(env, out),
+            // The checkpoint that reported the block may also have brought its new state.
+            Event::InBadBlock(slot) if slot != self.state.slot() => {}
+            Event::InBadBlock(_) => self.stop_if_refillable(env, out),
             Event::Rescue(high_water, epoch) => self.rescue(high_water, epoch, env, out),
             Event::Tell(to, body) => self.tell(to, body, out),
             Event::Fetched(slot, fetched) => self.on_fetched(slot, fetched, env, out),

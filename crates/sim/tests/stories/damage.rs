@@ -176,9 +176,14 @@ fn one_bad_block_costs_only_its_own_shards_and_no_restart() {
             sim.heal(&stop);
             sim.run_for(secs(10));
             assert_eq!(sim.read_log(ROOM), [noise(ROOM)]);
-            sim.run_for(secs(90));
+            let installed = |sim: &Sim| sim.host(victim).unwrap().counters().snapshots_installed;
+            assert!(sim.run_until(ms(100), secs(60), |sim| installed(sim) > 0));
+            sim.run_for(secs(3));
+            let at_first = installed(sim);
+            sim.run_for(secs(27));
 
             let counters = sim.host(victim).unwrap().counters();
+            assert_eq!(counters.snapshots_installed, at_first, "a replica was refilled twice");
             assert_eq!((counters.bad_blocks, counters.stopped, refills(sim)), (1, 0, 0));
             assert!((1..=2).contains(&counters.snapshots_installed), "{counters:?}");
             sim.expect_engine_mended(victim);
