@@ -308,10 +308,34 @@ async fn with_b_damaged_and_c_down() -> (Cluster, Acknowledged) {
     cluster.kill([C]);
     let is_merging = async || cluster.metric(B, "flotilla_engine_merging_bytes").await > 0;
     eventually("B's merges have ended", async || !is_merging().await).await;
-    for (file, len) in files_of_kind(&cluster, ".heap").iter().filter(|(_, len)| *len > 100_000) {
-        (len / 4..len * 3 / 4).step_by(20_000).for_each(|at| flip_a_bit(file, at));
-    }
+    damage_b(&cluster, 0);
     (cluster, acknowledged)
+}
+
+/// Each round flips other bits.
+fn damage_b(cluster: &Cluster, round: u64) {
+    for (file, len) in files_of_kind(cluster, ".heap").iter().filter(|(_, len)| *len > 100_000) {
+        (len / 4..len * 3 / 4).step_by(20_000).for_each(|at| flip_a_bit(file, at + round));
+    }
+}
+
+/// The first bad block that B reads may span all its shards, whose refill rids it of the others
+/// unread. It is then damaged again.
+async fn read_until_b_gives_up(cluster: &Cluster, acknowledged: &Acknowledged) {
+    let mut round = 0;
+    eventually("B logs the damage", async || {
+        let backup = cluster.data_dir(B).with_file_name(format!("backup-{round}"));
+        cluster.run(&format!("backup {}", backup.display())).await.text();
+        acknowledged.verify(cluster).await;
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let logs_it = cluster.log_text(B).contains("will be refilled once it is stoppable");
+        if !logs_it {
+            round += 1;
+            damage_b(cluster, round);
+        }
+        logs_it
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -319,6 +343,10 @@ async fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
     let (mut cluster, acknowledged) = with_b_damaged_and_c_down().await;
     cluster.wipe(C);
     cluster.restart(C);
+    cluster.await_whole().await;
+    if lives_of_b(&cluster) == 1 {
+        read_until_b_gives_up(&cluster, &acknowledged).await;
+    }
     eventually("B is refilled in its turn", async || lives_of_b(&cluster) > 1).await;
     await_healed(&cluster).await;
     cluster.kill([A]);
@@ -328,11 +356,7 @@ async fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
 #[tokio::test]
 async fn a_damaged_node_says_so_and_keeps_its_vote_until_it_is_stoppable() {
     let (mut cluster, acknowledged) = with_b_damaged_and_c_down().await;
-    let backup = cluster.data_dir(B).with_file_name("backup");
-    cluster.run(&format!("backup {}", backup.display())).await.text();
-    acknowledged.verify(&cluster).await;
-    let logs_it = async || cluster.log_text(B).contains("will be refilled once it is stoppable");
-    eventually("B logs the damage", logs_it).await;
+    read_until_b_gives_up(&cluster, &acknowledged).await;
     assert_eq!(cluster.metric(B, "flotilla_disk_damaged").await, 1);
     assert!(cluster.run("status").await.text().contains("disk damaged"));
     assert!(cluster.http_get(B, "/stoppable").await.contains(" 503 "));
