@@ -71,6 +71,11 @@ async fn a_plain_stub_has_as_many_follows_relayed_as_the_nodes_have_room_for() {
 async fn a_follower_that_a_full_node_keeps_refusing_is_told_and_counted() {
     let mut cluster = Cluster::stopped(1, CRAMPED);
     cluster.found(1, 1).await;
+    // A client's followers let go of their room whenever the node seems silent. A stub's keep it.
+    let (mut stub, mut keepers) = (stub(&cluster, 0).await, Vec::new());
+    while let Ok(replies) = stub.follow(follow_from(0)).await {
+        keepers.push(replies);
+    }
     let options = Options { timeout: Duration::from_secs(2), ..Options::default() };
     let client = Client::connect(&cluster.addrs(), options).await.unwrap();
     let (errors, mut told) = mpsc::unbounded_channel();
