@@ -66,6 +66,8 @@ fn a_block_that_cannot_be_read_is_damage_but_no_compaction_gives_it_up_at_once()
     rig.idle(1);
     assert!(rig.store.damage()[0].is_unreadable);
     damaged_keys(rig.store.snapshot().get(&victim, None));
+    let mut reported = rig.store.damage().into_iter().filter_map(|it| it.keys);
+    assert!(reported.any(|keys| keys.contains(&Key::from_slice(&victim))));
 
     rig.disk.mend_sectors();
     assert_eq!(rig.store.snapshot().get(&victim, None).unwrap().unwrap(), MARKER);

@@ -63,6 +63,7 @@ fn writes_resume_within_two_seconds_though_the_only_other_replica_cannot_catch_u
             sim.inject(Fault::PowerLoss(nodes[victim]));
             assert!(takes_a_write_within(sim, 2));
             assert!(sim.host(nodes[2]).unwrap().counters().log_only > 0);
+            assert!(is_log_only(sim, nodes[2]));
             assert_eq!(sim.read_log(ROOM).len(), 101);
 
             // It is refilled under load, without the third.
@@ -199,8 +200,8 @@ fn a_voter_that_has_been_refilled_lets_another_become_log_only() {
 
 #[test]
 fn a_replica_on_an_old_or_empty_disk_catches_up_before_it_votes() {
-    for is_wiped in [false, true] {
-        tell(Shape::plain(3, 2), |sim| {
+    for (is_wiped, strict_rejoin) in [(false, false), (false, true), (true, false)] {
+        tell(Shape { strict_rejoin, ..Shape::plain(3, 2) }, |sim| {
             let [_, other, victim] = cast(sim, ROOM);
             sim.back_up(victim);
             append_many(sim, ROOM, 100);
