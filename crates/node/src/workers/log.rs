@@ -21,6 +21,9 @@ use crate::metrics::Metrics;
 
 /// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
+/// After a sync this slow, the thread waits a thirty-second as long again. What peers send in reply to
+/// it then shares the next sync, and does not wait for the one after.
+const SLOW_SYNC: Duration = Duration::from_millis(500);
 
 enum Order {
     Append(BatchNo, Vec<Bytes>),
@@ -108,6 +111,9 @@ impl LogThread {
             self.metrics.log_written_bytes.inc_by(bytes as u64);
             self.metrics.fsyncs.inc();
             self.metrics.fsync_seconds.observe(latency.as_secs_f64());
+            if latency > SLOW_SYNC {
+                std::thread::sleep(latency.min(4 * SLOW_SYNC) / 32);
+            }
         }
     }
 
