@@ -81,10 +81,15 @@ def flip_every_copy(node, marker):
 
 
 def bad_block():
-    """One block of records on a node with 1 GB is damaged, and the scrub comes across it."""
+    """One block on a node with 1 GB is damaged, of items and then of records. The scrub comes across it."""
+    for write in "put", "append":
+        damage_what_was_written_by(write)
+
+
+def damage_what_was_written_by(write):
     with Cluster(3, 400, scrub_interval="20s") as cluster:
         node, marker = cluster.nodes[2], secrets.token_urlsafe(48).replace("-", "_")
-        cluster.admin("append", "lobby", "chat", marker)
+        cluster.admin(write, "lobby", "marker", marker)
         fill(cluster, 1)
         wait_until(lambda: flip_every_copy(node, marker.encode()), pause=1)
         received, checkpoints = node.metric("catch_up_received_bytes"), node.metric("checkpoints")
@@ -94,7 +99,7 @@ def bad_block():
         wait_until(cluster.is_whole, pause=0.2)
         shards, restarted = node.metric("snapshots_installed") - installed, "cannot be trusted" in open(f"{node.dir}.log").read()
         report(
-            "bad-block",
+            f"bad-block, {write}",
             f"{shards:.0f} shards and {(node.metric('catch_up_received_bytes') - received) / MB:.0f} MB refilled, "
             f"{'after a' if restarted else 'no'} restart; longest stall {stall:.0f} ms, {load.errors()} errors",
             "only that block's shards", shards <= 4 and not restarted,

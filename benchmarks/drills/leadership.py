@@ -94,9 +94,8 @@ def link_loss():
 def slow_voter():
     """One node is dead, and another takes 1.2 s to sync."""
     for victim in (0, 1):
-        # With more, the probes alone would fill admission while each takes two syncs.
-        with Cluster(3, 48) as cluster:
-            load = cluster.load(200, 25, "--timeout", "20s")
+        with Cluster(3, 400) as cluster:
+            load = cluster.load(500, 25, "--timeout", "20s")
             slow = cluster.nodes[2]
             slow.delay_syncs(1200)
             time.sleep(5)
