@@ -156,3 +156,6 @@
 | A damaged leader that could not bring a returning voter up to date led for ever, although the log-only voter's tail had all that was needed | The simulator, with far more log-only voters than it usually makes | `log_only::a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs` |
 | A leader that had stepped down for its slow links kept its reads waiting, so it refused all requests as overloaded, and clients stayed with it for 10 s | The drill `link-1-mbit` | `overload::a_leader_that_steps_down_for_its_links_lets_go_of_its_requests` |
 | The Rust client's followers waited up to 7 s on a lossy link, on a connection of their own that no ping watched | The clients' faults | `lossy-node` |
+| Each replica in a bad block was stopped again by the checkpoint that refilled it, and stayed log-only for 10 s until a second snapshot | The log of a failed cluster test | `damage::one_bad_block_costs_only_its_own_shards_and_no_restart` |
+| A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same |
+| A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |

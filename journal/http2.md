@@ -45,9 +45,25 @@ could be seen. **Its budget of 3.6 is missed.** Two fifths of what is left is sl
 
 - Its tests drive it with `h2`'s client through small windows and sockets, and with frames that no library would send.
 - The cluster's tests, and those of the Go and Python clients, passed on it unchanged. The `http2` fuzzer ran for ten minutes.
-- h2spec 2.2.1 passes 124 of its 145 cases, where hyper passed 136. In most of the 17 that fail we overlook something that a server should
-  refuse: frames on a closed stream, a priority that depends on itself, `te`, `content-length`, or the padding of a Huffman code. In one we end the
-  connection instead of the stream, and a few expect an answer that a gRPC method does not give.
+- h2spec 2.2.1 passes 137 of its 145 cases against `Store/Get`, and hyper 136. Four are skipped. Of those that fail, two expect a body that a gRPC error
+  lacks, one takes 16 KiB for our largest frame, and one expects calls that are answered at once to stay open. Against `/` the answer races the
+  test, and the counts were 135 to 137 and 134 to 136. Our first version passed 124.
+
+## Known attacks
+
+A client without credentials is read for only 16 KiB. For any other, the rule is that memory and the work of one turn are bounded. No connection is ended for
+cancelling calls, since an honest client cancels thousands when a node falls silent.
+
+| Attack | What bounds it |
+|---|---|
+| Rapid reset, and resets that the server is made to send | A call's future is dropped with its stream. **Added:** 128 header blocks a round, where one turn could begin 40,000 calls |
+| Calls whose refusals are never read | **Added:** reading stops while 1,024 have yet to run |
+| Endless `CONTINUATION` | 64 KiB a block. **Added:** empty frames count, and so does a block in one frame |
+| `PING` and `SETTINGS` floods | Reading stops while 128 KiB is unsent |
+| HPACK bombs and changes of table size | 16 KiB once decoded, a table of 4 KiB, and no copy of an indexed field beyond the limit |
+| Closed windows, and slow readers | One piece of each answer, which is charged. A silent client goes after 100 s. **Added:** even while it is being shut down |
+
+One thing is left: each `SETTINGS` that widens the windows costs a look at every open call, at most once a round.
 
 ## Wrong guesses
 

@@ -38,6 +38,9 @@ The simulator's story took 8.9 s without them, with syncs of up to 1.2 s, and un
 | One dead, one slow to sync (48 shards) | 200 | No leader after a minute, with 400 shards | 6.4 and 6.5 s, where a commit's two syncs took 2.9 s | |
 | Rolling restart | 12,000 | Not run | 72 ms; **7 and 11 s** in runs beside test suites | |
 
+With steady syncs of 1.21 s that slow voter cost 7.1 s, or six syncs, with 48 shards or 400. Each of three steps reached it just after a sync had begun,
+and so took two. The log's thread now waits a thirty-second of a sync after one that took over 0.5 s, and the stalls were 3.7 and 5.0 s with 400 shards.
+
 At 40,000 writes/s the long stalls came while the slow node led few shards or none. In the runs that were watched, the hosts' threads waited for a core about as long as
 they ran, so we take the cause to be the machine. **That is not proven:** these rows need a run on quiet cores.
 

@@ -61,6 +61,7 @@ came with no fault at all. A node is paused, so 750 ms of each figure is the wai
 | 1 GB, in the middle of catching up | 1.9 s. 2.2 and 2.0 likewise | Met once in three |
 | 10 GB, in the middle of catching up; all three nodes on one busy disk | 3.4 s. The refill took 180 s, and the node 321 MB of memory at most | **Missed** |
 | `bad-block`: one block of records in 1 GB | 53 ms. Two shards and 6 MB were refilled, with no restart | |
+| The same for a block of items, of which each shard had about one | 26 ms, and 11 s beside busy loops. 394 shards and 959 MB were refilled | |
 | The simulator, with a catch-up that never ends | Under 2 s | Met |
 | `make faults SEED=8841402` with 3 nodes and 400 shards | 2.2 s. It is not known that those are the flags that gave 5 to 7 s | |
 
