@@ -120,7 +120,7 @@ fn the_rules_hold_in_larger_worlds() {
     [PLAIN, RESTORE, World { terms: 1, ..POWER_LOSS }, World { entries: 5, terms: 1, ..CHANGE }]
         .into_iter()
         .for_each(holds);
-    walk(EVERYTHING, 200_000).unwrap_or_else(|way| panic!("{way}"));
+    walk(EVERYTHING, 1_000_000).unwrap_or_else(|way| panic!("{way}"));
 }
 
 /// Each way is safe or impossible without its bug.
