@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState, have_room};
-use flotilla_types::NodeId;
+use flotilla_types::{NodeId, ShardId};
 
 use crate::capacity::{ReplicaSize, capacities};
 use crate::survey::{Survey, is_outage};
@@ -36,8 +36,9 @@ pub(crate) fn is_better_rebuilt(
 /// The nodes that are up, and lack more than `refill_bytes` of their replicas.
 fn emptied_nodes(map: &ClusterMap, survey: &Survey, refill_bytes: u64) -> Vec<NodeId> {
     let mut owed = BTreeMap::<NodeId, usize>::new();
-    // A replica that is moving still has its three copies elsewhere.
-    for shard in map.shards().filter(|&shard| map.previous_replicas(shard).is_empty()) {
+    // A replica that is moving still has its three copies elsewhere. Reports leave out the directory.
+    let shards = (0..map.shard_count()).map(ShardId);
+    for shard in shards.filter(|&shard| map.previous_replicas(shard).is_empty()) {
         map.replicas(shard).iter().for_each(|&node| *owed.entry(node).or_default() += 1);
     }
     let size = ReplicaSize::estimate(survey);
