@@ -40,8 +40,10 @@ class Follower:
                 async with aclosing(self.attempt()) as replies:
                     async for reply in replies:
                         yield self.accept(reply)
-                        give_up_at, self.attempts = monotonic() + self.pipeline.timeout, 0
+                        self.attempts = 0
             except Error as error:
+                if self.attempts == 0:  # Until now the log was being followed.
+                    give_up_at = monotonic() + self.pipeline.timeout
                 may_pass = error.reason in map(pb.Error.Reason.Name, RETRYABLE)
                 if not may_pass or monotonic() >= give_up_at:
                     raise
