@@ -22,6 +22,7 @@ over a second. And near saturation a slow node gave its shards to neighbours as 
 
 A slow voter needed two more changes. A granted pre-vote no longer waits for a sync, and a slow follower tells a new leader at once how far their logs agree.
 The simulator's story took 8.9 s without them, with syncs of up to 1.2 s, and under 6 s with them.
+Real clients still waited for six syncs, 7.1 s, since they held a shard's calls until its scout had committed. The Rust client now sends them once a node has kept the scout for 1.1 s, and waits 4.7 s.
 
 ## Results
 

@@ -26,6 +26,8 @@ const PAUSE_PER_SEARCH: Duration = Duration::from_micros(20);
 /// Likewise for searches that have outlasted a failover: 200 a second in all, or one each.
 const PAUSE_PER_OLD_SEARCH: Duration = Duration::from_millis(5);
 const MAX_OLD_PAUSE: Duration = Duration::from_secs(1);
+/// A replica that does not lead turns a call away within a second.
+const KEPT_BY_A_LEADER: Duration = Duration::from_millis(1100);
 
 /// Invariant: either `scout` is in flight, or a `Timer::Scout` is set.
 pub struct Search {
@@ -140,6 +142,20 @@ impl<T> Pipeline<T> {
         for tag in search.held {
             self.route(tag, shard, now);
         }
+    }
+
+    /// Ends each search whose scout a leader has kept. If its commits are slow, the held calls can
+    /// then share the scout's. Returns when to ask again.
+    pub(super) fn end_searches_for_slow_leaders(&mut self, now: Instant) -> Option<Instant> {
+        let kept = self.searches.iter().filter_map(|(&shard, search)| {
+            let scout = self.calls.get(search.scout?).filter(|it| it.unary.is_none())?;
+            let Place::Sent(node, due) = scout.place else { return None };
+            let is_waited_for = !search.held.is_empty() && !scout.is_probe();
+            is_waited_for.then(|| (due + KEPT_BY_A_LEADER - PATIENCE, shard, node))
+        });
+        let (due, later): (Vec<_>, Vec<_>) = kept.partition(|&(at, ..)| at <= now);
+        due.into_iter().for_each(|(_, shard, node)| self.end_search(shard, node, now));
+        later.into_iter().map(|(at, ..)| at).min()
     }
 
     /// The shards have changed, so the calls of one search may now have different leaders.

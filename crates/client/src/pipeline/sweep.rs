@@ -27,6 +27,7 @@ impl<T> Pipeline<T> {
     /// Ends the calls that are past their deadline, and looks at those that a node is sitting on.
     pub(super) fn sweep(&mut self, now: Instant) {
         let mut next_sweep = now + RECHECK.min(self.options.timeout);
+        next_sweep = next_sweep.min(self.end_searches_for_slow_leaders(now).unwrap_or(next_sweep));
         let overdue = self.calls.select(|call| {
             let due = match call.place {
                 Place::Sent(_, due) => call.deadline.min(due),
