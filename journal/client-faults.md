@@ -117,8 +117,7 @@ Rust's cost did not change: 1.35-1.56 s of CPU for 300,000 puts before, and 1.32
 
 - A large reply holds up the small ones behind it on the stream, for as long as it takes to arrive.
 - If only the link to one node is too slow for the load, calls queue there, though another path would serve them.
-- A Rust follower, on its own connection to a node that loses a quarter of its packets, can wait for over 5 s.
-  `flotilla follow` took 6.2 and 6.3 s in the last two runs of `lossy-node`, so **the full suite fails there**. The last run, at a load of about 130, passed the other 32 scenarios.
-  Go and Python follow on the connection that is pinged, and have not shown it.
+- A Rust follower, on its own connection to a node that loses a quarter of its packets, can wait for over 5 s. `flotilla follow` waited 1.4 to 7.2 s in eight runs of `lossy-node`, and failed two.
+  So the first eight followers of a node now use the connection that is pinged, as in Go and Python: 1.2 to 3.2 s in eight runs. Any beyond those are as before.
 - A follow that is refused tries again every 250 ms until its timeout, outside the retry budget.
 - `backup` and `restore` dial leaders themselves, so they do not work through a port-forward.
