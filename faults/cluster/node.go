@@ -110,6 +110,23 @@ func (n *Node) WhyNotStoppable() string {
 	return reply.Status + ": " + string(why)
 }
 
+// Metric returns the value of a metric that has no labels, or "?" if the node does not give it promptly.
+func (n *Node) Metric(name string) string {
+	direct := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 100 * time.Millisecond}
+	reply, err := direct.Get("http://" + n.IP + ":" + httpPort + "/metrics")
+	if err != nil {
+		return "?"
+	}
+	defer reply.Body.Close()
+	page, _ := io.ReadAll(reply.Body)
+	for line := range strings.Lines(string(page)) {
+		if value, found := strings.CutPrefix(line, name+" "); found {
+			return strings.TrimSpace(value)
+		}
+	}
+	return "?"
+}
+
 // MayExit says whether a fault now gives the node a reason to stop by itself.
 func (n *Node) MayExit(may bool) { n.mayExit.Store(may) }
 

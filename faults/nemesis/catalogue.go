@@ -58,6 +58,11 @@ var Catalogue = []Fault{
 	{"slow-voter", slowVoter, rigged | extra},
 	{"slow-applier", slowApplier, rigged | extra},
 	{"rolling-restart", rollingRestart, extra},
+	{"erratic-node", erraticNode, rigged | extra},
+	{"erratic-pair", erraticPair, rigged | extra},
+	{"erratic-under-ballast", erraticUnderBallast, rigged | extra},
+	{"erratic-link", erraticLink, rigged | extra},
+	{"sluggish-majority", sluggishMajority, rigged | extra},
 
 	{"power-loss", cutPower, rigged | mixes},
 	{"power-loss-all", cutAllPower, rigged},
@@ -87,6 +92,13 @@ var Catalogue = []Fault{
 	{"clone-across-a-cut", cloneAcrossACut, rigged | grave | extra},
 
 	{"far-behind", farBehind, grave | extra},
+	{"behind-in-turn", behindInTurn, rigged | grave | extra},
+	{"behind-and-lost-disk", behindAndLostDisk, rigged | grave | extra},
+	{"behind-and-moving", behindAndMoving, rigged | grave | extra},
+	{"behind-and-erratic", behindAndErratic, rigged | grave | extra},
+	{"behind-and-unaided", behindAndUnaided, rigged | grave | extra},
+	{"while-log-only", whileLogOnly, rigged | grave | extra},
+	{"log-only-beside-dead", logOnlyBesideDead, rigged | grave | extra},
 	{"restart-while-away", restartWhileAway, extra},
 	{"rationed-catch-up", rationCatchUp, grave | extra},
 

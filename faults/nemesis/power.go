@@ -54,6 +54,12 @@ func (t *turn) widenUnsyncedWindow(nodes ...*cluster.Node) {
 // powerCycle stops the nodes at one instant, and leaves them with only what their drives had made safe.
 func (t *turn) powerCycle(nodes ...*cluster.Node) {
 	t.note(doubtful(nodes...), "cutting the power of %v", nodes)
+	t.losePower(nodes...)
+	t.note(down(nodes...), "%v lost power", nodes)
+}
+
+// losePower leaves it to the caller to note the harm.
+func (t *turn) losePower(nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		node.Disk.SetHealth(disk.Health{Hung: true})
 	}
@@ -71,5 +77,4 @@ func (t *turn) powerCycle(nodes ...*cluster.Node) {
 		node.Kill()
 		t.must(node.Disk.Boot(images[i]))
 	}
-	t.note(down(nodes...), "%v lost power", nodes)
 }

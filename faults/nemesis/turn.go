@@ -24,6 +24,10 @@ type turn struct {
 	err    error
 	// Values that the victim's engine is known to hold.
 	markers, markerRooms []string
+	// Settings that a node must have whatever else the turn gives it.
+	kept map[*cluster.Node]string
+	// The settings among which a node that is sent away draws, if not the slowest.
+	catchUpRates []string
 }
 
 func (n *Nemesis) newTurn(name string, victim *cluster.Node) *turn {
@@ -50,6 +54,11 @@ func (t *turn) must(err error) {
 
 func (t *turn) note(harm history.Harm, format string, args ...any) {
 	t.declare(t, t.name+": "+fmt.Sprintf(format, args...), harm)
+}
+
+// mention logs a step without changing the condition, so the time that the shards are allowed runs on.
+func (t *turn) mention(format string, args ...any) {
+	fmt.Fprintf(t.Log, "%s %8.3fs   %s\n", time.Now().UTC().Format("15:04:05.000"), t.Load.Now().Seconds(), fmt.Sprintf(format, args...))
 }
 
 func down(nodes ...*cluster.Node) history.Harm { return history.Harm{Down: cluster.Addrs(nodes)} }
