@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_multiraft::Config;
-use flotilla_multiraft::admission::{LARGE_READ_BYTES, LEAST_REQUEST_LIMIT, Load};
+use flotilla_multiraft::admission::{LEAST_REQUEST_LIMIT, Load};
 use flotilla_types::{NodeId, limits};
 
 use crate::dice::{Dice, ms, secs, us};
@@ -103,7 +103,7 @@ impl Shape {
 
     /// A node admits a few requests at a time, and only one of the largest: four values.
     pub fn with_little_room(mut self) -> Shape {
-        let largest_request = LARGE_READ_BYTES.max(4 * self.largest_value_bytes);
+        let largest_request = 4 * self.largest_value_bytes.max(KIB);
         self.admission_limits = Load { requests: 2, bytes: 2 * largest_request };
         self
     }
