@@ -98,11 +98,12 @@ impl Replica {
         let is_inherited = lead.since + APPLY_PATIENCE <= env.now
             && entries.id_at(entries.applied().next()).is_some_and(|it| it.term < lead.term);
         // Reads that are each short of a stall add up to one. Those that only queue would do so anywhere.
+        is_inherited || self.has_old_backlog(lead, env) && !env.config.is_prompt(env.beat.wait)
+    }
+
+    fn has_old_backlog(&self, lead: &Leadership, env: &Env) -> bool {
         let (index, since) = lead.to_apply;
-        let is_stalled = entries.applied() < index
-            && since + env.config.disk_stall_after <= env.now
-            && !env.config.is_prompt(env.beat.wait);
-        is_inherited || is_stalled
+        self.consensus.entries().applied() < index && since + env.config.disk_stall_after <= env.now
     }
 
     pub(super) fn voter(&self, member: &Member, env: &Env) -> Voter {
@@ -141,11 +142,13 @@ impl Replica {
     }
 
     pub(super) fn continue_transfer(&self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let has_old_backlog = lead.transfer.is_some() && self.has_old_backlog(lead, env);
         let Some(transfer) = lead.transfer.as_mut().filter(|it| !it.told) else { return };
         let (to, last) = (transfer.to, self.consensus.last().index);
         // A leader that cannot apply may never finish what it has begun.
         let has_finished = self.consensus.entries().applied() == last
             || matches!(transfer.reason, Reason::Stopped | Reason::ApplyBacklog)
+            || has_old_backlog
             || env.health.disk_stalled
             || env.buffers_full;
         if self.membership.get(to).is_some()
