@@ -159,3 +159,4 @@
 | Each replica in a bad block was stopped again by the checkpoint that refilled it, and stayed log-only for 10 s until a second snapshot | The log of a failed cluster test | `damage::one_bad_block_costs_only_its_own_shards_and_no_restart` |
 | A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same |
 | A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |
+| A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | None but random seeds: one in 3,000 |
