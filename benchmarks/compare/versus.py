@@ -62,6 +62,7 @@ def parse_options():
     option("--fault-for", int, 60, "the seconds until the node is back")
     option("--catch-up-limit", int, 300, "the most seconds to wait for it to catch up")
     option("--config", path, None, "a configuration file for the nodes")
+    parser.add_argument("--secure", action="store_true", help="with TLS, and a user who is confined to a prefix")
     option("--bench-flags", str.split, [], "more for the generator, as --bench-flags='--linger 0s'")
     option("--engine-threads", re.compile, ENGINE_THREADS, "their names")
     option("--port", int, 7400, "the first; each node takes two")
@@ -132,7 +133,8 @@ def start_bench(cluster, options, *flags, **popen):
     command = ["taskset", "-c", cluster.load_cores, options.generator, "bench", "--json"]
     command += ["--cluster", cluster.manifest, "--workload", options.workload, *flags]
     command += ["--preload", options.preload] if options.preload else []
-    process = subprocess.Popen(list(map(str, command)), stderr=subprocess.PIPE, text=True, **popen)
+    process = subprocess.Popen(list(map(str, command)), stderr=subprocess.PIPE, text=True,
+                               env=cluster.client_env, **popen)
     cluster.callback(stop, process)
     for line in process.stderr:
         if start := re.match(r"measuring from (\d+)", line):
@@ -203,7 +205,8 @@ def measure(binary, options, kept):
     """Returns the generator's report, the nodes' CPU, and what a fault adds to the figures."""
     os.sched_setaffinity(0, options.cores)
     config = options.config.read_text() if options.config else ""
-    with Cluster(options, options.shards, binary, config=config, size=options.nodes) as cluster:
+    with Cluster(options, options.shards, binary, secure=options.secure, config=config,
+                 size=options.nodes) as cluster:
         first, last = map(int, cluster.load_cores.split("-"))
         os.sched_setaffinity(0, range(first, last + 1))  # Sampling stays off the nodes' cores.
         neighbours = max(node["neighbours"] for node in cluster.status()["nodes"])
