@@ -160,3 +160,5 @@
 | A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same |
 | A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |
 | A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | None but random seeds: one in 3,000 |
+| **Open.** A root file of the engine is cut short under a running node, and then the disk fills. Rewriting the root needs a new page, and a failed write of a root is never retried, so the node exits. Nothing is lost, and it returns once there is space. The simulator does not expect that exit of a background job, and fails the seed | Simulator seed 62028, on `aede495` | None yet |
+| **Open.** The WAL outgrows `log_cap` if a congested node syncs many small batches before a checkpoint ends. It takes no more entries, but still logs new terms and installed snapshots, at a page for each sync. A cap of 256 KiB was passed by 12.5% at most. Nothing stops and nothing is lost | Simulator seed 20270, on `aede495` and `9630443` | None yet |
