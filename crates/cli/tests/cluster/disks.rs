@@ -312,10 +312,11 @@ async fn with_b_damaged_and_c_down() -> (Cluster, Acknowledged) {
     (cluster, acknowledged)
 }
 
-/// Each round flips other bits.
+/// Each round flips other bits. After the first, a refill may have put the data anywhere in a file.
 fn damage_b(cluster: &Cluster, round: u64) {
     for (file, len) in files_of_kind(cluster, ".heap").iter().filter(|(_, len)| *len > 100_000) {
-        (len / 4..len * 3 / 4).step_by(20_000).for_each(|at| flip_a_bit(file, at + round));
+        let places = if round == 0 { len / 4..len * 3 / 4 } else { round..*len };
+        places.step_by(20_000).for_each(|at| flip_a_bit(file, at));
     }
 }
 
@@ -345,6 +346,7 @@ async fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
     cluster.restart(C);
     cluster.await_whole().await;
     if lives_of_b(&cluster) == 1 {
+        assert!(cluster.log_text(B).contains("fails its checksum"), "the refill met no damage");
         read_until_b_gives_up(&cluster, &acknowledged).await;
     }
     eventually("B is refilled in its turn", async || lives_of_b(&cluster) > 1).await;
