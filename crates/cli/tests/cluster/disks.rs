@@ -346,7 +346,8 @@ async fn damage_that_a_neighbours_refill_meets_takes_no_shard_down() {
     cluster.restart(C);
     cluster.await_whole().await;
     if lives_of_b(&cluster) == 1 {
-        assert!(cluster.log_text(B).contains("fails its checksum"), "the refill met no damage");
+        let has_met_it = async || cluster.log_text(B).contains("fails its checksum");
+        eventually("B meets the first damage", has_met_it).await;
         read_until_b_gives_up(&cluster, &acknowledged).await;
     }
     eventually("B is refilled in its turn", async || lives_of_b(&cluster) > 1).await;
