@@ -30,7 +30,7 @@ thus evicted them, and we take their misses to have prolonged it. Our first chan
 - Among rows that were never read, the small outlast the large. Before, losing a quarter of the bytes lost nearly half the rows. This was reasoned, and not measured by itself.
 - The filters can say that a key is absent though its room is not, which spares a trip to another thread.
 
-The rest is now flat at about 850 MB, or 1,050 after an overload. **That is not small.** Half of it is still two generations of buffers.
+For five minutes the rest is now flat at about 850 MB, or 1,050 after an overload, but [in an hour it grew again](sustained.md#an-hour-of-chat-steady). **That is not small.** Half of it is still two generations of buffers.
 
 ## A shard's memory is recycled
 
