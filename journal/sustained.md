@@ -72,6 +72,12 @@ overloaded with only 1.6 of their 2 cores in use: the host's thread is busy for 
 | The host's thread has a core to itself; 190,000/s on virtual machines | 29-42, against 31-94 | A little. It would harm nodes that share cores |
 | Checkpoints and compaction at nice 5; the same run | 34-68 | No gain |
 
+### On an idle machine
+
+One more run at 140,000, of `9630443`, with nothing else running after its first few minutes. **It held**, which is 23,300 writes/s for each core where the target is 35,000.
+The median window's p99 was 11.6 ms and the worst 20.6, and nothing was refused. A write cost 24.6 µs in the second minute and 27.3 in the last, which is
+11% more. A user byte cost 4.62 disk bytes. No higher rate has been tried on an idle machine.
+
 ### An hour of `chat-steady`
 
 150,000 writes/s at `ecb30b8`, on three shared virtual machines whose nodes had two cores and 2.5 GiB. **It collapsed.** Requests began to fail
