@@ -114,6 +114,7 @@ fn the_rules_hold_with_every_fault_at_once() {
     walk(EVERYTHING, 20_000).unwrap_or_else(|way| panic!("{way}"));
 }
 
+/// `cargo test --release -p flotilla-multiraft --test log_only -- --ignored`
 #[test]
 #[ignore = "takes minutes"]
 fn the_rules_hold_in_larger_worlds() {
