@@ -1,5 +1,11 @@
 # Bugs that lost data, gave a wrong answer or hung
 
+## Each with an entry of its own
+
+- [A test of truncated files failed one run in ten](bug-truncation-test-failed-by-chance.md)
+
+## Earlier ones
+
 | What | How it was found | Regression test |
 |---|---|---|
 | A replica that was rejoining strictly waited for ever for a voter that its group removed after the others had reported. It now asks its leader again at each ping | The simulator, seed 40969 | None yet |
