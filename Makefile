@@ -4,6 +4,10 @@ CARGO_FLAGS := --release --locked
 
 DURATION := 1h
 
+# Each stage of `make test` fails after this long, so that a hang cannot hold the suite. A small machine may need more.
+STAGE_LIMIT := 20m
+stage = scripts/within.sh $(STAGE_LIMIT)
+
 .PHONY: drills build test sim planted test-clients stubs fixtures test-faults faults client-faults faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
@@ -11,14 +15,17 @@ build: tools
 	cargo build $(CARGO_FLAGS) --package flotilla
 
 test: tools
-	@scripts/install-tools.sh browser
-	cargo fmt --all --check
-	faults/planted/check.sh
-	cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
-	cargo check $(CARGO_FLAGS) --manifest-path fuzz/Cargo.toml --target-dir target --all-targets
-	cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
-	@if command -v promtool >/dev/null; then promtool test rules deploy/alerts.test.yml; \
+	@$(stage) scripts/install-tools.sh browser
+	$(stage) cargo fmt --all --check
+	$(stage) faults/planted/check.sh
+	$(stage) scripts/known-issues.sh
+	$(stage) cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
+	$(stage) cargo check $(CARGO_FLAGS) --manifest-path fuzz/Cargo.toml --target-dir target --all-targets
+	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-run
+	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
+	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
+	$(stage) $(MAKE) build target/venv/installed faults-tool
 	$(MAKE) test-clients
 	$(MAKE) test-faults
 
@@ -34,11 +41,11 @@ planted: tools
 test-clients: export FLOTILLA_BIN := $(CURDIR)/target/release/flotilla
 test-clients: build target/venv/installed
 	! gofmt -l clients/go benchmarks/peers | grep .
-	go -C clients/go vet ./...
-	go -C clients/go test -count 1 ./...
-	cd clients/python && ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
-	target/venv/bin/python -B -m unittest discover clients/python/tests
-	target/venv/bin/python -B -m unittest discover examples/chat
+	$(stage) go -C clients/go vet ./...
+	$(stage) go -C clients/go test -count 1 ./...
+	cd clients/python && ../../$(stage) ../../target/venv/bin/mypy --cache-dir ../../target/mypy flotilla
+	$(stage) target/venv/bin/python -B -m unittest discover clients/python/tests
+	$(stage) target/venv/bin/python -B -m unittest discover examples/chat
 
 target/venv/installed: clients/python/pyproject.toml
 	@scripts/install-tools.sh clients
@@ -60,16 +67,16 @@ fixtures: build
 # The judge's own tests, and then each fault once.
 test-faults: faults-tool
 	! gofmt -l faults | grep .
-	go -C faults vet ./...
-	go -C faults test ./...
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only clone-across-a-cut'
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only unsynced-majority'
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only far-behind,bad-block'
-	$(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only crawling-link,lossy-link,slow-voter,slow-applier,rolling-restart'
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only restart-while-away,rationed-catch-up'
-	$(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 5 -rooms 8 -rate 2000 -only read-flood,stutter-beside-dead'
+	$(stage) go -C faults vet ./...
+	$(stage) go -C faults test ./...
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only clone-across-a-cut'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only unsynced-majority'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only far-behind,bad-block'
+	$(stage) $(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only crawling-link,lossy-link,slow-voter,slow-applier,rolling-restart'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only restart-while-away,rationed-catch-up'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 5 -rooms 8 -rate 2000 -only read-flood,stutter-beside-dead'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool

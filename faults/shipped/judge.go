@@ -22,6 +22,11 @@ func (v *Verdict) add(promise check.Promise, format string, args ...any) {
 	v.Violations = append(v.Violations, fmt.Sprintf("%s: %s", promise, fmt.Sprintf(format, args...)))
 }
 
+// OnlyStalled reports whether every violation is one of time.
+func (v *Verdict) OnlyStalled() bool {
+	return !slices.ContainsFunc(v.Violations, func(text string) bool { return !strings.HasPrefix(text, string(check.Resumes)+":") })
+}
+
 // An outage is a time in which no answer is owed. Errors in it must name one of the addresses.
 type outage struct {
 	from, to time.Time

@@ -21,13 +21,15 @@ import (
 // A clientRun is a set of scenarios, each with a cluster of its own.
 type clientRun struct {
 	shipped.Suite
-	out       string
-	parallel  int
-	scenarios []shipped.Scenario
+	out        string
+	parallel   int
+	scenarios  []shipped.Scenario
+	knownIssue knownIssue
 
-	mu     sync.Mutex
-	failed int
-	errs   []error
+	mu      sync.Mutex
+	failed  int
+	isWrong bool // Some violation was more than a stall.
+	errs    []error
 }
 
 func clients(ctx context.Context, args []string) error {
@@ -54,7 +56,7 @@ func clients(ctx context.Context, args []string) error {
 	if r.Network, err = network.New(); err != nil {
 		return err
 	}
-	return r.run(ctx)
+	return r.knownIssue.judge(r.run(ctx))
 }
 
 func parseClientRun(args []string) (*clientRun, error) {
@@ -77,6 +79,7 @@ func parseClientRun(args []string) (*clientRun, error) {
 	}
 	flags.Func("driver", "NAME=COMMAND: a library's driver; may be repeated", add(false))
 	flags.Func("command-line", "NAME=BINARY: the command line", add(true))
+	r.knownIssue.addFlags(flags)
 	flags.Parse(args)
 
 	names := splitList(*only)
@@ -108,7 +111,10 @@ func (r *clientRun) run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("%d failed; the nodes' logs are in %s\n", r.failed, r.out)
-	return errNotPassed
+	if r.isWrong {
+		return errNotPassed
+	}
+	return errStalled
 }
 
 // play keeps the nodes' data in the sandbox's memory, since the disk is not what is judged.
@@ -126,6 +132,9 @@ func (r *clientRun) play(scenario shipped.Scenario) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	fmt.Print(row, "\n", details)
+	for _, verdict := range verdicts {
+		r.isWrong = r.isWrong || !verdict.OnlyStalled()
+	}
 	if err != nil {
 		r.errs = append(r.errs, fmt.Errorf("%s: %w", scenario.Name, err))
 	}

@@ -29,6 +29,7 @@ type campaign struct {
 	keep, keepGoing bool
 	load            load.Options
 	faults          []nemesis.Fault
+	knownIssue      knownIssue
 	network         *network.Network // Nil outside a sandbox.
 }
 
@@ -44,13 +45,13 @@ func run(ctx context.Context, args []string) error {
 		if c.network, err = network.New(); err != nil {
 			return err
 		}
-		return c.run(ctx)
+		return c.knownIssue.judge(c.run(ctx))
 	}
 	if obstacle := riggingObstacle(); obstacle != nil {
 		if err := c.skipRiggedFaults(obstacle); err != nil {
 			return err
 		}
-		return c.run(ctx)
+		return c.knownIssue.judge(c.run(ctx))
 	}
 	status, err := sandbox.Rerun(ctx)
 	if err == nil {
@@ -76,6 +77,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.BoolVar(&c.load.Bulky, "bulky", false, "write larger values to a larger log, so that faults meet long merges")
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
 	except := flags.String("except", "", "faults to leave out")
+	c.knownIssue.addFlags(flags)
 	flags.Parse(args)
 
 	var errs [4]error
@@ -120,7 +122,7 @@ func (c *campaign) skipRiggedFaults(obstacle error) error {
 
 func (c *campaign) run(ctx context.Context) error {
 	var rounds, failed, faults, checked int
-	began := time.Now()
+	began, failure := time.Now(), errStalled
 	for left := c.duration; rounds == 0 || left > 0 && ctx.Err() == nil; left = c.duration - time.Since(began) {
 		result, err := c.playRound(ctx, c.seed+uint64(rounds), min(left, c.round))
 		if err != nil {
@@ -128,6 +130,9 @@ func (c *campaign) run(ctx context.Context) error {
 		}
 		rounds, faults, checked = rounds+1, faults+result.faults, checked+result.Checked
 		if !result.Passed() {
+			if !onlyStalled(result.Verdict) {
+				failure = errNotPassed
+			}
 			if failed++; !c.keepGoing {
 				break
 			}
@@ -136,7 +141,7 @@ func (c *campaign) run(ctx context.Context) error {
 	fmt.Printf("%d faults and %d checked operations in %v\n%d passed, %d failed\n",
 		faults, checked, time.Since(began).Round(time.Second), rounds-failed, failed)
 	if failed > 0 {
-		return errNotPassed
+		return failure
 	}
 	return nil
 }
