@@ -2,6 +2,8 @@
 
 ## Each with an entry of its own
 
+- [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)
+- [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
 - [A test of truncated files failed one run in ten](bug-truncation-test-failed-by-chance.md)
 
 ## Earlier ones

@@ -3,6 +3,8 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use crate::pressure::THROTTLED;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// How often a neighbour hears from this node when there is nothing else to say.
@@ -54,6 +56,15 @@ impl Config {
     /// Storage pressure goes from 0 to 1 as the room on the disk falls through this range.
     pub fn scarce_disk_bytes(&self) -> Range<u64> {
         self.disk_reserve_bytes..self.disk_reserve_bytes + 32 * self.checkpoint_bytes as u64
+    }
+
+    /// With this much free, a checkpoint of any size can be written and still no writer is slowed,
+    /// nor does a disk that has been full still count as full.
+    pub fn unthrottled_disk_bytes(&self) -> u64 {
+        let scarce = self.scarce_disk_bytes();
+        let throttled_at = scarce.end - ((scarce.end - scarce.start) as f64 * THROTTLED) as u64;
+        throttled_at.max(scarce.start.saturating_add(scarce.start / 8))
+            + 4 * self.checkpoint_bytes as u64
     }
 
     /// As checkpoints fall behind, a node gives up three things in turn. With this much unflushed,

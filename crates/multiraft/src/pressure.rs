@@ -120,6 +120,18 @@ mod tests {
     }
 
     #[test]
+    fn what_the_log_leaves_free_slows_no_writer() {
+        for checkpoint_bytes in [64 << 10, 16 << 20, 128 << 20] {
+            let config = Config { checkpoint_bytes, ..Config::default() };
+            let free_bytes = config.unthrottled_disk_bytes() - config.congested_bytes() as u64;
+            let (debt, oldest_batch) = (Debt::default(), BatchNo(1));
+            let storage = Storage { free_bytes, debt, oldest_batch, wal_cap_bytes: 0 };
+            assert!(Pressure::of(0, storage, &config).space < THROTTLED);
+            assert!(free_bytes > config.disk_reserve_bytes / 8 * 9);
+        }
+    }
+
+    #[test]
     fn background_work_is_at_full_speed_before_writers_are_throttled() {
         let table = [
             ([0.0, THROTTLED, 0.0], [0.0, 1.0, 0.0]),

@@ -118,6 +118,7 @@ impl LogThread {
     }
 
     fn measure_space(&self) {
+        self.wal.keep_house();
         self.metrics.log_bytes.set(self.wal.disk_bytes() as i64);
         self.metrics.background_budget.set(self.scheduler.budget_bytes_per_s() as i64);
         match self.disk.free_bytes() {
