@@ -72,7 +72,10 @@ func Trim(log string, before uint64) Mutation {
 
 // SetMaxAge is [Client.SetMaxAge] for a batch.
 func SetMaxAge(log string, age time.Duration) Mutation {
-	millis := uint64(max(age+time.Millisecond-1, 0).Milliseconds())
+	millis := uint64(max(age, 0) / time.Millisecond)
+	if age%time.Millisecond > 0 { // Adding before dividing would overflow for the longest ages.
+		millis++
+	}
 	return Mutation{&pb.Mutation{Name: []byte(log), Kind: &pb.Mutation_MaxAgeMs{MaxAgeMs: millis}}}
 }
 
@@ -166,6 +169,7 @@ func (c *Client) Trim(ctx context.Context, partition, log string, before uint64)
 }
 
 // SetMaxAge has a log's records expire at an age. With 0 the log falls back on the cluster's rules.
+// To keep a log whatever they say, give it the longest age, [math.MaxInt64].
 func (c *Client) SetMaxAge(ctx context.Context, partition, log string, age time.Duration) error {
 	_, err := c.writeOne(ctx, partition, SetMaxAge(log, age))
 	return err

@@ -192,7 +192,8 @@ impl Client {
         Ok(self.mutate(partition.into(), None, trim).await?.version)
     }
 
-    /// `None` keeps records for ever.
+    /// With `None` the log falls back on the cluster's rules, which may trim it. To keep it whatever
+    /// they say, give it [`Duration::MAX`].
     pub async fn set_max_age(
         &self,
         partition: impl Into<Bytes>,

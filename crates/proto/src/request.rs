@@ -342,7 +342,7 @@ fn max_age(ms: u64) -> Option<Duration> {
     (ms != 0).then(|| Duration::from_millis(ms))
 }
 
-/// Rounds up to 1 ms, since 0 would mean for ever.
+/// Rounds up to 1 ms, since 0 would leave the log to the cluster's rules.
 fn max_age_ms(max_age: Option<Duration>) -> u64 {
     max_age.map_or(0, |age| age.as_millis().clamp(1, u64::MAX.into()) as u64)
 }
