@@ -5,6 +5,9 @@
 - [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)
 - [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
 - [A test of truncated files failed one run in ten](bug-truncation-test-failed-by-chance.md)
+- [The Python client's `close` and `connect` could hang for ever](bug-python-close-hung.md)
+- [Asking to keep a log for ever let a rule trim it](bug-longest-max-age-trimmed.md)
+- [After an outage longer than their timeout, clients stayed locked out of a busy shard](bug-clients-locked-out-after-an-outage.md)
 
 ## Earlier ones
 

@@ -34,7 +34,7 @@ func (c *Client) watch() {
 
 // sweep returns when to sweep again.
 func (c *Client) sweep(now time.Time) time.Time {
-	next := now.Add(min(recheckPause, c.options.Timeout))
+	next := c.endSearchesForSlowLeaders(now, now.Add(min(recheckPause, c.options.Timeout)))
 	for _, k := range c.calls {
 		due := k.deadline
 		if (k.place == sent || k.place == queued) && k.due.Before(due) {
@@ -94,5 +94,5 @@ func (c *Client) expire(k *call, cause error) {
 		k.link.distrustBulk()
 	}
 	c.finish(k, nil, fmt.Errorf("%w: %w%s", cause, k.err, c.describeLost(k.shard)))
-	c.replaceScout(k)
+	c.searchOnWithout(k)
 }

@@ -8,6 +8,7 @@ use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed, Options};
 use flotilla_types::{Limit, Token};
 use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
 
 const PATIENT: Duration = Duration::from_secs(30);
@@ -124,6 +125,32 @@ async fn a_silent_leader_is_left_without_a_retry_storm() {
     let state = cluster.state();
     assert_eq!(state.log.len(), 1001);
     assert!(state.calls.len() < 2050, "once to each leader, and a scout: {}", state.calls.len());
+}
+
+#[tokio::test]
+async fn steady_callers_resume_after_an_outage_that_outlasts_their_timeout() {
+    // One that may scout, and one that needs a probe.
+    let run = async |size| {
+        let cluster = Cluster::start();
+        cluster.state().refusal = Some(Error::NoQuorum);
+        let client = cluster.client(2 * HASTY).await;
+        let (mut calls, mut has_returned) = (FuturesUnordered::new(), false);
+        let mut arrivals = tokio::time::interval(Duration::from_millis(10));
+        loop {
+            tokio::select! {
+                _ = arrivals.tick() => calls.push(client.append("room", "log", vec![0; size])),
+                Some(result) = calls.next() => match result {
+                    Ok(_) => return,
+                    Err(_) if has_returned => {}
+                    Err(_) => {
+                        let mut state = cluster.state();
+                        (state.refusal, state.delay, has_returned) = (None, HASTY / 2, true);
+                    }
+                },
+            }
+        }
+    };
+    timeout(PATIENT / 2, join_all([5, 3000].map(run))).await.expect("no write succeeds");
 }
 
 #[tokio::test]

@@ -72,7 +72,7 @@ impl<T> Pipeline<T> {
             self.nodes.on_failed(node, now);
             self.hold(tag, node, now);
         } else if stays && search.is_none() && (is_large || self.budget.try_spend()) {
-            let probe = self.probe_for(tag);
+            let probe = self.probe_for(tag, None);
             self.route(probe, shard, now);
         }
     }
@@ -95,6 +95,6 @@ impl<T> Pipeline<T> {
             (None, Place::Held | Place::Queued(_) | Place::Sent(..)) => Error::DeadlinePassed,
         };
         self.finish(tag, Err(error));
-        self.replace_scout(tag, shard, now);
+        self.search_on_without(tag, shard, now);
     }
 }

@@ -29,6 +29,8 @@ pub struct State {
     pub script: VecDeque<Step>,
     /// What the leader answers once the script is over, instead of serving.
     pub refusal: Option<Error>,
+    /// How long each answer to a call takes.
+    pub delay: Duration,
     /// What every node does with a follow, instead of serving it.
     pub on_follow: Option<Step>,
     /// Three for each shard.
@@ -186,9 +188,18 @@ store! {
     ) -> Reply<Self::StreamStream> {
         self.check_pin(&request)?;
         let (id, cluster) = (self.id, self.cluster.clone());
-        let replies = request.into_inner().filter_map(move |message| {
-            future::ready(message.ok().and_then(|message| cluster.state().on_message(id, message.calls)))
+        let replies = request.into_inner().map(move |message| {
+            let reply = message.ok().and_then(|message| cluster.state().on_message(id, message.calls));
+            let is_pong = matches!(&reply, Some(Ok(reply)) if reply.replies.is_empty());
+            let delay = if is_pong { Duration::ZERO } else { cluster.state().delay };
+            async move {
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                reply
+            }
         });
+        let replies = replies.buffer_unordered(10_000).filter_map(future::ready);
         Ok(tonic::Response::new(Box::pin(replies)))
     }
 

@@ -1,0 +1,67 @@
+"""A client recovers when the cluster does."""
+
+import asyncio
+import contextlib
+import unittest
+
+import flotilla
+from fake import FakeNode
+
+
+@contextlib.asynccontextmanager
+async def steadily(call):
+    """Starts `call` every 10 ms."""
+    calls = []
+
+    async def arrive():
+        while True:
+            calls.append(asyncio.create_task(call()))
+            await asyncio.sleep(0.01)
+
+    calls.append(asyncio.create_task(arrive()))
+    try:
+        yield
+    finally:
+        for each in calls:
+            each.cancel()
+        await asyncio.gather(*calls, return_exceptions=True)
+
+
+class OutageTest(unittest.IsolatedAsyncioTestCase):
+    async def test_steady_callers_resume_after_an_outage_that_outlasts_their_timeout(self):
+        async def run(size):
+            written = asyncio.Event()
+
+            async def append():
+                await client.append("room", "log", bytes(size))
+                written.set()
+
+            async with FakeNode(0.5) as node, flotilla.AsyncClient(node.addr, timeout=2) as client:
+                node.has_quorum = False
+                async with steadily(append):
+                    await asyncio.sleep(3)
+                    node.has_quorum = True
+                    await asyncio.wait_for(written.wait(), 10)
+
+        await asyncio.gather(run(5), run(3000))  # One may scout, and the other needs a probe.
+
+    async def test_a_patient_caller_resumes_among_callers_that_cancel(self):
+        async with FakeNode(0.6) as node, flotilla.AsyncClient(node.addr) as client:
+            node.has_quorum = False
+            async with steadily(lambda: asyncio.wait_for(client.append("room", "log", "hi"), 0.2)):
+                await asyncio.sleep(1)
+                node.has_quorum = True
+                await client.append("room", "log", "hello")
+
+    async def test_held_calls_go_to_a_leader_that_keeps_the_scout(self):
+        async with FakeNode(3600) as node, flotilla.AsyncClient(node.addr) as client:
+            node.has_quorum = False
+            appends = (client.append("room", "log", "hello") for _ in range(50))
+            calls = asyncio.gather(*appends, return_exceptions=True)
+            await asyncio.sleep(1)
+            node.has_quorum = True
+            for _ in range(800):
+                if node.accepted < 50:
+                    await asyncio.sleep(0.01)
+            self.assertGreaterEqual(node.accepted, 50)
+        await calls
