@@ -4,6 +4,7 @@
 
 - [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)
 - [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
+- [Damage to log that no restart needs cost a node its votes](bug-old-log-damage-cost-a-node-its-votes.md)
 - [A test of truncated files failed one run in ten](bug-truncation-test-failed-by-chance.md)
 - [The Python client's `close` and `connect` could hang for ever](bug-python-close-hung.md)
 - [Asking to keep a log for ever let a rule trim it](bug-longest-max-age-trimmed.md)

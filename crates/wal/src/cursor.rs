@@ -1,7 +1,7 @@
 //! Walks the log's groups in order, for recovery, readers and inspection alike.
 //!
 //! Pages that hold no group are passed over. That is harmless if the next header carries on from
-//! the last intact batch, and damage if it starts later.
+//! the last intact batch, or if nobody asked for those between. Otherwise it is damage.
 
 use std::io;
 use std::sync::Arc;
@@ -78,14 +78,21 @@ pub struct Cursor {
     later: std::vec::IntoIter<Arc<Segment>>,
     /// The batch after the last one seen.
     pub expected: BatchNo,
+    /// Batches before this one may be missing.
+    from: BatchNo,
 }
 
 impl Cursor {
     /// Starts with batch `expected`, at or after `offset` in the first of `segments`.
-    pub fn new(segments: Vec<Arc<Segment>>, offset: u64, expected: BatchNo) -> io::Result<Cursor> {
+    pub fn new(
+        segments: Vec<Arc<Segment>>,
+        offset: u64,
+        expected: BatchNo,
+        from: BatchNo,
+    ) -> io::Result<Cursor> {
         let mut later = segments.into_iter();
         let scan = Scan::new(later.next().expect("at least one segment"), offset)?;
-        Ok(Cursor { scan, later, expected })
+        Ok(Cursor { scan, later, expected, from })
     }
 
     /// Gives the next group's batches to `visit`, unless it is torn or repeats an earlier one.
@@ -100,6 +107,9 @@ impl Cursor {
             let Some(segment) = self.later.next() else { return Ok(None) };
             self.scan = Scan::new(segment, PAGE)?;
         };
+        if group.header.first <= self.from {
+            self.expected = self.expected.max(group.header.first);
+        }
         if group.header.first > self.expected {
             let (segment, offset) = (group.segment.path(), group.offset);
             return Err(Damage::Unreadable { batch: self.expected, segment, offset }.into());

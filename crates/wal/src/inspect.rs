@@ -40,7 +40,7 @@ pub fn inspect(
         oldest.first = BatchNo(1);
     }
     let first = oldest.first;
-    let end = survey.walk(0, visit)?;
+    let end = survey.walk(0, first, visit)?;
 
     let used = survey.used.iter().map(|used| (&used.segment, used.bytes, Some(used.first)));
     let spares = survey.spares.iter().map(|(segment, bytes)| (segment, *bytes, None));

@@ -127,6 +127,18 @@ fn a_damaged_batch_that_was_released_before_the_start_is_merely_gone() {
 }
 
 #[test]
+fn damage_to_a_released_batch_spares_the_needed_ones_in_its_segment() {
+    let (disk, paths) = healthy_log(false);
+    let (wal, _) = open(&disk, SMALL, 7).unwrap();
+    let (path, offset) = locate(&disk, &paths, 6);
+    assert_eq!([5, 7].map(|no| locate(&disk, &paths, no).0), [path.clone(), path.clone()]);
+    disk.flip_bit(&path, offset * 8);
+    assert!(wal.reader().read(BatchNo(7), usize::MAX).unwrap() == batches(7..=10, LEN));
+    assert!(open(&disk, SMALL, 7).unwrap().1 == batches(7..=10, LEN));
+    assert!(matches!(open(&disk, SMALL, 6), Err(OpenError::Damaged(_))));
+}
+
+#[test]
 fn a_reader_reports_damage_instead_of_skipping_it() {
     let (disk, paths) = healthy_log(false);
     let (wal, _) = open(&disk, SMALL, 1).unwrap();
