@@ -9,6 +9,7 @@
 - [The Python client's `close` and `connect` could hang for ever](bug-python-close-hung.md)
 - [Asking to keep a log for ever let a rule trim it](bug-longest-max-age-trimmed.md)
 - [After an outage longer than their timeout, clients stayed locked out of a busy shard](bug-clients-locked-out-after-an-outage.md)
+- [A move could leave acknowledged writes on one disk](bug-a-move-left-writes-on-one-disk.md)
 
 ## Earlier ones
 
