@@ -53,11 +53,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let waiting =
         recovery.waiting.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
+    let resumed =
+        recovery.excused.iter().map(|(shard, nodes)| json!({ "shard": shard, "nodes": nodes }));
     let value = json!({
         "dry_run": args.dry_run,
         "epoch": epoch,
         "removed": recovery.lost,
         "rescued": recovery.rescues.iter().map(to_json).collect::<Vec<_>>(),
+        "resumed": resumed.collect::<Vec<_>>(),
         "waiting": waiting.collect::<Vec<_>>(),
         "unreadable": recovery.unreadable,
     });
@@ -102,9 +105,20 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
     if shards.len() > LISTED_SHARDS {
         writeln!(text, "and {} more, which --json lists", shards.len() - LISTED_SHARDS)?;
     }
+    for (shard, nodes) in recovery.excused.iter().take(LISTED_SHARDS) {
+        writeln!(
+            text,
+            "shard {shard} resumes with the replicas that are left, as node {} stops waiting for the \
+             others: writes are lost only if one of these disks is an old copy",
+            nodes[0]
+        )?;
+    }
+    if recovery.excused.len() > LISTED_SHARDS {
+        writeln!(text, "and {} more, which --json lists", recovery.excused.len() - LISTED_SHARDS)?;
+    }
     describe_doubts(recovery, &mut text)?;
     let emptied = shards.iter().filter(|rescue| rescue.survivor.is_none()).count();
-    let survived = shards.len() - emptied;
+    let survived = shards.len() - emptied + recovery.excused.len();
     writeln!(
         text,
         "in all, {survived} shards may lose their latest writes, and {emptied} lose everything"

@@ -43,6 +43,9 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
+        if !high_water.leaves_room() {
+            return;
+        }
         let has_elected =
             self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
         if !has_elected && self.lacks_state() {

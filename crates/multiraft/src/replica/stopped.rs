@@ -184,9 +184,15 @@ impl Replica {
     /// A stopped leader has no snapshot to send. `recover` must know that waiting will not help.
     pub(super) fn withhold_snapshot(&mut self, follower: ReplicaId) {
         self.consensus.pause(follower);
+        self.forget_beyond_log(follower);
         let beyond_log = &mut self.stopped.as_mut().expect("it is stopped").beyond_log;
-        beyond_log.retain(|&(_, node)| node != follower.node);
         beyond_log.push((self.consensus.term(), follower.node));
+    }
+
+    pub(super) fn forget_beyond_log(&mut self, follower: ReplicaId) {
+        if let Some(stopped) = &mut self.stopped {
+            stopped.beyond_log.retain(|&(_, node)| node != follower.node);
+        }
     }
 
     pub(super) fn beyond_log(&self) -> Vec<NodeId> {

@@ -1,7 +1,7 @@
 //! Which copy `recover` carries on from when some are damaged, and what becomes of the others.
 
-use flotilla_multiraft::Host;
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
+use flotilla_multiraft::{HighWater, Host};
 use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId};
 
@@ -155,4 +155,18 @@ fn a_rescue_that_does_nothing_does_not_end_a_strict_rejoin() {
         assert!(report(sim).term < 100, "it was rescued after all");
         assert!(report(sim).rejoining, "it may vote again");
     });
+}
+
+#[test]
+fn an_order_that_leaves_no_room_to_leap_is_ignored() {
+    for (term, serial) in [(100, u32::MAX - 65535), (u64::MAX - 5, 4), ((1 << 60) - 5, 4)] {
+        each_seed(Shape::plain(3, 1), |sim| {
+            append(sim, ROOM, "before");
+            let [leader, ..] = cast(sim, ROOM);
+            sim.order_rescue(leader, ROOM, HighWater { term, serial });
+            sim.run_for(secs(1));
+            assert!(sim.host(leader).unwrap().shard_report(ROOM).unwrap().term < 100);
+            assert_eq!(sim.read_log(ROOM), ["before"]);
+        });
+    }
 }
