@@ -13,6 +13,7 @@
 - [`recover` dropped a tail that a surviving disk held](bug-recover-dropped-a-tail.md)
 - [`recover` saw nothing to do while a tail could not be read](bug-recover-overlooked-a-bad-tail.md)
 - [A rescue order with a huge serial killed the node](bug-rescue-order-killed-a-node.md)
+- [The Rust client failed a guard that held, and could panic for all its callers](bug-rust-client-sent-what-the-protocol-lacks.md)
 
 ## Earlier ones
 

@@ -111,7 +111,8 @@ impl Client {
         Ok(self.mutate(partition.into(), None, put).await?.version)
     }
 
-    /// Fails with [`Error::GuardFailed`] unless `condition` holds.
+    /// Fails with [`Error::GuardFailed`] unless `condition` holds. The protocol has only `Absent` and
+    /// `Version`: any other fails with [`Error::Invalid`].
     pub async fn put_if(
         &self,
         partition: impl Into<Bytes>,

@@ -31,6 +31,35 @@ impl Request {
             Request::Read(query) => query.validate(),
         }
     }
+
+    /// Refuses what the types can say and the protocol cannot. A node would read it as something else.
+    pub fn check_sendable(&self) -> Result<(), Error> {
+        let lacks = |what| Err(Error::Invalid(format!("the protocol has no such {what}")));
+        let write = match self {
+            Request::Read(Query::ListLogs { .. }) => return lacks("query"),
+            Request::Read(Query::Read { range: LogRange::Since(_), .. }) => return lacks("range"),
+            Request::Read(Query::Get { .. } | Query::Scan { .. } | Query::Read { .. }) => {
+                return Ok(());
+            }
+            Request::Write(write) => write,
+        };
+        for guard in &write.guards {
+            match guard.condition {
+                Condition::Absent | Condition::Version(_) => {}
+                Condition::Exists | Condition::LogEndsAt(_) => return lacks("guard"),
+            }
+        }
+        for mutation in write.mutations.iter() {
+            use Mutation::*;
+            match mutation {
+                Put { .. } | Delete { .. } | Increment { .. } => {}
+                Append { .. } | Trim { .. } | SetMaxAge { .. } => {}
+                PutWithTtl { .. } | Erase { .. } => return lacks("mutation"),
+                DropLog { .. } | DropKeys { .. } | DropPartition => return lacks("mutation"),
+            }
+        }
+        RequestId::from_slice(&write.id.0).map(drop)
+    }
 }
 
 impl TryFrom<v1::Call> for Request {

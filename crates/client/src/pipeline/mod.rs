@@ -123,11 +123,8 @@ impl<T> Pipeline<T> {
         let full = parts * self.calls.len() >= self.options.max_pending_calls
             || parts * self.calls.bytes() >= self.options.max_pending_bytes
             || self.nodes.is_leader_swamped(shard, now);
-        if let Err(error) = request.validate().and(if full {
-            Err(Error::Overloaded(Limit::Client))
-        } else {
-            Ok(())
-        }) {
+        let room = if full { Err(Error::Overloaded(Limit::Client)) } else { Ok(()) };
+        if let Err(error) = request.validate().and(request.check_sendable()).and(room) {
             self.finished.push(Completion { token, result: Err(error) });
             return;
         }
