@@ -14,6 +14,7 @@
 - [`recover` saw nothing to do while a tail could not be read](bug-recover-overlooked-a-bad-tail.md)
 - [A rescue order with a huge serial killed the node](bug-rescue-order-killed-a-node.md)
 - [The Rust client failed a guard that held, and could panic for all its callers](bug-rust-client-sent-what-the-protocol-lacks.md)
+- [A stream ended as "not applied" while writes on it took effect](bug-stream-ended-as-not-applied.md)
 
 ## Earlier ones
 

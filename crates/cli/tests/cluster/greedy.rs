@@ -94,6 +94,34 @@ async fn millions_of_empty_calls_are_refused_before_they_are_decoded() {
 }
 
 #[tokio::test]
+async fn a_stream_answers_the_writes_that_it_took_before_it_ends_with_a_refusal() {
+    let mut cluster = Cluster::with_config("suspect_after = '30s'").await;
+    let (leader, _) = leader_and_other(&cluster).await;
+    let followers = [1, 2].map(|step| (leader + step) % 3);
+    followers.into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+
+    let put = v1::PutRequest { partition: "lobby".into(), ..Default::default() };
+    let write = v1::Call { tag: 1, request: Some(call::Request::Put(put)) };
+    // The writes, a ping, and more calls than a message may hold.
+    let messages = [vec![write; 100], Vec::new(), vec![v1::Call::default(); 100_001]];
+    let messages = messages.map(|calls| v1::StreamRequest { timeout_ms: 60_000, calls });
+    let mut stub = stub(endpoint(&cluster, leader)).await;
+    let mut replies = stub.stream(futures::stream::iter(messages)).await.unwrap().into_inner();
+    assert_eq!(replies.message().await.unwrap().unwrap().replies, []);
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    followers.into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+
+    let mut answered = 0;
+    let refusal = loop {
+        match replies.message().await {
+            Ok(message) => answered += message.unwrap().replies.len(),
+            Err(refusal) => break refusal,
+        }
+    };
+    assert_eq!((answered, refusal.code()), (100, tonic::Code::InvalidArgument));
+}
+
+#[tokio::test]
 async fn one_small_message_cannot_ask_for_gigabytes_at_once() {
     let (cluster, node) = victim().await;
     let scan = v1::ScanRequest { partition: "lobby".into(), limit: 1, ..Default::default() };

@@ -34,6 +34,7 @@ use crate::limits::refusals::{self, refuse};
 const CALLS_PER_MESSAGE: usize = 100_000;
 
 /// Its items are messages of replies. It ends once no more calls will be taken and all are answered.
+/// So an error that ends it speaks only for the calls that it never took.
 pub struct Exchange {
     front: Arc<Front>,
     account: Arc<Account>,
@@ -47,6 +48,8 @@ pub struct Exchange {
     awaits_closing: bool,
     host_runs: bool,
     taking_requests: bool,
+    /// Why no more are taken, if a message was refused.
+    failure: Option<Status>,
     unanswered: usize,
 }
 
@@ -67,6 +70,7 @@ impl Front {
             awaits_closing: false,
             host_runs: false,
             taking_requests: true,
+            failure: None,
             unanswered: 0,
         }
     }
@@ -105,22 +109,31 @@ impl Exchange {
             }
             if !self.taking_requests {
                 let is_done = self.unanswered == 0 && self.refusals.is_empty();
-                return if is_done { Poll::Ready(Ok(None)) } else { Poll::Pending };
+                return match is_done {
+                    true => Poll::Ready(self.failure.take().map_or(Ok(None), Err)),
+                    false => Poll::Pending,
+                };
             }
-            match self.requests.poll_next(context)? {
-                Poll::Ready(Some(message)) => {
-                    let is_ping = self.on_message(message)? == 0;
-                    if is_ping {
-                        return Poll::Ready(Ok(Some(EncodedReplies::default())));
-                    }
-                }
-                Poll::Ready(None) => self.taking_requests = false,
+            match self.requests.poll_next(context) {
+                Poll::Ready(Ok(Some(message))) => match self.on_message(message) {
+                    Ok(0) => return Poll::Ready(Ok(Some(EncodedReplies::default()))),
+                    Ok(_) => {}
+                    Err(failure) => self.fail(failure),
+                },
+                Poll::Ready(Ok(None)) => self.taking_requests = false,
+                Poll::Ready(Err(failure)) => self.fail(failure),
                 Poll::Pending => {
                     ready!(self.poll_closing(context));
                     self.taking_requests = false;
                 }
             }
         }
+    }
+
+    /// What else the client has sent is dropped, so that it holds no memory and no window meanwhile.
+    fn fail(&mut self, failure: Status) {
+        (self.taking_requests, self.failure) = (false, Some(failure));
+        self.requests = Messages::new(Default::default());
     }
 
     /// A call keeps its waker, so until the node retires there is no need to look again.
@@ -131,7 +144,7 @@ impl Exchange {
         self.closing.as_mut().poll(context)
     }
 
-    /// Returns how many calls it had.
+    /// Returns how many calls it had. With none it is a ping.
     fn on_message(&mut self, message: Bytes) -> Result<usize, Status> {
         let tokens = self.tokens();
         if let Some(mut message) = PlainMessage::check(&message) {
