@@ -15,6 +15,7 @@
 - [A rescue order with a huge serial killed the node](bug-rescue-order-killed-a-node.md)
 - [The Rust client failed a guard that held, and could panic for all its callers](bug-rust-client-sent-what-the-protocol-lacks.md)
 - [A stream ended as "not applied" while writes on it took effect](bug-stream-ended-as-not-applied.md)
+- [A starved node told followers that they had everything](bug-starved-node-reassured-followers.md)
 
 ## Earlier ones
 

@@ -122,6 +122,25 @@ async fn a_follower_whose_past_cannot_be_read_gets_an_error_and_no_sign_of_life(
     assert_eq!(cluster.metric(leader, "flotilla_follows_refused_total").await, 1);
 }
 
+/// For all that it knows, it has been deposed, as a node that is starved of CPU may be without noticing.
+#[tokio::test]
+async fn a_leader_that_no_majority_confirms_stops_telling_followers_that_they_have_everything() {
+    let mut cluster = Cluster::with_config("suspect_after = '60s'").await;
+    let (leader, _) = leader_and_other(&cluster).await;
+    let mut replies =
+        stub(&cluster, leader).await.follow(follow_from(0)).await.unwrap().into_inner();
+    replies.message().await.unwrap();
+    [1, 2].into_iter().for_each(|step| cluster.signal((leader + step) % 3, Signal::STOP));
+
+    // They come a second apart, and some may have been on their way.
+    for _ in 0..10 {
+        if let Err(status) = replies.message().await {
+            return assert_eq!(error_from_status(&status), Some(Error::DeadlinePassed));
+        }
+    }
+    panic!("the signs of life go on");
+}
+
 #[tokio::test]
 async fn a_follower_that_came_before_a_restore_is_told_and_then_misses_nothing() {
     let (old, new) = (Cluster::start().await, Cluster::start().await);

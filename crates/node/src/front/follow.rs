@@ -3,7 +3,8 @@
 //! The follower first joins the log's tail, and then reads the shard up to the present. A record
 //! was applied either before the last of those reads, which then returned it, or after the watch
 //! began, and so reached the tail. A follower is only advanced when its client has room for more.
-//! An empty reply says that the follower has everything, so one that cannot be served gets an error.
+//! An empty reply says that the follower has everything, so it is sent only by a [confirmed](super::confirm)
+//! leader, and a follower that cannot be served gets an error.
 //! Unless the client finds leaders for itself, a stream moves with its shard's leadership.
 
 use std::pin::Pin;
@@ -215,9 +216,14 @@ impl Follower {
                 return Ok(records);
             }
             ended.map_or(Ok(()), Err)?;
+            let is_quiet = async {
+                self.quiet.as_mut().await;
+                self.front.confirmations.confirm(self.shard, &self.wanted.partition).await
+            };
             tokio::select! {
+                biased;
                 changed = self.tail.changed() => changed.or(Err(GO_ELSEWHERE))?,
-                () = &mut self.quiet => return Ok(records),
+                confirmed = is_quiet => return confirmed.map(|()| records),
             }
         }
     }

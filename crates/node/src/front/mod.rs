@@ -4,6 +4,7 @@
 //! is asked, so a stale one costs a redirect and never a wrong answer.
 
 mod backup;
+mod confirm;
 mod follow;
 mod forward;
 mod framing;
@@ -26,7 +27,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::service::services;
-use self::{forward::Forwarder, tail::Tails};
+use self::{confirm::Confirmations, forward::Forwarder, tail::Tails};
 use crate::clock;
 use crate::host::HostHandle;
 use crate::limits::buffers::Buffers;
@@ -46,6 +47,7 @@ pub struct Front {
     /// For followers, which would otherwise use up the streams of the other connection.
     relay: Forwarder,
     tails: Arc<Tails>,
+    confirmations: Confirmations,
     connections: Arc<ConnectionBudget>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
@@ -74,6 +76,7 @@ impl Front {
     ) -> Front {
         Front {
             tails: Arc::new(Tails::new(host.clone(), tail_bytes)),
+            confirmations: Confirmations::new(host.clone()),
             connections,
             host,
             membership: control.membership(),
