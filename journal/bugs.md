@@ -16,6 +16,7 @@
 - [The Rust client failed a guard that held, and could panic for all its callers](bug-rust-client-sent-what-the-protocol-lacks.md)
 - [A stream ended as "not applied" while writes on it took effect](bug-stream-ended-as-not-applied.md)
 - [A starved node told followers that they had everything](bug-starved-node-reassured-followers.md)
+- [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
 
 ## Earlier ones
 

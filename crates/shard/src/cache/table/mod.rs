@@ -17,10 +17,11 @@ mod slab;
 #[cfg(test)]
 mod tests;
 
-use std::hash::BuildHasher;
+use std::hash::Hasher;
 
 use flotilla_types::prefetch::{Reach, prefetch_start};
-use foldhash::quality::FixedState;
+use foldhash::SharedSeed;
+use foldhash::quality::FoldHasher;
 use parking_lot::{Mutex, MutexGuard};
 
 use self::index::{Bucket, Index, MOST_CREDIT};
@@ -58,7 +59,7 @@ pub struct CacheStats {
 #[derive(Debug)]
 pub(super) struct Table {
     stripes: Box<[Aligned]>,
-    hasher: FixedState,
+    hasher: SecretHasher,
     most_bytes: usize,
     page_bytes: usize,
 }
@@ -71,7 +72,7 @@ struct Aligned(Mutex<Stripe>);
 struct Stripe {
     index: Index,
     slab: Slab,
-    hasher: FixedState,
+    hasher: SecretHasher,
     capacity_bytes: usize,
     /// Differs between stripes, so that together they round their sizes neither up nor down.
     rounding_bytes: usize,
@@ -84,6 +85,20 @@ struct Stripe {
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Hash(u64);
+
+/// Derives all of the hash's constants from the seed. `FixedState::with_seed` keeps the public ones,
+/// and some keys then collide under every seed.
+#[derive(Clone, Debug)]
+struct SecretHasher(u64, SharedSeed);
+
+impl SecretHasher {
+    #[inline]
+    fn hash_one(&self, value: impl std::hash::Hash) -> u64 {
+        let mut hasher = FoldHasher::with_seed(self.0, &self.1);
+        value.hash(&mut hasher);
+        hasher.finish()
+    }
+}
 
 /// One key's row, if it has one, with its stripe locked.
 pub(super) struct Entry<'a> {
@@ -100,7 +115,7 @@ impl Table {
         let count = count.max(bytes / LARGEST_STRIPE_BYTES);
         let page_bytes = (bytes / count / 128).next_power_of_two();
         let page_bytes = page_bytes.clamp(SMALLEST_PAGE_BYTES, LARGEST_PAGE_BYTES);
-        let hasher = FixedState::with_seed(seed);
+        let hasher = SecretHasher(seed, SharedSeed::from_u64(seed));
         let stripe = |number| Stripe {
             index: Index::new(),
             slab: Slab::new(Pages::new(

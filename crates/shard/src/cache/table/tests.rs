@@ -85,3 +85,14 @@ fn among_rows_that_were_never_read_the_small_outlast_the_large() {
     let kept = |parity| (parity..40_000).step_by(2).filter_map(|key| get(&table, key)).count();
     assert!(kept(0) > 4 * kept(1));
 }
+
+#[test]
+fn keys_that_collide_under_the_hashs_public_constants_do_not_collide_here() {
+    // The first of those constants makes the last multiplications 0, whatever the state was.
+    let ending = 0xc0ac_29b7_c97c_50dd_u64.to_le_bytes().repeat(8);
+    let table = Table::new(1 << 20, 1);
+    for padding in 0..300 {
+        let key = |number: u32| [&number.to_be_bytes()[..], &vec![b'.'; padding], &ending].concat();
+        assert_ne!(table.hash(&key(1)).0, table.hash(&key(2)).0, "with {padding} more bytes");
+    }
+}
