@@ -17,6 +17,7 @@
 - [A stream ended as "not applied" while writes on it took effect](bug-stream-ended-as-not-applied.md)
 - [A starved node told followers that they had everything](bug-starved-node-reassured-followers.md)
 - [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
+- [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
 
 ## Earlier ones
 

@@ -22,6 +22,8 @@ pub struct Env<'a> {
     pub me: Identity,
     pub seed: u64,
     pub now: Moment,
+    /// `now`, less every pause of the process that was long enough to have it taken for dead.
+    pub unpaused: Moment,
     pub wall: WallTime,
     pub peers: &'a Peers,
     pub map: Option<&'a ClusterMap>,

@@ -223,6 +223,7 @@ impl Host {
         let before = std::mem::replace(&mut self.vitals.now, now);
         if now.moment - before.moment >= self.config.suspect_after {
             self.peers.on_waking(now.moment);
+            self.vitals.paused_for += now.moment - before.moment;
         }
     }
 
@@ -262,6 +263,7 @@ impl Host {
             me: self.me,
             seed: self.seed,
             now: self.vitals.now.moment,
+            unpaused: self.vitals.now.moment - self.vitals.paused_for,
             wall: self.vitals.now.wall,
             peers: &self.peers,
             map: self.map.as_deref(),

@@ -17,6 +17,8 @@ use crate::report::Counters;
 pub struct Vitals {
     pub now: Now,
     pub awake: AwakeClock,
+    /// The sum of the long pauses alone, whereas the awake clock misses every delay.
+    pub paused_for: Duration,
     pub health: Health,
     pub buffers_full: bool,
     pub stopped_backlog_full: bool,
@@ -40,6 +42,7 @@ impl Vitals {
         Vitals {
             now,
             awake: AwakeClock::new(now.moment, beat_interval),
+            paused_for: Duration::ZERO,
             health: Health::default(),
             buffers_full: false,
             stopped_backlog_full: false,

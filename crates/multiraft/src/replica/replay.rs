@@ -152,7 +152,7 @@ impl Replica {
         }
         if log_only.state.index == obeyed && stopped.reason == StopReason::Replaying {
             self.end_log_only(out);
-            self.uncounted.restart(env.now);
+            self.uncounted.restart(env);
             self.announce_complete(env, out);
         }
     }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_sim::{Fault, Shape, Sim, secs};
-use flotilla_types::{MaxAgeRule, ShardId};
+use flotilla_types::{MaxAgeRule, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, each_seed};
 
@@ -32,5 +32,62 @@ fn a_shard_that_was_down_takes_only_the_latest_ages_and_the_directory_none() {
         append(sim, ROOM, "new");
         assert_eq!(sim.read_log(ROOM), ["new"]);
         assert_eq!(sim.read_log(ShardId::DIRECTORY), ["map"]);
+    });
+}
+
+/// A record is 1 s old, under a rule of 20 s, when `outage` begins. The rule is raised meanwhile,
+/// or else the shard's nodes hear of that only once it is back.
+fn outage_does_not_count(outage: impl Fn(&mut Sim, [NodeId; 3]), is_raised_meanwhile: bool) {
+    each_seed(Shape::plain(3, 2), |sim| {
+        set_for_all(sim, secs(20));
+        sim.run_for(secs(3));
+        append(sim, ROOM, "kept");
+        sim.run_for(secs(1));
+        outage(sim, cast(sim, ROOM));
+        sim.run_for(secs(3));
+        if is_raised_meanwhile {
+            set_for_all(sim, secs(3600));
+        }
+        sim.run_for(secs(30));
+        sim.heal_all();
+        sim.run_for(secs(5));
+        set_for_all(sim, secs(3600));
+        sim.run_for(secs(30));
+        assert_eq!(sim.read_log(ROOM), ["kept"]);
+    });
+}
+
+#[test]
+fn time_without_a_majority_does_not_age_records() {
+    for (survivor, is_raised_meanwhile) in [(0, true), (1, true), (0, false), (1, false)] {
+        let kill_the_others = |sim: &mut Sim, nodes: [NodeId; 3]| {
+            let others = nodes.into_iter().filter(|&node| node != nodes[survivor]);
+            others.for_each(|node| _ = sim.inject(Fault::Kill(node)));
+        };
+        outage_does_not_count(kill_the_others, is_raised_meanwhile);
+    }
+}
+
+#[test]
+fn time_in_which_every_replica_is_paused_does_not_age_records() {
+    let pause = |sim: &mut Sim, nodes: [NodeId; 3]| {
+        nodes.into_iter().for_each(|node| _ = sim.inject(Fault::Pause(node)));
+    };
+    outage_does_not_count(pause, true);
+}
+
+#[test]
+fn time_between_outages_still_ages_the_records_of_an_idle_shard() {
+    each_seed(Shape::plain(3, 2), |sim| {
+        set_for_all(sim, secs(40));
+        append(sim, ROOM, "old");
+        for _ in 0..10 {
+            sim.run_for(secs(7));
+            sim.nodes().into_iter().for_each(|node| _ = sim.inject(sim.isolation(node)));
+            sim.run_for(secs(3));
+            sim.heal_all();
+        }
+        sim.run_for(secs(5));
+        assert!(sim.read_log(ROOM).is_empty());
     });
 }
