@@ -18,6 +18,7 @@
 - [A starved node told followers that they had everything](bug-starved-node-reassured-followers.md)
 - [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
 - [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
+- [A restore expired records under the backup's rule](bug-restore-aged-records.md)
 
 ## Earlier ones
 

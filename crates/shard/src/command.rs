@@ -55,6 +55,7 @@ const OPERATION_BYTES: usize = 32;
 pub struct Command {
     bytes: Vec<u8>,
     only_frees_space: bool,
+    counts_time: bool,
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
 }
@@ -69,7 +70,12 @@ impl Command {
         encode_batch(write, &mut bytes);
         let further = (write.guards.len() + write.mutations.len()).saturating_sub(1);
         let growth_bytes = (further * (write.partition.len() + OPERATION_BYTES)) as u32;
-        Command { bytes, only_frees_space: write.only_frees_space(), growth_bytes }
+        Command {
+            bytes,
+            only_frees_space: write.only_frees_space(),
+            counts_time: true,
+            growth_bytes,
+        }
     }
 
     /// Moves a shard that may have lost its latest writes past their versions and positions.
@@ -82,7 +88,7 @@ impl Command {
         let mut bytes = start(JUMP, BODY_AT + 2);
         bytes.varint(count);
         bytes.varint(epoch.0.into());
-        Command { bytes, only_frees_space: true, growth_bytes: 0 }
+        Command { bytes, only_frees_space: true, counts_time: epoch == Epoch(0), growth_bytes: 0 }
     }
 
     /// Only delivers its stamp.
@@ -109,7 +115,7 @@ impl Command {
                 bytes.varint(chunks.into());
             }
         }
-        Command { bytes, only_frees_space: false, growth_bytes: 0 }
+        Command { bytes, only_frees_space: false, counts_time: false, growth_bytes: 0 }
     }
 
     /// Replaces the shard's rules, unless it has this version or a later one. The list must be
@@ -117,7 +123,7 @@ impl Command {
     pub fn set_max_ages(list: &MaxAgeRules) -> Command {
         let mut bytes = start(SET_MAX_AGES, BODY_AT);
         list.encode(&mut bytes);
-        Command { bytes, only_frees_space: true, growth_bytes: 0 }
+        Command { bytes, only_frees_space: true, counts_time: true, growth_bytes: 0 }
     }
 
     /// In bytes, the same before and after stamping.
@@ -147,9 +153,12 @@ impl Command {
         self.only_frees_space
     }
 
+    /// A step of a restore counts no time, since the shard then has the backup's maximum ages, which
+    /// may be shorter than the cluster's. Nor does a new epoch, which may come between two steps.
     #[inline]
     pub fn stamp(mut self, stamp: Stamp) -> Bytes {
-        self.bytes[1..5].copy_from_slice(&stamp.elapsed_ms.to_le_bytes());
+        let elapsed_ms = if self.counts_time { stamp.elapsed_ms } else { 0 };
+        self.bytes[1..5].copy_from_slice(&elapsed_ms.to_le_bytes());
         self.bytes[5..13].copy_from_slice(&stamp.wall.0.to_le_bytes());
         self.bytes[13..BODY_AT].copy_from_slice(&stamp.id_window_ms.to_le_bytes());
         self.bytes.into()
