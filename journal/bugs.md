@@ -19,6 +19,7 @@
 - [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
 - [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
 - [A restore expired records under the backup's rule](bug-restore-aged-records.md)
+- [A delayed change of maximum ages undid a later one](bug-delayed-rule-undid-a-later-one.md)
 
 ## Earlier ones
 

@@ -122,7 +122,7 @@ pub struct Delta {
     pub targets: Vec<(ShardId, Replicas)>,
     /// Shards that are confirmed to have reached the target they had before this delta.
     pub settled: Vec<ShardId>,
-    /// The whole list, if it changes.
+    /// The whole list, if it gets a new version.
     pub max_ages: Option<Vec<MaxAgeRule>>,
 }
 
