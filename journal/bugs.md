@@ -20,6 +20,7 @@
 - [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
 - [A restore expired records under the backup's rule](bug-restore-aged-records.md)
 - [A delayed change of maximum ages undid a later one](bug-delayed-rule-undid-a-later-one.md)
+- [A rule that was saved was reported as failed](bug-saved-rule-was-reported-as-failed.md)
 
 ## Earlier ones
 

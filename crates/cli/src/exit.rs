@@ -3,6 +3,7 @@
 use std::io;
 use std::process::ExitCode;
 
+use flotilla_control::AdminError;
 use flotilla_types::Error;
 
 pub const HELP: &str = "Exit status: 0 done, 1 failed, 2 bad usage, \
@@ -33,6 +34,7 @@ fn status(error: &anyhow::Error) -> u8 {
         (Some(Failure::Usage(_)), _) => 2,
         (Some(Failure::NotFound(_)), _) | (_, Some(Error::GuardFailed { .. })) => 3,
         (_, Some(error)) if error.is_outcome_unknown() => 4,
+        _ if error.downcast_ref().is_some_and(AdminError::is_outcome_unknown) => 4,
         _ => 1,
     }
 }

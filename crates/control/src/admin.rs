@@ -1,5 +1,6 @@
 //! A client of the administration service.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,8 +29,26 @@ pub enum AdminError {
     Refused(String),
     #[error("timed out: {0}")]
     TimedOut(String),
+    #[error("timed out, and the change may still be made: {0}")]
+    Undecided(String),
     #[error("the setting is saved, and each shard will take it once it has a leader")]
     Spreading(#[source] Box<AdminError>),
+}
+
+impl AdminError {
+    /// Whether a change may take effect in spite of the error.
+    pub fn is_outcome_unknown(&self) -> bool {
+        matches!(self, AdminError::Undecided(_) | AdminError::Spreading(_))
+    }
+
+    fn of_change(self, was_sent: &AtomicBool) -> AdminError {
+        match self {
+            AdminError::TimedOut(problem) if was_sent.load(Relaxed) => {
+                AdminError::Undecided(problem)
+            }
+            error => error,
+        }
+    }
 }
 
 /// Each call is retried across the addresses until the timeout.
@@ -63,8 +82,12 @@ impl Admin {
     pub async fn change_nodes(&self, action: Action, nodes: &[NodeId]) -> Result<u64, AdminError> {
         let nodes = nodes.iter().map(|node| node.0).collect();
         let request = &v1::ChangeNodesRequest { action: action.into(), nodes };
-        let reply = self.ask(|mut node| async move { node.change_nodes(request.clone()).await });
-        Ok(reply.await?.map_version)
+        let was_sent = &AtomicBool::new(false);
+        let change = |mut node: AdminClient<Channel>| async move {
+            was_sent.store(true, Relaxed);
+            node.change_nodes(request.clone()).await
+        };
+        Ok(self.ask(change).await.map_err(|error| error.of_change(was_sent))?.map_version)
     }
 
     pub async fn max_ages(&self) -> Result<v1::MaxAgesReply, AdminError> {
@@ -76,11 +99,13 @@ impl Admin {
     pub async fn set_max_ages(&self, rules: &[MaxAgeRule]) -> Result<(), AdminError> {
         let rules: &Vec<v1::MaxAgeRule> = &rules.iter().cloned().map(Into::into).collect();
         let deadline = Instant::now() + self.timeout;
+        let was_sent = &AtomicBool::new(false);
         let set = |mut node: AdminClient<Channel>| async move {
             let if_version = Some(node.max_ages(v1::MaxAgesRequest {}).await?.get_ref().version);
+            was_sent.store(true, Relaxed);
             node.set_max_ages(v1::SetMaxAgesRequest { rules: rules.clone(), if_version }).await
         };
-        let version = self.ask(set).await?.map_version;
+        let version = self.ask(set).await.map_err(|error| error.of_change(was_sent))?.map_version;
         let has_spread = |mut node: AdminClient<Channel>| async move {
             let reply = node.max_ages(v1::MaxAgesRequest {}).await?;
             match reply.get_ref() {

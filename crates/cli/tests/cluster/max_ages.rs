@@ -95,3 +95,14 @@ async fn a_backup_keeps_the_settings_but_those_of_the_new_cluster_stand() {
     eventually("the records expire", async || count(&client, "b/").await == 0).await;
     assert_eq!(count(&client, "a/").await + count(&client, "b/legal/").await, 100);
 }
+
+#[tokio::test]
+async fn a_change_that_may_yet_be_made_is_not_said_to_have_failed() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1, 2]);
+    for change in ["max-age --prefix a/ 1s", "resume 1"] {
+        cluster.run(&format!("{change} --timeout 5s")).await.fails(4, "may still");
+    }
+    cluster.kill([0]);
+    cluster.run("max-age --prefix a/ 1s --timeout 1s").await.fails(1, "timed out");
+}
