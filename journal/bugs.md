@@ -21,6 +21,7 @@
 - [A restore expired records under the backup's rule](bug-restore-aged-records.md)
 - [A delayed change of maximum ages undid a later one](bug-delayed-rule-undid-a-later-one.md)
 - [A rule that was saved was reported as failed](bug-saved-rule-was-reported-as-failed.md)
+- [Lost nodes that returned served clients that had met the survivor](bug-lost-nodes-served-clients-that-knew-better.md)
 
 ## Earlier ones
 

@@ -17,6 +17,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -73,6 +74,8 @@ type Client struct {
 
 	clusterID   string // Empty until a node has answered.
 	staleRoutes chan struct{}
+	// The latest that any node has been in. It changes only under mu.
+	epoch atomic.Uint32
 
 	// mu guards the rest, and all that it leads to. Nothing waits while holding it.
 	mu       sync.Mutex
@@ -88,7 +91,7 @@ type Client struct {
 }
 
 // Connect learns the cluster's layout from any one of addrs, each a HOST:PORT. From then on the
-// client refuses to talk to any other cluster.
+// client refuses to talk to any other cluster, or to a node in an earlier epoch than one that it has seen.
 func Connect(ctx context.Context, addrs []string, options Options) (*Client, error) {
 	if len(addrs) == 0 {
 		return nil, errors.New("flotilla: no address given")
@@ -113,6 +116,7 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 		return nil, err
 	}
 	c.routes, c.clusterID = known, fmt.Sprintf("%016x", known.ClusterId)
+	c.epoch.Store(known.Epoch)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	go c.keepRoutesFresh()
 	go c.watch()
@@ -181,6 +185,17 @@ func (c *Client) withHeaders(ctx context.Context) context.Context {
 	}
 	if c.clusterID != "" {
 		headers.Set("flotilla-cluster-id", c.clusterID)
+		headers.Set("flotilla-epoch", strconv.FormatUint(uint64(c.epoch.Load()), 10))
 	}
 	return metadata.NewOutgoingContext(ctx, headers)
+}
+
+// admitEpoch notes a node's epoch, or says why the node must not be believed. Nodes that a recovery gave
+// up on may return and reach only each other. They cannot know, and serve what they had.
+func (c *Client) admitEpoch(epoch uint32) error {
+	if seen := c.epoch.Load(); epoch < seen {
+		return fmt.Errorf("it is in epoch %d, and this client has seen epoch %d", epoch, seen)
+	}
+	c.epoch.Store(epoch)
+	return nil
 }

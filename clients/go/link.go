@@ -181,6 +181,10 @@ func (l *link) receive(ctx context.Context) error {
 			return explain(err)
 		}
 		c.locked(func() {
+			if err = c.admitEpoch(message.Epoch); err != nil {
+				l.lose(err)
+				return
+			}
 			if l.store == nil {
 				l.store = store
 				go l.transmit(ctx, stream)
@@ -195,6 +199,9 @@ func (l *link) receive(ctx context.Context) error {
 				signal(c.staleRoutes)
 			}
 		})
+		if err != nil {
+			return err
+		}
 	}
 }
 

@@ -170,7 +170,7 @@ func (c *Client) fetchRoutes(ctx context.Context, addr string) (*routes, *pb.Err
 // gets there, and then redirects, so the guesses stay.
 func (c *Client) adopt(fresh *routes) {
 	old := c.routes
-	if fresh.Version <= old.Version {
+	if c.admitEpoch(fresh.Epoch) != nil || fresh.Version <= old.Version {
 		return
 	}
 	c.routes = fresh

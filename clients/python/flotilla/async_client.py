@@ -50,6 +50,7 @@ class AsyncClient:
             if not self._connected:  # Another task may have been quicker.
                 # From now on, a node of another cluster at a reused address refuses us.
                 self._dialer.headers.append(("flotilla-cluster-id", f"{routes.cluster_id:016x}"))
+                self._dialer.admit_epoch(routes.epoch)
                 self._connected = Pipeline(routes, self._seeds, self._dialer, self._timeout)
         return self
 

@@ -10,7 +10,7 @@ from flotilla.v1 import store_pb2 as pb
 
 class FakeNode:
     def __init__(self, commit=0.0):
-        self.commit, self.has_quorum = commit, True
+        self.commit, self.has_quorum, self.epoch = commit, True, 0
         self.accepted = 0  # Calls.
 
     async def __aenter__(self):
@@ -78,6 +78,7 @@ class Session(asyncio.Protocol):
 
     def send(self, stream, message):
         if not self.transport.is_closing():
+            message.epoch = self.node.epoch
             encoded = message.SerializeToString()
             self.h2.send_data(stream, b"\0" + len(encoded).to_bytes(4, "big") + encoded)
             self.transport.write(self.h2.data_to_send())

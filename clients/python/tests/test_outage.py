@@ -65,3 +65,15 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                     await asyncio.sleep(0.01)
             self.assertGreaterEqual(node.accepted, 50)
         await calls
+
+    async def test_a_node_in_an_earlier_epoch_than_the_client_has_seen_is_not_believed(self):
+        async with FakeNode() as node, flotilla.AsyncClient(node.addr, timeout=3) as served:
+            node.epoch = 1
+            async with flotilla.AsyncClient(node.addr, timeout=3) as only_connected:
+                await served.append("room", "log", "hello")
+                node.epoch = 0
+                with self.assertRaisesRegex(flotilla.Error, "in epoch 0") as caught:
+                    await only_connected.append("room", "log", "hello")
+                self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
+                with self.assertRaises(flotilla.Error):
+                    await served.append("room", "log", "hello")

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_proto::MAX_MESSAGE_BYTES;
 use flotilla_proto::v1::{Reply, RoutesReply, StreamReply};
-use flotilla_proto::{MAX_MESSAGE_BYTES, metadata};
 use flotilla_security::{Channel, Dialer, root_cause};
-use flotilla_types::{ClusterId, NodeId};
+use flotilla_types::NodeId;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
 use tokio_stream::wrappers::ReceiverStream;
@@ -20,6 +20,7 @@ use tonic::codegen::http::uri::PathAndQuery;
 use tonic::transport::Endpoint;
 use tonic_prost::ProstCodec;
 
+use crate::history::History;
 use crate::retry::backoff;
 
 /// Messages on their way to the socket. When it is full, calls wait in the link's outbox.
@@ -50,7 +51,7 @@ pub struct StreamRequest {
 /// What the pipeline hears from its tasks. A node's events arrive in order.
 pub enum Event {
     /// The node has answered a first ping. No call is sent before that, so a node that is down, or
-    /// of another cluster, never leaves a write in doubt.
+    /// of another history, never leaves a write in doubt.
     Opened(NodeId, Open),
     Replies(NodeId, StreamReply),
     /// The outcome of a call that was not on the stream.
@@ -72,7 +73,7 @@ pub struct Open {
 #[derive(Clone)]
 pub struct Connection {
     pub node: NodeId,
-    pub cluster: ClusterId,
+    pub history: History,
     pub endpoint: Endpoint,
     pub dialer: Dialer,
     pub events: mpsc::Sender<Event>,
@@ -115,15 +116,16 @@ impl Connection {
         let channel = dial.await.or(Err(NO_ANSWER))?.map_err(|error| root_cause(&error))?;
         let mut store = Grpc::new(channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
         store.ready().await.map_err(|error| root_cause(&error))?;
-        let request = metadata::pinned(ReceiverStream::new(queue), self.cluster);
+        let request = self.history.request(ReceiverStream::new(queue));
         let path = PathAndQuery::from_static("/flotilla.v1.Store/Stream");
         let call = store.streaming(request, path, ProstCodec::default());
         let mut replies = self.unless_silent(call).await?.into_inner();
 
         let mut unannounced = Some(Open { id: NEXT_ID.fetch_add(2, Relaxed), stream, channel });
         loop {
-            let reply =
+            let reply: StreamReply =
                 self.unless_silent(replies.message()).await?.ok_or("it is shutting down")?;
+            self.history.admit(reply.epoch)?;
             if let Some(open) = unannounced.take() {
                 *failures = 0;
                 let _ = self.events.send(Event::Opened(self.node, open)).await;

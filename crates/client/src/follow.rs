@@ -121,10 +121,10 @@ impl Subscription {
         // A read that succeeds has found the leader, with all the care that any call takes.
         let FollowRequest { partition, log, .. } = self.request.clone();
         self.client.read(partition.clone(), log, LogRange::From(u64::MAX), 1).await?;
-        let Attachment { channel, mut alive, may_forward } =
+        let Attachment { channel, history, mut alive, may_forward } =
             self.client.attach(partition).await.ok_or(NO_LEADER)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut request = metadata::pinned(self.request.clone(), self.client.cluster());
+        let mut request = history.request(self.request.clone());
         // Through a relay, we would be watching the wrong node for silence.
         if !may_forward && self.attempts <= DIRECT_ATTEMPTS {
             request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());

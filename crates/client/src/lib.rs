@@ -27,6 +27,7 @@ mod calls;
 mod client;
 mod connection;
 mod follow;
+mod history;
 mod link;
 mod options;
 mod pipeline;

@@ -34,6 +34,7 @@ pub struct ConnectError {
 pub struct Routes {
     cluster: ClusterId,
     version: u64,
+    epoch: u32,
     addrs: BTreeMap<NodeId, String>,
     /// The addresses that the user gave.
     seeds: Vec<String>,
@@ -97,6 +98,10 @@ impl Routes {
         self.version
     }
 
+    pub(crate) fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
     pub fn shard_count(&self) -> u32 {
         self.tokens.shard_count()
     }
@@ -142,6 +147,7 @@ impl Routes {
         let mut routes = Routes {
             cluster: ClusterId(reply.cluster_id),
             version: 0,
+            epoch: 0,
             addrs: BTreeMap::new(),
             seeds: Vec::new(),
             tokens: TokenMap::equal(1),
@@ -172,7 +178,7 @@ impl Routes {
             self.replicas[shard as usize] = triple.map(NodeId);
         }
         self.addrs = reply.nodes.into_iter().map(|node| (NodeId(node.id), node.addr)).collect();
-        self.version = reply.version;
+        (self.version, self.epoch) = (reply.version, reply.epoch);
         Ok(())
     }
 
@@ -223,6 +229,7 @@ mod tests {
             replicas: replicas.into(),
             equal_shards: 2,
             first_tokens: Vec::new(),
+            epoch: 0,
         }
     }
 

@@ -9,9 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call, reply};
-use flotilla_proto::{MAX_MESSAGE_BYTES, Request, error_from_status, metadata};
+use flotilla_proto::{MAX_MESSAGE_BYTES, Request, error_from_status};
 use flotilla_security::Channel;
-use flotilla_types::{ClusterId, Error};
+use flotilla_types::Error;
 use prost::Message;
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
@@ -20,6 +20,7 @@ use tonic::Status;
 
 use crate::calls::{Call, PATIENCE, Place, Tag};
 use crate::connection::{Connection, Event};
+use crate::history::History;
 
 /// How often a call that is overdue, or large, is looked at.
 pub const RECHECK: Duration = Duration::from_millis(500);
@@ -45,16 +46,16 @@ impl Connection {
         // A write should hear "not applied" before we stop waiting. A read's reply may be long.
         let until = if call.is_write { call.deadline.min(now + PATIENCE) } else { call.deadline };
         call.place = Place::Sent(self.node, now + call.patience());
-        let attempt = unary(channel, self.cluster, until, call.encoded.clone());
+        let attempt = unary(channel, self.history.clone(), until, call.encoded.clone());
         call.unary = Some(self.spawn(tag, until, attempt));
     }
 
     pub fn send_large<T>(&self, bulk: Bulk, tag: Tag, call: &mut Call<T>, now: Instant) {
-        let (cluster, until, encoded) = (self.cluster, call.deadline, call.encoded.clone());
+        let (history, until, encoded) = (self.history.clone(), call.deadline, call.encoded.clone());
         call.place = Place::Sent(self.node, now + RECHECK);
         call.unary = Some(self.spawn(tag, until, async move {
             let _turn = bulk.room.acquire_many(encoded.len().min(BULK_BYTES) as u32).await;
-            unary(bulk.channel, cluster, until, encoded).await
+            unary(bulk.channel, history, until, encoded).await
         }));
     }
 
@@ -80,12 +81,12 @@ impl Connection {
 
 async fn unary(
     channel: Channel,
-    cluster: ClusterId,
+    history: History,
     until: Instant,
     encoded: Bytes,
 ) -> Result<reply::Result, Status> {
-    fn headed<M>(message: M, cluster: ClusterId, limit: Duration) -> tonic::Request<M> {
-        let mut request = metadata::pinned(message, cluster);
+    fn headed<M>(message: M, history: History, limit: Duration) -> tonic::Request<M> {
+        let mut request = history.request(message);
         request.set_timeout(limit);
         request
     }
@@ -95,19 +96,19 @@ async fn unary(
     let query = match Request::try_from(call).expect("it was valid when it was submitted") {
         Request::Read(query) => query,
         Request::Write(write) => {
-            let batch = headed(v1::BatchRequest::from(write), cluster, limit);
+            let batch = headed(v1::BatchRequest::from(write), history, limit);
             return Ok(reply::Result::Write(store.batch(batch).await?.into_inner()));
         }
     };
     Ok(match query.into() {
         call::Request::Get(get) => {
-            reply::Result::Get(store.get(headed(get, cluster, limit)).await?.into_inner())
+            reply::Result::Get(store.get(headed(get, history, limit)).await?.into_inner())
         }
         call::Request::Scan(scan) => {
-            reply::Result::Scan(store.scan(headed(scan, cluster, limit)).await?.into_inner())
+            reply::Result::Scan(store.scan(headed(scan, history, limit)).await?.into_inner())
         }
         call::Request::Read(read) => {
-            reply::Result::Read(store.read(headed(read, cluster, limit)).await?.into_inner())
+            reply::Result::Read(store.read(headed(read, history, limit)).await?.into_inner())
         }
         _ => unreachable!("a query is a get, a scan or a read"),
     })

@@ -285,6 +285,20 @@ async fn a_node_of_another_cluster_is_sent_no_calls() {
 }
 
 #[tokio::test]
+async fn a_node_in_an_earlier_epoch_than_the_client_has_seen_is_not_believed() {
+    let cluster = Cluster::start();
+    let served = cluster.client(3 * HASTY).await;
+    cluster.state().epoch = 1;
+    let only_connected = cluster.client(3 * HASTY).await;
+    append(&served).await.unwrap();
+
+    cluster.state().epoch = 0;
+    let error = append(&only_connected).await.unwrap_err().to_string();
+    assert!(error.starts_with("not applied") && error.contains("in epoch 0"), "{error}");
+    assert!(append(&served).await.is_err());
+}
+
+#[tokio::test]
 async fn a_follower_misses_and_repeats_nothing_across_failovers() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;

@@ -61,9 +61,9 @@ impl EncodedReplies {
     }
 
     /// The whole gRPC message, with its prefix.
-    pub fn finish(mut self, routes_version: u64) -> Bytes {
+    pub fn finish(mut self, routes_version: u64, epoch: u32) -> Bytes {
         let buffer = self.buffer();
-        v1::StreamReply { replies: Vec::new(), routes_version }.encode_raw(buffer);
+        v1::StreamReply { replies: Vec::new(), routes_version, epoch }.encode_raw(buffer);
         let length = (buffer.len() - PREFIX_BYTES) as u32;
         buffer[1..PREFIX_BYTES].copy_from_slice(&length.to_be_bytes());
         self.bytes.into()
@@ -86,7 +86,7 @@ mod tests {
     fn one_error_for_many_calls_reads_as_a_reply_to_each() {
         let (tags, mut encoded) = ([0, 1, 300, u64::MAX], EncodedReplies::default());
         encoded.push_all(tags.into_iter(), Error::NoQuorum);
-        let message = v1::StreamReply::decode(&encoded.finish(0)[PREFIX_BYTES..]).unwrap();
+        let message = v1::StreamReply::decode(&encoded.finish(0, 0)[PREFIX_BYTES..]).unwrap();
         assert_eq!(message.replies, tags.map(|tag| v1::Reply::new(tag, Error::NoQuorum)));
     }
 
@@ -94,12 +94,15 @@ mod tests {
     fn it_is_what_prost_makes_of_the_whole_message() {
         for count in [0, 1, 300] {
             let reply = |tag| v1::Reply::new(tag, Error::Invalid("x".repeat(tag as usize)));
-            let whole =
-                v1::StreamReply { replies: (0..count).map(reply).collect(), routes_version: 7 };
+            let whole = v1::StreamReply {
+                replies: (0..count).map(reply).collect(),
+                routes_version: 7,
+                epoch: 2,
+            };
             let mut encoded = EncodedReplies::default();
             whole.replies.iter().for_each(|reply| encoded.push(reply));
             let length = (whole.encoded_len() as u32).to_be_bytes();
-            assert_eq!(encoded.finish(7), [&[0], &length[..], &whole.encode_to_vec()].concat());
+            assert_eq!(encoded.finish(7, 2), [&[0], &length[..], &whole.encode_to_vec()].concat());
         }
     }
 }

@@ -1,9 +1,10 @@
 //! The headers and trailers that `store.proto` defines.
 
-use flotilla_types::{ClusterId, Error};
+use flotilla_types::{ClusterId, Epoch, Error};
 use tonic::metadata::MetadataMap;
 
 pub const CLUSTER_ID: &str = "flotilla-cluster-id";
+pub const EPOCH: &str = "flotilla-epoch";
 pub const NO_FORWARD: &str = "flotilla-no-forward";
 
 pub const OUTCOME: &str = "flotilla-outcome";
@@ -28,6 +29,17 @@ pub fn check_pin(metadata: &MetadataMap, ours: ClusterId) -> Result<(), Error> {
         return Ok(());
     }
     Err(Error::Invalid(format!("the call is for cluster {pin}, but this node belongs to {ours}")))
+}
+
+/// Refuses a call whose caller has seen an epoch after `ours`. This node may be one that a recovery
+/// gave up on. It may also just be late with the map, so the call is worth trying again.
+pub fn check_epoch(metadata: &MetadataMap, ours: Epoch) -> Result<(), Error> {
+    let Some(seen) = metadata.get(EPOCH) else { return Ok(()) };
+    match seen.to_str().unwrap_or_default().parse::<u32>() {
+        Ok(seen) if seen <= ours.0.into() => Ok(()),
+        Ok(_) => Err(Error::NoQuorum),
+        Err(_) => Err(Error::Invalid(format!("{EPOCH} must be a number"))),
+    }
 }
 
 #[cfg(test)]

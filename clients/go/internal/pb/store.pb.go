@@ -27,6 +27,8 @@
 //
 // METADATA, optional on any call:
 //     flotilla-cluster-id: 16 hex digits   A node of any other cluster refuses the call as INVALID.
+//     flotilla-epoch: decimal digits       A node in an earlier epoch refuses the call as NO_QUORUM,
+//                                          unless it is `Stream`: see `StreamReply`.
 //     authorization: Bearer TOKEN          For a secured cluster, unless a certificate is shown.
 //     flotilla-no-forward: 1               Answer NOT_LEADER instead of forwarding to the leader.
 
@@ -2146,6 +2148,9 @@ type StreamReply struct {
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
 	// The version of the node's routes, or 0 if it does not say. Call `Routes` if yours is older.
 	RoutesVersion uint64 `protobuf:"varint,2,opt,name=routes_version,json=routesVersion,proto3" json:"routes_version,omitempty"`
+	// The node's epoch, which rises with each recovery and restore. If you have seen a later one,
+	// ignore the message and hang up: the node may be one that a recovery gave up on.
+	Epoch         uint32 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2190,6 +2195,13 @@ func (x *StreamReply) GetReplies() []*Reply {
 func (x *StreamReply) GetRoutesVersion() uint64 {
 	if x != nil {
 		return x.RoutesVersion
+	}
+	return 0
+}
+
+func (x *StreamReply) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
 	}
 	return 0
 }
@@ -2399,7 +2411,9 @@ type RoutesReply struct {
 	// there are no other shards, a token is in shard (token * equal_shards) >> 32. Never 0.
 	EqualShards uint32 `protobuf:"varint,8,opt,name=equal_shards,json=equalShards,proto3" json:"equal_shards,omitempty"`
 	// The first tokens of the other shards, in order of id. A delta has only those of new shards.
-	FirstTokens   []uint32 `protobuf:"fixed32,9,rep,packed,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
+	FirstTokens []uint32 `protobuf:"fixed32,9,rep,packed,name=first_tokens,json=firstTokens,proto3" json:"first_tokens,omitempty"`
+	// As in `StreamReply`.
+	Epoch         uint32 `protobuf:"varint,10,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2495,6 +2509,13 @@ func (x *RoutesReply) GetFirstTokens() []uint32 {
 		return x.FirstTokens
 	}
 	return nil
+}
+
+func (x *RoutesReply) GetEpoch() uint32 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
 }
 
 type NodeAddress struct {
@@ -2748,10 +2769,11 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vset_max_age\x18\n" +
 	" \x01(\v2\x1d.flotilla.v1.SetMaxAgeRequestH\x00R\tsetMaxAge\x121\n" +
 	"\x05batch\x18\v \x01(\v2\x19.flotilla.v1.BatchRequestH\x00R\x05batchB\t\n" +
-	"\arequest\"b\n" +
+	"\arequest\"x\n" +
 	"\vStreamReply\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\x12%\n" +
-	"\x0eroutes_version\x18\x02 \x01(\x04R\rroutesVersion\"\x87\x02\n" +
+	"\x0eroutes_version\x18\x02 \x01(\x04R\rroutesVersion\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x87\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12/\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.flotilla.v1.WriteReplyH\x00R\x05write\x12)\n" +
@@ -2761,7 +2783,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x12.flotilla.v1.ErrorH\x00R\x05errorB\b\n" +
 	"\x06result\"4\n" +
 	"\rRoutesRequest\x12#\n" +
-	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xa9\x02\n" +
+	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xbf\x02\n" +
 	"\vRoutesReply\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x18\n" +
@@ -2773,7 +2795,9 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\achanged\x18\x06 \x03(\rR\achanged\x12\x1a\n" +
 	"\breplicas\x18\a \x03(\rR\breplicas\x12!\n" +
 	"\fequal_shards\x18\b \x01(\rR\vequalShards\x12!\n" +
-	"\ffirst_tokens\x18\t \x03(\aR\vfirstTokens\"E\n" +
+	"\ffirst_tokens\x18\t \x03(\aR\vfirstTokens\x12\x14\n" +
+	"\x05epoch\x18\n" +
+	" \x01(\rR\x05epoch\"E\n" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +

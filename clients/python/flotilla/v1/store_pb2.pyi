@@ -284,10 +284,11 @@ class Reply(_message.Message):
     def __init__(self, tag: _Optional[int] = ..., write: _Optional[_Union[WriteReply, _Mapping]] = ..., get: _Optional[_Union[GetReply, _Mapping]] = ..., scan: _Optional[_Union[ScanReply, _Mapping]] = ..., read: _Optional[_Union[ReadReply, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class RoutesReply(_message.Message):
-    __slots__ = ["changed", "cluster_id", "delta", "equal_shards", "first_tokens", "nodes", "replicas", "shard_count", "version"]
+    __slots__ = ["changed", "cluster_id", "delta", "epoch", "equal_shards", "first_tokens", "nodes", "replicas", "shard_count", "version"]
     CHANGED_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     DELTA_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
     EQUAL_SHARDS_FIELD_NUMBER: _ClassVar[int]
     FIRST_TOKENS_FIELD_NUMBER: _ClassVar[int]
     NODES_FIELD_NUMBER: _ClassVar[int]
@@ -297,13 +298,14 @@ class RoutesReply(_message.Message):
     changed: _containers.RepeatedScalarFieldContainer[int]
     cluster_id: int
     delta: bool
+    epoch: int
     equal_shards: int
     first_tokens: _containers.RepeatedScalarFieldContainer[int]
     nodes: _containers.RepeatedCompositeFieldContainer[NodeAddress]
     replicas: _containers.RepeatedScalarFieldContainer[int]
     shard_count: int
     version: int
-    def __init__(self, cluster_id: _Optional[int] = ..., version: _Optional[int] = ..., shard_count: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., delta: bool = ..., changed: _Optional[_Iterable[int]] = ..., replicas: _Optional[_Iterable[int]] = ..., equal_shards: _Optional[int] = ..., first_tokens: _Optional[_Iterable[int]] = ...) -> None: ...
+    def __init__(self, cluster_id: _Optional[int] = ..., version: _Optional[int] = ..., shard_count: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[NodeAddress, _Mapping]]] = ..., delta: bool = ..., changed: _Optional[_Iterable[int]] = ..., replicas: _Optional[_Iterable[int]] = ..., equal_shards: _Optional[int] = ..., first_tokens: _Optional[_Iterable[int]] = ..., epoch: _Optional[int] = ...) -> None: ...
 
 class RoutesRequest(_message.Message):
     __slots__ = ["since_version"]
@@ -346,12 +348,14 @@ class SetMaxAgeRequest(_message.Message):
     def __init__(self, partition: _Optional[bytes] = ..., request_id: _Optional[bytes] = ..., log: _Optional[bytes] = ..., max_age_ms: _Optional[int] = ...) -> None: ...
 
 class StreamReply(_message.Message):
-    __slots__ = ["replies", "routes_version"]
+    __slots__ = ["epoch", "replies", "routes_version"]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
     REPLIES_FIELD_NUMBER: _ClassVar[int]
     ROUTES_VERSION_FIELD_NUMBER: _ClassVar[int]
+    epoch: int
     replies: _containers.RepeatedCompositeFieldContainer[Reply]
     routes_version: int
-    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., routes_version: _Optional[int] = ...) -> None: ...
+    def __init__(self, replies: _Optional[_Iterable[_Union[Reply, _Mapping]]] = ..., routes_version: _Optional[int] = ..., epoch: _Optional[int] = ...) -> None: ...
 
 class StreamRequest(_message.Message):
     __slots__ = ["calls", "timeout_ms"]

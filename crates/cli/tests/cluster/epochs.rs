@@ -1,7 +1,13 @@
 //! No position is handed out twice, whatever `recover` and `restore` follow each other.
 
+use std::time::Duration;
+
+use flotilla_client::{Client, Error, Options};
+use flotilla_proto::v1::store_client::StoreClient;
+use flotilla_proto::{error_from_status, metadata, v1};
 use tempfile::TempDir;
 
+use crate::greedy::endpoint;
 use crate::harness::{Cluster, append, eventually};
 
 async fn one_shard_on(nodes: usize) -> Cluster {
@@ -104,4 +110,35 @@ async fn after_every_node_is_restored_recover_moves_every_shard_past_what_it_han
         assert!(positions.iter().copied().min() > highest, "{positions:?} follow {highest:?}");
         highest = positions.into_iter().max();
     }
+}
+
+#[tokio::test]
+async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor() {
+    let mut cluster = one_shard_on(3).await;
+    let options = Options { timeout: Duration::from_secs(4), ..Options::default() };
+    let client = Client::connect(&cluster.addrs(), options).await.unwrap();
+    cluster.run("put room key old").await.text();
+    lose(&mut cluster, &[1, 2]).await;
+    let put = async || client.put("room", "key", "new").await.is_ok();
+    eventually("the survivor takes a write", put).await;
+
+    cluster.kill([2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    // They cannot know, and nor can a client that is new.
+    let newcomer = cluster.client().await;
+    assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
+
+    let (read, small, large) = tokio::join!(
+        client.get("room", "key"),
+        client.put("room", "key", "forked"),
+        client.put("room", "key", vec![0; 200_000]),
+    );
+    assert!(read.is_err() && small.is_err() && large.is_err(), "{read:?}, {small:?}, {large:?}");
+    assert_eq!(newcomer.get("room", "key").await.unwrap().unwrap().value, "old");
+
+    let mut get =
+        tonic::Request::new(v1::GetRequest { partition: "room".into(), key: "key".into() });
+    get.metadata_mut().insert(metadata::EPOCH, 1.into());
+    let mut stub = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    assert_eq!(error_from_status(&stub.get(get).await.unwrap_err()), Some(Error::NoQuorum));
 }

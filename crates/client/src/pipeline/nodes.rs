@@ -12,6 +12,7 @@ use tokio::time::Instant;
 
 use crate::calls::{Calls, Tag};
 use crate::connection::{Connection, Event, NO_ANSWER, Open};
+use crate::history::History;
 use crate::link::{Attachment, Link};
 use crate::routes::fetch;
 use crate::{Options, Routes};
@@ -25,6 +26,7 @@ pub struct Nodes {
     options: Options,
     events: mpsc::Sender<Event>,
     routes: Routes,
+    history: History,
     /// `None` while a refresh is under way.
     next_refresh: Option<Instant>,
     /// By shard.
@@ -44,7 +46,17 @@ impl Nodes {
     ) -> Nodes {
         let leaders = vec![UNUSED; routes.shard_count() as usize];
         let (links, unflushed) = Default::default();
-        Nodes { options, events, routes, next_refresh: Some(now), leaders, links, unflushed }
+        let history = History::new(routes.cluster(), routes.epoch());
+        Nodes {
+            options,
+            events,
+            routes,
+            history,
+            next_refresh: Some(now),
+            leaders,
+            links,
+            unflushed,
+        }
     }
 
     pub fn routes(&self) -> &Routes {
@@ -152,7 +164,7 @@ impl Nodes {
             Entry::Vacant(entry) => {
                 let connection = Connection {
                     node,
-                    cluster: self.routes.cluster(),
+                    history: self.history.clone(),
                     endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
                     dialer: self.options.dialer.clone(),
                     events: self.events.clone(),
@@ -245,6 +257,7 @@ impl Nodes {
     /// Returns the nodes that we had links to and that have left the cluster.
     pub fn on_routes(&mut self, reply: Option<RoutesReply>, now: Instant) -> Vec<NodeId> {
         self.next_refresh = Some(now + REFRESH_PAUSE);
+        let reply = reply.filter(|reply| self.history.admit(reply.epoch).is_ok());
         if reply.is_none_or(|reply| self.routes.update(reply).is_err()) {
             return Vec::new();
         }

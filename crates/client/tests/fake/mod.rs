@@ -38,6 +38,7 @@ pub struct State {
     pub equal_shards: u32,
     pub first_tokens: Vec<u32>,
     pub routes_version: u64,
+    pub epoch: u32,
     pub log: Vec<Record>,
     /// The nodes that received each call, and each message with calls in it.
     pub calls: Vec<u32>,
@@ -116,8 +117,11 @@ impl State {
             };
             replies.push(v1::Reply::new(tag, result));
         }
-        (id != self.silent)
-            .then_some(Ok(v1::StreamReply { replies, routes_version: self.routes_version }))
+        (id != self.silent).then_some(Ok(v1::StreamReply {
+            replies,
+            routes_version: self.routes_version,
+            epoch: self.epoch,
+        }))
     }
 
     fn next_step(&mut self, id: u32) -> Option<Step> {
@@ -229,6 +233,7 @@ store! {
         Ok(tonic::Response::new(v1::RoutesReply {
             cluster_id: 7,
             version: state.routes_version,
+            epoch: state.epoch,
             shard_count: state.replicas.len() as u32 / 3,
             equal_shards: state.equal_shards,
             first_tokens: state.first_tokens.clone(),

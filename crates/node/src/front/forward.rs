@@ -13,7 +13,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::{Channel, Dialer};
-use flotilla_types::{ClusterId, Error, Moment, NodeId, ShardId};
+use flotilla_types::{ClusterId, Epoch, Error, Moment, NodeId, ShardId};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
@@ -37,6 +37,8 @@ pub struct Hop {
 
 pub struct Headers {
     cluster: ClusterId,
+    /// A hint may lead to a node that a recovery has given up on.
+    epoch: Epoch,
     deadline: Moment,
 }
 
@@ -44,6 +46,7 @@ impl Headers {
     pub fn on<T>(&self, message: T) -> tonic::Request<T> {
         let mut request = metadata::pinned(message, self.cluster);
         request.metadata_mut().insert(metadata::NO_FORWARD, MetadataValue::from_static("1"));
+        request.metadata_mut().insert(metadata::EPOCH, self.epoch.0.into());
         request.set_timeout(clock::until(self.deadline).min(Duration::from_secs(3600)));
         request
     }
@@ -109,7 +112,10 @@ impl Front {
         // Without a connection nothing was sent, so nothing was applied.
         let client = connecting.await.ok().flatten().ok_or(Error::NoQuorum)?;
         self.metrics.forwarded.inc();
-        let hop = Hop { client, headers: Headers { cluster: map.cluster(), deadline } };
+        let hop = Hop {
+            client,
+            headers: Headers { cluster: map.cluster(), epoch: map.epoch(), deadline },
+        };
         let reply =
             timeout(clock::until(deadline), there(hop)).await.or(Err(Error::Interrupted))?;
         reply.map_err(|status| {

@@ -115,12 +115,22 @@ impl Front {
         self.membership.borrow().as_ref().map(read).ok_or(Error::NotLeader { leader: None })
     }
 
-    fn routes_version(&self) -> u64 {
-        self.with_membership(|membership| membership.map.version()).unwrap_or(0)
+    fn routes_version_and_epoch(&self) -> (u64, u32) {
+        self.with_membership(|it| (it.map.version(), it.map.epoch().0.into())).unwrap_or((0, 0))
     }
 
-    /// Every call comes through here first.
+    /// Every call comes through here first, except the batched stream. That outlasts epochs, so each of
+    /// its messages says which this node is in.
     fn context<T>(&self, request: &tonic::Request<T>) -> Result<(Context, Membership), Error> {
+        let (context, membership) = self.context_in_any_epoch(request)?;
+        metadata::check_epoch(request.metadata(), membership.map.epoch())?;
+        Ok((context, membership))
+    }
+
+    fn context_in_any_epoch<T>(
+        &self,
+        request: &tonic::Request<T>,
+    ) -> Result<(Context, Membership), Error> {
         let (headers, membership) = (request.metadata(), self.membership()?);
         metadata::check_pin(headers, membership.map.cluster())?;
         let timeout =

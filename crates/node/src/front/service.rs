@@ -88,7 +88,7 @@ async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<B
 
 fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Exchange, Status> {
     let call = Request::from_http(call);
-    let (context, _) = front.context(&call).map_err(status_from_error)?;
+    let (context, _) = front.context_in_any_epoch(&call).map_err(status_from_error)?;
     Ok(front.stream(context, Messages::new(call.into_inner())))
 }
 

@@ -84,7 +84,8 @@ impl Stream for Exchange {
         context: &mut task::Context,
     ) -> Poll<Option<Self::Item>> {
         let replies = ready!(self.poll_replies(context))?;
-        Poll::Ready(replies.map(|replies| Ok(replies.finish(self.front.routes_version()))))
+        let (routes_version, epoch) = self.front.routes_version_and_epoch();
+        Poll::Ready(replies.map(|replies| Ok(replies.finish(routes_version, epoch))))
     }
 }
 
