@@ -22,6 +22,7 @@
 - [A delayed change of maximum ages undid a later one](bug-delayed-rule-undid-a-later-one.md)
 - [A rule that was saved was reported as failed](bug-saved-rule-was-reported-as-failed.md)
 - [Lost nodes that returned served clients that had met the survivor](bug-lost-nodes-served-clients-that-knew-better.md)
+- [A stranger's compressed headers stalled a secured node](bug-strangers-headers-stalled-a-node.md)
 
 ## Earlier ones
 

@@ -52,6 +52,28 @@ pub trait Service {
     type Body: Body<Data = Bytes> + Unpin;
 
     fn call(&mut self, request: Request<Incoming>) -> Self::Future;
+
+    /// Is told the decoded size of every block of headers, even of one that begins no call. A few bytes
+    /// can stand for thousands. False ends the connection.
+    fn charge_headers(&mut self, _bytes: usize) -> bool {
+        true
+    }
+}
+
+/// A service, and a function that does its [`Service::charge_headers`].
+pub struct Metered<S, M>(pub S, pub M);
+
+impl<S: Service, M: FnMut(usize) -> bool> Service for Metered<S, M> {
+    type Future = S::Future;
+    type Body = S::Body;
+
+    fn call(&mut self, request: Request<Incoming>) -> S::Future {
+        self.0.call(request)
+    }
+
+    fn charge_headers(&mut self, bytes: usize) -> bool {
+        self.1(bytes)
+    }
 }
 
 impl<S, F, B> Service for S

@@ -327,6 +327,23 @@ async fn calls_that_are_reset_at_once_leave_nothing_behind_and_let_other_tasks_r
 }
 
 #[tokio::test(start_paused = true)]
+async fn calls_whose_few_bytes_stand_for_large_headers_let_other_tasks_run() {
+    // The first puts a name of 3,967 bytes in the table, for which one byte then stands.
+    let entry = [&[0x40, 0x7f, 0x80, 30][..], &[b'x'; 3967], &[0]].concat();
+    let toll = flood(|stream| {
+        let fields = if stream == 1 { &entry[..] } else { &[0xbe; 4] };
+        let call = frame(1, 5, stream, &[&[0x83, 0x86, 0x84], fields].concat());
+        if stream < 4000 { [call, cancel(stream)].concat() } else { Vec::new() }
+    })
+    .await;
+    assert!(
+        toll.begun == 2000 && toll.most_begun_in_one_poll < 100,
+        "{}",
+        toll.most_begun_in_one_poll
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn calls_do_not_pile_up_behind_answers_that_are_not_read() {
     let toll = flood(|stream| begin(stream, "/")).await;
     assert!(toll.most_alive <= 1024, "{}", toll.most_alive);

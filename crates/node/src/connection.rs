@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use flotilla_http2::{Incoming, Limits};
+use flotilla_http2::{Incoming, Limits, Metered};
 use flotilla_multiraft::admission::{Account, Permit};
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
@@ -52,8 +52,9 @@ impl Connection {
             connection_window_bytes: 4 << 20,
         };
         let (socket, closing) = (ReadLimited::new(stream, self.slot.clone()), &self.slot.closing);
-        flotilla_http2::serve(socket, limits, |request| self.call(request), closing.cancelled())
-            .await
+        let service =
+            Metered(|request| self.call(request), |bytes| self.slot.charge_headers(bytes));
+        flotilla_http2::serve(socket, limits, service, closing.cancelled()).await
     }
 
     fn call(

@@ -134,6 +134,22 @@ async fn a_strangers_headers_cannot_swell_a_hundredfold() {
     assert_harmless(&Vec::from_iter((0..100).flat_map(call))).await;
 }
 
+/// Decoding them all took a thread for tens of milliseconds, for each connection.
+#[tokio::test]
+async fn a_stranger_whose_few_bytes_stand_for_megabytes_of_headers_is_hung_up_on() {
+    let cluster = secured_victim("").await;
+    // Puts a name of 3,967 bytes in the table, for which one byte then stands.
+    let entry = [&[0x40, 0x7f, 0x80, 30][..], &[b'x'; 3967], &[0]].concat();
+    let (malformed, too_large) = (vec![0xbe; 4], vec![0xbe; 5]);
+    let call = [headers(HEALTH_CHECK), vec![0xbe; 4]].concat();
+    for block in [malformed, too_large, call] {
+        let mut socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+        deliver(&mut socket, &[opening(), frame(HEADERS, 5, 1, &entry)].concat()).await;
+        let frames = (1..50).flat_map(|number| frame(HEADERS, 5, 2 * number + 1, &block));
+        assert!(try_deliver(&mut socket, &Vec::from_iter(frames)).await.is_err());
+    }
+}
+
 #[tokio::test]
 async fn a_strangers_tiny_frames_do_not_pile_up() {
     let call = frame(HEADERS, 4, 1, &headers(HEALTH_CHECK));
@@ -156,6 +172,17 @@ async fn a_prober_whose_calls_have_long_headers_never_fails_a_health_check() {
         let mut check = tonic::Request::new(HealthCheckRequest::default());
         let trace = MetadataValue::try_from(format!("{number:01000}")).unwrap();
         check.metadata_mut().insert("trace", trace);
+        health.check(check).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_prober_that_repeats_a_long_header_never_fails_a_health_check() {
+    let cluster = secured_victim("").await;
+    let mut health = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    for _ in 0..200 {
+        let mut check = tonic::Request::new(HealthCheckRequest::default());
+        check.metadata_mut().insert("trace", "x".repeat(2500).parse().unwrap());
         health.check(check).await.unwrap();
     }
 }

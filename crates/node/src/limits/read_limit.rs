@@ -1,7 +1,7 @@
 //! Limits what is read from a connection that has shown no credentials.
 //!
-//! HTTP/2 decodes all that has arrived before it shows us the first call, and one byte can stand
-//! for a header that takes a hundred. So what such a connection costs is bounded only by what is read.
+//! HTTP/2 works on frames that never become a call, so a limit on calls is not enough. Nor is this one,
+//! since a byte can stand for a header of thousands: its [slot](super::slot) limits those too.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;

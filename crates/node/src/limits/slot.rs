@@ -21,6 +21,8 @@ use crate::metrics::Metrics;
 const UNAUTHENTICATED_CALLS: usize = 64;
 /// Likewise for what is read from it until it shows credentials: see [`super::read_limit`].
 const UNAUTHENTICATED_BYTES: usize = 8 << 10;
+/// Likewise for what its headers stand for, which can be a thousand times what was read.
+const UNAUTHENTICATED_HEADER_BYTES: usize = 64 << 10;
 /// Leaves a small node streams on which to refuse a burst of calls.
 const LEAST_STREAM_LIMIT: usize = 8192;
 
@@ -30,6 +32,7 @@ pub struct ConnectionSlot {
     pub closing: CancellationToken,
     unauthenticated_calls: AtomicUsize,
     unauthenticated_bytes: AtomicUsize,
+    unauthenticated_header_bytes: AtomicUsize,
     has_credentials: AtomicBool,
     node: Arc<ConnectionBudget>,
     metrics: Arc<Metrics>,
@@ -49,6 +52,7 @@ impl ConnectionSlot {
             closing: node_closing.child_token(),
             unauthenticated_calls: AtomicUsize::new(0),
             unauthenticated_bytes: AtomicUsize::new(0),
+            unauthenticated_header_bytes: AtomicUsize::new(0),
             has_credentials: AtomicBool::new(false),
             node,
             metrics,
@@ -68,6 +72,13 @@ impl ConnectionSlot {
         self.unauthenticated_bytes.fetch_add(bytes, Relaxed);
     }
 
+    /// Charges headers by their decoded size. False if the connection must be closed.
+    pub fn charge_headers(&self, bytes: usize) -> bool {
+        self.has_credentials.load(Relaxed)
+            || self.unauthenticated_header_bytes.fetch_add(bytes, Relaxed) + bytes
+                <= 2 * UNAUTHENTICATED_HEADER_BYTES
+    }
+
     /// For a call that has no credentials for any data, whether or not it needs them.
     pub fn note_unauthenticated(&self) {
         if self.permit.get().is_some() {
@@ -78,6 +89,7 @@ impl ConnectionSlot {
             self.provisional.evict();
         } else if calls > UNAUTHENTICATED_CALLS
             || self.read_limit().is_some_and(|left| left < UNAUTHENTICATED_BYTES)
+            || self.unauthenticated_header_bytes.load(Relaxed) > UNAUTHENTICATED_HEADER_BYTES
         {
             self.closing.cancel();
         }
