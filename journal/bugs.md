@@ -23,6 +23,7 @@
 - [A rule that was saved was reported as failed](bug-saved-rule-was-reported-as-failed.md)
 - [Lost nodes that returned served clients that had met the survivor](bug-lost-nodes-served-clients-that-knew-better.md)
 - [A stranger's compressed headers stalled a secured node](bug-strangers-headers-stalled-a-node.md)
+- [After a fork, a call on the blocking Python client never ended](bug-python-call-hung-after-a-fork.md)
 
 ## Earlier ones
 

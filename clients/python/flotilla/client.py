@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import os
 import threading
 import weakref
 from collections.abc import AsyncGenerator, Callable, Coroutine, Generator, Sequence
@@ -38,6 +39,7 @@ class Runner:
         self.client, self.loop = client, asyncio.new_event_loop()
         self.lock, self.closing = threading.Lock(), self.loop.create_future()
         self.is_closed, self.jobs = False, list[Job[Any]]()
+        self.pid = os.getpid()  # The child of a fork lacks the thread, and may find the lock held.
         self.thread = threading.Thread(target=self.serve, name="flotilla", daemon=True)
         self.thread.start()
 
@@ -56,6 +58,9 @@ class Runner:
             job.start(self.loop)
 
     def run(self, work: Coroutine[Any, Any, T]) -> T:
+        if os.getpid() != self.pid:
+            work.close()
+            raise Error(CLOSED[0], "the client was made before a fork; make another")
         job = Job(work)
         with self.lock:
             if self.is_closed:
@@ -83,6 +88,8 @@ class Runner:
             yield item
 
     def close(self) -> None:
+        if os.getpid() != self.pid:
+            return
         with self.lock:
             was_closed, self.is_closed = self.is_closed, True
         if not was_closed:

@@ -32,6 +32,19 @@ class ClientTest(unittest.TestCase):
         self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
         return caught.exception
 
+    def test_a_call_in_the_child_of_a_fork_fails_and_leaves_the_parent_its_client(self):
+        client = self.connect(self.start().addrs)
+        if not (child := os.fork()):
+            try:
+                signal.alarm(20)
+                self.assert_refused("CLOSED", client.put, "room", "topic", "Boats")
+                client.close()
+                os._exit(0)
+            finally:
+                os._exit(1)
+        self.assertEqual(os.waitpid(child, 0)[1], 0)
+        self.assertIsNone(client.get("room", "topic"))
+
     def test_writes_resume_once_the_clients_clock_is_right_again(self):
         client = self.connect(self.start().addrs)
         with mock.patch("time.time_ns", return_value=time.time_ns() + 86_400 * 10**9):
