@@ -24,6 +24,7 @@
 - [Lost nodes that returned served clients that had met the survivor](bug-lost-nodes-served-clients-that-knew-better.md)
 - [A stranger's compressed headers stalled a secured node](bug-strangers-headers-stalled-a-node.md)
 - [After a fork, a call on the blocking Python client never ended](bug-python-call-hung-after-a-fork.md)
+- [After `recover`, clients could not reach a survivor that was being decommissioned](bug-leaving-survivor-was-unreachable.md)
 
 ## Earlier ones
 

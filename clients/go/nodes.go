@@ -35,7 +35,7 @@ func (c *Client) usable(addr string) *link {
 
 // hasReplicaOutOfReach reports whether the shard may have a leader that only other nodes can reach.
 func (c *Client) hasReplicaOutOfReach(shard int, now time.Time) bool {
-	return slices.ContainsFunc(c.routes.replicas(shard), func(addr string) bool {
+	return c.routes.namesRemovedNode(shard) || slices.ContainsFunc(c.routes.replicas(shard), func(addr string) bool {
 		return c.links[addr] != nil && c.links[addr].isOutOfReach(now)
 	})
 }

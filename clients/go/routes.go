@@ -86,6 +86,13 @@ func (r *routes) replicas(shard int) (addrs []string) {
 	return addrs
 }
 
+// namesRemovedNode reports whether a replica has no address. The shard is then somewhere that the routes do not say.
+func (r *routes) namesRemovedNode(shard int) bool {
+	return slices.ContainsFunc(r.Replicas[shard*replicasPerShard:][:replicasPerShard], func(node uint32) bool {
+		return node != 0 && r.addrs[node] == ""
+	})
+}
+
 func (r *routes) advertises(addr string) bool {
 	return slices.ContainsFunc(r.Nodes, func(node *pb.NodeAddress) bool { return node.Addr == addr })
 }

@@ -39,7 +39,8 @@ class Nodes:
     def has_replica_out_of_reach(self, shard: int, now: float) -> bool:
         """Whether the shard may have a leader that only other nodes can reach."""
         links = map(self.links.get, self.routes.replicas(shard))
-        return any(link and link.is_out_of_reach(now) for link in links)
+        is_out = any(link and link.is_out_of_reach(now) for link in links)
+        return is_out or self.routes.names_removed_node(shard)
 
     def next_stop(self, shard: int, turn: int) -> tuple[Link | None, int]:
         """Whom a search asks after `turn`: the replicas in a circle, and last a gateway."""

@@ -11,6 +11,7 @@ from flotilla.v1 import store_pb2 as pb
 class FakeNode:
     def __init__(self, commit=0.0):
         self.commit, self.has_quorum, self.epoch = commit, True, 0
+        self.replicas = [1, 0, 0]
         self.accepted = 0  # Calls.
 
     async def __aenter__(self):
@@ -24,9 +25,9 @@ class FakeNode:
         self.server.close()
 
     def routes(self):
-        nodes = [pb.NodeAddress(id=1, addr=self.addr)]
+        nodes, replicas = [pb.NodeAddress(id=1, addr=self.addr)], self.replicas
         return pb.RoutesReply(
-            cluster_id=1, version=1, shard_count=1, equal_shards=1, nodes=nodes, replicas=[1, 0, 0]
+            cluster_id=1, version=1, shard_count=1, equal_shards=1, nodes=nodes, replicas=replicas
         )
 
     def answer(self, call):

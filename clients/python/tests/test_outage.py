@@ -77,3 +77,9 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                 self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
                 with self.assertRaises(flotilla.Error):
                     await served.append("room", "log", "hello")
+
+    async def test_a_shard_whose_routes_name_only_removed_nodes_is_reached(self):
+        async with FakeNode() as node:
+            node.replicas = [7, 8, 9]
+            async with flotilla.AsyncClient(node.addr) as client:
+                await client.append("room", "log", "hello")

@@ -175,6 +175,13 @@ async fn a_cluster_whose_advertised_addresses_lead_nowhere_is_reached_through_th
 }
 
 #[tokio::test]
+async fn a_shard_whose_routes_name_only_removed_nodes_is_reached_through_one_that_is_left() {
+    let cluster = Cluster::start();
+    cluster.state().replicas = vec![7, 8, 9];
+    assert_eq!(append(&cluster.client(PATIENT / 3).await).await, Ok(10));
+}
+
+#[tokio::test]
 async fn a_call_that_reaches_no_node_names_the_addresses() {
     let cluster = Cluster::start();
     let seeds = {

@@ -67,9 +67,11 @@ impl Nodes {
         self.links.get(&node).is_some_and(|link| link.is_out_of_reach(now))
     }
 
-    /// Whether the shard may have a leader that only other nodes can reach.
+    /// Whether the shard may have a leader that only other nodes can reach. If the routes name a node
+    /// that has been removed, the shard is somewhere that they do not say.
     pub fn has_replica_out_of_reach(&self, shard: ShardId, now: Instant) -> bool {
-        self.routes.replicas(shard).iter().any(|&node| self.is_out_of_reach(node, now))
+        let is_out = |&node| self.routes.addr(node).is_none() || self.is_out_of_reach(node, now);
+        self.routes.replicas(shard).iter().any(is_out)
     }
 
     /// The addresses that were tried for `shard`, and their faults, unless some node answers.
