@@ -25,6 +25,7 @@
 - [A stranger's compressed headers stalled a secured node](bug-strangers-headers-stalled-a-node.md)
 - [After a fork, a call on the blocking Python client never ended](bug-python-call-hung-after-a-fork.md)
 - [After `recover`, clients could not reach a survivor that was being decommissioned](bug-leaving-survivor-was-unreachable.md)
+- [An unsecured console answered any `Host`](bug-console-answered-any-host.md)
 
 ## Earlier ones
 

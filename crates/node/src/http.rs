@@ -1,10 +1,14 @@
 //! The `--http` port: metrics, health checks and the console.
 
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::http::{StatusCode, header};
+use axum::extract::Request;
+use axum::http::uri::Authority;
+use axum::http::{HeaderValue, StatusCode, header};
+use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::serve::Listener;
@@ -43,6 +47,29 @@ pub fn router(
         .route("/healthz", get(async || "ok\n"))
         .route("/readyz", get(move || readiness(front)))
         .route("/stoppable", get(move || stoppable(host)))
+}
+
+/// For a node that trusts whoever can reach its loopback address. A web page can, under a name of its own
+/// that it points there.
+pub fn for_loopback_names_only(router: Router) -> Router {
+    router.layer(from_fn(async |request: Request, next: Next| {
+        match request.headers().get(header::HOST).is_none_or(is_ours) {
+            true => next.run(request).await,
+            false => {
+                let advice = "use localhost or an IP address, or secure the node\n";
+                (StatusCode::MISDIRECTED_REQUEST, advice).into_response()
+            }
+        }
+    }))
+}
+
+/// Nobody else can decide where these lead.
+fn is_ours(host: &HeaderValue) -> bool {
+    Authority::try_from(host.as_bytes()).is_ok_and(|authority| {
+        let name = authority.host();
+        name.eq_ignore_ascii_case("localhost")
+            || name.trim_matches(['[', ']']).parse::<IpAddr>().is_ok()
+    })
 }
 
 /// Every connection here is provisional, since none needs to last.

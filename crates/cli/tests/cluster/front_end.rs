@@ -197,6 +197,22 @@ async fn health_and_reflection_are_served() {
 }
 
 #[tokio::test]
+async fn a_node_that_only_loopback_guards_answers_no_foreign_name() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let cluster = Cluster::start().await;
+    let ours = ["localhost", "localhost:8080", "127.0.0.1:7401", "[::1]:7401"].map(|it| (it, 200));
+    let foreign = ["rebound.example", "127.0.0.1.example:7401", "localhost.example"];
+    for (host, status) in ours.into_iter().chain(foreign.map(|it| (it, 421))) {
+        let request = format!("GET /console/state.json HTTP/1.0\r\nHost: {host}\r\n\r\n");
+        let mut socket = tokio::net::TcpStream::connect(cluster.http(0)).await.unwrap();
+        socket.write_all(request.as_bytes()).await.unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).await.unwrap();
+        assert!(response.starts_with(&format!("HTTP/1.0 {status}")), "{host}: {response}");
+    }
+}
+
+#[tokio::test]
 async fn a_node_listens_beyond_loopback_only_when_told_that_it_may() {
     let dir = tempfile::tempdir().unwrap();
     let node = format!("node --data-dir {} --join 127.0.0.1:1", dir.path().display());

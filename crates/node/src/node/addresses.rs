@@ -10,11 +10,14 @@ pub struct Addresses {
     pub listen: SocketAddr,
     http: Option<SocketAddr>,
     pub advertise: String,
+    may_expose: bool,
 }
 
 pub struct Doors {
     pub main: Door,
     pub http: Option<Door>,
+    /// If not, they are on loopback, and only that guards them.
+    pub may_expose: bool,
 }
 
 impl Addresses {
@@ -26,7 +29,7 @@ impl Addresses {
             return Err(Failure::Unreachable(listen));
         }
         let advertise = options.advertise.as_ref().unwrap_or(&options.listen).clone();
-        Ok(Addresses { listen, http, advertise })
+        Ok(Addresses { listen, http, advertise, may_expose })
     }
 
     /// The address that outgoing connections come from.
@@ -35,7 +38,8 @@ impl Addresses {
     }
 
     pub fn bind(&self) -> Result<Doors, Failure> {
-        Ok(Doors { main: bind(self.listen)?, http: self.http.map(bind).transpose()? })
+        let (main, http) = (bind(self.listen)?, self.http.map(bind).transpose()?);
+        Ok(Doors { main, http, may_expose: self.may_expose })
     }
 }
 

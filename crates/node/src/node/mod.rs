@@ -200,6 +200,8 @@ impl Node {
                 self.host.clone(),
                 control.clone(),
             );
+            let router =
+                if doors.may_expose { router } else { http::for_loopback_names_only(router) };
             tokio::spawn(http::serve(door, router, security));
         }
         (front, clients)
