@@ -26,6 +26,7 @@
 - [After a fork, a call on the blocking Python client never ended](bug-python-call-hung-after-a-fork.md)
 - [After `recover`, clients could not reach a survivor that was being decommissioned](bug-leaving-survivor-was-unreachable.md)
 - [An unsecured console answered any `Host`](bug-console-answered-any-host.md)
+- [A token that may see no data took 443 MiB with reflection calls](bug-reflection-calls-took-uncounted-memory.md)
 
 ## Earlier ones
 

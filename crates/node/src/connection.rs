@@ -102,6 +102,6 @@ impl Connection {
         if let Some(pin) = headers.get(metadata::CLUSTER_ID) {
             request.headers_mut().insert(metadata::CLUSTER_ID, pin.clone());
         }
-        Ok((pass?, self.slot.admit_unauthenticated()?))
+        Ok((pass?, self.slot.admit_unauthenticated(request.uri().path())?))
     }
 }

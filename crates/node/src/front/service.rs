@@ -37,6 +37,8 @@ pub fn services(front: Arc<Front>) -> Routes {
             .register_encoded_file_descriptor_set(DESCRIPTOR_SET)
             .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
     };
+    let reflection_v1 = reflection().build_v1().expect("the descriptors were built with us");
+    let reflection_v1alpha = reflection().build_v1alpha().expect("so were these");
     let backup = BackupServer::new(BackupService::new(front.clone()));
     let lasting = Router::new()
         .route(
@@ -50,8 +52,9 @@ pub fn services(front: Arc<Front>) -> Routes {
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
         // Anyone at all may call it.
         .add_service(health.max_decoding_message_size(1 << 10))
-        .add_service(reflection().build_v1().expect("the descriptors were built with us"))
-        .add_service(reflection().build_v1alpha().expect("the descriptors were built with us"))
+        // Each answer repeats its question.
+        .add_service(reflection_v1.max_decoding_message_size(1 << 10))
+        .add_service(reflection_v1alpha.max_decoding_message_size(1 << 10))
 }
 
 async fn tend(front: Arc<Front>, health: HealthReporter) {

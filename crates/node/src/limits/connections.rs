@@ -31,6 +31,11 @@ impl Class {
     /// With one call, so that a health check always has room.
     pub const CONNECTION: Class = Class { bytes: 48 << 10, leaves: 1 };
     pub const CALL: Class = Class { bytes: 16 << 10, leaves: 0 };
+
+    /// Its task queues several answers, where the limit on buffers cannot see them.
+    pub fn for_reflection(self) -> Class {
+        Class { bytes: 128 << 10, ..self }
+    }
 }
 
 pub struct ConnectionBudget {

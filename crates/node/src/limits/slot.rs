@@ -25,6 +25,7 @@ const UNAUTHENTICATED_BYTES: usize = 8 << 10;
 const UNAUTHENTICATED_HEADER_BYTES: usize = 64 << 10;
 /// Leaves a small node streams on which to refuse a burst of calls.
 const LEAST_STREAM_LIMIT: usize = 8192;
+const REFLECTION: &str = "/grpc.reflection.";
 
 pub struct ConnectionSlot {
     pub provisional: Provisional,
@@ -109,6 +110,7 @@ impl ConnectionSlot {
         let permit = match self.establish() {
             Err(limit) if is_for_data => Err(limit),
             _ if is_follow => self.node.acquire(Class::FOLLOWER),
+            _ if path.starts_with(REFLECTION) => self.node.acquire(Class::CALL.for_reflection()),
             _ => self.acquire(Class::CALL),
         };
         if is_follow && permit.is_err() {
@@ -118,8 +120,12 @@ impl ConnectionSlot {
     }
 
     /// For a call that needs no credentials, or whose credentials cover no data.
-    pub fn admit_unauthenticated(&self) -> Result<Permit, Error> {
-        self.acquire(Class::HEALTH_CHECK).map_err(refuse)
+    pub fn admit_unauthenticated(&self, path: &str) -> Result<Permit, Error> {
+        let call = match path.starts_with(REFLECTION) {
+            true => Class::HEALTH_CHECK.for_reflection(),
+            false => Class::HEALTH_CHECK,
+        };
+        self.acquire(call).map_err(refuse)
     }
 
     fn acquire(&self, call: Class) -> Result<Permit, Limit> {

@@ -165,6 +165,27 @@ async fn a_user_who_may_see_no_data_cannot_fill_a_node_with_calls() {
 }
 
 #[tokio::test]
+async fn reflection_calls_are_charged_for_the_answers_that_they_can_hold() {
+    use tonic_reflection::pb::v1::server_reflection_client::ServerReflectionClient;
+    let secured = Secured::with_config(CRAMPED).await;
+    let monitor = new_user(&secured, "--role read --no-data").await;
+    for (node, user) in [monitor, secured.token(&secured.reader)].into_iter().enumerate() {
+        let mut calls = Vec::new();
+        'filling: loop {
+            let mut client = ServerReflectionClient::new(secured.channel(&user, node));
+            for _ in 0..30 {
+                match client.server_reflection_info(futures::stream::pending()).await {
+                    Ok(call) => calls.push(call),
+                    Err(_) => break 'filling,
+                }
+            }
+        }
+        // Each can hold 63 KB, and the node has 24 MiB for all connections and calls.
+        assert!(calls.len() * 63_000 < 24 << 20, "node {node}: {} calls are open", calls.len());
+    }
+}
+
+#[tokio::test]
 async fn replies_that_a_reader_leaves_unread_leave_room_for_others() {
     let secured = Secured::with_config(CRAMPED).await;
     let deaf = Endpoint::from_shared(format!("http://{}", secured.cluster.addr(0))).unwrap();
