@@ -27,6 +27,7 @@
 - [After `recover`, clients could not reach a survivor that was being decommissioned](bug-leaving-survivor-was-unreachable.md)
 - [An unsecured console answered any `Host`](bug-console-answered-any-host.md)
 - [A token that may see no data took 443 MiB with reflection calls](bug-reflection-calls-took-uncounted-memory.md)
+- [One reader's unread follows shut other users' relayed follows out](bug-unread-relayed-follows-shut-others-out.md)
 
 ## Earlier ones
 

@@ -122,6 +122,32 @@ async fn a_follower_whose_past_cannot_be_read_gets_an_error_and_no_sign_of_life(
     assert_eq!(cluster.metric(leader, "flotilla_follows_refused_total").await, 1);
 }
 
+#[tokio::test]
+async fn a_relayed_follower_that_stops_reading_lets_go_of_the_leader_and_misses_nothing() {
+    let cluster = Cluster::start().await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let (client, mut positions) = (cluster.client().await, Vec::new());
+    for _ in 0..30 {
+        positions.push(client.append("lobby", "messages", vec![7; 300_000]).await.unwrap());
+    }
+    let endpoint = endpoint(&cluster, other).initial_stream_window_size(1 << 16);
+    let mut stub = StoreClient::new(endpoint.connect().await.unwrap());
+    let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
+    let forwarded = async || cluster.metric(other, "flotilla_forwarded_total").await;
+    let before = forwarded().await;
+
+    let mut received = Vec::new();
+    while received.len() < positions.len() {
+        if forwarded().await == before {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+        let records = replies.message().await.unwrap().unwrap().records;
+        received.extend(records.iter().map(|record| record.position));
+    }
+    assert_eq!(received, positions);
+    assert!(forwarded().await > before, "its call to node {leader} was kept");
+}
+
 /// For all that it knows, it has been deposed, as a node that is starved of CPU may be without noticing.
 #[tokio::test]
 async fn a_leader_that_no_majority_confirms_stops_telling_followers_that_they_have_everything() {

@@ -141,7 +141,7 @@ impl Front {
             swollen |= bytes > RELAY_BUFFER_BYTES;
             std::future::ready(Ok(bytes > 0 || !swollen))
         };
-        Ok(replies.map_err(explain).try_take_while(goes_on).boxed())
+        Ok(self.relays.add(replies).map_err(explain).try_take_while(goes_on).boxed())
     }
 }
 

@@ -78,7 +78,7 @@ impl Front {
         loop {
             let attempt = match search.node {
                 node if node == *us => here().await,
-                node => self.forward(via, node, map, context.deadline, &there).await,
+                node => self.forward(via, node, map, context, &there).await,
             };
             let error = match attempt {
                 Ok(reply) => {
@@ -105,10 +105,11 @@ impl Front {
         via: &Forwarder,
         node: NodeId,
         map: &ClusterMap,
-        deadline: Moment,
+        context: &Context,
         there: &impl Fn(Hop) -> There,
     ) -> Result<T, Error> {
-        let connecting = timeout(clock::until(deadline).min(PATIENCE), via.connect(node, map));
+        let (deadline, key) = (context.deadline, via.key(node, context));
+        let connecting = timeout(clock::until(deadline).min(PATIENCE), via.connect(key, map));
         // Without a connection nothing was sent, so nothing was applied.
         let client = connecting.await.ok().flatten().ok_or(Error::NoQuorum)?;
         self.metrics.forwarded.inc();
@@ -120,7 +121,7 @@ impl Front {
             timeout(clock::until(deadline), there(hop)).await.or(Err(Error::Interrupted))?;
         reply.map_err(|status| {
             error_from_status(&status).unwrap_or_else(|| {
-                via.channels.lock().remove(&node);
+                via.channels.lock().remove(&key);
                 Error::Interrupted
             })
         })
@@ -175,33 +176,56 @@ impl Search {
 /// Calls that need it at the same time share one attempt to connect.
 type SharedChannel = Arc<OnceCell<Channel>>;
 
+/// A node, and the address in memory of a pass, or 0.
+type Key = (NodeId, usize);
+
+/// Whose calls go on one connection. The leader gives each connection only a share of its buffers.
+pub enum Sharing {
+    ByAll,
+    ByCredential,
+}
+
 /// gRPC connections to other nodes, made when they are first needed.
 pub struct Forwarder {
     dialer: Dialer,
     /// How much of each call's answer may arrive before it is wanted.
     window_bytes: u32,
+    sharing: Sharing,
     /// Each with the time of its last use.
-    channels: Mutex<HashMap<NodeId, (SharedChannel, Instant)>>,
+    channels: Mutex<HashMap<Key, (SharedChannel, Instant)>>,
     /// Where a search last ended, for shards that have no replica here. Otherwise every call would
     /// wait for a preferred leader that has fallen silent.
     detours: Mutex<HashMap<ShardId, NodeId>>,
 }
 
 impl Forwarder {
-    pub fn new(dialer: Dialer, window_bytes: u32) -> Forwarder {
-        Forwarder { dialer, window_bytes, channels: Mutex::default(), detours: Mutex::default() }
+    pub fn new(dialer: Dialer, window_bytes: u32, sharing: Sharing) -> Forwarder {
+        Forwarder {
+            dialer,
+            window_bytes,
+            sharing,
+            channels: Mutex::default(),
+            detours: Mutex::default(),
+        }
     }
 
     pub fn close_idle(&self) {
         self.channels.lock().retain(|_, (_, used)| used.elapsed() < IDLE_LIFETIME);
     }
 
-    async fn connect(&self, node: NodeId, map: &ClusterMap) -> Option<StoreClient<Channel>> {
-        let address = &map.node(node)?.addr;
+    fn key(&self, node: NodeId, context: &Context) -> Key {
+        match (&self.sharing, &context.pass) {
+            (Sharing::ByCredential, Some(pass)) => (node, Arc::as_ptr(pass).addr()),
+            _ => (node, 0),
+        }
+    }
+
+    async fn connect(&self, key: Key, map: &ClusterMap) -> Option<StoreClient<Channel>> {
+        let address = &map.node(key.0)?.addr;
         let cell = {
             let mut channels = self.channels.lock();
             let (cell, used) =
-                channels.entry(node).or_insert_with(|| (Arc::default(), Instant::now()));
+                channels.entry(key).or_insert_with(|| (Arc::default(), Instant::now()));
             *used = Instant::now();
             cell.clone()
         };

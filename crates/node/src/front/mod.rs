@@ -9,6 +9,7 @@ mod follow;
 mod forward;
 mod framing;
 mod paced_refusals;
+mod relay;
 mod service;
 mod stream;
 mod tail;
@@ -27,7 +28,9 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::service::services;
-use self::{confirm::Confirmations, forward::Forwarder, tail::Tails};
+use self::{
+    confirm::Confirmations, forward::Forwarder, forward::Sharing, relay::Relays, tail::Tails,
+};
 use crate::clock;
 use crate::host::HostHandle;
 use crate::limits::buffers::Buffers;
@@ -46,6 +49,7 @@ pub struct Front {
     forwarder: Forwarder,
     /// For followers, which would otherwise use up the streams of the other connection.
     relay: Forwarder,
+    relays: Relays,
     tails: Arc<Tails>,
     confirmations: Confirmations,
     connections: Arc<ConnectionBudget>,
@@ -82,8 +86,9 @@ impl Front {
             membership: control.membership(),
             control,
             metrics,
-            forwarder: Forwarder::new(dialer.clone(), 256 << 10),
-            relay: Forwarder::new(dialer, 64 << 10),
+            forwarder: Forwarder::new(dialer.clone(), 256 << 10, Sharing::ByAll),
+            relay: Forwarder::new(dialer, 64 << 10, Sharing::ByCredential),
+            relays: Relays::default(),
             retiring: AtomicBool::new(false),
             closing: CancellationToken::new(),
         }

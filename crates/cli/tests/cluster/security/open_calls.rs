@@ -200,3 +200,32 @@ async fn replies_that_a_reader_leaves_unread_leave_room_for_others() {
     }
     assert_node_serves(&secured).await;
 }
+
+#[tokio::test]
+async fn relayed_follows_that_a_reader_leaves_unread_leave_room_for_others() {
+    let secured = Secured::with_config("memory = '1 GiB'").await;
+    let client = secured.cluster.client().await;
+    let leader = secured.cluster.leader_of("chat/room").await;
+    let relays = [1, 2].map(|step| (leader + step) % 3);
+
+    let (reader, mut unread) = (secured.token(&secured.reader), Vec::new());
+    for node in relays {
+        let endpoint = crate::greedy::endpoint(&secured.cluster, node);
+        let endpoint =
+            endpoint.initial_stream_window_size(1).initial_connection_window_size(1 << 30);
+        let mut stub = StoreClient::new(reader.connect_lazy(endpoint));
+        for _ in 0..400 {
+            unread.push(stub.follow(follow("chat/room")).await.unwrap().into_inner());
+        }
+    }
+    client.append("chat/room", "messages", vec![7; 100_000]).await.unwrap();
+
+    // Its first reply is larger than the room that any of those could leave.
+    for _ in 0..2 {
+        client.append("chat/room", "other", vec![7; 400_000]).await.unwrap();
+    }
+    let other = v1::FollowRequest { log: "other".into(), ..follow("chat/room") };
+    let mut writer = secured.stub(&secured.token(&secured.writer), relays[0]);
+    let mut replies = writer.follow(other).await.unwrap().into_inner();
+    assert_eq!(replies.message().await.unwrap().unwrap().records.len(), 2);
+}
