@@ -305,6 +305,24 @@ async fn a_node_in_an_earlier_epoch_than_the_client_has_seen_is_not_believed() {
     assert!(append(&served).await.is_err());
 }
 
+/// On any other, a lossy link keeps them waiting while the pings say that all is well.
+#[tokio::test]
+async fn the_followers_of_a_node_share_the_connection_that_is_pinged() {
+    // A busy machine may make the client dial again.
+    for _ in 0..5 {
+        let cluster = Cluster::start();
+        cluster.state().replicas = vec![1, 0, 0];
+        let client = cluster.client(PATIENT).await;
+        append(&client).await.unwrap();
+        let mut followers = Vec::from_iter((0..50).map(|_| client.follow("room", "log", 0)));
+        assert!(join_all(followers.iter_mut().map(|it| it.next())).await.iter().all(Result::is_ok));
+        if cluster.state().connections.len() == 1 {
+            return;
+        }
+    }
+    panic!("some follow on another connection");
+}
+
 #[tokio::test]
 async fn a_follower_misses_and_repeats_nothing_across_failovers() {
     let cluster = Cluster::start();

@@ -1,6 +1,7 @@
 //! Three scripted nodes on real sockets, with one log between them.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{HashMap, HashSet, VecDeque};
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +44,8 @@ pub struct State {
     /// The nodes that received each call, and each message with calls in it.
     pub calls: Vec<u32>,
     pub messages: Vec<u32>,
+    /// The connections that streams and follows have come on.
+    pub connections: HashSet<Option<SocketAddr>>,
     outcomes: HashMap<RequestId, u64>,
     pub addrs: Vec<String>,
     /// What the routes give for every node, in place of its address.
@@ -192,6 +195,7 @@ store! {
     ) -> Reply<Self::StreamStream> {
         self.check_pin(&request)?;
         let (id, cluster) = (self.id, self.cluster.clone());
+        cluster.state().connections.insert(request.remote_addr());
         let replies = request.into_inner().map(move |message| {
             let reply = message.ok().and_then(|message| cluster.state().on_message(id, message.calls));
             let is_pong = matches!(&reply, Some(Ok(reply)) if reply.replies.is_empty());
@@ -209,6 +213,7 @@ store! {
 
     async fn follow(&self, request: tonic::Request<v1::FollowRequest>) -> Reply<Self::FollowStream> {
         let (id, cluster) = (self.id, self.cluster.clone());
+        cluster.state().connections.insert(request.remote_addr());
         let replies = stream::try_unfold(request.get_ref().from, move |from| {
             next_record(cluster.clone(), id, from)
         });
