@@ -2,6 +2,7 @@
 
 ## Each with an entry of its own
 
+- [One unreadable sector in a root kept the node from starting](bug-unreadable-root-kept-a-node-down.md)
 - [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)
 - [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
 - [Damage to log that no restart needs cost a node its votes](bug-old-log-damage-cost-a-node-its-votes.md)
