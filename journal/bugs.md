@@ -2,6 +2,7 @@
 
 ## Each with an entry of its own
 
+- [A stalled snapshot or a slow backup stopped compaction, and then all writes](bug-old-view-stopped-compaction.md)
 - [After one bad block of marks, other shards' trimmed records never left the disk](bug-bad-block-kept-trimmed-records.md)
 - [One unreadable sector in a root kept the node from starting](bug-unreadable-root-kept-a-node-down.md)
 - [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)

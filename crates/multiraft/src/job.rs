@@ -214,7 +214,10 @@ impl ReadFailure {
             EngineError::Damaged(_) => StopReason::Damaged,
             EngineError::Unreadable(damage) if !damage.touches_host() => StopReason::Damaged,
             EngineError::Malformed(_) => StopReason::Malformed,
-            EngineError::Unreadable(_) | EngineError::Io(_) | EngineError::WouldBlock => {
+            EngineError::Unreadable(_)
+            | EngineError::Io(_)
+            | EngineError::WouldBlock
+            | EngineError::Withdrawn => {
                 return Err(error);
             }
         };

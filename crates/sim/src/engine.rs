@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
@@ -36,11 +37,18 @@ pub(crate) struct State {
     spoiled: Spoiled,
     /// Its files have been damaged, and any read may fail.
     pub is_damaged: bool,
+    /// How often all its excerpts have been withdrawn.
+    withdrawals: Arc<AtomicU64>,
 }
 
 impl State {
     pub fn empty(seed: u64) -> State {
-        State { disk: Arc::new(SimDisk::new(seed)), spoiled: Arc::default(), is_damaged: false }
+        State {
+            disk: Arc::new(SimDisk::new(seed)),
+            spoiled: Arc::default(),
+            is_damaged: false,
+            withdrawals: Arc::default(),
+        }
     }
 
     pub fn clear(&mut self) {
@@ -50,7 +58,7 @@ impl State {
     /// What a snapshot of the volume would hold.
     pub fn copy(&self) -> State {
         let spoiled = Arc::new(Mutex::new(self.spoiled.lock().unwrap().clone()));
-        State { disk: snapshot(&self.disk), spoiled, ..*self }
+        State { disk: snapshot(&self.disk), spoiled, withdrawals: Arc::default(), ..*self }
     }
 
     pub fn spoil(&self, slot: Slot, error: EngineError) {
@@ -81,6 +89,7 @@ impl State {
         Ok(SimEngine {
             real: RunsEngine::open(self.disk.clone(), DIRECTORY, options)?,
             spoiled: self.spoiled.clone(),
+            withdrawals: self.withdrawals.clone(),
             has_filters: shape.filters,
             purge_chance: dice.pick(&[0.0, 0.1, 1.0]),
             jobs: 0,
@@ -92,6 +101,7 @@ impl State {
 pub(crate) struct SimEngine {
     real: RunsEngine,
     spoiled: Spoiled,
+    withdrawals: Arc<AtomicU64>,
     has_filters: bool,
     /// At each checkpoint. A purge collects all garbage, as early as any engine may.
     purge_chance: f64,
@@ -102,7 +112,14 @@ pub(crate) struct SimEngine {
 
 impl SimEngine {
     fn wrap(&self, real: Arc<dyn View>) -> Arc<dyn View> {
-        Arc::new(SimView { real, spoiled: self.spoiled.clone(), has_filters: self.has_filters })
+        let (spoiled, withdrawals) = (self.spoiled.clone(), self.withdrawals.clone());
+        Arc::new(SimView {
+            real,
+            spoiled,
+            withdrawals,
+            excerpted_at: None,
+            has_filters: self.has_filters,
+        })
     }
 }
 
@@ -120,10 +137,13 @@ impl Engine for SimEngine {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct SimView {
     real: Arc<dyn View>,
     spoiled: Spoiled,
+    withdrawals: Arc<AtomicU64>,
+    /// Of an excerpt: how many withdrawals came before it.
+    excerpted_at: Option<u64>,
     has_filters: bool,
 }
 
@@ -145,6 +165,9 @@ impl View for SimView {
     }
 
     fn scan(&self, range: &Keys, way: Direction, visit: &mut Visitor) -> Result<(), EngineError> {
+        if self.excerpted_at.is_some_and(|at| at < self.withdrawals.load(Relaxed)) {
+            return Err(EngineError::Withdrawn);
+        }
         self.real.scan(range, way, &mut |key, value| {
             self.check_readable(key).and_then(|()| visit(key, value))
         })
@@ -159,8 +182,12 @@ impl View for SimView {
     }
 
     fn refreshed(&self) -> Option<Arc<dyn View>> {
-        let (real, spoiled) = (self.real.refreshed()?, self.spoiled.clone());
-        Some(Arc::new(SimView { real, spoiled, ..*self }))
+        Some(Arc::new(SimView { real: self.real.refreshed()?, ..self.clone() }))
+    }
+
+    fn excerpt(&self, ranges: &[Keys]) -> Option<Arc<dyn View>> {
+        let excerpted_at = Some(self.withdrawals.load(Relaxed));
+        Some(Arc::new(SimView { real: self.real.excerpt(ranges)?, excerpted_at, ..self.clone() }))
     }
 
     fn approximate_bytes(&self, range: &Keys) -> u64 {
@@ -169,6 +196,11 @@ impl View for SimView {
 }
 
 impl Sim {
+    /// As the node's engine does when its disk has no room for what snapshots and scrubs hold.
+    pub fn withdraw_excerpts(&mut self, node: NodeId) {
+        self.machines[node].data.engine.withdrawals.fetch_add(1, Relaxed);
+    }
+
     pub(crate) fn on_committed(&mut self, node: NodeId) {
         let engine = &mut self.machines[node].running().engine;
         if engine.dice.chance(engine.purge_chance) && !engine.real.is_purging() {

@@ -3,6 +3,9 @@
 //! A compaction first takes space, and gives back more only when no manifest and no snapshot names
 //! its inputs. What it has *borrowed* meanwhile is held to a share of the room, so that the work
 //! that makes room never uses it up.
+//!
+//! A slow reader puts that off for as long as it likes. While there is plenty of vacant space, what it
+//! holds is simply left out of the sums. Otherwise its [excerpt](crate::Excerpt) has to give way.
 
 use std::ops::Range;
 
@@ -15,6 +18,8 @@ pub(super) struct Room {
     borrowed_bytes: u64,
     /// From 0, with plenty, to 1, where writers are stopped.
     pub scarcity: f64,
+    /// Whether it would not be scarce even if nothing that is borrowed came back.
+    is_ample: bool,
 }
 
 impl Default for Room {
@@ -35,7 +40,7 @@ impl Room {
         let bytes = vacant_bytes.saturating_add(borrowed_bytes);
         let lacking = scarce.end.saturating_sub(bytes) as f64;
         let scarcity = (lacking / (scarce.end - scarce.start).max(1) as f64).min(1.0);
-        Room { bytes, borrowed_bytes, scarcity }
+        Room { bytes, borrowed_bytes, scarcity, is_ample: vacant_bytes >= scarce.end }
     }
 
     pub fn is_scarce(self) -> bool {
@@ -50,6 +55,18 @@ impl Room {
     /// Whether another compaction may begin. So little as `allowed_bytes` never stands in the way.
     pub fn may_lend(self, allowed_bytes: u64) -> bool {
         self.borrowed_bytes <= allowed_bytes.max(self.bytes / 4)
+    }
+
+    /// How much excerpts may hold when no more can be lent. It leaves compactions half of their share.
+    pub fn most_held_bytes(self, allowed_bytes: u64) -> u64 {
+        if self.is_ample { u64::MAX } else { allowed_bytes.max(self.bytes / 4) / 2 }
+    }
+
+    /// What is left to work in, if it can do without the `held_bytes` that slow readers keep.
+    pub fn without(self, held_bytes: u64) -> Room {
+        let held_bytes = if self.is_ample { held_bytes.min(self.borrowed_bytes) } else { 0 };
+        let borrowed_bytes = self.borrowed_bytes - held_bytes;
+        Room { bytes: self.bytes - held_bytes, borrowed_bytes, ..self }
     }
 
     /// Whether replaced runs should be let go of now, and not with the next checkpoint.

@@ -333,6 +333,10 @@ impl Needs for SnapshotTasks<'_> {
         self.tasks.by_shard.get(&shard).is_some_and(|task| task.stage == Stage::InBatch(batch))
     }
 
+    fn give_up(&mut self, shard: ShardId) {
+        self.tasks.remove(shard).inspect(|task| task.fail(shard, false, self.lanes));
+    }
+
     fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>) {
         let mut task = self.tasks.by_shard[&shard];
         task.need.bytes = bytes.unwrap_or(0);

@@ -84,6 +84,8 @@ struct Read {
     frames: Vec<Vec<u8>>,
     /// The snapshots that these end, and their sizes.
     finished: Vec<(ShardId, u64)>,
+    /// Those that the engine had no room to keep.
+    withdrawn: Vec<ShardId>,
 }
 
 /// What [`Snapshots`] asks and tells of the needs behind them. A need belongs to one batch at most.
@@ -101,6 +103,9 @@ pub trait Needs {
 
     /// `None` once all of it has been sent.
     fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>);
+
+    /// The replica then files its need afresh.
+    fn give_up(&mut self, shard: ShardId);
 }
 
 impl Snapshots {
@@ -215,6 +220,11 @@ impl Snapshots {
                     needs.set_bytes_left(shard, None);
                 }
             }
+            for shard in held.withdrawn.drain(..) {
+                if needs.belongs_to(shard, *number) {
+                    needs.give_up(shard);
+                }
+            }
             unread.retain(|it| needs.belongs_to(it.header.shard, *number));
             if let Some(Outgoing { header, read_bytes, estimated_bytes, .. }) = unread.front() {
                 if let Some(estimate) = estimated_bytes {
@@ -242,6 +252,7 @@ impl Reading {
             match has_more {
                 Ok(true) => continue,
                 Ok(false) => read.finished.push((shard, outgoing.read_bytes)),
+                Err(EngineError::Withdrawn) => read.withdrawn.push(shard),
                 Err(error) => failure = Some((shard, error)),
             }
             unread.pop_front();

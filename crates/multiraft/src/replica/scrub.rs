@@ -42,6 +42,8 @@ enum Stage {
 pub enum Digested {
     Partly(Box<SnapshotReader>),
     Wholly(u128),
+    /// The disk needed the room that the snapshot took.
+    Withdrawn,
 }
 
 impl Digested {
@@ -49,7 +51,10 @@ impl Digested {
 
     /// Waits for the disk.
     pub fn read(mut reader: Box<SnapshotReader>) -> Result<Digested, EngineError> {
-        Ok(reader.digest_more(Self::STEP_BYTES)?.map_or(Digested::Partly(reader), Digested::Wholly))
+        match reader.digest_more(Self::STEP_BYTES) {
+            Err(EngineError::Withdrawn) => Ok(Digested::Withdrawn),
+            outcome => Ok(outcome?.map_or(Digested::Partly(reader), Digested::Wholly)),
+        }
     }
 }
 
@@ -114,6 +119,10 @@ impl Replica {
             Digested::Partly(reader) => {
                 scrub.stage = Stage::Resting(reader, env.now + STEP_INTERVAL);
                 return;
+            }
+            Digested::Withdrawn => {
+                scrub.stage = Stage::Finished;
+                return self.end_scrub();
             }
             Digested::Wholly(digest) => digest,
         };

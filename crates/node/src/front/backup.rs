@@ -141,6 +141,8 @@ async fn send_chunks(
         let reply = match chunk {
             Ok(Some(chunk)) => ExportReply { chunk, ..ExportReply::default() },
             Ok(None) => break,
+            // The disk needed the room. The client copies the shard again, from a later moment.
+            Err(EngineError::Withdrawn) => return None,
             Err(error) => return Some(error),
         };
         replies.send_timeout(reply, PATIENCE).await.ok()?;

@@ -209,6 +209,10 @@ impl View for CachedView {
         Some(Arc::new(CachedView { cache: self.cache.clone(), number: self.number, view }))
     }
 
+    fn excerpt(&self, ranges: &[Range<Key>]) -> Option<Arc<dyn View>> {
+        self.view.excerpt(ranges)
+    }
+
     fn copied_bytes(&self) -> usize {
         self.view.copied_bytes()
     }

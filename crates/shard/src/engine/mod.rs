@@ -126,6 +126,13 @@ pub trait View: Send + Sync + Debug {
         None
     }
 
+    /// The same within `ranges`, which are in order, for a reader that may take long. It holds on to
+    /// no more than those. If the disk cannot spare that, its reads fail with
+    /// [`EngineError::Withdrawn`]. `None` if this view will do. Never waits.
+    fn excerpt(&self, _ranges: &[Range<Key>]) -> Option<Arc<dyn View>> {
+        None
+    }
+
     /// The memory that it shares with no other view.
     fn copied_bytes(&self) -> usize {
         0
@@ -176,4 +183,7 @@ pub enum EngineError {
     /// Only from a batched call.
     #[error("a block must be read first")]
     WouldBlock,
+    /// Only from an [excerpt](View::excerpt). Nothing is wrong with the data: begin again.
+    #[error("the disk has no room to keep an old view")]
+    Withdrawn,
 }

@@ -21,7 +21,8 @@ use crate::{Direction, EngineError, Shard, SlotRange, View};
 
 const SPACES: [Space; 3] = [Space::Ids, Space::Items, Space::Records];
 
-/// A shard as it was at one moment. While it exists, the engine keeps what it needs.
+/// A shard as it was at one moment. While it exists, the engine keeps what it needs, unless the disk
+/// has no room for that. Reads then fail with [`EngineError::Withdrawn`].
 #[derive(Debug)]
 pub struct SnapshotReader {
     replica: SlotRange,
@@ -64,11 +65,12 @@ impl Shard {
     /// Takes a bounded amount of work however large the shard is.
     pub fn snapshot(&mut self, view: &Arc<dyn View>) -> SnapshotReader {
         let everything = Space::Marks.range().start..Space::Records.range().end;
+        let excerpt = view.excerpt(&Space::OF_SHARDS.map(|space| space.slot_range(self.slot)));
         SnapshotReader {
             replica: self.slot_range(),
             header: self.header.clone(),
             max_ages: self.max_ages.clone(),
-            view: self.overlay(&[everything], view),
+            view: self.overlay(&[everything], excerpt.as_ref().unwrap_or(view)),
             buffered_bytes: self.buffers().map(|buffer| buffer.bytes()).sum(),
             unstored_ids: self.memory.as_mut().map(|m| m.ids.unstored()).unwrap_or_default(),
             sieve: Sieve::of_shard(self.slot, self.header.clone(), self.expiry()),

@@ -1,6 +1,6 @@
 //! Nodes that are short of space or bandwidth, and values as large as they come.
 
-use flotilla_sim::{Fault, Rare, Shape, Sim, secs};
+use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, limits};
 
 use crate::{ROOM, append, append_many, cast, leaders_on, tell};
@@ -108,4 +108,48 @@ fn a_page_ends_with_the_record_that_takes_it_past_a_mebibyte() {
         let Ok(Answer::Log(page)) = sim.read(sim.whole_log(ROOM)) else { panic!("no page") };
         assert_eq!((page.records.len(), page.more), (2, true));
     });
+}
+
+#[test]
+fn a_snapshot_that_its_sender_has_no_room_to_keep_is_sent_afresh() {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.catch_up_bytes_per_s = Some(50_000);
+    tell(shape, |sim| {
+        let [leader, _, follower] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(follower));
+        append_many(sim, ROOM, 1000);
+        sim.heal(&absence);
+        let received =
+            |sim: &Sim| sim.host(follower).map_or(0, |it| it.counters().catch_up_bytes_received);
+        assert!(sim.run_until(ms(10), secs(30), |sim| received(sim) > 100_000));
+        sim.withdraw_excerpts(leader);
+        sim.wait_until_settled();
+        assert!(received(sim) > 300_000, "it began again");
+        assert_eq!(sim.host(follower).unwrap().counters().snapshots_installed, 1);
+        assert_eq!(sim.host(leader).unwrap().counters().snapshots_installed, 0);
+    });
+}
+
+#[test]
+fn a_scrub_that_a_replica_has_no_room_for_accuses_nobody_and_the_next_one_ends() {
+    let mut shape = Shape { job_time: ms(20), ..Shape::plain(3, 1) };
+    shape.config.scrub_interval = Some(secs(2));
+    for place in [0, 1] {
+        tell(shape.clone(), |sim| {
+            append_many(sim, ROOM, 50);
+            let nodes = cast(sim, ROOM);
+            let scrubbed = |sim: &Sim| sim.host(nodes[0]).unwrap().counters().scrubs;
+            let before = scrubbed(sim);
+            for _ in 0..5000 {
+                sim.withdraw_excerpts(nodes[place]);
+                sim.run_for(ms(1));
+            }
+            let meanwhile = scrubbed(sim) - before;
+            sim.run_for(secs(5));
+            assert!(scrubbed(sim) - before - meanwhile > meanwhile);
+            for counters in nodes.map(|node| sim.host(node).unwrap().counters()) {
+                assert_eq!((counters.scrub_mismatches, counters.snapshots_installed), (0, 0));
+            }
+        });
+    }
 }

@@ -3,7 +3,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_engine::Access;
-use flotilla_engine::{Scan, Snapshot};
+use flotilla_engine::{Excerpt, Scan, Snapshot};
 
 use crate::keys::{self, Key};
 use crate::{Direction, EngineError, View, Visitor};
@@ -59,7 +59,40 @@ impl View for RunsView {
         Some(Arc::new(RunsView(self.0.refreshed()?)))
     }
 
+    fn excerpt(&self, ranges: &[Range<Key>]) -> Option<Arc<dyn View>> {
+        let owned = |it: &Range<Key>| it.start[..].into()..it.end[..].into();
+        Some(Arc::new(ExcerptView(self.0.excerpt(&Vec::from_iter(ranges.iter().map(owned))))))
+    }
+
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
         self.0.approximate_bytes(&range.start..&range.end)
+    }
+}
+
+#[derive(Debug)]
+struct ExcerptView(Arc<Excerpt>);
+
+impl ExcerptView {
+    fn view(&self) -> Result<RunsView, EngineError> {
+        self.0.snapshot().map(RunsView).ok_or(EngineError::Withdrawn)
+    }
+}
+
+impl View for ExcerptView {
+    fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        self.view()?.get(key)
+    }
+
+    fn scan(
+        &self,
+        range: &Range<Key>,
+        direction: Direction,
+        visit: &mut Visitor,
+    ) -> Result<(), EngineError> {
+        self.view()?.scan(range, direction, visit)
+    }
+
+    fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
+        self.view().map_or(0, |view| view.approximate_bytes(range))
     }
 }

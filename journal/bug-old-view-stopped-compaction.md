@@ -1,0 +1,22 @@
+# A stalled snapshot or a slow backup stopped compaction, and then all writes
+
+**How it showed.** One node's disk filled while it was being sent snapshots. After 100 s of overwrites the two sound nodes took no write, and
+had not after four minutes. `flotilla backup --rate 1MiB` did the same.
+
+**Cause.** A shard's snapshot held a view of the whole engine, for as long as its reader liked. The runs that it kept counted as borrowed, and
+no compaction begins while a quarter of the room is. So even the tiny runs of host records piled up, until the node was congested.
+
+**Fix.** Snapshots for followers, backups and scrubs all read an excerpt, and three rules hold for it.
+
+- It keeps only its own shard's segments.
+- While the disk has plenty vacant, what old readers keep does not stop compaction.
+- When it has not, and compaction would stop, excerpts are withdrawn. The reader gets an error that is not taken for damage, and begins again.
+
+**What failed.** Merging only the runs that are too young for the old view kept the debt low, but collected no garbage, so the disk filled.
+Dropping the snapshots of a full receiver did nothing for backups.
+
+**Tests.** `an_old_snapshot_does_not_stop_young_runs_from_being_merged` and the two tests of excerpts in the engine's `hazards`. The stories
+`resources::a_snapshot_that_its_sender_has_no_room_to_keep_is_sent_afresh` and `a_scrub_that_a_replica_has_no_room_for_...` beside it.
+
+**Cost.** On a disk that is under pressure for space, a copy of one shard begins again each time that an eighth of the room has been rewritten
+under it. A backup gives up after ten such tries, and must then be run faster. A refill keeps trying.
