@@ -2,6 +2,7 @@
 
 ## Each with an entry of its own
 
+- [A returning node applied an entry of every shard in one turn, and ran out of memory](bug-returning-node-applied-too-much.md)
 - [A stalled snapshot or a slow backup stopped compaction, and then all writes](bug-old-view-stopped-compaction.md)
 - [After one bad block of marks, other shards' trimmed records never left the disk](bug-bad-block-kept-trimmed-records.md)
 - [One unreadable sector in a root kept the node from starting](bug-unreadable-root-kept-a-node-down.md)

@@ -1,7 +1,7 @@
 //! Nodes that are short of space or bandwidth, and values as large as they come.
 
-use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
-use flotilla_types::{Answer, limits};
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{Answer, Mutation, limits};
 
 use crate::{ROOM, append, append_many, cast, leaders_on, tell};
 
@@ -152,4 +152,28 @@ fn a_scrub_that_a_replica_has_no_room_for_accuses_nobody_and_the_next_one_ends()
             }
         });
     }
+}
+
+/// Each entry is short, and stores its long partition name with every key.
+#[test]
+fn a_returning_node_does_not_apply_an_entry_of_every_shard_at_once() {
+    const CHECKPOINT_BYTES: usize = 1 << 20;
+    let mut sim = Sim::new(Seed(1), Shape::plain(3, 320).with_checkpoints_of(CHECKPOINT_BYTES));
+    let [.., absent] = cast(&sim, ROOM);
+    let absence = sim.inject(Fault::Kill(absent));
+    for number in 0..320 {
+        let put = |key: u8| Mutation::Put { key: vec![key].into(), value: "".into() };
+        let partition = format!("{number:01000}").into();
+        let write = sim.new_write(partition, Vec::new(), (0..64).map(put).collect());
+        sim.call(write).unwrap();
+    }
+    sim.heal(&absence);
+    let mut most_bytes = 0;
+    for _ in 0..10_000 {
+        sim.run_for(ms(1));
+        most_bytes = most_bytes.max(sim.host(absent).map_or(0, |it| it.counters().buffered_bytes));
+    }
+    let (least, most) = (CHECKPOINT_BYTES as u64, 6 * CHECKPOINT_BYTES as u64);
+    assert!((least..most).contains(&most_bytes), "{most_bytes} bytes were buffered");
+    sim.finish();
 }
