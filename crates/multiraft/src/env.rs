@@ -37,6 +37,8 @@ pub struct Env<'a> {
     pub health: Health,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,
+    /// What is left of the [ration](crate::ration).
+    pub ration_bytes: usize,
     /// Nothing is applied until a checkpoint has taken some. A short entry can store a great deal.
     pub buffers_full: bool,
     /// Stopped replicas hold as many unapplied entries as they may.

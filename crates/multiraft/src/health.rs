@@ -10,6 +10,8 @@ pub struct Health {
     pub disk_stalled: bool,
     /// Free space is below the reserve.
     pub disk_low: bool,
+    /// Free space is below half of the reserve.
+    pub disk_very_low: bool,
     /// Free space is below a quarter of the reserve.
     pub disk_critical: bool,
     /// Checkpoints, compaction or syncs have fallen so far behind that the node takes no entries.
@@ -37,12 +39,28 @@ impl Health {
             self.disk_critical,
             self.congested,
             self.catching_up,
+            self.disk_very_low,
         ])
     }
 
     pub fn unpack(bits: u64) -> Health {
-        let [retiring, disk_stalled, disk_low, disk_critical, congested, catching_up] =
-            unpack(bits);
-        Health { retiring, disk_stalled, disk_low, disk_critical, congested, catching_up }
+        let [
+            retiring,
+            disk_stalled,
+            disk_low,
+            disk_critical,
+            congested,
+            catching_up,
+            disk_very_low,
+        ] = unpack(bits);
+        Health {
+            retiring,
+            disk_stalled,
+            disk_low,
+            disk_very_low,
+            disk_critical,
+            congested,
+            catching_up,
+        }
     }
 }

@@ -40,6 +40,7 @@ mod outbox;
 mod peers;
 mod pool;
 mod pressure;
+mod ration;
 mod recovery;
 mod refill;
 mod replica;

@@ -55,6 +55,7 @@ const OPERATION_BYTES: usize = 32;
 pub struct Command {
     bytes: Vec<u8>,
     only_frees_space: bool,
+    sets_max_age: bool,
     counts_time: bool,
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
@@ -70,9 +71,12 @@ impl Command {
         encode_batch(write, &mut bytes);
         let further = (write.guards.len() + write.mutations.len()).saturating_sub(1);
         let growth_bytes = (further * (write.partition.len() + OPERATION_BYTES)) as u32;
+        let sets_max_age =
+            write.mutations.iter().any(|it| matches!(it, Mutation::SetMaxAge { .. }));
         Command {
             bytes,
             only_frees_space: write.only_frees_space(),
+            sets_max_age,
             counts_time: true,
             growth_bytes,
         }
@@ -88,7 +92,13 @@ impl Command {
         let mut bytes = start(JUMP, BODY_AT + 2);
         bytes.varint(count);
         bytes.varint(epoch.0.into());
-        Command { bytes, only_frees_space: true, counts_time: epoch == Epoch(0), growth_bytes: 0 }
+        Command {
+            bytes,
+            only_frees_space: true,
+            sets_max_age: false,
+            counts_time: epoch == Epoch(0),
+            growth_bytes: 0,
+        }
     }
 
     /// Only delivers its stamp.
@@ -115,7 +125,13 @@ impl Command {
                 bytes.varint(chunks.into());
             }
         }
-        Command { bytes, only_frees_space: false, counts_time: false, growth_bytes: 0 }
+        Command {
+            bytes,
+            only_frees_space: false,
+            sets_max_age: false,
+            counts_time: false,
+            growth_bytes: 0,
+        }
     }
 
     /// Replaces the shard's rules, unless it has this version or a later one. The list must be
@@ -123,7 +139,13 @@ impl Command {
     pub fn set_max_ages(list: &MaxAgeRules) -> Command {
         let mut bytes = start(SET_MAX_AGES, BODY_AT);
         list.encode(&mut bytes);
-        Command { bytes, only_frees_space: true, counts_time: true, growth_bytes: 0 }
+        Command {
+            bytes,
+            only_frees_space: true,
+            sets_max_age: false,
+            counts_time: true,
+            growth_bytes: 0,
+        }
     }
 
     /// In bytes, the same before and after stamping.
@@ -151,6 +173,11 @@ impl Command {
 
     pub fn only_frees_space(&self) -> bool {
         self.only_frees_space
+    }
+
+    /// Of one log.
+    pub fn sets_max_age(&self) -> bool {
+        self.sets_max_age
     }
 
     /// A step of a restore counts no time, since the shard then has the backup's maximum ages, which

@@ -30,6 +30,11 @@ impl Sim {
         }
     }
 
+    /// From now on no node measures more free space than this.
+    pub fn leave_free(&mut self, bytes: u64) {
+        self.most_free_bytes = bytes;
+    }
+
     pub(crate) fn free_bytes(&self, node: NodeId) -> u64 {
         let reserve = self.shape.config.disk_reserve_bytes;
         let left = self.faults.iter().filter_map(|fault| match *fault {
@@ -38,7 +43,7 @@ impl Sim {
             Fault::NoSpace(it) if it == node => Some(0),
             _ => None,
         });
-        left.min().unwrap_or(reserve * 1000)
+        left.min().unwrap_or(reserve * 1000).min(self.most_free_bytes)
     }
 
     /// Call before the node touches a disk. Whatever room it has made, something else has taken.

@@ -54,6 +54,7 @@ pub struct Sim {
     pub(crate) followers: Vec<Follower>,
     /// Those injected and not yet healed.
     pub(crate) faults: Vec<Fault>,
+    pub(crate) most_free_bytes: u64,
     /// When something last failed or came back. The 5 s promise runs from here.
     pub(crate) disturbed_at: Moment,
     /// Until then, nodes may go by readings from when several clocks were far behind at once.
@@ -96,6 +97,7 @@ impl Sim {
             workload: Workload::new(&shape, &mut dice),
             followers: Vec::new(),
             faults: Vec::new(),
+            most_free_bytes: u64::MAX,
             disturbed_at: Moment(0),
             behind_together_until: Moment(0),
             has_settled: false,

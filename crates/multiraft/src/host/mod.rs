@@ -278,6 +278,7 @@ impl Host {
             awaits_witnesses: !self.gate.check.is_open(),
             health: self.vitals.health,
             backlogged: self.is_backlogged(),
+            ration_bytes: self.vitals.ration.bytes(),
             buffers_full: self.vitals.buffers_full,
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             checkpoint_stride: self.checkpointer.stride(&self.config),

@@ -12,6 +12,7 @@ use super::traffic::Traffic;
 use crate::checkpoint::Demand;
 use crate::health::Health;
 use crate::pressure::{Pressure, Storage};
+use crate::ration::Ration;
 use crate::report::Counters;
 
 pub struct Vitals {
@@ -22,6 +23,7 @@ pub struct Vitals {
     pub health: Health,
     pub buffers_full: bool,
     pub stopped_backlog_full: bool,
+    pub ration: Ration,
     pub traffic: Traffic,
     pub even_share: f64,
     pub leaders: u64,
@@ -46,6 +48,7 @@ impl Vitals {
             health: Health::default(),
             buffers_full: false,
             stopped_backlog_full: false,
+            ration: Ration::new(now.moment),
             traffic: Traffic::default(),
             even_share: 0.0,
             leaders: 0,
@@ -89,6 +92,8 @@ impl Host {
         if std::mem::replace(&mut self.vitals.buffers_full, are_full) && !are_full {
             (self.needs_review, self.reviews.is_urgent) = (true, true);
         }
+        let rationed = self.lanes.iter_mut().map(|it| std::mem::take(&mut it.out.rationed_bytes));
+        self.vitals.ration.settle(self.vitals.now.moment, rationed.sum());
 
         let health = self.assess_health(awake, unflushed_bytes);
         let before = std::mem::replace(&mut self.vitals.health, health);
@@ -120,6 +125,7 @@ impl Host {
                 ),
             disk_stalled: self.disk_wait(awake) >= config.disk_stall_after,
             disk_low: is_below(storage.usable_bytes(), reserve_bytes, was.disk_low),
+            disk_very_low: is_below(storage.usable_bytes(), reserve_bytes / 2, was.disk_very_low),
             disk_critical: is_below(storage.free_bytes, reserve_bytes / 4, was.disk_critical),
             congested: unflushed_bytes >= config.congested_bytes()
                 || self.vitals.pressure.compaction >= 1.0

@@ -19,6 +19,7 @@ use crate::env::Env;
 use crate::membership::Member;
 use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
+use crate::ration::Ration;
 use crate::{Operation, Request, Ticket};
 
 const PARK_TIME: Duration = Duration::from_secs(1);
@@ -186,16 +187,25 @@ impl Replica {
             unreachable!("only writes are proposed");
         };
         // The directory is small, and it takes a write there to add the nodes that bring more room.
-        let needs_room = self.shard != ShardId::DIRECTORY && !command.only_frees_space();
+        let is_short = self.shard != ShardId::DIRECTORY && !self.has_disk_room(env);
+        let is_rationed = is_short && self.has_spent_half_of_reserve(env);
+        // The mark of a maximum age is never garbage.
+        let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
+        let rationed_bytes = out.rationed_bytes + Ration::cost_of(&command);
         let error = if deadline <= env.now {
             Error::DeadlinePassed
         } else if env.backlogged {
             Error::Overloaded(Limit::Storage)
-        } else if needs_room && !self.has_disk_room(env) {
+        } else if needs_room && is_short {
             self.judged_by_majority(Error::DiskFull, env)
+        } else if is_rationed && rationed_bytes > env.ration_bytes {
+            Error::Overloaded(Limit::Storage)
         } else if wall.is_from_the_future(&command) {
             self.judged_by_majority(Error::FutureRequestId, env)
         } else {
+            if is_rationed {
+                out.rationed_bytes = rationed_bytes;
+            }
             out.counters.proposed_bytes += command.len() as u64;
             if lead.proposals.capacity() == 0 {
                 lead.proposals = out.spare_proposals.take();
@@ -218,6 +228,12 @@ impl Replica {
     pub(super) fn has_disk_room(&self, env: &Env) -> bool {
         let has_room = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_low);
         !env.health.disk_critical && self.membership.has_quorum(has_room)
+    }
+
+    /// Of a shard that lacks room. All its members are then sent what it accepts, however full.
+    fn has_spent_half_of_reserve(&self, env: &Env) -> bool {
+        let has_spent = |member: &Member| env.health_of(member).is_some_and(|it| it.disk_very_low);
+        self.membership.members.iter().any(has_spent)
     }
 
     /// Answers requests whose deadline has passed. Returns whether any others remain.

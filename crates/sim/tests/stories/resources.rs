@@ -1,9 +1,12 @@
 //! Nodes that are short of space or bandwidth, and values as large as they come.
 
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
-use flotilla_types::{Answer, Mutation, limits};
+use flotilla_types::{Answer, Error, Limit, Mutation, limits};
 
 use crate::{ROOM, append, append_many, cast, leaders_on, tell};
+
+/// That of [`Shape::plain`].
+const RESERVE_BYTES: u64 = 1 << 20;
 
 #[test]
 fn a_node_that_runs_out_of_space_stops_and_loses_nothing() {
@@ -176,4 +179,53 @@ fn a_returning_node_does_not_apply_an_entry_of_every_shard_at_once() {
     let (least, most) = (CHECKPOINT_BYTES as u64, 6 * CHECKPOINT_BYTES as u64);
     assert!((least..most).contains(&most_bytes), "{most_bytes} bytes were buffered");
     sim.finish();
+}
+
+fn deletes(count: usize) -> Vec<Mutation> {
+    (0..count).map(|key| Mutation::Delete { key: format!("{key:01000}").into() }).collect()
+}
+
+#[test]
+fn a_cluster_that_is_filling_up_slows_puts_and_not_deletes() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(8 << 20), |sim| {
+        sim.leave_free(RESERVE_BYTES + (4 << 20));
+        sim.run_for(secs(2));
+        let mut time_taken = |mutations: Vec<Mutation>| {
+            let began = sim.now();
+            for _ in 0..20 {
+                let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), mutations.clone());
+                sim.call(write).unwrap();
+            }
+            sim.now() - began
+        };
+        let put = Mutation::Put { key: "key".into(), value: vec![0; 20_000].into() };
+        assert!(time_taken(vec![put]) > secs(3));
+        assert!(time_taken(deletes(20)) < secs(1));
+    });
+}
+
+#[test]
+fn deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_passes() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(8 << 20), |sim| {
+        let [leader, ..] = cast(sim, ROOM);
+        sim.leave_free(RESERVE_BYTES / 8 * 3);
+        sim.run_for(secs(2));
+        let write = |sim: &mut Sim, what| sim.new_write(sim.partition_in(ROOM), Vec::new(), what);
+        let mut writes = Vec::new();
+        for _ in 0..100 {
+            writes.push(write(sim, deletes(100)));
+            sim.send_to(leader, writes[writes.len() - 1]);
+            sim.run_for(ms(100));
+        }
+        let taken = writes.iter().filter(|it| sim.is_acknowledged(**it)).count();
+        assert!((10..20).contains(&taken), "{taken} batches of 100 kB in 10 s");
+        assert!(sim.refusals(Limit::Storage) > 0);
+
+        let small = write(sim, deletes(1));
+        sim.call(small).expect("a full cluster can delete its way out");
+        let max_age = Mutation::SetMaxAge { log: "chat".into(), max_age: Some(secs(60)) };
+        let max_age = write(sim, vec![max_age]);
+        assert_eq!(sim.call(max_age), Err(Error::DiskFull));
+        sim.leave_free(u64::MAX);
+    });
 }
