@@ -58,6 +58,11 @@ impl Config {
         self.disk_reserve_bytes..self.disk_reserve_bytes + 32 * self.checkpoint_bytes as u64
     }
 
+    /// With less free than this, a node is left behind.
+    pub(crate) fn critical_disk_bytes(&self) -> u64 {
+        self.disk_reserve_bytes / 4
+    }
+
     /// With this much free, a checkpoint of any size can be written and still no writer is slowed,
     /// nor does a disk that has been full still count as full.
     pub fn unthrottled_disk_bytes(&self) -> u64 {

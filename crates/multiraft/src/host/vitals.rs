@@ -31,6 +31,8 @@ pub struct Vitals {
     pub meter: CapacityMeter,
     pub fetches: Fetches,
     pub storage: Storage,
+    /// The catch-up that has arrived since that was measured.
+    pub unmeasured_bytes: u64,
     /// As of the last beat.
     pub lacks_leaders: bool,
     pub pressure: Pressure,
@@ -61,6 +63,7 @@ impl Vitals {
                 oldest_batch: BatchNo(0),
                 wal_cap_bytes: u64::MAX,
             },
+            unmeasured_bytes: 0,
             lacks_leaders: true,
             pressure: Pressure::default(),
             majority_pressure: 0.0,
@@ -126,12 +129,23 @@ impl Host {
             disk_stalled: self.disk_wait(awake) >= config.disk_stall_after,
             disk_low: is_below(storage.usable_bytes(), reserve_bytes, was.disk_low),
             disk_very_low: is_below(storage.usable_bytes(), reserve_bytes / 2, was.disk_very_low),
-            disk_critical: is_below(storage.free_bytes, reserve_bytes / 4, was.disk_critical),
+            disk_critical: is_below(
+                storage.free_bytes,
+                config.critical_disk_bytes(),
+                was.disk_critical,
+            ),
             congested: unflushed_bytes >= config.congested_bytes()
                 || self.vitals.pressure.compaction >= 1.0
                 || self.syncs.unsynced_bytes >= config.unsynced_bytes,
             catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,
         }
+    }
+
+    /// An idle node measures its disk once a second, and a refill can fill it in less.
+    pub(super) fn has_disk_room_for_catch_up(&self) -> bool {
+        let Vitals { health, storage, unmeasured_bytes, .. } = self.vitals;
+        let free_bytes = storage.free_bytes.saturating_sub(unmeasured_bytes);
+        !health.disk_critical && free_bytes >= self.config.critical_disk_bytes()
     }
 
     pub(super) fn disk_wait(&self, awake: Moment) -> Duration {

@@ -229,3 +229,24 @@ fn deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_
         sim.leave_free(u64::MAX);
     });
 }
+
+/// The disk is measured once a second, and always has a quarter of the reserve to spare.
+#[test]
+fn a_refill_takes_no_more_than_the_room_that_was_last_measured() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [.., follower] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(follower));
+        (0..400).for_each(|_| append(sim, ROOM, &".".repeat(10_000)));
+        sim.inject(Fault::FullDisk(follower));
+        sim.heal(&absence);
+        let received =
+            |sim: &Sim| sim.host(follower).map_or(0, |it| it.counters().catch_up_bytes_received);
+        for _ in 0..30 {
+            let before = received(sim);
+            sim.run_for(secs(1));
+            let bytes = received(sim) - before;
+            assert!(bytes < RESERVE_BYTES, "{bytes} bytes in a second");
+        }
+        assert!(received(sim) > 4_000_000);
+    });
+}
