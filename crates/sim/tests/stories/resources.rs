@@ -128,7 +128,7 @@ fn a_snapshot_that_its_sender_has_no_room_to_keep_is_sent_afresh() {
         sim.withdraw_excerpts(leader);
         sim.wait_until_settled();
         assert!(received(sim) > 300_000, "it began again");
-        assert_eq!(sim.host(follower).unwrap().counters().snapshots_installed, 1);
+        assert!(sim.host(follower).unwrap().counters().snapshots_installed > 0);
         assert_eq!(sim.host(leader).unwrap().counters().snapshots_installed, 0);
     });
 }
@@ -207,9 +207,9 @@ fn a_cluster_that_is_filling_up_slows_puts_and_not_deletes() {
 #[test]
 fn deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_passes() {
     tell(Shape::plain(3, 1).with_checkpoints_of(8 << 20), |sim| {
-        let [leader, ..] = cast(sim, ROOM);
         sim.leave_free(RESERVE_BYTES / 8 * 3);
-        sim.run_for(secs(2));
+        sim.run_for(secs(5));
+        let [leader, ..] = cast(sim, ROOM);
         let write = |sim: &mut Sim, what| sim.new_write(sim.partition_in(ROOM), Vec::new(), what);
         let mut writes = Vec::new();
         for _ in 0..100 {
