@@ -13,6 +13,7 @@ mod controller;
 mod dial;
 mod dial_back;
 mod directory;
+mod dispensable;
 mod init;
 mod join;
 mod local;

@@ -149,8 +149,8 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     allocator::keep_within(node.config.memory.as_u64(), node.rows.clone());
     let (front, clients) = node.open(doors, threads, &control, security);
     control.confirm_seat().await?;
+    tokio::spawn(node.clone().host_when_member(control.clone(), poll, stamps));
     tokio::spawn(async move { failure::stop(control.run().await) });
-    tokio::spawn(node.clone().host_when_member(poll, stamps));
     tracing::info!(address = %addresses.listen, life = %node.data_dir.life, "listening");
 
     tokio::select! {

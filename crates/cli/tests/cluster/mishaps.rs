@@ -1,0 +1,83 @@
+//! A folder that is away for one boot, or a small file that rots, costs no data and no vote.
+
+use crate::harness::{Cluster, Load, eventually};
+
+async fn await_log(cluster: &Cluster, node: usize, text: &str) {
+    let what = format!("node {node} logs `{text}`");
+    eventually(&what, async || cluster.log_text(node).contains(text)).await;
+}
+
+fn has_new_life(cluster: &Cluster, node: usize) -> bool {
+    cluster.log_text(node).contains("cannot be trusted")
+}
+
+/// Every node starts once without `folder`, and with what `stand_in` leaves in its place.
+async fn survives_a_boot_without(folder: &str, stand_in: &str) {
+    let mut cluster = Cluster::with_config("checkpoint_bytes = '256 KiB'").await;
+    let load = Load::start(&cluster, 2000).await;
+    load.progress(20).await;
+    let acknowledged = load.stop().await;
+    cluster.kill(cluster.nodes());
+
+    let on_each = |script| format!("for n in node-?; do f=$n/{folder}; {script}; done");
+    cluster.shell(&on_each(format!("mv $f away-$n; {stand_in}"))).await;
+    cluster.restart_all();
+    for node in cluster.nodes() {
+        let waits = || cluster.log_text(node).contains("so this node waits");
+        eventually("it decides", async || waits() || has_new_life(&cluster, node)).await;
+    }
+    cluster.kill(cluster.nodes());
+    cluster.shell(&on_each("rm -rf $f; mv away-$n $f".into())).await;
+    cluster.restart_all();
+    assert!(!cluster.nodes().any(|node| has_new_life(&cluster, node)));
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn one_boot_of_every_node_without_its_engine_loses_nothing() {
+    tokio::join!(
+        survives_a_boot_without("state", "true"),
+        survives_a_boot_without("state", "mkdir $f"),
+    );
+}
+
+#[tokio::test]
+async fn one_boot_of_every_node_without_its_log_loses_nothing() {
+    tokio::join!(
+        survives_a_boot_without("wal", "true"),
+        survives_a_boot_without("wal", "mkdir -p $f/lost+found"),
+    );
+}
+
+#[tokio::test]
+async fn a_node_without_its_log_is_refilled_once_its_peers_are_back_even_if_they_wait_for_it() {
+    let mut cluster = Cluster::with_config("strict_rejoin = true").await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill(cluster.nodes());
+    cluster.shell("rm node-0/wal/*").await;
+    cluster.restart(0);
+    await_log(&cluster, 0, "so this node waits").await;
+
+    cluster.restart(1);
+    cluster.restart(2);
+    cluster.await_whole().await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn a_folder_that_held_the_last_copy_is_given_up_on_an_operators_word() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1]);
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([0, 2]);
+    cluster.shell("rm -r node-0/state node-1 node-2").await;
+    cluster.restart_all();
+    await_log(&cluster, 0, "delete `identity`").await;
+
+    cluster.kill([0]);
+    cluster.shell("rm node-0/identity").await;
+    cluster.restart(0);
+    eventually("all are up", async || cluster.status().await.nodes.iter().all(|it| it.up)).await;
+    cluster.run("recover --accept-data-loss").await.text();
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
