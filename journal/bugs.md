@@ -36,6 +36,7 @@
 - [A token that may see no data took 443 MiB with reflection calls](bug-reflection-calls-took-uncounted-memory.md)
 - [One reader's unread follows shut other users' relayed follows out](bug-unread-relayed-follows-shut-others-out.md)
 - [One boot without `state/` or `wal/` lost the data for good](bug-boot-without-a-folder-lost-the-data.md)
+- [One flipped bit in `founding` cost a node all its votes](bug-damaged-founding-map-cost-every-vote.md)
 
 ## Earlier ones
 

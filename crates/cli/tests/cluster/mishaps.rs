@@ -1,5 +1,7 @@
 //! A folder that is away for one boot, or a small file that rots, costs no data and no vote.
 
+use std::fs;
+
 use crate::harness::{Cluster, Load, eventually};
 
 async fn await_log(cluster: &Cluster, node: usize, text: &str) {
@@ -79,5 +81,40 @@ async fn a_folder_that_held_the_last_copy_is_given_up_on_an_operators_word() {
     cluster.restart(0);
     eventually("all are up", async || cluster.status().await.nodes.iter().all(|it| it.up)).await;
     cluster.run("recover --accept-data-loss").await.text();
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+fn rot(cluster: &Cluster, node: usize, name: &str) {
+    let path = cluster.data_dir(node).join(name);
+    let mut bytes = fs::read(&path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn a_damaged_founding_map_costs_no_vote() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([2]);
+    cluster.run("put lobby topic old").await.text();
+    cluster.kill([1]);
+    rot(&cluster, 1, "founding");
+    cluster.restart(1);
+    let has_started = async || cluster.log_text(1).matches("recovered").count() > 1;
+    eventually("it has started", has_started).await;
+    assert!(!has_new_life(&cluster, 1));
+    cluster.run("put lobby topic new").await.text();
+}
+
+#[tokio::test]
+async fn a_lone_node_with_a_damaged_membership_leaves_its_files_alone() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 2).await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([0]);
+    rot(&cluster, 0, "membership");
+    cluster.try_node(0, 0).await.fails(1, "left untouched");
+
+    rot(&cluster, 0, "membership");
+    cluster.restart(0);
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }
