@@ -37,6 +37,7 @@
 - [One reader's unread follows shut other users' relayed follows out](bug-unread-relayed-follows-shut-others-out.md)
 - [One boot without `state/` or `wal/` lost the data for good](bug-boot-without-a-folder-lost-the-data.md)
 - [One flipped bit in `founding` cost a node all its votes](bug-damaged-founding-map-cost-every-vote.md)
+- [A leader with a hung disk, cut off from one follower, was never replaced](bug-hung-leader-defeated-every-pre-vote.md)
 
 ## Earlier ones
 

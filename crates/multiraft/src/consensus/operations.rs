@@ -68,6 +68,24 @@ impl Consensus {
         }
     }
 
+    /// Takes in a message from the leader of this term, and goes on with the pre-vote against it.
+    pub fn step_while_sounding(&mut self, message: Message) {
+        assert_eq!((self.standing, self.term()), (Standing::Sounding, message.term));
+        let votes = self.raft.prs().votes().clone();
+        self.step(message);
+        self.with_raft(|raft| {
+            // Raft refuses this if the message has committed a change of membership.
+            let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
+            let queued = raft.msgs.len();
+            raft.step(hup).expect("only proposals can be refused");
+            // They have all been asked, and the leader would answer again.
+            raft.msgs.truncate(queued);
+            if raft.state == StateRole::PreCandidate {
+                votes.into_iter().for_each(|(id, vote)| raft.mut_prs().record_vote(id, vote));
+            }
+        });
+    }
+
     /// Does the same as [`Self::forget_leader`], for a replica that may lead.
     pub fn step_down(&mut self, reason: Reason, changes: &mut LeaderChanges) {
         if self.standing == Standing::Leader {
