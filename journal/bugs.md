@@ -38,6 +38,7 @@
 - [One boot without `state/` or `wal/` lost the data for good](bug-boot-without-a-folder-lost-the-data.md)
 - [One flipped bit in `founding` cost a node all its votes](bug-damaged-founding-map-cost-every-vote.md)
 - [A leader with a hung disk, cut off from one follower, was never replaced](bug-hung-leader-defeated-every-pre-vote.md)
+- [A leader that refused every write kept its shards](bug-leader-that-refused-writes-kept-its-shards.md)
 
 ## Earlier ones
 

@@ -35,6 +35,10 @@ impl Sim {
         self.most_free_bytes = bytes;
     }
 
+    pub(crate) fn is_in_debt(&self, node: NodeId) -> bool {
+        self.faults.contains(&Fault::CompactionDebt(node, 1.0))
+    }
+
     pub(crate) fn free_bytes(&self, node: NodeId) -> u64 {
         let reserve = self.shape.config.disk_reserve_bytes;
         let left = self.faults.iter().filter_map(|fault| match *fault {

@@ -19,6 +19,7 @@ impl Case {
             shard: ShardId(1),
             load: 10,
             trouble: None,
+            refuses_writes: false,
             cut_for: SlowCommits,
             is_steady: true,
             others_can_commit: true,
@@ -28,6 +29,7 @@ impl Case {
         let [me, b, c] = [0, 1, 2].map(|place| Voter {
             place: Some(place),
             capacity: Capacity::FULL,
+            takes_writes: true,
             is_fit: true,
             is_willing: true,
             is_steady: true,
@@ -57,6 +59,11 @@ impl Case {
     fn with(&mut self, trouble: Reason) -> &mut Case {
         self.group.trouble = Some(trouble);
         self
+    }
+
+    fn refusing(&mut self, trouble: Reason) -> &mut Case {
+        (self.group.refuses_writes, self.me.takes_writes) = (true, false);
+        self.with(trouble)
     }
 
     fn both(&mut self, change: fn(&mut Voter)) -> &mut Case {
@@ -104,6 +111,12 @@ fn each_case_has_one_leader_and_one_reason() {
         ("behind", |it| _ = it.with(ApplyBacklog), Transfer(0, ApplyBacklog)),
         ("all are behind", |it| _ = it.with(ApplyBacklog).both(|it| it.is_willing = false), Stay),
         ("in the way of a move", |it| it.others[1].ends_move = true, Transfer(1, Moved)),
+        ("but its successor takes no writes", |it| it.both(|it| it.takes_writes = false).others[1].ends_move = true, Stay),
+        ("backlogged", |it| _ = it.refusing(StoragePressure), Transfer(0, StoragePressure)),
+        ("to the fit first", |it| it.refusing(StoragePressure).others[0].is_fit = false, Transfer(1, StoragePressure)),
+        ("or else to the drained or slow", |it| _ = it.refusing(DiskFull).both(|it| it.is_fit = false), Transfer(0, DiskFull)),
+        ("or to one on its way out", |it| _ = it.refusing(DiskFull).both(|it| it.is_leaving = true), Transfer(0, DiskFull)),
+        ("nobody takes writes", |it| _ = it.refusing(DiskFull).both(|it| (it.is_fit, it.takes_writes) = (false, false)), Stay),
     ];
     for (name, arrange, expected) in table {
         let mut case = Case::new();

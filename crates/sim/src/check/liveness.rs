@@ -141,6 +141,7 @@ impl Sim {
             && machine.slow_disk.is_none()
             && !self.may_stall_its_shards(node)
             && self.free_bytes(node) > 0
+            && !self.is_in_debt(node)
             && !self.network.degraded.contains_key(&node)
     }
 

@@ -30,6 +30,12 @@ impl Sim {
         self.run_for(secs(3));
     }
 
+    /// Compaction falls so far behind that the node refuses every write, and takes no entries.
+    pub(super) fn run_into_debt(&mut self, node: NodeId) {
+        self.inject(Fault::CompactionDebt(node, 1.0));
+        self.burst(60, secs(1));
+    }
+
     pub(super) fn fill_disk(&mut self, node: NodeId) {
         let fault: fn(NodeId) -> Fault = self.dice.pick(&[Fault::CriticalDisk, Fault::NoSpace]);
         let everywhere = self.dice.chance(0.2);
