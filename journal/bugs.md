@@ -39,6 +39,7 @@
 - [One flipped bit in `founding` cost a node all its votes](bug-damaged-founding-map-cost-every-vote.md)
 - [A leader with a hung disk, cut off from one follower, was never replaced](bug-hung-leader-defeated-every-pre-vote.md)
 - [A leader that refused every write kept its shards](bug-leader-that-refused-writes-kept-its-shards.md)
+- [Two distant nodes closed each other's connections for ever](bug-distant-nodes-closed-each-others-links.md)
 
 ## Earlier ones
 

@@ -4,7 +4,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use flotilla_multiraft::Channel;
 use flotilla_placement::{NodeInfo, NodeState};
@@ -31,12 +31,19 @@ pub struct Established {
     pub tls: Option<Box<flotilla_security::Session>>,
     pub theirs: Greeting,
     pub we_dialled: bool,
+    /// How long the handshake took.
+    pub round_trip: Duration,
 }
 
 impl Established {
-    fn new(stream: Stream, theirs: Greeting, we_dialled: bool) -> io::Result<Established> {
+    fn new(
+        stream: Stream,
+        theirs: Greeting,
+        we_dialled: bool,
+        began: Instant,
+    ) -> io::Result<Established> {
         let (socket, tls) = flotilla_security::into_parts(stream)?;
-        Ok(Established { socket, tls, theirs, we_dialled })
+        Ok(Established { socket, tls, theirs, we_dialled, round_trip: began.elapsed() })
     }
 }
 
@@ -58,9 +65,10 @@ impl Connector {
         // A node that our map does not show yet is welcome: its own map is newer.
         let is_removed =
             |node| (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed);
+        let began = Instant::now();
         let answered = timeout(PATIENCE, handshake::answer(&mut stream, self.us, is_removed)).await;
         let theirs = answered.map_err(io::Error::from)??;
-        (self.deliver)(Established::new(stream, theirs, false)?);
+        (self.deliver)(Established::new(stream, theirs, false, began)?);
         Ok(())
     }
 
@@ -102,9 +110,10 @@ impl Connector {
         let socket = self.connect(&seat.addr).await?;
         let opened = timeout(PATIENCE, self.dialer.open_link(socket)).await;
         let mut stream = opened.map_err(io::Error::from)??;
+        let began = Instant::now();
         let offered = timeout(PATIENCE, handshake::offer(&mut stream, ours)).await;
         let theirs = offered.map_err(io::Error::from)??;
-        Ok(Established::new(stream, theirs, true)?)
+        Ok(Established::new(stream, theirs, true, began)?)
     }
 
     /// Overlaps attempts, since the kernel would wait a second or more before repeating a lost one.
