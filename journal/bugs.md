@@ -40,6 +40,7 @@
 - [A leader with a hung disk, cut off from one follower, was never replaced](bug-hung-leader-defeated-every-pre-vote.md)
 - [A leader that refused every write kept its shards](bug-leader-that-refused-writes-kept-its-shards.md)
 - [Two distant nodes closed each other's connections for ever](bug-distant-nodes-closed-each-others-links.md)
+- [A node was called stoppable while a peer had a full disk](bug-stoppable-beside-a-full-disk.md)
 
 ## Earlier ones
 
