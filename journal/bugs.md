@@ -41,6 +41,7 @@
 - [A leader that refused every write kept its shards](bug-leader-that-refused-writes-kept-its-shards.md)
 - [Two distant nodes closed each other's connections for ever](bug-distant-nodes-closed-each-others-links.md)
 - [A node was called stoppable while a peer had a full disk](bug-stoppable-beside-a-full-disk.md)
+- [One large write on narrow links deposed every leader in turn](bug-large-write-deposed-every-leader.md)
 
 ## Earlier ones
 

@@ -53,8 +53,8 @@ mod throttle;
 mod unsafe_recovery;
 
 pub use api::{
-    Channel, Cores, Frame, Identity, Input, MAX_FRAME_BYTES, MalformedCommand, OneCore, Operation,
-    Output, Release, Reply, Request, StopReason, Ticket,
+    Channel, Cores, Frame, Identity, Input, LARGE_FRAME_BYTES, MAX_FRAME_BYTES, MalformedCommand,
+    OneCore, Operation, Output, Release, Reply, Request, StopReason, Ticket,
 };
 pub use balance::{Capacity, LeaderChanges, Reason};
 pub use config::Config;

@@ -28,6 +28,8 @@ pub struct Link {
     pub unhurried: Vec<u8>,
     pub want: Option<Want>,
     pub grant: Option<Grant>,
+    /// Added to the echo, so that the peer overlooks the same part of a round trip as we do.
+    pub excused: Duration,
     /// Sections that may go once their batch is synced.
     held: VecDeque<(BatchNo, Vec<u8>)>,
     held_bytes: usize,
@@ -138,7 +140,7 @@ impl Link {
         let mut header = Vec::with_capacity(64);
         LiveHeader {
             number: self.sent,
-            echo: self.echo,
+            echo: self.echo + self.excused,
             hears_you,
             resync,
             beat,

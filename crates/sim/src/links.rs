@@ -54,7 +54,9 @@ impl Sim {
     }
 
     fn send(&mut self, route: Route, packet: Packet) {
-        match self.network.send(self.agenda.now(), route, packet, &mut self.dice) {
+        let now = self.agenda.now();
+        let expect_piece = |due| self.agenda.at(due, Event::Arrival(route));
+        match self.network.send(now, route, packet, &mut self.dice, expect_piece) {
             Some(due) => self.agenda.at(due, Event::Arrival(route)),
             None => {
                 trace!(self, Everything, "n{} -> n{}: dropped", route.from, route.to);
@@ -137,7 +139,8 @@ impl Sim {
                 trace!(self, Everything, "n{node} lost its link to n{peer}");
                 Input::LinkDown { peer: id }
             }
-            Packet::Close { .. } => return,
+            Packet::Piece { session } if current == Some(session) => Input::Receiving { peer: id },
+            Packet::Close { .. } | Packet::Piece { .. } => return,
             Packet::Open { session, .. } | Packet::Frame { session, .. } => {
                 return self.close(node, peer, session);
             }

@@ -4,16 +4,20 @@
 //! Frames are dropped when a pipe is full or lossy. The packets that open and close a session never are.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_multiraft::Channel;
+use flotilla_multiraft::{Channel, LARGE_FRAME_BYTES};
 use flotilla_types::{Life, Moment, NodeId};
 
-use crate::dice::{Dice, secs, us};
+use crate::dice::{Dice, ms, secs, us};
 
 /// A slow link drops a frame that would wait for longer than this, as a full send queue does.
 const LONGEST_QUEUE: Duration = secs(4);
+/// On a slow link a large frame shows itself this often, for its first minute.
+const PIECE_GAP: Duration = ms(100);
+const MOST_PIECES: u32 = 600;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Session(pub u64);
@@ -30,6 +34,10 @@ pub(crate) enum Packet {
         session: Session,
         payload: Bytes,
         can_wait: bool,
+    },
+    /// A part of the large frame that follows.
+    Piece {
+        session: Session,
     },
     Close {
         session: Session,
@@ -108,13 +116,14 @@ impl Network {
         !self.cuts.contains(&(a, b)) && !self.cuts.contains(&(b, a))
     }
 
-    /// Returns when the packet will be due, unless it was dropped.
+    /// Returns when the packet will be due, unless it was dropped. Any pieces of it are due before.
     pub fn send(
         &mut self,
         now: Moment,
         route: Route,
         packet: Packet,
         dice: &mut Dice,
+        mut expect_piece: impl FnMut(Moment),
     ) -> Option<Moment> {
         let degraded = self.degraded.get(&route.from).or(self.degraded.get(&route.to));
         let quality = degraded.unwrap_or(&self.usual);
@@ -128,23 +137,36 @@ impl Network {
             if route.bulk { *slow_bulk.unwrap_or(&quality.bulk_delay) } else { quality.live_delay };
         let earliest = pipe.back().map_or(now, |(due, _)| *due);
         let sent = self.transmit(now, route, &packet)?;
-        let due = earliest.max(sent + dice.span(longest / 16, longest));
-        self.pipes.entry(route).or_default().push_back((due, packet));
+        let delay = dice.span(longest / 16, longest);
+        let pipe = self.pipes.entry(route).or_default();
+        if let Packet::Frame { session, ref payload, .. } = packet
+            && !route.bulk
+            && payload.len() >= LARGE_FRAME_BYTES
+        {
+            let pieces = (1..=MOST_PIECES).map(|count| sent.start + PIECE_GAP * count);
+            for due in pieces.take_while(|it| *it < sent.end).map(|it| earliest.max(it + delay)) {
+                pipe.push_back((due, Packet::Piece { session }));
+                expect_piece(due);
+            }
+        }
+        let due = earliest.max(sent.end + delay);
+        pipe.push_back((due, packet));
         Some(due)
     }
 
-    /// When the packet's last byte leaves the sender, unless it is dropped.
-    fn transmit(&mut self, now: Moment, route: Route, packet: &Packet) -> Option<Moment> {
+    /// When the packet's first and last bytes leave the sender, unless it is dropped.
+    fn transmit(&mut self, now: Moment, route: Route, packet: &Packet) -> Option<Range<Moment>> {
         let limit = self.bandwidth.get(&route.from).or(self.bandwidth.get(&route.to));
         let (Some(bytes_per_s), Packet::Frame { payload, .. }) = (limit, packet) else {
-            return Some(now);
+            return Some(now..now);
         };
         let busy_until = self.busy_until.entry((route.from, route.to)).or_default();
         if *busy_until > now + LONGEST_QUEUE {
             return None;
         }
-        *busy_until = now.max(*busy_until) + us(payload.len() as u64 * 1_000_000 / bytes_per_s);
-        Some(*busy_until)
+        let start = now.max(*busy_until);
+        *busy_until = start + us(payload.len() as u64 * 1_000_000 / bytes_per_s);
+        Some(start..*busy_until)
     }
 
     /// What was queued behind the limit is due at once.
