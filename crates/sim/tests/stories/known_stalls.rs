@@ -25,7 +25,7 @@ fn a_follower_with_a_critically_full_disk_is_not_caught_up_even_if_its_shard_nee
 }
 
 #[test]
-fn one_large_frame_on_a_slow_link_is_taken_for_silence() {
+fn one_large_frame_on_a_slow_link_is_not_taken_for_silence() {
     let mut shape = Shape::plain(3, 1);
     (shape.config.checkpoint_bytes, shape.log.cap_bytes) = (1 << 20, 8 << 20);
     tell(shape, |sim| {
@@ -35,7 +35,9 @@ fn one_large_frame_on_a_slow_link_is_taken_for_silence() {
         let write = sim.new_append(ROOM, vec![7; 200_000]);
         sim.send_to(leader, write);
         sim.run_for(ms(1800));
-        assert!(sim.coverage().count(Rare::Election) > elections);
+        assert!(sim.coverage().count(Rare::Election) == elections);
+        sim.run_for(ms(400));
+        assert!(sim.is_acknowledged(write));
     });
 }
 
