@@ -29,3 +29,5 @@ CPU is within the noise.
 
 The directory's format was not checked once its identity had been condemned, so a version 1 directory in that state would have been
 set aside rather than refused. The test of old directories tries both states.
+
+The sum was a mistake too: see [what it let a user do](bug-id-stood-for-one-in-another-partition.md), and what replaced it.

@@ -1,4 +1,4 @@
-//! A backup's directory (format 2).
+//! A backup's directory (format 4).
 //!
 //! ```text
 //! shard-N    (length: u32, little-endian │ a snapshot's chunk)*
@@ -26,7 +26,9 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::pace::Meter;
 use crate::{Error, Progress, for_each_shard};
 
-pub(crate) const FORMAT: u8 = 3;
+pub(crate) const FORMAT: u8 = 4;
+/// It is read too: only its chunks differ, and they say how.
+pub(crate) const EARLIER_FORMAT: u8 = 3;
 const MANIFEST: &str = "manifest";
 
 #[derive(Debug)]
@@ -108,7 +110,9 @@ impl Manifest {
         match read_checked(&RealDisk::new(directory)?, MANIFEST) {
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(damaged()),
             found => match found?.ok_or(Error::Incomplete)?.split_first().ok_or_else(damaged)? {
-                (&FORMAT, fields) => Manifest::decode(&mut Decoder(fields)).map_err(|_| damaged()),
+                (&(FORMAT | EARLIER_FORMAT), fields) => {
+                    Manifest::decode(&mut Decoder(fields)).map_err(|_| damaged())
+                }
                 (&format, _) => Err(Error::Format(format)),
             },
         }

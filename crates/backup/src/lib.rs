@@ -21,7 +21,7 @@ use flotilla_types::{ShardId, Token};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
 
-use crate::archive::FORMAT;
+use crate::archive::{EARLIER_FORMAT, FORMAT};
 
 pub struct Settings<'a> {
     /// Any nodes of the cluster.
@@ -65,8 +65,8 @@ pub enum Error {
     #[error("the backup is damaged: {0}")]
     Damaged(String),
     #[error(
-        "the backup has format {0}, and this version reads only format {FORMAT}. Nothing was \
-         changed: restore it with the version of Flotilla that wrote it"
+        "the backup has format {0}, and this version reads only format {EARLIER_FORMAT} or {FORMAT}. \
+         Nothing was changed: restore it with the version of Flotilla that wrote it"
     )]
     Format(u8),
     #[error(

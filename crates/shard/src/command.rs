@@ -3,12 +3,13 @@
 //! ```text
 //! kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ body
 //!
-//! 1 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
+//! 5 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
 //!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
 //!             mutation   kind u8 │ key, prefix or log │ [value] │ [number]
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 3 ages    the list of rules for maximum ages
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
+//! 1 write   as format 3 made it: the same bytes, but its id is scoped in the old way
 //! ```
 //!
 //! Numbers in a body are varints, and byte strings are blobs.
@@ -26,13 +27,15 @@ use smallvec::SmallVec;
 use crate::RestoreStep;
 use crate::header::LEAP;
 use crate::keys::decode_name;
+use crate::request_ids::IdExpiry;
 use crate::scoped_id::ScopedId;
 use crate::values::{age_code, decode_age};
 
-const WRITE: u8 = 1;
+const WRITE_OF_FORMAT_3: u8 = 1;
 const JUMP: u8 = 2;
 const SET_MAX_AGES: u8 = 3;
 const RESTORE: u8 = 4;
+const WRITE: u8 = 5;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -287,6 +290,7 @@ pub(crate) enum Body<'a> {
 /// A [`Write`] that borrows from its command.
 pub(crate) struct Batch<'a> {
     pub id: Option<ScopedId>,
+    pub is_of_format_3: bool,
     pub partition: &'a [u8],
     pub token: Token,
     pub guards: Vec<(&'a [u8], Condition)>,
@@ -329,8 +333,12 @@ impl Change<'_> {
     }
 }
 
+/// A write's id is scoped for a shard that has these `ids`.
 #[inline]
-pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
+pub(crate) fn decode<'a>(
+    command: &'a [u8],
+    ids: &IdExpiry,
+) -> Result<(Stamp, Body<'a>), Malformed> {
     let decoder = &mut Decoder(command);
     let kind = decoder.byte()?;
     let stamp = Stamp {
@@ -339,7 +347,7 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
         id_window_ms: u32::from_le_bytes(decoder.array()?),
     };
     let body = match kind {
-        WRITE => Body::Write(decode_batch(decoder)?),
+        WRITE | WRITE_OF_FORMAT_3 => Body::Write(decode_batch(decoder, kind != WRITE, ids)?),
         JUMP => Body::Jump(decoder.varint()?, decoder.varint32()?.try_into()?),
         SET_MAX_AGES => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         RESTORE => Body::Restore(decoder.varint()?, decode_step(decoder)?),
@@ -352,12 +360,26 @@ pub(crate) fn decode(command: &[u8]) -> Result<(Stamp, Body<'_>), Malformed> {
 }
 
 #[inline]
-fn decode_batch<'a>(decoder: &mut Decoder<'a>) -> Result<Batch<'a>, Malformed> {
+fn decode_batch<'a>(
+    decoder: &mut Decoder<'a>,
+    is_of_format_3: bool,
+    ids: &IdExpiry,
+) -> Result<Batch<'a>, Malformed> {
     let id = RequestId(decoder.array()?);
     let partition = decode_name(decoder)?;
     let token = Token::of(partition);
-    let id = (id != RequestId::NONE).then(|| ScopedId::new(id, partition, token));
-    let mut batch = Batch { id, partition, token, guards: Vec::new(), changes: SmallVec::new() };
+    let id = (id != RequestId::NONE).then(|| match ids.is_summed(id.time(), is_of_format_3) {
+        true => ScopedId::summed(id, partition, token),
+        false => ScopedId::hashed(id, partition, token),
+    });
+    let mut batch = Batch {
+        id,
+        is_of_format_3,
+        partition,
+        token,
+        guards: Vec::new(),
+        changes: SmallVec::new(),
+    };
     for _ in 0..decode_count(decoder)? {
         let key = decode_name(decoder)?;
         let condition = match decoder.byte()? {

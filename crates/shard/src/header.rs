@@ -1,6 +1,6 @@
 //! The few numbers of a shard's replicated state that are always in memory.
 //!
-//! Stored as varints, in the order of the fields (format 3). The origin is a backup's id or 0, and
+//! Stored as varints, in the order of the fields (format 4). The origin is a backup's id or 0, and
 //! after an id, `chunks taken << 1 | finished`. The lifetimes follow a 1, or are a 0. In the engine, the number of the freeze follows.
 
 use std::time::Duration;

@@ -19,6 +19,7 @@ use flotilla_types::{Item, LogPage, Query, Record};
 use crate::harness::{Cluster, eventually, flotilla};
 
 /// Made by `make fixtures`.
+const NEWEST_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v4");
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3");
 const OLD_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v");
 const OLD_FORMATS: [u8; 2] = [1, 2];
@@ -55,9 +56,18 @@ fn copy(from: &str, to: &Path) {
 
 #[tokio::test]
 async fn a_data_directory_of_format_3_is_opened_and_read() {
+    is_opened_and_read(FIXTURES).await;
+}
+
+#[tokio::test]
+async fn a_data_directory_of_format_4_is_opened_and_read() {
+    is_opened_and_read(NEWEST_FIXTURES).await;
+}
+
+async fn is_opened_and_read(fixtures: &str) {
     let cluster = Cluster::stopped(1, "");
     let (addr, directory) = (cluster.addr(0), cluster.data_dir(0));
-    copy(&format!("{FIXTURES}/node"), &directory);
+    copy(&format!("{fixtures}/node"), &directory);
     let line = format!("node --listen {addr} --advertise {FIXTURE_ADDR} --join {FIXTURE_ADDR}");
     let mut node = flotilla(&line);
     node.arg("--data-dir").arg(&directory).stderr(Stdio::null()).kill_on_drop(true);
@@ -70,6 +80,9 @@ async fn a_data_directory_of_format_3_is_opened_and_read() {
     })
     .await;
     holds_the_fixtures_data(&addr).await;
+    // Or an earlier version would take what is written from now on for damage.
+    let identity = read_checked(&RealDisk::new(&directory).unwrap(), "identity").unwrap().unwrap();
+    assert_eq!(identity[..4], 4u32.to_le_bytes());
 }
 
 #[tokio::test]
@@ -77,6 +90,14 @@ async fn a_backup_of_format_3_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
     cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
+    holds_the_fixtures_data(&cluster.addr(0)).await;
+}
+
+#[tokio::test]
+async fn a_backup_of_format_4_is_restored() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 2).await;
+    cluster.run(&format!("restore {NEWEST_FIXTURES}/backup")).await.text();
     holds_the_fixtures_data(&cluster.addr(0)).await;
 }
 

@@ -21,7 +21,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 /// Neither HTTP/2 nor TLS starts with its first byte, so one port can serve them all.
 pub const MAGIC: &[u8; 8] = b"FLOTILLA";
-const VERSION: u16 = 3;
+const VERSION: u16 = 4;
 const PREFIX_BYTES: usize = MAGIC.len() + 2;
 const GREETING_BYTES: usize = PREFIX_BYTES + 45;
 const CONFIRMED: u8 = 1;

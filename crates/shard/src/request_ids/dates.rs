@@ -30,6 +30,10 @@ impl Dates {
         self.0.first()
     }
 
+    pub fn last(&self) -> Option<&Range<WallTime>> {
+        self.0.last()
+    }
+
     #[inline]
     pub fn contains(&self, date: WallTime) -> bool {
         self.0.iter().any(|range| range.contains(&date))

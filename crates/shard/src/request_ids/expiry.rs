@@ -14,6 +14,7 @@
 //! for longer than the probation, ids from their future are forgotten. When those dates really come,
 //! fresh ids cannot be told from retries, and are refused.
 
+use std::num::NonZeroU32;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -47,7 +48,12 @@ struct ConfirmedClock {
     /// The latest reading.
     wall: WallTime,
     window_ms: u32,
+    /// No part of the clock, but here it takes no room. `None` until a write of format 4 is remembered.
+    first_hashed: Option<Period>,
 }
+
+/// The number of a [period](keys::id_period), from 1. It saturates, in the year 2248.
+type Period = NonZeroU32;
 
 impl Default for ConfirmedClock {
     fn default() -> ConfirmedClock {
@@ -57,6 +63,7 @@ impl Default for ConfirmedClock {
             probation_began: ShardTime(0),
             wall: WallTime::UNKNOWN,
             window_ms: 0,
+            first_hashed: None,
         }
     }
 }
@@ -106,8 +113,28 @@ impl IdExpiry {
         }
     }
 
+    /// Whether an id of this date is [summed](crate::scoped_id), and not hashed.
+    ///
+    /// Invariant: the answer never changes for an id that is kept, or a retry would not find its
+    /// first outcome. So hashing begins after the last date that format 3 used.
     #[inline]
-    pub fn remember(&mut self, date: WallTime) {
+    pub fn is_summed(&self, date: WallTime, is_of_format_3: bool) -> bool {
+        match self.clock.first_hashed {
+            Some(first_hashed) => period(date) < first_hashed,
+            None => is_of_format_3 || period(date) < self.first_unused(),
+        }
+    }
+
+    fn first_unused(&self) -> Period {
+        let last = self.remembered.last().map(|dates| WallTime(dates.end.0 - 1));
+        last.map_or(Period::MIN, |last| period(last).saturating_add(1))
+    }
+
+    #[inline]
+    pub fn remember(&mut self, date: WallTime, is_of_format_3: bool) {
+        if self.clock.first_hashed.is_none() && !is_of_format_3 {
+            self.clock.first_hashed = Some(self.first_unused());
+        }
         self.remembered.insert(date..WallTime(date.0 + 1), JOIN, self.clock.wall);
     }
 
@@ -144,28 +171,40 @@ impl IdExpiry {
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let ConfirmedClock { confirmed, candidate, probation_began, wall, window_ms } = self.clock;
+        let ConfirmedClock { confirmed, candidate, probation_began, wall, .. } = self.clock;
         out.varint(wall.0);
         out.varint(wall.0.wrapping_sub(confirmed.0));
         out.varint(wall.0.wrapping_sub(candidate.0));
         out.varint(probation_began.0);
-        out.varint(window_ms.into());
+        // Without the upper half, these are the bytes of format 3.
+        let first_hashed = self.clock.first_hashed.map_or(0, Period::get);
+        out.varint(u64::from(first_hashed) << 32 | u64::from(self.clock.window_ms));
         self.remembered.encode(out);
         self.forgotten.encode(out);
     }
 
     pub fn decode(decoder: &mut Decoder) -> Result<IdExpiry, Malformed> {
         let wall = decoder.varint()?;
+        let confirmed = WallTime(wall.wrapping_sub(decoder.varint()?));
+        let candidate = WallTime(wall.wrapping_sub(decoder.varint()?));
+        let (probation_began, halves) = (ShardTime(decoder.varint()?), decoder.varint()?);
         let clock = ConfirmedClock {
             wall: WallTime(wall),
-            confirmed: WallTime(wall.wrapping_sub(decoder.varint()?)),
-            candidate: WallTime(wall.wrapping_sub(decoder.varint()?)),
-            probation_began: ShardTime(decoder.varint()?),
-            window_ms: decoder.varint32()?,
+            confirmed,
+            candidate,
+            probation_began,
+            window_ms: halves as u32,
+            first_hashed: Period::new((halves >> 32) as u32),
         };
         let (remembered, forgotten) = (Dates::decode(decoder)?, Dates::decode(decoder)?);
         Ok(IdExpiry { clock, remembered, forgotten })
     }
+}
+
+/// Always below the largest number, so that there is one after it.
+#[inline]
+fn period(date: WallTime) -> Period {
+    Period::MIN.saturating_add(keys::id_period(date).min(u64::from(u32::MAX) - 2) as u32)
 }
 
 fn whole_periods(dates: Range<WallTime>) -> Range<WallTime> {
