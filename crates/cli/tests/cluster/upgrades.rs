@@ -169,10 +169,10 @@ async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
     let identity = read_checked(&disk, "identity").unwrap().unwrap();
     // All that a later version has to keep is the number at the front.
-    write_atomic(&disk, "identity", b"\x04\0\0\0anything").unwrap();
+    write_atomic(&disk, "identity", b"\x05\0\0\0anything").unwrap();
 
     let before = survey(disk.root());
-    cluster.try_node(0, 0).await.fails(1, "it has format 4, and this version reads only format 3");
+    cluster.try_node(0, 0).await.fails(1, "it has format 5, and this version reads only format 3");
     assert!(before == survey(disk.root()), "the directory was touched");
 
     write_atomic(&disk, "identity", &identity).unwrap();
