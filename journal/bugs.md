@@ -9,6 +9,7 @@
 - [A stalled snapshot or a slow backup stopped compaction, and then all writes](bug-old-view-stopped-compaction.md)
 - [After one bad block of marks, other shards' trimmed records never left the disk](bug-bad-block-kept-trimmed-records.md)
 - [One unreadable sector in a root kept the node from starting](bug-unreadable-root-kept-a-node-down.md)
+- [Damage to the last log write passed for a torn write](bug-damaged-last-write-passed-for-torn.md)
 - [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)
 - [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
 - [Damage to log that no restart needs cost a node its votes](bug-old-log-damage-cost-a-node-its-votes.md)

@@ -23,6 +23,17 @@ pub struct Group {
     pub batches: Option<Vec<Bytes>>,
 }
 
+impl Group {
+    pub fn seed(&self) -> u64 {
+        self.segment.header.seed(self.offset)
+    }
+
+    /// Where the next group goes, if it fits.
+    pub fn end(&self) -> u64 {
+        self.offset + self.header.disk_bytes()
+    }
+}
+
 /// The groups of one segment.
 pub struct Scan {
     segment: Arc<Segment>,
@@ -50,7 +61,7 @@ impl Scan {
             let body = self.read(offset + GROUP_HEADER_BYTES as u64, header.body_bytes)?;
             let batches = header.batches(body, seed);
             if batches.is_some() {
-                self.offset = offset + header.disk_bytes();
+                self.offset = offset + header.bare_bytes();
             }
             return Ok(Some(Group { segment: self.segment.clone(), offset, header, batches }));
         }
@@ -58,8 +69,9 @@ impl Scan {
     }
 
     /// Fewer bytes come back at the end of the file.
-    fn read(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
-        let available = (self.file_len - offset) as usize;
+    pub fn read(&mut self, offset: u64, length: usize) -> io::Result<&[u8]> {
+        let Some(available) = self.file_len.checked_sub(offset) else { return Ok(&[]) };
+        let available = available as usize;
         let length = length.min(available);
         if offset + length as u64 > self.window_offset + self.window.len() as u64
             || offset < self.window_offset

@@ -7,11 +7,16 @@
 //! page      | zeros to the end of the page, which the checksum covers: room for more fields     |
 //!
 //! group     | header checksum: u64 | first batch: u64 | body length: u64 | body checksum: u64 |
-//!           | body: (length: u32, batch)... | zeros to the end of the page                    |
+//!           | body: (length: u32, batch)... | zeros | page sum: u64, which ends a page        |
+//!           | a page of parity, until the next group is written over it                       |
 //! ```
 //!
 //! A group's checksums are seeded with the segment's salt and the group's offset. So neither what
 //! a recycled file held before nor anything that a client stores can pass for a group.
+//!
+//! The page sum and the parity are explained in `parity.rs`. Older logs have neither, and end a
+//! group with the page that holds the end of its body. Since pages that hold no group are passed
+//! over, the code of either time reads both.
 //!
 //! A group without batches is a *seal*. Its `first` is the number that the next batch will get.
 
@@ -21,6 +26,8 @@ use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use crate::parity::{self, SUM_BYTES};
+
 pub const PAGE: u64 = PAGE_BYTES as u64;
 pub const VERSION: u64 = 1;
 pub const GROUP_HEADER_BYTES: usize = 32;
@@ -29,7 +36,11 @@ const MAGIC: &[u8; 8] = b"FLOTWAL\n";
 
 /// The most log space that a batch takes, which is when it is synced alone.
 pub fn footprint(batch_bytes: usize) -> usize {
-    (GROUP_HEADER_BYTES + LENGTH_BYTES + batch_bytes).next_multiple_of(PAGE_BYTES)
+    group_bytes(LENGTH_BYTES + batch_bytes)
+}
+
+fn group_bytes(body_bytes: usize) -> usize {
+    (GROUP_HEADER_BYTES + body_bytes + SUM_BYTES).next_multiple_of(PAGE_BYTES)
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -93,8 +104,13 @@ impl GroupHeader {
         })
     }
 
-    /// The whole group's, padding included.
+    /// The whole group's, up to its parity.
     pub fn disk_bytes(&self) -> u64 {
+        group_bytes(self.body_bytes) as u64
+    }
+
+    /// Without the page sum, as in an older log. The next group begins no sooner.
+    pub fn bare_bytes(&self) -> u64 {
         (GROUP_HEADER_BYTES + self.body_bytes).next_multiple_of(PAGE_BYTES) as u64
     }
 
@@ -131,18 +147,19 @@ impl GroupBuilder {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        self.0.len().next_multiple_of(PAGE_BYTES) as u64
+        group_bytes(self.0.len() - GROUP_HEADER_BYTES) as u64
     }
 
-    /// The pages to write. [`clear`](Self::clear) must follow.
-    pub fn finish(&mut self, first: BatchNo, seed: u64) -> &[u8] {
+    /// The pages to write, parity included. [`clear`](Self::clear) must follow.
+    pub fn finish(&mut self, first: BatchNo, seed: u64, previous_seed: u64) -> &[u8] {
         let (header, body) = self.0.split_at_mut(GROUP_HEADER_BYTES);
         let fields =
             [first.0, body.len() as u64, xxh3_64_with_seed(body, seed)].map(u64::to_le_bytes);
         let fields = fields.as_flattened();
         header[..8].copy_from_slice(&xxh3_64_with_seed(fields, seed).to_le_bytes());
         header[8..].copy_from_slice(fields);
-        self.0.resize(self.disk_bytes() as usize, 0);
+        self.0.resize(self.disk_bytes() as usize + PAGE_BYTES, 0);
+        parity::protect(&mut self.0, previous_seed);
         &self.0
     }
 

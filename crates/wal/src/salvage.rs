@@ -24,6 +24,8 @@ pub fn salvage(
         names => names?,
     };
     let (mut expected, mut is_all) = (from, true);
+    // A group that recovery has rebuilt stays unreadable, but its copy follows.
+    let mut is_stuck = false;
     for sequence in names.iter().filter_map(|name| segment::sequence_of(name)) {
         let mut scan = match Segment::open(disk, sequence) {
             Ok((segment, _)) => Scan::new(Arc::new(segment), PAGE)?,
@@ -37,7 +39,9 @@ pub fn salvage(
             if group.header.first > expected {
                 return Ok(false);
             }
-            is_all &= group.batches.is_some() || group.header.first < expected;
+            if group.header.first == expected {
+                is_stuck = group.batches.is_none();
+            }
             for (number, batch) in (group.header.first.0..).zip(group.batches.into_iter().flatten())
             {
                 if BatchNo(number) == expected {
@@ -47,5 +51,5 @@ pub fn salvage(
             }
         }
     }
-    Ok(is_all)
+    Ok(is_all && !is_stuck)
 }

@@ -1,0 +1,145 @@
+//! Damage to the last group, when a power loss has left nothing else to say that it was synced.
+
+use flotilla_disk::PAGE_BYTES;
+use flotilla_known_issue::known_issue;
+use flotilla_wal::{footprint, inspect, salvage};
+
+use super::*;
+
+const PAGE: u64 = PAGE_BYTES as u64;
+/// The smallest log that a node can have.
+const LEAST: Options = Options { segment_bytes: 32 * KIB, cap_bytes: 512 * KIB };
+
+/// A log of `count` synced batches, and the file and the pages that hold the last and its parity.
+fn log_of(count: u64, len: usize) -> (Arc<SimDisk>, String, Vec<u64>) {
+    let disk = new_disk(count);
+    let (mut wal, _) = open(&disk, LEAST, 1).unwrap();
+    (0..count).for_each(|_| _ = write(&mut wal, len).unwrap());
+    disk.power_loss();
+    let (path, pages) = locate(&disk, count, len);
+    (disk, path, pages)
+}
+
+fn locate(disk: &SimDisk, no: u64, len: usize) -> (String, Vec<u64>) {
+    let start = payload(no, 50);
+    let find = |name: String| {
+        let path = format!("wal/{name}");
+        let file = disk.open(&path).unwrap();
+        let mut bytes = vec![0; file.metadata().unwrap().len as usize];
+        file.read_at(0, &mut bytes).unwrap();
+        let page = bytes.chunks(PAGE_BYTES).position(|page| page[36..].starts_with(&start))?;
+        Some((path, page as u64 * PAGE))
+    };
+    let (path, offset) = disk.list("wal").unwrap().into_iter().find_map(find).unwrap();
+    (path, (offset..=offset + footprint(len) as u64).step_by(PAGE_BYTES).collect())
+}
+
+fn overwrite(disk: &SimDisk, path: &str, offset: u64, bytes: &[u8]) {
+    let file = disk.open(path).unwrap();
+    file.write_at(offset, bytes).and_then(|()| file.sync()).unwrap();
+}
+
+/// Each page of the last group in turn: wherever it lies, and whatever its size.
+fn with_one_bad_page(check: impl Fn(Arc<SimDisk>, Batches, &str)) {
+    for (count, len) in (1..=6).flat_map(|n| [100, 4052, 4060, 9000, 30_000].map(|len| (n, len))) {
+        let (healthy, path, pages) = log_of(count, len);
+        for (page, harm) in pages.iter().flat_map(|&page| (0..5).map(move |harm| (page, harm))) {
+            let disk = Arc::new(healthy.image());
+            match harm {
+                0 => overwrite(&disk, &path, page, &[0; PAGE_BYTES]),
+                1 => overwrite(&disk, &path, page, &payload(99, PAGE_BYTES)),
+                _ => disk.flip_bit(&path, 8 * (page + [17, 40, PAGE - 1][harm - 2])),
+            }
+            let story = format!("{count} of {len} bytes, harm {harm} at {page}");
+            check(disk, batches(1..=count, len), &story);
+        }
+    }
+}
+
+#[test]
+fn one_bad_page_in_the_last_write_loses_nothing() {
+    with_one_bad_page(|disk, all, story| {
+        assert_eq!(inspect(&*disk, |_, _| ()).unwrap().last.0, all.len() as u64, "{story}");
+        for _ in 0..2 {
+            let (wal, replayed) = open(&disk, LEAST, 1).unwrap();
+            assert!(replayed == all, "{story}");
+            assert!(wal.reader().read(BatchNo(1), usize::MAX).unwrap() == all, "{story}");
+            disk.power_loss();
+        }
+        let mut salvaged = Vec::new();
+        let is_all = salvage(&*disk, BatchNo(1), |no, batch| salvaged.push((no, batch))).unwrap();
+        assert!(is_all && salvaged == all, "{story}");
+    });
+}
+
+#[test]
+fn nor_does_a_power_cut_at_any_step_of_its_repair() {
+    with_one_bad_page(|damaged, all, story| {
+        for step in 0.. {
+            let disk = Arc::new(damaged.image());
+            disk.cut_power_after(step);
+            open(&disk, LEAST, 1).ok();
+            if disk.fault_pending() {
+                break;
+            }
+            disk.power_loss();
+            assert!(open(&disk, LEAST, 1).unwrap().1 == all, "{story}, step {step}");
+        }
+    });
+}
+
+#[test]
+fn nor_does_a_next_write_of_which_any_pages_have_landed() {
+    let (disk, options) = (new_disk(0), Options::default());
+    let (mut wal, _) = open(&disk, options, 1).unwrap();
+    write(&mut wal, 100).unwrap();
+    let (before, (path, pages)) = (disk.image(), locate(&disk, 1, 100));
+    write(&mut wal, 100).unwrap();
+    let at = pages[1];
+    let mut next = [[0; PAGE_BYTES]; 2];
+    disk.open(&path).unwrap().read_at(at, next.as_flattened_mut()).unwrap();
+    let garbled = [7; PAGE_BYTES];
+    for (header, parity) in [
+        (None, Some(&next[1])),
+        (None, Some(&garbled)),
+        (Some(&next[0]), None),
+        (Some(&next[0]), Some(&garbled)),
+        (Some(&garbled), Some(&next[1])),
+    ] {
+        let disk = Arc::new(before.image());
+        header.inspect(|page| overwrite(&disk, &path, at, *page));
+        parity.inspect(|page| overwrite(&disk, &path, at + PAGE, *page));
+        disk.flip_bit(&path, 8 * (pages[0] + 40));
+        match open(&disk, options, 1) {
+            Ok((_, replayed)) => assert!(replayed == batches([1], 100)),
+            Err(error) => assert!(header.is_some() && matches!(error, OpenError::Damaged(_))),
+        }
+    }
+}
+
+#[test]
+fn a_torn_write_that_was_dropped_stays_dropped_though_a_later_one_supplies_a_page() {
+    let (disk, options) = (new_disk(0), Options::default());
+    let (mut wal, _) = open(&disk, options, 1).unwrap();
+    (0..22).for_each(|_| _ = write(&mut wal, 100).unwrap());
+    write(&mut wal, 30_000).unwrap();
+    let (path, pages) = locate(&disk, 23, 30_000);
+    assert_eq!(pages[0], PAGE, "it begins a segment, so the recovery does not write over it");
+
+    let mut missing = [0; PAGE_BYTES];
+    disk.open(&path).unwrap().read_at(pages[2], &mut missing).unwrap();
+    [pages[0], pages[2]].into_iter().for_each(|at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));
+    assert_eq!(open(&disk, options, 1).unwrap().0.last(), BatchNo(22));
+    overwrite(&disk, &path, pages[2], &missing);
+    assert_eq!(open(&disk, options, 1).unwrap().0.last(), BatchNo(22));
+}
+
+#[test]
+#[known_issue("Damage to several pages of the last log write passes for a torn write")]
+fn several_bad_pages_in_the_last_write_are_mended_or_reported() {
+    let (disk, path, pages) = log_of(2, 9000);
+    pages[1..].iter().for_each(|&at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));
+    if let Ok((_, replayed)) = open(&disk, LEAST, 1) {
+        assert!(replayed == batches(1..=2, 9000), "a synced batch was silently lost");
+    }
+}
