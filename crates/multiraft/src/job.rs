@@ -19,7 +19,7 @@ use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 use crate::replica::Digested;
 
-/// At most one checkpoint, four reads for each peer, and three jobs for each replica are out at once.
+/// At most one checkpoint, four reads for each peer, and four jobs for each replica are out at once.
 pub struct Job(Work);
 
 /// To hand back as [`Input::Done`](crate::Input::Done).
@@ -65,6 +65,8 @@ enum Work {
     Fetch(FetchFor, Fetch),
     /// For the scrub at the given index.
     Digest(ShardId, LogIndex, Box<SnapshotReader>),
+    /// Only to find out whether the state in this slot can be read.
+    Reread(ShardId, Slot, Box<SnapshotReader>),
     /// The stored entries of a log-only replica that follow `after`.
     Tail {
         shard: ShardId,
@@ -86,6 +88,7 @@ enum Work {
 pub(crate) enum Finished {
     Fetch(ShardId, Slot, Fetched),
     Digest(ShardId, LogIndex, Digested),
+    Reread(ShardId, Slot, Option<Digested>),
     Tail(ShardId, ReplicaId, Option<(EntryId, Run)>),
     /// With all the damage that the engine knows of.
     Checkpoint(Arc<dyn View>, Vec<Damage>),
@@ -103,6 +106,10 @@ impl Job {
 
     pub(crate) fn digest(shard: ShardId, index: LogIndex, reader: Box<SnapshotReader>) -> Job {
         Job(Work::Digest(shard, index, reader))
+    }
+
+    pub(crate) fn reread(shard: ShardId, slot: Slot, reader: Box<SnapshotReader>) -> Job {
+        Job(Work::Reread(shard, slot, reader))
     }
 
     pub(crate) fn tail(
@@ -133,7 +140,7 @@ impl Job {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
             Work::CatchUp { .. } | Work::Tail { .. } => JobKind::CatchUp,
-            Work::Digest(..) => JobKind::Scrub,
+            Work::Digest(..) | Work::Reread(..) => JobKind::Scrub,
         }
     }
 
@@ -141,7 +148,7 @@ impl Job {
     pub fn snapshot_bytes(&self) -> Option<usize> {
         match &self.0 {
             Work::CatchUp { read: CatchUpRead::Snapshots(reading), .. } => Some(reading.max_bytes),
-            Work::Digest(..) => Some(Digested::STEP_BYTES),
+            Work::Digest(..) | Work::Reread(..) => Some(Digested::STEP_BYTES),
             _ => None,
         }
     }
@@ -159,6 +166,10 @@ impl Job {
             Work::Digest(shard, index, reader) => match Digested::read(reader) {
                 Ok(step) => (Finished::Digest(shard, index, step), None),
                 Err(error) => (Finished::Failed, Some((Some(shard), error))),
+            },
+            Work::Reread(shard, slot, reader) => match Digested::read(reader) {
+                Ok(step) => (Finished::Reread(shard, slot, Some(step)), None),
+                Err(error) => (Finished::Reread(shard, slot, None), Some((Some(shard), error))),
             },
             Work::Tail { shard, to, replica, after, view } => {
                 match read_tail(replica, after, &*view) {

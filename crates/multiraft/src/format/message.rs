@@ -122,6 +122,9 @@ pub enum Body {
     Complete {
         through: LogIndex,
     },
+    /// Can the receiver read all of its state? It answers only if so, once it has.
+    AskIfReadable,
+    Readable,
     /// Could the receiver carry on without the sender's node? `membership` is the committed one.
     AskStatus {
         round: u64,
@@ -231,6 +234,8 @@ impl Message {
             Body::Refill => put(31, &[]),
             Body::AskIfComplete => put(32, &[]),
             Body::Complete { through } => put(33, &[through.0]),
+            Body::AskIfReadable => put(40, &[]),
+            Body::Readable => put(41, &[]),
         }
     }
 
@@ -303,6 +308,8 @@ impl Message {
             31 => Body::Refill,
             32 => Body::AskIfComplete,
             33 => Body::Complete { through: LogIndex::decode(input)? },
+            40 => Body::AskIfReadable,
+            41 => Body::Readable,
             19 => Body::AskStatus {
                 round: input.varint()?,
                 membership: Box::new(Membership::decode(input)?),
@@ -411,6 +418,8 @@ mod tests {
             },
             Body::Rebase { base: id, membership: Box::new(membership.clone()) },
             Body::Refill,
+            Body::AskIfReadable,
+            Body::Readable,
             Body::AskIfComplete,
             Body::Complete { through: LogIndex(9) },
             Body::AskStatus { round: 10, membership: Box::new(membership) },

@@ -47,7 +47,8 @@ impl Host {
         self.begin_scrubs();
         self.stoppable.on_beat(now, &mut self.lanes, &self.peers);
         let random = foldhash::quality::FixedState::with_seed(self.seed).hash_one(now);
-        self.refill.on_beat(now, random, &mut self.stoppable);
+        let are_copies_read = || self.copies.have_all_been_read(now, &mut self.lanes);
+        self.refill.on_beat(now, random, &mut self.stoppable, are_copies_read);
     }
 
     /// Where a replica knows no leader, nobody has found out yet what it lacks.

@@ -36,7 +36,7 @@ use crate::lane::Lane;
 use crate::links::Link;
 use crate::multi_append::{Batching, MultiAppends};
 use crate::peers::Peers;
-use crate::refill::Refill;
+use crate::refill::{OtherCopies, Refill};
 use crate::report::Counters;
 use crate::retention::Retention;
 use crate::stoppable::StoppableCheck;
@@ -58,6 +58,7 @@ pub struct Host {
     healing: Healing,
     stoppable: StoppableCheck,
     refill: Refill,
+    copies: OtherCopies,
     bad_blocks: Vec<Damage>,
     peers: Peers,
     sessions: Map<NodeId, Session>,
@@ -126,6 +127,7 @@ impl Host {
             healing: Healing::Underway { check_at: now.moment },
             stoppable: StoppableCheck::default(),
             refill: Refill::NotNeeded,
+            copies: OtherCopies::default(),
             bad_blocks: Vec::new(),
             peers: Peers::default(),
             sessions: Map::default(),

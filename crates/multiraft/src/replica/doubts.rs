@@ -93,6 +93,9 @@ impl Replica {
     }
 
     pub(super) fn announce_complete(&mut self, env: &Env, out: &mut Outbox) {
+        if self.is_quarantined() {
+            return;
+        }
         let others: Vec<_> = self.others().map(|member| member.id).collect();
         others.into_iter().for_each(|peer| self.tell_if_complete(peer, env, out));
     }

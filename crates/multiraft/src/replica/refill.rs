@@ -67,6 +67,7 @@ impl Replica {
     pub(super) fn on_refill(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
         if self.consensus.follows(message.from, message.term) {
             self.become_log_only_if_damaged();
+            self.stopped.iter_mut().for_each(|it| it.refill_promised_in = message.term);
             self.abandon_damaged_tail(out);
             self.tell_if_complete(message.from, env, out);
             self.tell_stopped(message.from, env, out);

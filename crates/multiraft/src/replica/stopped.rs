@@ -8,6 +8,7 @@
 //!
 //! None of this is durable, so after a restart it runs until it meets the cause again, unless it has
 //! become *log-only*. It then stays stopped until a snapshot comes: see `rebase`, `refill`, `tail` and `replay`.
+//! A failed read may also turn out to have passed: see `reread`.
 
 use flotilla_types::NodeId;
 
@@ -39,6 +40,8 @@ pub struct Stopped {
     /// The followers for which the tail is being read.
     pub reading_for: Vec<ReplicaId>,
     pub is_tail_damaged: bool,
+    /// The last term whose leader said that it would send a snapshot.
+    pub refill_promised_in: Term,
 }
 
 impl Stopped {
@@ -53,6 +56,7 @@ impl Stopped {
             replay: Replay::default(),
             reading_for: Vec::new(),
             is_tail_damaged: false,
+            refill_promised_in: Term::default(),
         })
     }
 
@@ -64,7 +68,7 @@ impl Stopped {
 }
 
 impl Replica {
-    /// It stays stopped, for the first reason given, until a snapshot or a restart replaces it.
+    /// It stays stopped, for the first reason given, until a snapshot, a restart or a reread ends that.
     pub(super) fn stop(&mut self, reason: StopReason, env: &Env, out: &mut Outbox) {
         let applied = self.consensus.entries().applied();
         match &mut self.stopped {
