@@ -310,25 +310,43 @@ fn a_bad_block_in_its_tail_does_not_keep_a_busy_voter_log_only() {
     });
 }
 
+/// Both followers are log-only, with 100 records in their tails, and the leader's disk is lost.
+fn leave_only_tails(sim: &mut Sim) -> [NodeId; 2] {
+    let [leader, followers @ ..] = cast(sim, ROOM);
+    for node in followers {
+        sim.inject(Fault::SlowCatchUp(node, secs(10_000)));
+        // A read fails, and would succeed the next time.
+        sim.stop_replica(node, ROOM, StopReason::Damaged);
+    }
+    sim.run_for(secs(1));
+    append_many(sim, ROOM, 100);
+    sim.inject(Fault::Wipe(leader));
+    followers.into_iter().for_each(|node| restart(sim, node));
+    sim.heal_all();
+    followers
+}
+
 #[test]
 fn a_rescue_keeps_the_tail_of_a_voter_that_skipped_nothing() {
     each_seed(Shape::plain(3, 1), |sim| {
-        let [leader, followers @ ..] = cast(sim, ROOM);
-        for node in followers {
-            sim.inject(Fault::SlowCatchUp(node, secs(10_000)));
-            // A read fails, and would succeed the next time.
-            sim.stop_replica(node, ROOM, StopReason::Damaged);
-        }
-        sim.run_for(secs(1));
-        append_many(sim, ROOM, 100);
+        let followers = leave_only_tails(sim);
         sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
-        sim.inject(Fault::Wipe(leader));
-        followers.into_iter().for_each(|node| restart(sim, node));
-        sim.heal_all();
-        sim.run_for(secs(5));
+        // Before either has read its state again.
+        let are_up = |sim: &mut Sim| sim.nodes().iter().all(|&node| sim.host(node).is_some());
+        assert!(sim.run_until(ms(10), secs(1), are_up));
+        assert!(followers.iter().all(|&node| is_log_only(sim, node)));
         assert!(sim.recover_shards() > 0);
         sim.wait_until_settled();
         assert_eq!(sim.read_log(ROOM).len(), 100);
+    });
+}
+
+#[test]
+fn voters_that_skipped_nothing_need_no_rescue_once_they_can_read_their_state_again() {
+    tell(Shape::plain(3, 1), |sim| {
+        leave_only_tails(sim);
+        assert!(takes_a_write_within(sim, 5));
+        assert_eq!(sim.read_log(ROOM).len(), 101);
     });
 }
 
@@ -370,17 +388,21 @@ fn a_rescue_does_not_go_on_from_an_old_state_that_a_power_loss_could_take_back()
 #[test]
 fn recover_waits_while_a_damaged_voter_passes_on_its_log_from_before_the_damage() {
     tell(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        append(sim, ROOM, "old");
+        sim.run_for(secs(40));
         let [leader, damaged, behind] = cast(sim, ROOM);
         let slow = sim.inject(Fault::SlowCatchUp(damaged, secs(10_000)));
         let absence = sim.inject(Fault::Kill(behind));
         append_many(sim, ROOM, 100);
         sim.run_for(secs(3));
+        sim.spoil(damaged, ROOM, StopReason::Damaged);
         sim.stop_replica(damaged, ROOM, StopReason::Damaged);
         sim.run_for(secs(1));
         sim.inject(Fault::Kill(leader));
         sim.heal(&absence);
         sim.run_for(secs(6));
         assert_eq!(sim.leader(ROOM), Some(damaged));
+        assert!(is_log_only(sim, damaged));
         assert_eq!(sim.recover_shards(), 0);
         sim.heal(&slow);
         assert!(takes_a_write_within(sim, 5));
@@ -397,6 +419,7 @@ fn recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date()
         append_many(sim, ROOM, 200);
         sim.inject(Fault::SlowCatchUp(damaged, secs(10_000)));
         for node in [damaged, leader] {
+            sim.spoil(node, ROOM, StopReason::Damaged);
             sim.stop_replica(node, ROOM, StopReason::Damaged);
             sim.run_for(secs(1));
         }
@@ -415,6 +438,7 @@ fn a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs() 
         let Scene { complete, log_only, loss, .. } = make_a_log_only_voter(sim);
         append_many(sim, ROOM, 300);
         sim.inject(Fault::Kill(log_only));
+        sim.spoil(complete, ROOM, StopReason::Damaged);
         sim.stop_replica(complete, ROOM, StopReason::Damaged);
         sim.heal(&loss);
         sim.run_for(secs(5));
