@@ -46,6 +46,7 @@
 - [A request id could stand for one in another partition](bug-id-stood-for-one-in-another-partition.md)
 - [The refill of a node gave up the only readable copy of a shard](bug-refill-gave-up-the-only-readable-copy.md)
 - [A read error that passed left a shard down](bug-passing-read-error-left-a-shard-down.md)
+- [Two replicas that `recover` passed over could act as the old group](bug-passed-over-replicas-acted-as-the-old-group.md)
 
 ## Earlier ones
 

@@ -51,7 +51,7 @@ keeps both. `recover` names the node when it can tell, and otherwise says that t
 
 Damage is known only once it is met, so the chosen copy may fail during the refill. A sound replica that was passed over used to be
 deleted when it campaigned, since that was the only way to silence it. It is now *fenced*: silent, and kept until the group is whole.
-A durable mark would need a new record, and would matter only if two damaged replicas restart, out of the survivor's reach, during the refill.
+At first that was not durable, which was [a bug](bug-passed-over-replicas-acted-as-the-old-group.md).
 
 A damaged replica may have the longest log, and a sound one an older state. If the first can be elected and its log reaches back far
 enough, the group joins the two by itself, and `recover` leaves it alone. Otherwise the later entries are lost, and `recover` says so.

@@ -248,6 +248,7 @@ impl LaneReplay {
         match record {
             Record::Start(_) => unreachable!("handled above"),
             Record::Vote(vote) => image.vote = vote,
+            Record::Fenced(fenced) => image.fenced = fenced,
             Record::Removed => saved.image = None,
             Record::Doubts(doubts) => image.doubts = doubts,
             Record::Refilled(slot, applied) => {

@@ -9,8 +9,9 @@
 //!   4 rebased    base (term, index), membership (its log begins again, and it is log-only)
 //!   5 doubts     doubts                        (they replace any earlier)
 //!   6 refilled   slot, (term, index)           (a log-only replica has a state as of that entry)
+//!   7 fenced     u8                            (1, or 0 once a rescue has chosen it after all)
 //!
-//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only]]]
+//! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
@@ -54,9 +55,10 @@ pub struct Image {
     /// As of the applied entry, like the state in `slot`.
     pub membership: Membership,
     pub entries: Entries,
-    /// A start record has neither of these.
+    /// A start record has none of these.
     pub doubts: Vec<Doubt>,
     pub log_only: Option<LogOnly>,
+    pub fenced: bool,
 }
 
 /// An [`Image`] that borrows from a running replica.
@@ -69,6 +71,7 @@ pub struct ImageRef<'a> {
     pub entries: &'a Entries,
     pub doubts: &'a [Doubt],
     pub log_only: Option<LogOnly>,
+    pub fenced: bool,
 }
 
 /// A shard's record in a checkpoint.
@@ -110,6 +113,7 @@ pub enum Record<'a> {
     Doubts(Vec<Doubt>),
     /// The state is durable already.
     Refilled(Slot, EntryId),
+    Fenced(bool),
 }
 
 /// Appends records about one replica.
@@ -155,6 +159,10 @@ impl<'a> RecordWriter<'a> {
         applied.encode(out);
     }
 
+    pub fn fenced(self, fenced: bool) {
+        self.begin(7).push(fenced.into());
+    }
+
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
         self.out.varint(self.shard.0.into());
         self.out.varint(self.serial.into());
@@ -179,6 +187,7 @@ impl<'a> Record<'a> {
             4 => Record::Rebased(EntryId::decode(input)?, Box::new(Membership::decode(input)?)),
             5 => Record::Doubts(decode_doubts(input)?),
             6 => Record::Refilled(Slot(input.varint32()?), EntryId::decode(input)?),
+            7 => Record::Fenced(input.byte()? != 0),
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -217,9 +226,18 @@ impl Image {
     }
 
     pub fn as_ref(&self) -> ImageRef<'_> {
-        let Image { slot, tokens, vote, commit, ref membership, ref entries, ref doubts, log_only } =
-            *self;
-        ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only }
+        let Image {
+            slot,
+            tokens,
+            vote,
+            commit,
+            ref membership,
+            ref entries,
+            ref doubts,
+            log_only,
+            fenced,
+        } = *self;
+        ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only, fenced }
     }
 
     fn decode(input: &mut Decoder) -> Result<Image, Malformed> {
@@ -240,6 +258,7 @@ impl Image {
             entries,
             doubts: vec![],
             log_only: None,
+            fenced: false,
         })
     }
 }
@@ -251,13 +270,14 @@ impl Saved {
         out.varint(as_of.0);
         if let Some(image) = image {
             image.encode(&mut out);
-            let has_more = !image.doubts.is_empty() || image.log_only.is_some();
+            let has_more = !image.doubts.is_empty() || image.log_only.is_some() || image.fenced;
             if has_more || !image.entries.marks().is_empty() {
                 history::encode(image.entries, &mut out);
             }
             if has_more {
                 encode_doubts(image.doubts, &mut out);
                 image.log_only.inspect(|it| it.encode(&mut out));
+                out.extend(image.fenced.then_some(1));
             }
         }
         out
@@ -272,7 +292,9 @@ impl Saved {
             if !input.is_empty() {
                 image.doubts = decode_doubts(input)?;
             }
-            image.log_only = (!input.is_empty()).then(|| LogOnly::decode(input)).transpose()?;
+            // The one takes several bytes, and the other just one.
+            image.log_only = (input.0.len() > 1).then(|| LogOnly::decode(input)).transpose()?;
+            image.fenced = !input.is_empty() && input.byte()? != 0;
         }
         Ok(Saved { serial, as_of, image })
     }
@@ -341,6 +363,8 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
                 let (count, bytes) = (entries.len(), entries.byte_len());
                 format!("{count} entries from {first}, {bytes} bytes, commit {commit}")
             }
+            Record::Fenced(true) => "is fenced".into(),
+            Record::Fenced(false) => "is no longer fenced".into(),
             Record::Removed => "is removed".into(),
             Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
             Record::Refilled(slot, applied) => {
@@ -377,6 +401,7 @@ mod tests {
                 entries,
                 doubts: &[],
                 log_only: None,
+                fenced: false,
             };
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));

@@ -107,7 +107,7 @@ impl Host {
     }
 
     pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
-        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.report())
+        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.report(self.syncs.synced))
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {

@@ -93,6 +93,7 @@ impl Replica {
             entries,
             doubts: Vec::new(),
             log_only: None,
+            fenced: false,
         };
         Replica::start(shard, id, image, state, env, out)
     }
@@ -118,6 +119,7 @@ impl Replica {
             entries: Entries::new(header.applied),
             doubts: Vec::new(),
             log_only: None,
+            fenced: false,
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
             let later = earlier.entries().from(header.applied.index.next());
@@ -186,6 +188,9 @@ impl Replica {
         self.restart_log(self.consensus.term(), after, &membership, env, out);
         self.end_log_only(out);
         self.records(out).start(self.image());
+        if self.fenced {
+            self.records(out).fenced(true);
+        }
     }
 
     /// For a record that is neither a vote nor entries.
@@ -245,6 +250,11 @@ impl Replica {
         self.membership.has_quorum(|voter| is_ahead(voter.id)).then_some(batch)
     }
 
+    /// A rescue waits for this, so it must not be said of a fence that a crash could undo.
+    pub(super) fn is_durably_fenced(&self, synced: BatchNo) -> bool {
+        self.fenced && self.disk.last_batch <= synced
+    }
+
     pub(super) fn has_synced_vote(&self, env: &Env) -> bool {
         self.disk.vote_batch <= env.synced
     }
@@ -270,6 +280,7 @@ impl Replica {
             entries: self.consensus.entries(),
             doubts: self.doubts(),
             log_only: self.log_only(),
+            fenced: self.fenced,
         }
     }
 

@@ -10,8 +10,8 @@
 //! - An operator chooses it to carry on from: see `rescue`.
 //!
 //! A replica that a rescue has passed over is *fenced*, and kept on the same terms: the copy that
-//! was chosen may yet turn out to be damaged. That is not durable. If it campaigns after a restart,
-//! it is fenced again.
+//! was chosen may yet turn out to be damaged. That is recorded, since a restart also forgets
+//! damage, and two such replicas would then be a majority of the old group.
 
 use flotilla_types::Life;
 
@@ -43,6 +43,11 @@ impl Replica {
         } else if let Body::Status(status) = message.body {
             out.statuses.push((self.shard, message.from, *status));
         } else {
+            // The rescue never came, or was undone by a restore. So its group must replace it.
+            let is_led = matches!(message.body, Body::Append { .. } | Body::Ping { .. });
+            if is_led && message.to == self.id && !self.quarantined {
+                self.tell(message.from, Body::Diverged { replica: self.id }, out);
+            }
             answer_absent(self.shard, &message, out);
         }
     }
@@ -57,9 +62,20 @@ impl Replica {
         if message.body == Body::Removed {
             self.removed = true;
         } else {
-            self.fenced = true;
-            self.rejoin = None;
-            self.step_down(Reason::Removed, env, out);
+            self.fence(env, out);
+        }
+    }
+
+    pub(super) fn fence(&mut self, env: &Env, out: &mut Outbox) {
+        self.set_fenced(true, env, out);
+        self.rejoin = None;
+        self.step_down(Reason::Removed, env, out);
+    }
+
+    pub(super) fn set_fenced(&mut self, fenced: bool, env: &Env, out: &mut Outbox) {
+        if std::mem::replace(&mut self.fenced, fenced) != fenced {
+            self.records(out).fenced(fenced);
+            self.note_recorded(env);
         }
     }
 

@@ -62,7 +62,7 @@ impl Replica {
         if !has_elected && self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env) {
             // The peers that a strict rejoin waits for will never answer.
             self.rejoin = None;
-            self.fenced = false;
+            self.set_fenced(false, env, out);
             self.track_leadership(env, out);
         }
     }

@@ -1,7 +1,7 @@
 //! Which copy `recover` carries on from when some are damaged, and what becomes of the others.
 
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
-use flotilla_multiraft::{HighWater, Host};
+use flotilla_multiraft::{HighWater, Host, ShardReport};
 use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId};
 
@@ -167,6 +167,52 @@ fn an_order_that_leaves_no_room_to_leap_is_ignored() {
             sim.run_for(secs(1));
             assert!(sim.host(leader).unwrap().shard_report(ROOM).unwrap().term < 100);
             assert_eq!(sim.read_log(ROOM), ["before"]);
+        });
+    }
+}
+
+/// The survivor is out of reach from the start, so it can tell them nothing.
+#[test]
+fn two_damaged_replicas_that_were_passed_over_never_act_as_the_old_group() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let [a, b, c] = fill(sim);
+        sim.back_up(c);
+        append(sim, ROOM, "on the damaged ones");
+        sim.run_for(ms(500));
+        sim.inject(Fault::Restore(c, Restore::Blocks));
+        stop_for_damage(sim, a);
+        stop_for_damage(sim, b);
+        sim.heal_all();
+        sim.run_for(secs(10));
+        sim.inject(sim.isolation(c));
+        assert!(sim.recover_shards() > 0);
+
+        // First from the log, and then from a checkpoint.
+        for _ in 0..2 {
+            for node in [a, b] {
+                let loss = sim.inject(Fault::PowerLoss(node));
+                sim.heal(&loss);
+            }
+            let leads = |(node, it): (_, ShardReport)| node != c && it.leader == Some(node);
+            assert!(!sim.run_until(ms(100), secs(40), |sim| sim.replicas(ROOM).any(leads)));
+        }
+        sim.heal_all();
+        sim.wait_until_settled();
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+/// As when `recover` is interrupted, and the group then finds that it can go on.
+#[test]
+fn a_replica_that_was_fenced_in_vain_is_replaced() {
+    for victim in 0..2 {
+        each_seed(Shape::plain(3, 1), |sim| {
+            let victim = fill(sim)[victim];
+            assert!(sim.fence(ROOM, vec![victim]));
+            append(sim, ROOM, "without it");
+            sim.run_for(secs(10));
+            assert!(!sim.host(victim).unwrap().shard_report(ROOM).unwrap().fenced);
+            assert_eq!(sim.peek_log(victim, ROOM).unwrap(), ["old", "without it"]);
         });
     }
 }
