@@ -47,6 +47,8 @@
 - [The refill of a node gave up the only readable copy of a shard](bug-refill-gave-up-the-only-readable-copy.md)
 - [A read error that passed left a shard down](bug-passing-read-error-left-a-shard-down.md)
 - [Two replicas that `recover` passed over could act as the old group](bug-passed-over-replicas-acted-as-the-old-group.md)
+- [`recover` could not use a diverged copy, nor do without one](bug-recover-could-not-use-a-diverged-copy.md)
+- [A replica with bad memory answers wrongly until the scrub (open)](bug-bad-memory-answers-wrongly.md)
 
 ## Earlier ones
 

@@ -255,6 +255,7 @@ pub(crate) async fn own_shard_reports(
         quarantined: report.quarantined || report.fenced,
         committed: report.committed,
         damaged: report.stopped == Some(StopReason::Damaged),
+        diverged: report.diverged,
         old_state_term: report.log_only.unwrap_or_default().0,
         old_state_index: report.log_only.unwrap_or_default().1,
         beyond_log: ids(&report.beyond_log),

@@ -109,6 +109,14 @@ impl Membership {
         id.serial < self.next_serial && self.get(id).is_none()
     }
 
+    /// Whether another member is to take the place of `member`, on the same disk.
+    pub fn has_successor(&self, member: &Member) -> bool {
+        self.members.iter().any(|it| {
+            (it.id.node, it.life) == (member.id.node, member.life)
+                && it.id.serial > member.id.serial
+        })
+    }
+
     /// Whether the members that `agree` are a majority: of both halves, if joint.
     pub fn has_quorum(&self, mut agree: impl FnMut(&Member) -> bool) -> bool {
         let (mut old_lead, mut new_lead) = (0, 0);

@@ -181,6 +181,8 @@ pub struct ShardReport {
     pub quarantined: bool,
     /// Its group has gone on without it, and it is kept as if it were quarantined.
     pub fenced: bool,
+    /// The scrub has found its state to differ from the others'.
+    pub diverged: bool,
     pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,

@@ -75,6 +75,7 @@ fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {
         "last_term": survivor.map(|end| end.last_term),
         "last_index": survivor.map(|end| end.last_index),
         "quarantined": survivor.map(|it| it.quarantined),
+        "diverged": survivor.map(|it| it.diverged),
         "passed_over": survivor.and_then(|it| it.passed_over),
     })
 }
@@ -136,6 +137,12 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
 /// What the operator may want to copy away first.
 fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
     for Rescue { shard, survivor, .. } in &recovery.rescues {
+        if survivor.is_some_and(|it| it.diverged) {
+            writeln!(
+                text,
+                "shard {shard} has only a copy that the scrub found to differ: some of its data is wrong"
+            )?;
+        }
         if let Some(other) = survivor.and_then(|it| it.passed_over) {
             writeln!(
                 text,

@@ -5,6 +5,7 @@ use std::os::unix::fs::FileExt;
 
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
+use flotilla_known_issue::known_issue;
 use flotilla_types::ShardId;
 use rustix::process::Signal;
 
@@ -73,6 +74,17 @@ async fn nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_
     }
 }
 
+fn damage_the_wal_of_the_first(cluster: &Cluster) {
+    for segment in fs::read_dir(cluster.data_dir(0).join("wal")).unwrap() {
+        let path = segment.unwrap().path();
+        let at = fs::read(&path).unwrap().windows(19).position(|it| it == b"where-the-damage-is");
+        if let Some(at) = at {
+            let file = fs::File::options().write(true).open(&path).unwrap();
+            file.write_all_at(b"?", at as u64).unwrap();
+        }
+    }
+}
+
 #[tokio::test]
 async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     let mut cluster = Cluster::start().await;
@@ -85,14 +97,7 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     cluster.run("put lobby topic after-the-damage").await.text();
     cluster.kill([0, 2]);
 
-    for segment in fs::read_dir(cluster.data_dir(0).join("wal")).unwrap() {
-        let path = segment.unwrap().path();
-        let at = fs::read(&path).unwrap().windows(19).position(|it| it == b"where-the-damage-is");
-        if let Some(at) = at {
-            let file = fs::File::options().write(true).open(&path).unwrap();
-            file.write_all_at(b"?", at as u64).unwrap();
-        }
-    }
+    damage_the_wal_of_the_first(&cluster);
     cluster.wipe(1);
     cluster.wipe(2);
     cluster.restart_all();
@@ -109,6 +114,25 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     assert!(report.contains("node 1 has files that could not be read"), "{report}");
     cluster.await_whole().await;
     before.verify(&cluster).await;
+}
+
+#[tokio::test]
+#[known_issue("Recovery cannot use what lies past the damage in a last copy")]
+async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1]);
+    cluster.run("put lobby topic where-the-damage-is").await.text();
+    cluster.run("put lobby topic after-the-damage").await.text();
+    cluster.kill([0, 2]);
+    damage_the_wal_of_the_first(&cluster);
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.restart_all();
+    await_new_life(&cluster, 0).await;
+    await_leaderless(&cluster, 8).await;
+
+    cluster.run("recover --accept-data-loss").await.text();
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "after-the-damage");
 }
 
 #[tokio::test]

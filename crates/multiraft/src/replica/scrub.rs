@@ -193,10 +193,6 @@ impl Replica {
     /// Whether `member` must be replaced although its node is wanted. A node holds one replica of
     /// a shard, so the membership itself shows this once the successor has been added.
     pub(super) fn is_discarded(&self, member: &Member) -> bool {
-        let succeeds = |it: &Member| {
-            (it.id.node, it.life) == (member.id.node, member.life)
-                && it.id.serial > member.id.serial
-        };
-        self.diverged() == Some(member.id) || self.membership.members.iter().any(succeeds)
+        self.diverged() == Some(member.id) || self.membership.has_successor(member)
     }
 }

@@ -1,5 +1,6 @@
 //! Which copy `recover` carries on from when some are damaged, and what becomes of the others.
 
+use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
 use flotilla_multiraft::{HighWater, Host, ShardReport};
 use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
@@ -215,4 +216,63 @@ fn a_replica_that_was_fenced_in_vain_is_replaced() {
             assert_eq!(sim.peek_log(victim, ROOM).unwrap(), ["old", "without it"]);
         });
     }
+}
+
+/// Returns the leader, a follower that the scrub has just found to differ, and the third.
+fn find_a_diverged_copy(sim: &mut Sim) -> [NodeId; 3] {
+    let [_, victim, _] = cast(sim, ROOM);
+    let absence = sim.inject(Fault::Kill(victim));
+    append(sim, ROOM, "the truth");
+    sim.garble(victim, "the truth");
+    sim.heal(&absence);
+    sim.wait_until_settled();
+    sim.garble(victim, "nothing more");
+    let is_found = |sim: &mut Sim| sim.host(victim).unwrap().shard_report(ROOM).unwrap().diverged;
+    assert!(sim.run_until(ms(1) / 10, secs(20), is_found));
+    let leader = sim.leader(ROOM).unwrap();
+    [leader, victim, sim.nodes().into_iter().find(|it| ![leader, victim].contains(it)).unwrap()]
+}
+
+fn with_frequent_scrubs() -> Shape {
+    let mut shape = Shape::plain(3, 1);
+    shape.config.scrub_interval = Some(secs(10));
+    shape
+}
+
+#[test]
+fn a_diverged_copy_is_used_if_it_is_the_last() {
+    each_seed(with_frequent_scrubs(), |sim| {
+        let [a, _, c] = find_a_diverged_copy(sim);
+        sim.inject(Fault::Wipe(a));
+        sim.inject(Fault::Wipe(c));
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["uhe truth"]);
+    });
+}
+
+#[test]
+fn a_sound_copy_is_preferred_to_one_that_has_diverged() {
+    for lost in [0, 2] {
+        each_seed(with_frequent_scrubs(), |sim| {
+            let lost = find_a_diverged_copy(sim)[lost];
+            sim.inject(Fault::Wipe(lost));
+            recover(sim);
+            append(sim, ROOM, "after");
+            assert_eq!(sim.read_log(ROOM), ["the truth", "after"]);
+        });
+    }
+}
+
+#[test]
+#[known_issue("Bad memory gives wrong answers until the scrub")]
+fn a_replica_whose_memory_has_altered_a_record_does_not_serve_it() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        let [victim, ..] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(victim));
+        append(sim, ROOM, "the truth");
+        sim.garble(victim, "the truth");
+        sim.heal(&absence);
+        sim.run_for(secs(20));
+        assert_eq!(sim.read_log(ROOM), ["the truth"]);
+    });
 }
