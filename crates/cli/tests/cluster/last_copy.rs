@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
@@ -9,7 +10,7 @@ use flotilla_known_issue::known_issue;
 use flotilla_types::ShardId;
 use rustix::process::Signal;
 
-use crate::harness::{Cluster, Load, eventually, read_all};
+use crate::harness::{Cluster, Load, append, eventually, read_all};
 
 async fn await_leaderless(cluster: &Cluster, shards: u32) {
     eventually("all are up, and none leads", async || {
@@ -74,13 +75,15 @@ async fn nine_nodes_restored_from_snapshots_of_different_moments_keep_what_they_
     }
 }
 
-fn damage_the_wal_of_the_first(cluster: &Cluster) {
-    for segment in fs::read_dir(cluster.data_dir(0).join("wal")).unwrap() {
-        let path = segment.unwrap().path();
-        let at = fs::read(&path).unwrap().windows(19).position(|it| it == b"where-the-damage-is");
-        if let Some(at) = at {
-            let file = fs::File::options().write(true).open(&path).unwrap();
-            file.write_all_at(b"?", at as u64).unwrap();
+/// Damages `text` wherever a file in `folder` holds it.
+fn overwrite(folder: &Path, text: &[u8]) {
+    for entry in fs::read_dir(folder).unwrap() {
+        let path = entry.unwrap().path();
+        let file = fs::File::options().write(true).open(&path).unwrap();
+        for (at, window) in (0..).zip(fs::read(&path).unwrap().windows(text.len())) {
+            if window == text {
+                file.write_all_at(b"?", at).unwrap();
+            }
         }
     }
 }
@@ -97,7 +100,7 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     cluster.run("put lobby topic after-the-damage").await.text();
     cluster.kill([0, 2]);
 
-    damage_the_wal_of_the_first(&cluster);
+    overwrite(&cluster.data_dir(0).join("wal"), b"where-the-damage-is");
     cluster.wipe(1);
     cluster.wipe(2);
     cluster.restart_all();
@@ -116,15 +119,16 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     before.verify(&cluster).await;
 }
 
+/// It passes only if a checkpoint happens to come right after the writes.
 #[tokio::test]
-#[known_issue("Recovery cannot use what lies past the damage in a last copy")]
+#[known_issue("Recovery cannot use what lies past the damage in a last copy", sometimes)]
 async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
     let mut cluster = Cluster::start().await;
     cluster.kill([1]);
     cluster.run("put lobby topic where-the-damage-is").await.text();
     cluster.run("put lobby topic after-the-damage").await.text();
     cluster.kill([0, 2]);
-    damage_the_wal_of_the_first(&cluster);
+    overwrite(&cluster.data_dir(0).join("wal"), b"where-the-damage-is");
     cluster.wipe(1);
     cluster.wipe(2);
     cluster.restart_all();
@@ -133,6 +137,40 @@ async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
 
     cluster.run("recover --accept-data-loss").await.text();
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "after-the-damage");
+}
+
+#[tokio::test]
+async fn two_damaged_replicas_are_fenced_and_their_shard_carries_on_from_a_quarantined_copy() {
+    let mut cluster = Cluster::stopped(3, "checkpoint_bytes = '256 KiB'");
+    cluster.found(3, 1).await;
+    // Nothing that compression could shorten.
+    let scramble = |n: u64| format!("{:016x}", n.wrapping_mul(0x9e37_79b9_7f4a_7c15));
+    let value: String = (1..100).map(scramble).collect();
+    cluster.run(&format!("put lobby topic {value}")).await.text();
+    let client = cluster.client().await;
+    for node in cluster.nodes() {
+        let checkpoints = async || cluster.metric(node, "flotilla_checkpoints_total").await;
+        let before = checkpoints().await;
+        while checkpoints().await < before + 2 {
+            client.write(append("filler", vec![0; 100_000])).await.unwrap();
+        }
+    }
+    cluster.kill(cluster.nodes());
+    for node in [0, 1] {
+        overwrite(&cluster.data_dir(node).join("state"), &value.as_bytes()[800..812]);
+    }
+    cluster.shell("rm node-2/identity").await;
+    cluster.restart_all();
+    await_new_life(&cluster, 2).await;
+
+    eventually("the shard is rescued", async || {
+        cluster.run("get lobby topic --timeout 1s").await;
+        let outcome = cluster.run("recover --accept-data-loss --timeout 10s").await;
+        outcome.stdout.contains("shard 0 carries on from node 3")
+    })
+    .await;
+    cluster.await_whole().await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), value);
 }
 
 #[tokio::test]
