@@ -49,6 +49,7 @@
 - [Two replicas that `recover` passed over could act as the old group](bug-passed-over-replicas-acted-as-the-old-group.md)
 - [`recover` could not use a diverged copy, nor do without one](bug-recover-could-not-use-a-diverged-copy.md)
 - [A replica with bad memory answers wrongly until the scrub (open)](bug-bad-memory-answers-wrongly.md)
+- [A Rust client's followers waited for over 5 s on a lossy link](bug-rust-followers-waited-on-a-lossy-link.md)
 
 ## Earlier ones
 

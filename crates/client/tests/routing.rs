@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed, Options};
+use flotilla_known_issue::known_issue;
 use flotilla_types::{Limit, Token};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -306,21 +307,31 @@ async fn a_node_in_an_earlier_epoch_than_the_client_has_seen_is_not_believed() {
 }
 
 /// On any other, a lossy link keeps them waiting while the pings say that all is well.
-#[tokio::test]
-async fn the_followers_of_a_node_share_the_connection_that_is_pinged() {
+async fn assert_followers_share_the_connection_that_is_pinged(count: usize) {
     // A busy machine may make the client dial again.
     for _ in 0..5 {
         let cluster = Cluster::start();
         cluster.state().replicas = vec![1, 0, 0];
         let client = cluster.client(PATIENT).await;
         append(&client).await.unwrap();
-        let mut followers = Vec::from_iter((0..50).map(|_| client.follow("room", "log", 0)));
+        let mut followers = Vec::from_iter((0..count).map(|_| client.follow("room", "log", 0)));
         assert!(join_all(followers.iter_mut().map(|it| it.next())).await.iter().all(Result::is_ok));
         if cluster.state().connections.len() == 1 {
             return;
         }
     }
     panic!("some follow on another connection");
+}
+
+#[tokio::test]
+async fn fifty_followers_of_a_node_share_the_connection_that_is_pinged() {
+    assert_followers_share_the_connection_that_is_pinged(50).await;
+}
+
+#[tokio::test]
+#[known_issue("Very many Rust followers wait on a lossy link")]
+async fn a_thousand_followers_of_a_node_share_the_connection_that_is_pinged() {
+    assert_followers_share_the_connection_that_is_pinged(1000).await;
 }
 
 #[tokio::test]
