@@ -13,3 +13,6 @@ Go and Python now also release the held calls to a leader that has kept the scou
 **Tests.** `steady_callers_resume_after_an_outage_that_outlasts_their_timeout` in Rust, `outage_test.go` and `test_outage.py`.
 
 **Cost.** Such a search ends with one more read, and may go on for one timeout after its last caller has left.
+
+**What did not help enough.** With a dead node and a voter whose syncs take 1.2 s, held calls in Go and Python still waited 8.2 to 9.5 s in three runs on idle cores,
+where a plain stream waited 6.1 s. In a fourth, on busy cores, they waited 11 and 16 s. That is part of the known issue of a slow disk beside a dead node.
