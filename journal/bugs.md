@@ -50,6 +50,7 @@
 - [`recover` could not use a diverged copy, nor do without one](bug-recover-could-not-use-a-diverged-copy.md)
 - [A replica with bad memory answers wrongly until the scrub (open)](bug-bad-memory-answers-wrongly.md)
 - [A Rust client's followers waited for over 5 s on a lossy link](bug-rust-followers-waited-on-a-lossy-link.md)
+- [A seed with a new disk never rejoined, and advised an `init` that founded a second cluster](bug-emptied-seed-never-rejoined.md)
 
 ## Earlier ones
 

@@ -20,6 +20,7 @@ use tonic::Status;
 
 use crate::dial::{FAN_OUT, call, is_refusal};
 use crate::new_rack::seat_for;
+use crate::upkeep::INVITED_WITHIN;
 use crate::wire::introduction::Allegiance;
 use crate::{blocking, wire};
 
@@ -80,7 +81,13 @@ pub enum InitError {
 /// Founds a cluster on every node that can be found from `options.addrs`. Nodes are numbered in
 /// the order of their addresses.
 pub async fn init(options: &InitOptions) -> Result<Founded, InitError> {
-    let (nodes, dialer) = (discover(options).await?, &options.dialer);
+    let (mut nodes, dialer) = (discover(options).await?, &options.dialer);
+    // A node that has only just started may yet hear that it has a seat in a cluster, and a new disk.
+    let youngest = nodes.values().map(|node| Duration::from_millis(node.uptime_ms)).min();
+    if let Some(wait) = youngest.and_then(|uptime| INVITED_WITHIN.checked_sub(uptime)) {
+        sleep(wait).await;
+        nodes = discover(options).await?;
+    }
     if let Some((addr, cluster)) =
         nodes.iter().find_map(|(addr, node)| Some((addr, membership(node)?)))
     {

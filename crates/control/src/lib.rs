@@ -34,6 +34,7 @@ mod upkeep;
 pub use admin::{Admin, AdminError};
 pub use control::{Control, ControlError, Settings};
 pub use init::{Founded, InitError, InitOptions, init};
+pub use join::ABOUT_INIT;
 pub use local::LocalNode;
 pub use overview::{Overview, ShardSummary};
 pub use recover::{RecoverError, Recovery, Rescue};

@@ -2,6 +2,8 @@
 //! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
 //! lost its replicas, its own return, and shards that wait for room.
 //!
+//! It also invites the nodes that it misses, in case they know nobody to ask.
+//!
 //! Each is worked out afresh from the present state, so anything lost is simply said again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,10 +12,11 @@ use std::time::Duration;
 use flotilla_placement::{NodeInfo, NodeState};
 use flotilla_types::ShardId;
 use futures::future::join_all;
-use tokio::time::{Instant, sleep};
+use rand::seq::IteratorRandom;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::control::Shared;
-use crate::dial::{call, is_refusal};
+use crate::dial::{Client, call, is_refusal};
 use crate::dial_back::{self, Reachability};
 use crate::wire::change::Kind;
 use crate::{LocalNode, Membership, controller, spread, wire};
@@ -21,6 +24,10 @@ use crate::{LocalNode, Membership, controller, spread, wire};
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
 const SILENCE_EVERY: Duration = Duration::from_secs(2);
+const INVITE_EVERY: Duration = Duration::from_millis(500);
+const INVITE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that a cluster misses is invited within this time, if it can be reached.
+pub(crate) const INVITED_WITHIN: Duration = Duration::from_millis(1250);
 /// How often, within `dead_after`, a node has others dial it, and room is sought for shards.
 const CHECKS: u32 = 5;
 
@@ -30,7 +37,9 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
         report_silence(node),
         report_reachability(node),
         report_lack_of_room(node),
-        report_empty_disk(node)
+        report_empty_disk(node),
+        invite_the_missing(node),
+        invite_the_removed(node)
     );
 }
 
@@ -161,15 +170,53 @@ async fn report_silence<L: LocalNode>(node: &Shared<L>) {
     }
 }
 
-/// A neighbour may be silent because it is dead, has lost its disk, or takes this node for removed.
-async fn mind_silent<L: LocalNode>(node: &Shared<L>, seat: &NodeInfo, silent_for: Duration) {
-    let invitation = wire::Invitation { addr: node.settings.advertise.clone() };
-    let invite = call(&node.settings.dialer, &seat.addr, LOOK_EVERY, |mut peer| async move {
-        peer.invite(invitation).await
-    });
-    if invite.await.is_ok() {
-        spread::ask_if_removed(node, &seat.addr).await;
+/// A silent neighbour may have lost its disk. A dead node has no neighbours, and those that it remembers
+/// may all be gone, so the directory's nodes stand in for them.
+async fn invite_the_missing<L: LocalNode>(node: &Shared<L>) {
+    let (mut version, mut expected) = (0, BTreeSet::new());
+    let mut next_round = Instant::now() + INVITE_EVERY;
+    loop {
+        sleep_until(next_round).await;
+        next_round = Instant::now() + INVITE_EVERY;
+        let Membership { node: me, map } = node.member();
+        if version != map.version() {
+            (version, expected) = (map.version(), spread::neighbours(&map, me));
+            if map.replicas(ShardId::DIRECTORY).contains(&me) {
+                let dead = map.nodes().iter().filter(|seat| seat.state == NodeState::Dead);
+                expected.extend(dead.map(|seat| seat.id).filter(|&id| id != me));
+            }
+        }
+        let up: BTreeSet<_> =
+            node.local.peers().iter().filter(|it| it.up).map(|it| it.node).collect();
+        let missing = expected.difference(&up).filter_map(|&id| map.node(id));
+        join_all(missing.map(|seat| invite(node, seat)).collect::<Vec<_>>()).await;
     }
+}
+
+/// A node that was removed while it was away may have nobody left to learn it from. Their number only
+/// grows, so one node tries one of them at a time.
+async fn invite_the_removed<L: LocalNode>(node: &Shared<L>) {
+    loop {
+        sleep(SILENCE_EVERY).await;
+        let Membership { node: me, map } = node.member();
+        let removed = map.nodes().iter().filter(|seat| seat.state == NodeState::Removed);
+        let seat = removed.choose(&mut rand::rng());
+        if let Some(seat) = seat.filter(|_| map.replicas(ShardId::DIRECTORY)[0] == me) {
+            invite(node, seat).await;
+        }
+    }
+}
+
+async fn invite<L>(node: &Shared<L>, seat: &NodeInfo) {
+    let is_removed = seat.state == NodeState::Removed;
+    let invitation = wire::Invitation { addr: node.settings.advertise.clone(), is_removed };
+    let invite = |mut peer: Client| async move { peer.invite(invitation).await };
+    call(&node.settings.dialer, &seat.addr, INVITE_TIMEOUT, invite).await.ok();
+}
+
+/// A neighbour may be silent because it is dead, or takes this node for removed.
+async fn mind_silent<L: LocalNode>(node: &Shared<L>, seat: &NodeInfo, silent_for: Duration) {
+    timeout(LOOK_EVERY, spread::ask_if_removed(node, &seat.addr)).await.ok();
     if silent_for >= node.settings.dead_after && seat.state.holds_replicas() {
         tell(node, Kind::Silent(seat.id.0)).await;
     }

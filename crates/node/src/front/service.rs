@@ -7,6 +7,7 @@ use axum::Router;
 use axum::extract::{Request as Call, State};
 use axum::routing::any;
 use bytes::Bytes;
+use flotilla_control::ABOUT_INIT;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server::{Store, StoreServer};
 use flotilla_proto::{
@@ -192,7 +193,7 @@ impl Store for StoreService {
     async fn routes(&self, request: Request<v1::RoutesRequest>) -> Outcome<v1::RoutesReply> {
         let routes =
             self.0.control.routes(request.get_ref().since_version).await.ok_or_else(|| {
-                Status::unavailable("this node is not part of a cluster yet; run `flotilla init`")
+                Status::unavailable(format!("this node is not part of a cluster yet. {ABOUT_INIT}"))
             })?;
         self.0.context(&request).map_err(status_from_error)?;
         Ok(Response::new(routes))

@@ -27,6 +27,8 @@ pub struct Cluster {
     processes: Vec<Option<Child>>,
     /// Every node names the first so many in `--join`.
     seeds: usize,
+    /// Takes the place of those.
+    join: Option<String>,
     /// Added to these nodes' command lines.
     flags: BTreeMap<usize, String>,
     secured: bool,
@@ -59,6 +61,7 @@ impl Cluster {
             host: Ipv4Addr::from_bits(127 << 24 | unique),
             processes,
             seeds: 3,
+            join: None,
             flags: BTreeMap::new(),
             secured: false,
             has_fake_clocks: false,
@@ -110,6 +113,11 @@ impl Cluster {
     /// Takes effect as the node restarts. `flags` is split at spaces.
     pub fn set_flags(&mut self, node: usize, flags: &str) {
         self.flags.insert(node, flags.into());
+    }
+
+    /// Takes effect as nodes restart.
+    pub fn set_join(&mut self, seeds: &[String]) {
+        self.join = Some(seeds.join(","));
     }
 
     /// Gives each node a wall clock of its own, as it restarts.
@@ -183,6 +191,7 @@ impl Cluster {
         let (addr, http) = (self.addr(node), self.http(node));
         let join =
             self.nodes().take(self.seeds).map(|seed| self.addr(seed)).collect::<Vec<_>>().join(",");
+        let join = self.join.clone().unwrap_or(join);
         let mut command = Command::new(BINARY);
         command
             .envs(self.env.iter().copied())

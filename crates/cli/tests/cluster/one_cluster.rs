@@ -1,0 +1,76 @@
+//! Whatever has become of its nodes, no command makes two clusters of one.
+
+use crate::harness::{Cluster, eventually, run};
+
+async fn state_of(cluster: &Cluster, id: u32, through: usize) -> String {
+    let status =
+        run(&format!("status --json --addr {} --timeout 90s", cluster.addr(through))).await.json();
+    let seat = status["nodes"].as_array().unwrap().iter().find(|seat| seat["id"] == id);
+    seat.map_or("", |seat| seat["state"].as_str().unwrap()).into()
+}
+
+#[tokio::test]
+async fn a_seed_that_knows_only_itself_by_another_name_rejoins_with_a_new_disk() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.set_join(&[cluster.addr(0).replace(':', ":0")]);
+    cluster.found(3, 8).await;
+    cluster.kill([0]);
+    cluster.wipe(0);
+    cluster.restart(0);
+    cluster.await_whole().await;
+}
+
+#[tokio::test]
+async fn seeds_that_have_all_lost_their_disks_rejoin_and_found_nothing() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.set_join(&cluster.addrs()[..2]);
+    cluster.nodes().for_each(|node| cluster.set_flags(node, &format!("--rack {}", node / 2)));
+    cluster.found(6, 8).await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([0, 1]);
+    for seed in [0, 1] {
+        cluster.wipe(seed);
+        cluster.restart(seed);
+    }
+    // Their neighbours have found them by now, however busy the machine.
+    for seed in [0, 1] {
+        let has_seat = async || cluster.log_text(seed).matches("recovered").count() > 1;
+        eventually("the seed has its seat", has_seat).await;
+    }
+    let init = format!("init --shards 8 --addr {} --timeout 90s", cluster.addr(0));
+    run(&init).await.fails(1, "already belongs to cluster");
+    cluster.await_whole().await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn a_seed_that_was_given_up_for_dead_rejoins_with_a_new_disk_while_another_is_down() {
+    let mut cluster = Cluster::stopped(6, "dead_after = '2s'");
+    cluster.set_join(&cluster.addrs()[..2]);
+    cluster.found(6, 8).await;
+    for seed in [0, 1] {
+        cluster.kill([seed]);
+        eventually("its replicas are rebuilt", async || {
+            let status = cluster.status().await;
+            status.nodes[seed].state == "dead" && status.moving + status.under_replicated == 0
+        })
+        .await;
+    }
+    cluster.wipe(0);
+    cluster.restart(0);
+    eventually("it is active", async || state_of(&cluster, 1, 5).await == "active").await;
+}
+
+#[tokio::test]
+async fn a_node_whose_seed_may_be_of_another_cluster_neither_follows_an_invitation_nor_founds() {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.found(3, 8).await;
+    cluster.kill([0]);
+    cluster.wipe(0);
+    cluster.set_join(&[cluster.addr(3)]);
+    cluster.restart(0);
+    eventually("it says why", async || cluster.log_text(0).contains("To take that seat")).await;
+    let init = format!("init --shards 8 --addr {}", cluster.addr(0));
+    run(&init).await.fails(1, "already belongs to cluster");
+    assert!(!cluster.status().await.nodes[0].up);
+}
