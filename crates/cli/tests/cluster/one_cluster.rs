@@ -74,3 +74,38 @@ async fn a_node_whose_seed_may_be_of_another_cluster_neither_follows_an_invitati
     run(&init).await.fails(1, "already belongs to cluster");
     assert!(!cluster.status().await.nodes[0].up);
 }
+
+/// Node 3 is down while nodes 1 and 2 are replaced. Those three are all that it knows, and all its seeds.
+async fn with_node_3_left_behind() -> Cluster {
+    let mut cluster = Cluster::stopped(6, "dead_after = '2s'");
+    cluster.found(3, 8).await;
+    cluster.kill([2]);
+    (3..6).for_each(|node| cluster.restart(node));
+    eventually("its replicas are rebuilt", async || {
+        let status = cluster.status().await;
+        let is_settled = status.moving + status.under_replicated == 0;
+        status.nodes.len() == 6 && status.nodes[2].state == "dead" && is_settled
+    })
+    .await;
+    cluster.run("decommission 1 2").await.text();
+    cluster.await_removal(0).await;
+    cluster.await_removal(1).await;
+    cluster
+}
+
+#[tokio::test]
+async fn a_node_that_outlived_its_neighbours_and_seeds_is_active_again() {
+    let mut cluster = with_node_3_left_behind().await;
+    cluster.restart(2);
+    eventually("it is active", async || state_of(&cluster, 3, 5).await == "active").await;
+    let plan = format!("recover --lost 1,2 --dry-run --json --addr {}", cluster.addr(2));
+    assert_eq!(run(&plan).await.json()["rescued"].as_array().unwrap().len(), 0);
+}
+
+#[tokio::test]
+async fn a_node_that_outlived_its_neighbours_and_seeds_learns_that_it_was_removed() {
+    let mut cluster = with_node_3_left_behind().await;
+    cluster.run("decommission 3").await.text();
+    cluster.restart(2);
+    cluster.await_removal(2).await;
+}
