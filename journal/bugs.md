@@ -52,6 +52,7 @@
 - [A Rust client's followers waited for over 5 s on a lossy link](bug-rust-followers-waited-on-a-lossy-link.md)
 - [A seed with a new disk never rejoined, and advised an `init` that founded a second cluster](bug-emptied-seed-never-rejoined.md)
 - [A node that outlived its neighbours reported an outage, and `recover` then forked the cluster](bug-left-behind-node-led-recover-to-fork.md)
+- [`init` founded a new cluster on top of old data](bug-init-founded-over-old-data.md)
 
 ## Earlier ones
 

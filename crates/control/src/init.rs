@@ -70,7 +70,12 @@ pub enum InitError {
         "found only {found} of {wanted} nodes; check that the others name one of them in --join"
     )]
     TooFewNodes { found: usize, wanted: usize },
-    #[error("{0} and {1} have copies of one data directory; empty one of them")]
+    #[error(
+        "the data directory of {0} holds the data of an earlier cluster, which a new one could not read. \
+         Put its membership file back. Or start it on another directory, and do without that data"
+    )]
+    HoldsData(String),
+    #[error("{0} and {1} have copies of one unused data directory; give one of them a new one")]
     Cloned(String, String),
     #[error("init was interrupted at {addr} ({reason}); run it again")]
     Interrupted { addr: String, reason: String },
@@ -92,6 +97,9 @@ pub async fn init(options: &InitOptions) -> Result<Founded, InitError> {
         nodes.iter().find_map(|(addr, node)| Some((addr, membership(node)?)))
     {
         return finish(dialer, &nodes, addr, cluster, options.shards).await;
+    }
+    if let Some((addr, _)) = nodes.iter().find(|(_, node)| node.holds_data) {
+        return Err(InitError::HoldsData(addr.clone()));
     }
     let round = 1 + nodes.values().filter_map(promise).map(|b| b.round).max().unwrap_or(0);
     let map = draw_map(&nodes, options).await?;

@@ -32,7 +32,7 @@ mod throttle;
 mod upkeep;
 
 pub use admin::{Admin, AdminError};
-pub use control::{Control, ControlError, Settings};
+pub use control::{Contents, Control, ControlError, Settings};
 pub use init::{Founded, InitError, InitOptions, init};
 pub use join::ABOUT_INIT;
 pub use local::LocalNode;

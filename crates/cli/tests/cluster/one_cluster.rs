@@ -109,3 +109,28 @@ async fn a_node_that_outlived_its_neighbours_and_seeds_learns_that_it_was_remove
     cluster.restart(2);
     cluster.await_removal(2).await;
 }
+
+#[tokio::test]
+async fn init_refuses_directories_that_hold_data() {
+    let mut cluster = Cluster::start().await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill(cluster.nodes());
+    cluster.shell("mv node-0/membership membership; rm node-?/membership").await;
+    cluster.restart_all();
+    cluster.run("init --shards 4").await.fails(1, "holds the data of an earlier cluster");
+
+    cluster.kill([0]);
+    cluster.shell("mv membership node-0").await;
+    cluster.restart(0);
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn replicas_without_a_membership_are_given_no_other_seat() {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.found(3, 8).await;
+    cluster.kill([2]);
+    cluster.shell("rm node-2/membership").await;
+    cluster.try_node(3, 2).await.fails(1, "has no membership file");
+    assert_eq!(cluster.status().await.nodes.len(), 3);
+}

@@ -122,6 +122,9 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         dead_after: config.dead_after,
         refill_bytes_per_s: config.refill_bytes_per_s(),
         dialer: dialer.clone(),
+        contents: data_dir
+            .contents()
+            .map_err(|error| Failure::DataDir(data_dir.disk.root().into(), error.into()))?,
     };
     let (disk, engine) = (data_dir.disk.clone(), Arc::default());
     let reserve_bytes = config.host().disk_reserve_bytes;
