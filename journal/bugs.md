@@ -53,6 +53,7 @@
 - [A seed with a new disk never rejoined, and advised an `init` that founded a second cluster](bug-emptied-seed-never-rejoined.md)
 - [A node that outlived its neighbours reported an outage, and `recover` then forked the cluster](bug-left-behind-node-led-recover-to-fork.md)
 - [`init` founded a new cluster on top of old data](bug-init-founded-over-old-data.md)
+- [`recover --lost` gave up nodes that were only frozen, and they answered when they thawed](bug-recover-gave-up-frozen-nodes.md)
 
 ## Earlier ones
 

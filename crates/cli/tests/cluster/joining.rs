@@ -15,7 +15,7 @@ async fn await_settled(cluster: &Cluster, states: &[&str]) {
 }
 
 /// Passes connections to `from` on to `to`, until it is aborted.
-async fn forward_port(from: &str, to: String) -> JoinHandle<()> {
+pub async fn forward_port(from: &str, to: String) -> JoinHandle<()> {
     let listener = TcpListener::bind(from).await.unwrap();
     tokio::spawn(async move {
         let mut connections = JoinSet::new();

@@ -1,6 +1,12 @@
 //! Whatever has become of its nodes, no command makes two clusters of one.
 
+use flotilla_proto::v1;
+use flotilla_proto::v1::store_client::StoreClient;
+use futures::future::join_all;
+use rustix::process::Signal;
+
 use crate::harness::{Cluster, eventually, run};
+use crate::joining::forward_port;
 
 async fn state_of(cluster: &Cluster, id: u32, through: usize) -> String {
     let status =
@@ -133,4 +139,59 @@ async fn replicas_without_a_membership_are_given_no_other_seat() {
     cluster.shell("rm node-2/membership").await;
     cluster.try_node(3, 2).await.fails(1, "has no membership file");
     assert_eq!(cluster.status().await.nodes.len(), 3);
+}
+
+#[tokio::test]
+async fn recover_does_not_give_up_nodes_that_are_only_frozen() {
+    let mut cluster = Cluster::start().await;
+    [0, 1].into_iter().for_each(|node| cluster.signal(node, Signal::STOP));
+    let is_alone = async || cluster.metric(2, "flotilla_peers_up").await == 0;
+    eventually("the third hears neither", is_alone).await;
+    let recover = format!("recover --lost 1,2 --accept-data-loss --addr {}", cluster.addr(2));
+    run(&recover).await.fails(1, "may only be frozen");
+    [0, 1].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    cluster.await_whole().await;
+}
+
+/// `recover` finds the two nodes' advertised ports closed, as it would those of a suspended machine.
+#[tokio::test]
+async fn frozen_nodes_that_were_given_up_answer_nothing_when_they_thaw() {
+    let mut cluster = Cluster::stopped(6, "");
+    let mut ports = Vec::new();
+    for node in 0..3 {
+        ports.push(forward_port(&cluster.addr(node + 3), cluster.addr(node)).await);
+        cluster.set_flags(node, &format!("--advertise {}", cluster.addr(node + 3)));
+    }
+    cluster.found(3, 8).await;
+    let (client, rooms) = (cluster.client().await, || (0..40).map(|room| format!("room-{room}")));
+    for room in rooms() {
+        client.put(room, "topic", "old").await.unwrap();
+    }
+    let mut stores = Vec::new();
+    for node in [0, 1] {
+        stores.push(StoreClient::connect(format!("http://{}", cluster.addr(node))).await.unwrap());
+    }
+    for node in [0, 1] {
+        cluster.signal(node, Signal::STOP);
+    }
+    ports[..2].iter().for_each(|port| port.abort());
+    let recover = format!("recover --lost 1,2 --accept-data-loss --addr {}", cluster.addr(2));
+    eventually("they are given up", async || run(&recover).await.status == Some(0)).await;
+    for node in [0, 1] {
+        ports.push(forward_port(&cluster.addr(node + 3), cluster.addr(node)).await);
+    }
+
+    let gets = stores.iter().flat_map(|store| {
+        rooms().map(|room| {
+            let (mut store, get) =
+                (store.clone(), v1::GetRequest { partition: room.into(), key: "topic".into() });
+            tokio::spawn(async move { store.get(get).await.is_ok() })
+        })
+    });
+    let gets: Vec<_> = gets.collect();
+    [0, 1].into_iter().for_each(|node| cluster.signal(node, Signal::CONT));
+    let answered = join_all(gets).await.into_iter().flatten().filter(|&is_ok| is_ok).count();
+    assert_eq!(answered, 0);
+    cluster.await_removal(0).await;
+    cluster.await_removal(1).await;
 }

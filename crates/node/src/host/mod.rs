@@ -40,6 +40,8 @@ const TURN_COST: usize = 2 << 20;
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that can only refuse calls reads its sockets this seldom, since waking is most of their cost.
 const CUT_OFF_PAUSE: Duration = Duration::from_millis(25);
+/// No `recover` gives a node up after a shorter silence than this.
+const LONG_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct HostThread {
     pub host: Host,
@@ -57,6 +59,8 @@ pub struct HostThread {
     pub chronicle: Chronicle,
     /// Called once the node is a full member of all its groups. It must not block.
     pub on_healed: Box<dyn Fn()>,
+    /// Returns unless another node says that this one has been removed. It takes half a second at most.
+    pub confirm_seat: Box<dyn Fn()>,
 }
 
 impl HostThread {
@@ -66,11 +70,18 @@ impl HostThread {
         let mut messages = Vec::new();
         let mut out = Output::default();
         let mut last_upkeep = Instant::now();
+        let mut last_awake = last_upkeep;
         self.follow_neighbours();
         self.handle.publish(Status::of(&self.host));
         loop {
             self.wait(&mut events);
             let (began, now) = (Instant::now(), clock::now());
+            // Two nodes that were given up while they were frozen would be a majority of their old groups.
+            if began - std::mem::replace(&mut last_awake, began) >= LONG_PAUSE {
+                (self.confirm_seat)();
+                last_awake = Instant::now();
+                continue;
+            }
 
             self.hear_node(began, now, &mut messages, &mut callers);
             self.links.receive(began).for_each(|input| self.host.handle(now, input));
