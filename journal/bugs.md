@@ -55,6 +55,7 @@
 - [`init` founded a new cluster on top of old data](bug-init-founded-over-old-data.md)
 - [`recover --lost` gave up nodes that were only frozen, and they answered when they thawed](bug-recover-gave-up-frozen-nodes.md)
 - [A dead node that returned could stay dead for good](bug-returned-node-stayed-dead.md)
+- [If every address changed there was no way out, and the message advised emptying the disks](bug-new-addresses-left-no-way-out.md)
 
 ## Earlier ones
 

@@ -118,3 +118,28 @@ async fn a_lone_node_with_a_damaged_membership_leaves_its_files_alone() {
     cluster.restart(0);
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }
+
+#[tokio::test]
+async fn a_cluster_whose_every_address_has_changed_is_moved_as_the_guide_says_and_loses_nothing() {
+    let (mut old, mut new) = (Cluster::start().await, Cluster::stopped(3, ""));
+    let load = Load::start(&old, 200).await;
+    load.progress(10).await;
+    let acknowledged = load.stop().await;
+    old.kill(old.nodes());
+    for node in old.nodes() {
+        fs::rename(old.data_dir(node), new.data_dir(node)).unwrap();
+        let refusal = new.try_node(node, node).await;
+        assert!(!refusal.stderr.contains("empty"), "{refusal:?}");
+        refusal.fails(1, "When addresses change");
+        new.shell(&format!("cp -a node-{node} {}", old.data_dir(node).display())).await;
+        new.shell(&format!("mv node-{node} original-{node}")).await;
+    }
+
+    let backup = old.data_dir(0).with_file_name("backup");
+    old.restart_all();
+    old.run(&format!("backup {}", backup.display())).await.text();
+    old.kill(old.nodes());
+    new.found(3, 8).await;
+    new.run(&format!("restore {}", backup.display())).await.text();
+    acknowledged.verify(&new).await;
+}
