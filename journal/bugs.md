@@ -56,6 +56,7 @@
 - [`recover --lost` gave up nodes that were only frozen, and they answered when they thawed](bug-recover-gave-up-frozen-nodes.md)
 - [A dead node that returned could stay dead for good](bug-returned-node-stayed-dead.md)
 - [If every address changed there was no way out, and the message advised emptying the disks](bug-new-addresses-left-no-way-out.md)
+- [`decommission` accepted dead nodes that a shard still needed](bug-decommission-accepted-needed-nodes.md)
 
 ## Earlier ones
 

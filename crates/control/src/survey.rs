@@ -127,16 +127,16 @@ impl Survey {
         let count = |test: &dyn Fn(ShardId) -> bool| {
             (0..map.shard_count()).filter(|&s| test(ShardId(s))).count() as u32
         };
-        let mut moving_off = BTreeMap::<NodeId, u32>::new();
+        let mut moving_off = BTreeMap::<NodeId, Vec<ShardId>>::new();
         for shard in map.moving() {
             let losers =
                 map.previous_replicas(shard).iter().filter(|n| !map.replicas(shard).contains(n));
-            losers.for_each(|&node| *moving_off.entry(node).or_default() += 1);
+            losers.for_each(|&node| moving_off.entry(node).or_default().push(shard));
         }
         let plans = map.survey();
-        let node_status = |seat: &NodeInfo| v1::NodeStatus {
-            moving_off: moving_off.get(&seat.id).copied().unwrap_or(0),
-            ..self.node_status(seat, &plans[seat.id.0 as usize - 1])
+        let node_status = |seat: &NodeInfo| {
+            let moving_off = moving_off.get(&seat.id).map_or(&[][..], Vec::as_slice);
+            self.node_status(seat, &plans[seat.id.0 as usize - 1], moving_off)
         };
         v1::ClusterStatus {
             cluster: map.cluster().to_string(),
@@ -152,13 +152,21 @@ impl Survey {
         }
     }
 
-    fn node_status(&self, seat: &NodeInfo, plan: &NodeSurvey) -> v1::NodeStatus {
+    fn node_status(
+        &self,
+        seat: &NodeInfo,
+        plan: &NodeSurvey,
+        moving_off: &[ShardId],
+    ) -> v1::NodeStatus {
+        // The disk of a node that is down is needed until its replicas have been rebuilt.
+        let unmoved = moving_off.iter().filter(|&&shard| shard != ShardId::DIRECTORY).count();
         let planned = v1::NodeStatus {
             id: seat.id.0,
             addr: seat.addr.clone(),
             rack: seat.rack.clone(),
             state: seat.state.name().into(),
-            replicas: plan.replicas,
+            replicas: plan.replicas + unmoved as u32,
+            moving_off: moving_off.len() as u32,
             neighbours: plan.neighbours.len() as u32,
             target_replicas: plan.replicas,
             ..Default::default()
