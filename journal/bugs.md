@@ -57,6 +57,7 @@
 - [A dead node that returned could stay dead for good](bug-returned-node-stayed-dead.md)
 - [If every address changed there was no way out, and the message advised emptying the disks](bug-new-addresses-left-no-way-out.md)
 - [`decommission` accepted dead nodes that a shard still needed](bug-decommission-accepted-needed-nodes.md)
+- [A rebuild put a shard on two nodes that were "safe to stop"](bug-rebuild-put-a-shard-on-two-drained-nodes.md)
 
 ## Earlier ones
 

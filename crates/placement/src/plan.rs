@@ -14,7 +14,7 @@ use crate::balance::{Balancer, band};
 use crate::budget::Budget;
 use crate::layout::{Layout, Rule};
 use crate::shares::{Capacities, Shares};
-use crate::{ClusterMap, Delta, NodeInfo, REPLICAS, leaders};
+use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, leaders};
 
 const TOLERANCE: f64 = 0.08;
 /// A hundred million steps take about a second. These are enough to grow from 3 nodes to 300.
@@ -38,10 +38,10 @@ pub fn plan(map: &ClusterMap, changed: Vec<NodeInfo>) -> Delta {
 /// on a newer map in which no replica has moved.
 pub struct Planner {
     capacities: Capacities,
-    last: Option<(Basis, Placement)>,
+    last: Option<((Basis, Vec<usize>), Placement)>,
 }
 
-/// All that a placement depends on.
+/// All that calls for a new placement.
 #[derive(PartialEq)]
 struct Basis {
     moves_version: u64,
@@ -88,7 +88,7 @@ impl Planner {
     /// as when their disks have more room than before.
     pub fn replan(&mut self, map: &ClusterMap, changed: Vec<NodeInfo>) -> Delta {
         let next = with_seats(map, &changed);
-        let basis = Basis::of(&next);
+        let basis = (Basis::of(&next), drained_together(&next));
         self.last.take_if(|(last, _)| *last != basis);
         let (_, placement) =
             self.last.get_or_insert_with(|| (basis, place(&next, &self.capacities, STEPS)));
@@ -127,6 +127,7 @@ fn place(map: &ClusterMap, capacities: &Capacities, steps: Steps) -> Placement {
     Balancer::new(&mut layout, TOLERANCE, &balance_budget).run(&limits);
     // Balancing may have made room on nodes that were at their limit.
     repair(&mut layout, limits, &repair_budget);
+    keep_drained_apart(&mut layout, &drained_together(map), &current, limits[2], &repair_budget);
 
     // With no node to replace it, an absent node keeps its place: a group never shrinks.
     let mut placement = layout.into_placement();
@@ -138,6 +139,38 @@ fn place(map: &ClusterMap, capacities: &Capacities, steps: Steps) -> Placement {
         }
     }
     placement
+}
+
+/// The seats that are drained, if there are several. Each may be stopped at any moment.
+fn drained_together(map: &ClusterMap) -> Vec<usize> {
+    let is_drained = |&seat: &usize| map.nodes[seat].state == NodeState::Drained;
+    let drained: Vec<_> = (0..map.nodes.len()).filter(is_drained).collect();
+    if drained.len() > 1 { drained } else { Vec::new() }
+}
+
+/// Gives another node each new replica that would put a shard on two `drained` ones. That comes before
+/// balance and neighbours, but after racks and room.
+fn keep_drained_apart(
+    layout: &mut Layout,
+    drained: &[usize],
+    before: &Placement,
+    neighbours: usize,
+    budget: &Budget,
+) {
+    for (shard, before) in before.iter().enumerate() {
+        if layout.nodes_of(shard).iter().filter(|node| drained.contains(node)).count() < 2 {
+            continue;
+        }
+        let planned = layout.take(shard);
+        let mut nodes = planned.clone();
+        nodes.retain(|node| before.contains(node) || !drained.contains(node));
+        let per_rack = layout.per_rack_of(&planned);
+        let admit = |node| !drained.contains(&node) && layout.can_take(node, shard);
+        let is_whole = [neighbours, usize::MAX].into_iter().any(|neighbours| {
+            layout.extend(&mut nodes, Rule { neighbours, per_rack }, &admit, budget)
+        });
+        layout.put(shard, if is_whole { nodes } else { planned });
+    }
 }
 
 /// Gives shards the replicas that they lack, and then spreads those that have too many in one rack.
@@ -229,7 +262,7 @@ mod tests {
     use flotilla_types::{ClusterId, Life};
 
     use super::*;
-    use crate::NodeState::{self, Active, Dead};
+    use crate::NodeState::{Active, Dead, Drained, Leaving};
 
     fn node(id: u32, state: NodeState) -> NodeInfo {
         let (addr, rack) = (id.to_string(), (id % 3).to_string());
@@ -249,6 +282,30 @@ mod tests {
             planned.apply(&delta(&map, &next, changed.clone(), placement)).unwrap();
             assert_eq!((planned.unplaced(), planned.crowded()), (0, 0), "{steps} steps");
             assert!(planned.survey().iter().all(|node| node.replicas <= 135), "{steps} steps");
+        }
+    }
+
+    #[test]
+    fn no_move_puts_a_shard_on_two_drained_nodes() {
+        let node = |id, state| NodeInfo { rack: String::new(), ..node(id, state) };
+        let nodes = (1..=9).map(|id| node(id, Active)).collect();
+        let founded = crate::found(ClusterId(1), nodes, 9, 16).unwrap();
+        let share_a_shard = |map: &ClusterMap, a, b| {
+            map.shards_on(NodeId(a)).any(|shard| map.replicas(shard).contains(&NodeId(b)))
+        };
+        let pairs = (1..=9).flat_map(|a| (1..a).map(move |b| (a, b)));
+        let pairs: Vec<_> = pairs.filter(|&(a, b)| !share_a_shard(&founded, a, b)).collect();
+        assert!(!pairs.is_empty());
+        for (a, b) in pairs {
+            let drained = with_seats(&founded, &[node(a, Drained), node(b, Drained)]);
+            for gone in (1..=9).filter(|id| ![a, b].contains(id)) {
+                for state in [Dead, Leaving] {
+                    let mut map = drained.clone();
+                    map.apply(&plan(&drained, vec![node(gone, state)])).unwrap();
+                    assert_eq!(map.unplaced(), 0);
+                    assert!(!share_a_shard(&map, a, b), "{a} and {b}, without {gone}");
+                }
+            }
         }
     }
 }

@@ -1,0 +1,12 @@
+# A rebuild put a shard on two nodes that were "safe to stop"
+
+**How it showed.** Two of nine nodes were drained. Another died, and one of its shards was rebuilt so that it was on both. Stopping them left it leaderless.
+
+**Cause.** The planner took a drained node for an active one, and majorities were checked only when a drain was asked for.
+
+**Fix.** A last pass of each plan gives an active node any new replica that would put a shard on two drained ones.
+
+**Test.** `plan::tests::no_move_puts_a_shard_on_two_drained_nodes`.
+
+**Cost.** While several nodes are drained, a plan may be less even, or make more neighbours. Racks and room still come first: if only a drained
+node can take the replica, it does, since three copies matter more.
