@@ -21,8 +21,8 @@ The first two were weighed on paper. All three leave the same gap: nobody may sk
 
 The model (`crates/multiraft/tests/log_only`) is the study's, with doubts in place of the solid index, and with memory apart from disk, a
 restored disk and a joint change. Searched in full, it holds in 9.2 million states with three terms and four entries, 13.6 million with a restored
-disk, 0.7 million with power loss and 5.2 million with a change of members; the last two have one term. Faults are combined only in random
-walks, 20,000 of them in `make test`. Each of 16 bugs has a way to lose data. Three rules are not in the study: a new voter's doubts, a restored
+disk, 21.3 million with power loss and 37.4 million with a change of members; the last three have two terms. Faults are combined only in random
+walks, 70,000 of them in `make test` and 6 million in the long search. Each of 19 bugs has a way to lose data. Three rules are not in the study: a new voter's doubts, a restored
 disk's, and that a joint configuration must not end on the strength of a log-only copy.
 
 ## Where the entries wait
@@ -37,7 +37,7 @@ disk's, and that a joint configuration must not end on the strength of a log-onl
 ## When to skip
 
 A rebase turns a catch-up from the log into a snapshot, which may be far larger. So the leader waits 500 ms, and three times that while the third
-voter is up and may recover. It does not wait if the third is down and a snapshot is needed anyway. Filling the gap from the WAL instead was not built.
+voter is up and may recover. It does not wait if the third is down and a snapshot is needed anyway. Filling the gap from the WAL instead [came later](bug-a-rebase-lost-data-to-a-bad-block.md).
 
 That was too eager. A node whose disk had stalled counted as not keeping up, even the leader itself, so a stall of every disk rebased every shard that had a follower behind.
 That is the likely cause of the 12,000 snapshots in [one run at 40,000 shards](catch-up-pacing.md), which was not repeated; the simulator shows it with one shard. A leader now rebases only when that would let

@@ -266,6 +266,8 @@ pub(crate) async fn own_shard_reports(
         diverged: report.diverged,
         old_state_term: report.log_only.unwrap_or_default().0,
         old_state_index: report.log_only.unwrap_or_default().1,
+        gap_filled_to: report.gap_filled_to.unwrap_or(0),
+        logged_from: report.logged_from,
         beyond_log: ids(&report.beyond_log),
         last_term: report.last_term,
         last_index: report.last_index,

@@ -18,7 +18,7 @@
 
 use std::time::Duration;
 
-use flotilla_shard::{Checkpoint, Frozen, RowCache, Slot, TailSegment};
+use flotilla_shard::{Checkpoint, Frozen, RowCache, Slot, SlotRange, TailSegment};
 use flotilla_types::codec::Encode;
 use flotilla_types::{BatchNo, Moment, ShardId};
 use flotilla_witness::Testimony;
@@ -30,7 +30,7 @@ use crate::lane::Lane;
 use crate::syncs::Syncs;
 use crate::{Config, Job, Output};
 
-/// The least time between commits that finished snapshots or a full disk ask for.
+/// The least time between commits that finished snapshots, filled gaps or a full disk ask for.
 const HURRIED_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Saving and releasing each take as long as the log takes to grow by this share of a checkpoint.
@@ -53,6 +53,8 @@ pub struct LaneChanges {
     /// Shards whose frozen buffers are being written.
     in_flight: Vec<ShardId>,
     to_release: Vec<ShardId>,
+    /// A replica has filled its gap, and waits for the next checkpoint.
+    pub is_awaited: bool,
 }
 
 impl LaneChanges {
@@ -94,8 +96,10 @@ impl LaneChanges {
     }
 
     /// For the replica that was saved last.
-    pub fn saved_tail(&mut self, segments: Vec<TailSegment>) {
-        self.saved.last_mut().expect("a replica was saved").tails.extend(segments);
+    pub fn saved_tail(&mut self, segments: Vec<TailSegment>, spent: Option<SlotRange>) {
+        let part = self.saved.last_mut().expect("a replica was saved");
+        part.tails.extend(segments);
+        part.dropped_tails.extend(spent);
     }
 }
 
@@ -216,17 +220,19 @@ impl Checkpointer {
         }
         let Some(changed_at) = self.changed_at else { return };
         let bytes = self.new_log_bytes.max(demand.buffered_bytes);
+        let is_awaited = demand.disk_low || lanes.iter().any(|lane| lane.changes.is_awaited);
         let is_due = bytes >= config.checkpoint_bytes
             || changed_at + config.checkpoint_interval <= now
-            || (demand.disk_low && self.finished_at + HURRIED_INTERVAL <= now);
+            || (is_awaited && self.finished_at + HURRIED_INTERVAL <= now);
         if !is_due {
             return;
         }
         let mut dropped = intake.take_abandoned();
         self.lane_work = 0;
-        for LaneChanges { unsaved, to_save, dropped: more, .. } in
+        for LaneChanges { unsaved, to_save, dropped: more, is_awaited, .. } in
             lanes.iter_mut().map(|it| &mut it.changes)
         {
+            *is_awaited = false;
             dropped.append(more);
             *to_save = std::mem::take(unsaved);
             to_save.sort_unstable();

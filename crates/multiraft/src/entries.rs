@@ -154,6 +154,16 @@ impl Entries {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)
     }
 
+    /// The first entry that [`Self::locate`] can find, or will once it is written.
+    pub fn first_logged(&self) -> LogIndex {
+        self.marks.first().map_or(self.last().next(), |mark| mark.index)
+    }
+
+    /// A scan has found that the shared log no longer has `index`.
+    pub fn forget_marks_through(&mut self, index: LogIndex) {
+        self.marks.retain(|mark| mark.index > index);
+    }
+
     pub fn marks(&self) -> &[Mark] {
         &self.marks
     }

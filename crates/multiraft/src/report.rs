@@ -58,6 +58,8 @@ counters! {
     snapshots_installed,
     /// Times that a replica here skipped to its leader's log.
     rebases,
+    /// Times that one was then sent what it had skipped, and needed no snapshot.
+    gaps_filled,
     /// Of the engine, that failed a checksum or could not be read.
     bad_blocks,
     catch_up_bytes_received,
@@ -75,6 +77,8 @@ counters! {
     /// Replicas that store their log while they are refilled. They do not count as `stopped`.
     log_only,
     stopped_bytes,
+    /// Skipped entries that have come, and wait to be applied.
+    gap_bytes,
     /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.
     quarantined,
     /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
@@ -170,8 +174,12 @@ pub struct ShardReport {
     /// It may have been restored from a copy, and waits for its peers before it votes.
     pub rejoining: bool,
     pub stopped: Option<StopReason>,
-    /// If it is log-only and awaits a snapshot, the term and index of the last entry that a rescue would keep.
+    /// If it is log-only and awaits a state, the term and index of the last entry that a rescue would keep.
     pub log_only: Option<(u64, u64)>,
+    /// If it is log-only and can do without a snapshot, how far it has the log that it skipped.
+    pub gap_filled_to: Option<u64>,
+    /// The first entry that its WAL may still have.
+    pub logged_from: u64,
     /// If it leads while stopped, the followers that need a snapshot, which it cannot send.
     pub beyond_log: Vec<NodeId>,
     /// Where its state lies in the engine.

@@ -43,6 +43,8 @@ pub struct Checkpoint {
     /// Data that goes for good, even if it is in `shards` too. Request ids go only with a whole
     /// slot, and otherwise when they are next compacted.
     pub dropped: Vec<SlotRange>,
+    /// Replicas that keep their state, and lose their tail. None has a segment in `tails`.
+    pub dropped_tails: Vec<SlotRange>,
     /// Nothing waits for it, so it may take much of the time until the next is due.
     pub is_unhurried: bool,
 }
@@ -76,12 +78,13 @@ impl Checkpoint {
     pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
         let mut whole = Checkpoint::default();
         whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
-        for Checkpoint { shards, records, tails, dropped, is_unhurried } in parts {
+        for Checkpoint { shards, records, tails, dropped, dropped_tails, is_unhurried } in parts {
             whole.is_unhurried |= is_unhurried;
             whole.shards.extend(shards);
             whole.records.extend(records);
             whole.tails.extend(tails);
             whole.dropped.extend(dropped);
+            whole.dropped_tails.extend(dropped_tails);
         }
         whole
     }
@@ -92,7 +95,8 @@ impl Checkpoint {
 
     /// The keys to delete. No change lies within them.
     pub(crate) fn dropped_ranges(&self) -> impl Iterator<Item = Range<Key>> {
-        self.dropped.iter().flat_map(|dropped| dropped.key_ranges())
+        let tails = self.dropped_tails.iter().map(|replica| replica.keys(Space::Tails));
+        self.dropped.iter().flat_map(|dropped| dropped.key_ranges()).chain(tails)
     }
 
     /// Hands `store` the last change to each key, in order within each space. It visits each shard's

@@ -1,6 +1,6 @@
 //! The log of a replica that cannot apply it. The host says what is in each segment.
 //!
-//! It lies in the replica's slot, and goes when that does.
+//! It lies in the replica's slot, and goes when that does, or by itself once it has been applied there.
 
 use bytes::Bytes;
 

@@ -28,6 +28,7 @@ rare_paths! {
     CatchUp: "a node received catch-up traffic",
     SnapshotInstalled: "a snapshot was installed",
     Rebased: "a replica skipped to its leader's log",
+    GapFilled: "a log-only voter was sent what it had skipped, and needed no snapshot",
     StruckWhileLogOnly: "a fault fell on a step of a log-only voter's life",
     LaggardChecked: "a shard whose only other replica was far behind took a write within 2 s",
     CrashDuringCatchUp: "a node crashed while it was catching up",

@@ -210,6 +210,7 @@ impl Sim {
         self.coverage.add(Rare::Transfer, new.transfers - old.transfers);
         self.coverage.add(Rare::Checkpoint, new.checkpoints - old.checkpoints);
         self.coverage.add(Rare::Rebased, new.rebases - old.rebases);
+        self.coverage.add(Rare::GapFilled, new.gaps_filled - old.gaps_filled);
         self.coverage
             .add(Rare::SnapshotInstalled, new.snapshots_installed - old.snapshots_installed);
         self.coverage

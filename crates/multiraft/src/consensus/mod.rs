@@ -156,6 +156,11 @@ impl Consensus {
         Some(first)
     }
 
+    /// See [`Entries::forget_marks_through`].
+    pub fn forget_marks_through(&mut self, index: LogIndex) {
+        self.entries.forget_marks_through(index);
+    }
+
     pub fn unrecorded_bytes(&self) -> usize {
         self.first_new.map_or(0, |first| self.entries.from(first).byte_len())
     }

@@ -109,6 +109,10 @@ pub enum Body {
         applied: LogIndex,
         is_full: bool,
         is_log_only: bool,
+        /// If it is log-only and its old state can be used, how far it has the log before its base.
+        gap_filled_to: Option<LogIndex>,
+        /// The first entry that its WAL may still have.
+        logged_from: LogIndex,
     },
     /// Become log-only, with a log that begins after this committed entry.
     Rebase {
@@ -224,8 +228,10 @@ impl Message {
                     ],
                 )
             }
-            Body::Stopped { reason, applied, is_full, is_log_only } => {
-                put(18, &[reason as u64, applied.0, is_full.into(), is_log_only.into()])
+            Body::Stopped { reason, applied, is_full, is_log_only, gap_filled_to, logged_from } => {
+                let (full, log_only) = (is_full.into(), is_log_only.into());
+                let filled = gap_filled_to.map_or(0, |it| it.0);
+                put(18, &[reason as u64, applied.0, full, log_only, filled, logged_from.0])
             }
             Body::Rebase { base, ref membership } => {
                 put(30, &[base.term.0, base.index.0]);
@@ -303,6 +309,8 @@ impl Message {
                 applied: LogIndex::decode(input)?,
                 is_full: input.byte()? != 0,
                 is_log_only: input.byte()? != 0,
+                gap_filled_to: Some(LogIndex::decode(input)?).filter(|&it| it > LogIndex::ZERO),
+                logged_from: LogIndex::decode(input)?,
             },
             30 => decode_rebase(input, term)?,
             31 => Body::Refill,
@@ -415,6 +423,8 @@ mod tests {
                 applied: LogIndex(9),
                 is_full: true,
                 is_log_only: true,
+                gap_filled_to: Some(LogIndex(5)),
+                logged_from: LogIndex(10),
             },
             Body::Rebase { base: id, membership: Box::new(membership.clone()) },
             Body::Refill,

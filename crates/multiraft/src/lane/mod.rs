@@ -203,6 +203,7 @@ impl Lane {
         self.agenda.note(shard, seat, before, wake_at, &mut self.changes, env);
         if std::mem::take(&mut out.has_replayed) {
             self.changes.note(shard, !std::mem::replace(&mut seat.unsaved, true));
+            self.changes.is_awaited |= std::mem::take(&mut out.awaits_checkpoint);
             out.spent_slots.drain(..).for_each(|slot| self.changes.drop_slot(slot));
         }
         seat.recount(&mut out.counters);
@@ -227,6 +228,7 @@ impl Lane {
         for_each_prefetched(lanes, &mut releases, need, |lane, shard| {
             if let Some(seat) = lane.seats.get_mut(shard) {
                 seat.replica.state().checkpointed();
+                lane.visits.extend(seat.replica.has_applied_gap().then_some((shard, NO_EVENT)));
             }
         });
         let need = |&shard: &ShardId| (shard, Need::Read);
@@ -241,7 +243,7 @@ impl Lane {
             let frozen = seat.replica.state().freeze();
             let tail = seat.replica.take_tail(env, &mut self.out);
             self.changes.saved(shard, seat.replica.save(), frozen);
-            self.changes.saved_tail(tail);
+            self.changes.saved_tail(tail, seat.replica.take_spent_tail());
             seat.recount(&mut self.out.counters);
             seat.unsaved = false;
         } else if let Some(grave) = self.graves.get(&shard) {

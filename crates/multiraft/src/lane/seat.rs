@@ -73,6 +73,7 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.stopped, old.stopped.into(), new.stopped.into());
     change(&mut gauges.log_only, old.log_only.into(), new.log_only.into());
     change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
+    change(&mut gauges.gap_bytes, old.gap_bytes, new.gap_bytes);
     change(&mut gauges.quarantined, old.quarantined.into(), new.quarantined.into());
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
     change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);

@@ -46,7 +46,14 @@ impl Replica {
 
     pub(super) fn tell_backlog_full(&mut self, leader: ReplicaId, env: &Env, out: &mut Outbox) {
         let (reason, applied) = (StopReason::Replaying, self.consensus.entries().applied());
-        let body = Body::Stopped { reason, applied, is_full: true, is_log_only: false };
+        let body = Body::Stopped {
+            reason,
+            applied,
+            is_full: true,
+            is_log_only: false,
+            gap_filled_to: None,
+            logged_from: self.consensus.entries().first_logged(),
+        };
         self.tell_synced(leader, body, env, out);
     }
 

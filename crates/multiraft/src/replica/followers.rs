@@ -16,6 +16,8 @@ pub struct Followers {
     stopped: Vec<(ReplicaId, StoppedFollower)>,
     /// Each with the index at which its snapshot was captured. A follower never also lags.
     refills: Vec<(ReplicaId, Option<LogIndex>)>,
+    /// Each takes the place of a refill.
+    gap_feeds: Vec<(ReplicaId, GapFeed)>,
     /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
     pub rebase_at: Option<Moment>,
 }
@@ -47,6 +49,32 @@ pub struct StoppedFollower {
     pub is_full: bool,
     /// If so, `applied` is its base.
     pub is_log_only: bool,
+    pub gap_filled_to: Option<LogIndex>,
+    pub logged_from: LogIndex,
+}
+
+/// What a log-only follower skipped, on its way from the WAL.
+#[derive(Clone, Copy)]
+pub struct GapFeed {
+    pub sent: EntryId,
+    pub base: LogIndex,
+    /// As the follower last said.
+    pub filled: LogIndex,
+    /// Since when it has been sent more than that. On the awake clock.
+    pub awaited_since: Option<Moment>,
+}
+
+impl GapFeed {
+    /// `None` if the follower has lost some in a restart, or has skipped again.
+    pub fn after_report(self, filled: LogIndex, base: LogIndex, now: Moment) -> Option<GapFeed> {
+        let keeps_up = filled > self.filled || filled >= self.sent.index;
+        let awaited_since = (!keeps_up).then(|| self.awaited_since.unwrap_or(now));
+        (filled >= self.filled && base == self.base).then_some(GapFeed {
+            filled,
+            awaited_since,
+            ..self
+        })
+    }
 }
 
 impl Lag {
@@ -115,7 +143,21 @@ impl Followers {
 
     /// Those that have something to come from catch-up.
     pub fn needs(&self) -> impl Iterator<Item = ReplicaId> {
-        self.lags().map(|(id, _)| id).chain(self.refills().map(|(id, _)| id))
+        let refills = self.refills().map(|(id, _)| id);
+        self.lags().map(|(id, _)| id).chain(refills).chain(self.gap_feeds())
+    }
+
+    pub fn gap_feeds(&self) -> impl Iterator<Item = ReplicaId> {
+        self.gap_feeds.iter().map(|&(id, _)| id)
+    }
+
+    pub fn gap_feed(&self, id: ReplicaId) -> Option<GapFeed> {
+        self.gap_feeds.iter().find_map(|&(to, feed)| (to == id).then_some(feed))
+    }
+
+    pub fn set_gap_feed(&mut self, id: ReplicaId, feed: GapFeed) {
+        self.end_refill(id);
+        self.gap_feeds.push((id, feed));
     }
 
     pub fn refills(&self) -> impl Iterator<Item = (ReplicaId, Option<LogIndex>)> {
@@ -131,9 +173,10 @@ impl Followers {
         self.refills.push((id, captured));
     }
 
-    /// Returns whether there was one.
+    /// Also ends the feed of its gap. Returns whether there was either.
     pub fn end_refill(&mut self, id: ReplicaId) -> bool {
-        self.refills.extract_if(.., |(to, _)| *to == id).count() > 0
+        let refills = self.refills.extract_if(.., |(to, _)| *to == id).count();
+        refills + self.gap_feeds.extract_if(.., |(to, _)| *to == id).count() > 0
     }
 
     pub fn stopped(&self, id: ReplicaId) -> Option<StoppedFollower> {
@@ -200,8 +243,17 @@ mod tests {
         let mut followers = Followers::default();
         for is_full in [false, true] {
             let (reason, applied) = (StopReason::Damaged, LogIndex(3));
-            followers
-                .mark_stopped(A, StoppedFollower { reason, applied, is_full, is_log_only: false });
+            followers.mark_stopped(
+                A,
+                StoppedFollower {
+                    reason,
+                    applied,
+                    is_full,
+                    is_log_only: false,
+                    gap_filled_to: None,
+                    logged_from: applied,
+                },
+            );
         }
         followers.mark_running(B);
         assert!(followers.stopped(A).is_some_and(|it| it.is_full));

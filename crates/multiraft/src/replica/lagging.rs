@@ -169,9 +169,6 @@ impl Replica {
     }
 
     /// Makes an append for `to` of what it lacks next, out of entries that a scan of the WAL found.
-    ///
-    /// The WAL also holds entries that were later replaced. An index and a term identify an entry,
-    /// so those are the ones whose term is not ours.
     #[inline]
     pub fn repack<'a>(
         &mut self,
@@ -180,19 +177,39 @@ impl Replica {
         found: Run<&'a [u8]>,
         is_near_head: bool,
     ) -> Option<Append<'a>> {
+        let Some(lag) = self.role.leader()?.followers.lag(to) else {
+            return self.repack_for_gap(to, first, found);
+        };
+        let previous = lag.sent().filter(|_| lag.is_from_log())?;
+        let (entries, last) = self.own_entries_after(previous, LogIndex::MAX, first, found)?;
         let followers = &mut self.role.leader_mut()?.followers;
-        let previous = followers.lag(to).filter(|lag| lag.is_from_log())?.sent()?;
-        let (_, unsent) = found.split_at(previous.index.next().distance_from(first)? as usize);
-        let ids = unsent.iter().zip(previous.index.next().onwards());
-        let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
-        let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
         followers.set_lag(to, if is_near_head { Lag::NearHead(last) } else { Lag::FromLog(last) });
         if is_near_head {
             self.replicated = self.replicated.min(last.index);
         }
-        let (entries, _) = unsent.split_at((last.index - previous.index) as usize);
         // The follower that lags is the last to need these.
         Some(Append { replicated: last.index, ..self.append(to, previous, entries, false) })
+    }
+
+    /// Those of `found`, which begins at `first`, that follow `previous` in this log, up to `through`.
+    /// With them, the last one's id.
+    ///
+    /// The WAL also holds entries that were later replaced. An index and a term identify an entry,
+    /// so those are the ones whose term is not ours.
+    #[inline]
+    pub(super) fn own_entries_after<'a>(
+        &self,
+        previous: EntryId,
+        through: LogIndex,
+        first: LogIndex,
+        found: Run<&'a [u8]>,
+    ) -> Option<(Run<&'a [u8]>, EntryId)> {
+        let (_, unsent) = found.split_at(previous.index.next().distance_from(first)? as usize);
+        let ids = unsent.iter().zip(previous.index.next().onwards());
+        let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
+        let ids = ids.take_while(|id| id.index <= through);
+        let last = ids.take_while(|&id| self.consensus.holds(id)).last()?;
+        Some((unsent.split_at((last.index - previous.index) as usize).0, last))
     }
 
     pub(super) fn on_catch_up_failed(
@@ -203,6 +220,10 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
+        if let Some(feed) = lead.followers.gap_feed(to).filter(|_| log_gone) {
+            // Or the same scan would be tried again.
+            self.consensus.forget_marks_through(feed.sent.index.next());
+        }
         self.end_refill(lead, to, out);
         if lead.followers.is_lagging(to) {
             self.end_lag(lead, to, out);

@@ -1,6 +1,7 @@
 //! A leader sends its state to a follower that is damaged or log-only, beside the live stream.
 //!
-//! The follower goes on acknowledging entries, and stores them. See `tail` for its side.
+//! The follower goes on acknowledging entries, and stores them. See `tail` for its side, and `gap`
+//! for a follower that can do without a snapshot.
 
 use super::Replica;
 use super::followers::{Lag, StoppedFollower};
@@ -22,6 +23,9 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
+        if self.tend_gap_feed(lead, id, env, out) {
+            return;
+        }
         let stopped = lead.followers.stopped(id).filter(|it| self.can_refill(it));
         let captured = lead.followers.refill(id).flatten();
         let is_outrun = |it: StoppedFollower| captured.is_some_and(|at| at < it.applied);
@@ -49,7 +53,10 @@ impl Replica {
 
     /// Refreshes each need. Returns whether there are any.
     pub(super) fn renew_refills(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
-        lead.followers.refills().map(|(id, _)| self.renew_refill(lead, id, env, out)).count() > 0
+        let refills = lead.followers.refills().map(|(id, _)| self.renew_refill(lead, id, env, out));
+        let refills = refills.count();
+        let gaps = lead.followers.gap_feeds().map(|id| self.renew_gap_feed(lead, id, env, out));
+        refills + gaps.count() > 0
     }
 
     fn renew_refill(&self, lead: &Leadership, id: ReplicaId, env: &Env, out: &mut Outbox) {

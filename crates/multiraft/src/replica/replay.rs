@@ -9,6 +9,7 @@ use flotilla_shard::{Applied, Shard, Slot};
 use flotilla_types::Moment;
 
 use super::Replica;
+use super::gap::Gap;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
@@ -77,6 +78,7 @@ impl Replica {
         let stopped = self.stopped.as_mut().expect("it is log-only");
         stopped.log_only = stopped.log_only.map(|it| it.refilled(applied));
         (stopped.reason, stopped.replay) = (StopReason::Replaying, Replay::default());
+        stopped.gap = Gap::default();
     }
 
     /// Where its old state stands, if it has skipped nothing since. A rescue can then replay its tail.
@@ -158,7 +160,7 @@ impl Replica {
     }
 
     /// `entries` follow on from the state. Returns how many it could apply.
-    fn replay(&mut self, entries: Run<&[u8]>, env: &Env, out: &mut Outbox) -> usize {
+    pub(super) fn replay(&mut self, entries: Run<&[u8]>, env: &Env, out: &mut Outbox) -> usize {
         let buffered = self.state.buffered_bytes();
         for (count, entry) in entries.iter().enumerate() {
             let log_only =
@@ -200,6 +202,7 @@ impl Replica {
 
     pub(super) fn end_log_only(&mut self, out: &mut Outbox) {
         out.spent_slots.extend(self.slots().skip(1));
+        self.has_spent_tail |= self.slots().count() == 1;
         out.has_replayed = true;
         self.stopped = None;
     }

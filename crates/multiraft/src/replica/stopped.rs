@@ -7,12 +7,13 @@
 //! if it wins it only replicates its log and transfers leadership to a complete replica.
 //!
 //! None of this is durable, so after a restart it runs until it meets the cause again, unless it has
-//! become *log-only*. It then stays stopped until a snapshot comes: see `rebase`, `refill`, `tail` and `replay`.
+//! become *log-only*. It then stays stopped until it has a state again: see `rebase`, `gap`, `refill`, `tail` and `replay`.
 //! A failed read may also turn out to have passed: see `reread`.
 
 use flotilla_types::NodeId;
 
 use super::Replica;
+use super::gap::Gap;
 use super::leadership::Leadership;
 use super::replay::Replay;
 use crate::StopReason;
@@ -36,6 +37,7 @@ pub struct Stopped {
     /// Followers that needed a snapshot from it, each with the term in which it led them.
     beyond_log: Vec<(Term, NodeId)>,
     pub log_only: Option<LogOnly>,
+    pub gap: Gap,
     pub replay: Replay,
     /// The followers for which the tail is being read.
     pub reading_for: Vec<ReplicaId>,
@@ -53,6 +55,7 @@ impl Stopped {
             is_full: false,
             beyond_log: Vec::new(),
             log_only: None,
+            gap: Gap::default(),
             replay: Replay::default(),
             reading_for: Vec::new(),
             is_tail_damaged: false,
@@ -78,6 +81,12 @@ impl Replica {
                 // A command that cannot be decoded is tried again after a restart.
                 let damaged = stopped.log_only.iter_mut().filter(|_| reason == StopReason::Damaged);
                 damaged.for_each(|it| it.reason = reason);
+            }
+            Some(stopped) if stopped.reason == StopReason::Behind => {
+                stopped.gap = Gap::given_up();
+                // It may be leading, to pass its tail on.
+                let leader = self.consensus.leader().filter(|&it| it != self.id);
+                return leader.into_iter().for_each(|leader| self.tell_stopped(leader, env, out));
             }
             Some(_) => return,
         }
@@ -125,7 +134,7 @@ impl Replica {
         self.stopped.as_ref()?.log_only
     }
 
-    /// Whether it is log-only, and nothing but a snapshot can end that.
+    /// Whether it is log-only, and has no state from which to replay its tail.
     pub(super) fn lacks_state(&self) -> bool {
         self.log_only().is_some_and(|it| it.reason != StopReason::Replaying)
     }
@@ -182,7 +191,11 @@ impl Replica {
         };
         let applied = log_only.map_or(self.consensus.entries().applied(), |it| it.base.index);
         let is_log_only = log_only.is_some();
-        self.tell_synced(leader, Body::Stopped { reason, applied, is_full, is_log_only }, env, out);
+        let gap_filled_to = self.gap_filled_to().map(|it| it.index);
+        let logged_from = self.consensus.entries().first_logged();
+        let body =
+            Body::Stopped { reason, applied, is_full, is_log_only, gap_filled_to, logged_from };
+        self.tell_synced(leader, body, env, out);
     }
 
     /// A stopped leader has no snapshot to send. `recover` must know that waiting will not help.
@@ -214,7 +227,10 @@ impl Replica {
                 && member.votes()
                 && self.is_sound(member, env)
         };
-        !self.beyond_log().is_empty() && self.others().any(has_longer_tail)
+        // One that it can make complete will have a snapshot to send.
+        !self.beyond_log().is_empty()
+            && self.others().any(has_longer_tail)
+            && !self.others().any(|it| self.is_sound(it, env) && self.can_fill_gap(lead, it.id))
     }
 
     /// Whether, as its leader sees it, `member` keeps up and has a state that it could serve.

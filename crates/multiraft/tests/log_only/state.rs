@@ -54,6 +54,9 @@ pub struct Replica {
     pub commit: u8,
     /// It lacks the entries and the state up to here. 0 if it is complete.
     pub base: u8,
+    /// In a world with gaps: its old state has been brought up to here, and saved up to here.
+    pub filled: u8,
+    pub saved: u8,
     /// Each peer may be log-only, until it says that it is complete up to this index.
     pub doubts: [Option<u8>; NODES],
     pub is_rejoining: bool,
@@ -66,6 +69,13 @@ impl Replica {
 
     pub fn holds(&self, log: &Log, index: u8) -> bool {
         index <= self.last && self.log[index as usize] == log[index as usize]
+    }
+
+    /// Whether a disk that holds this would still have the entry, or its effect, after a power loss.
+    fn keeps(&self, log: &Log, index: u8) -> bool {
+        index > self.base
+            && !(self.saved + 1..=self.filled).contains(&index)
+            && self.holds(log, index)
     }
 
     pub fn last_id(&self) -> (u8, u8) {
@@ -121,17 +131,33 @@ pub struct State {
 pub const RESTORED: usize = 1;
 
 impl State {
+    fn voters(&self) -> impl Iterator<Item = usize> + Clone {
+        let is_new = Members::after(&self.committed, self.commit) == Members::New;
+        each(if is_new { NEW } else { OLD })
+    }
+
+    /// Whether a log-only voter could get a state from either other disk, though it could read only
+    /// the log there.
+    pub fn outlasts_a_bad_block(&self, logs_fill_gaps: bool) -> bool {
+        let can_be_filled = |node: usize| {
+            let me = &self.disks[node];
+            let mut others = self.voters().filter(|&it| it != node).map(|it| &self.disks[it]);
+            logs_fill_gaps && others.all(|it| it.base <= me.saved && it.holds(&me.log, me.base))
+        };
+        self.lost.is_some()
+            || self.voters().all(|it| self.disks[it].is_complete() || can_be_filled(it))
+    }
+
     pub fn broken(&self, has_couriers: bool) -> Option<&'static str> {
         if self.has_replaced {
             return Some("a committed entry was replaced");
         }
-        let is_new = Members::after(&self.committed, self.commit) == Members::New;
-        let voters = each(if is_new { NEW } else { OLD });
+        let voters = self.voters();
         // A disk that was lost may have had what the restored one lacks, and the other way round.
         let disks =
             |node| [self.disks[node]].into_iter().chain(self.lost.filter(|_| node == RESTORED));
         for index in 1..=self.commit {
-            let has = |it: Replica| index > it.base && it.holds(&self.committed, index);
+            let has = |it: Replica| it.keeps(&self.committed, index);
             if voters.clone().filter(|&node| disks(node).any(has)).count() < 2 {
                 return Some("a committed entry is on fewer than two disks");
             }

@@ -1,6 +1,7 @@
 //! A replica that is too far behind to wait for votes with its log alone.
 
 use flotilla_multiraft::{ShardReport, StopReason};
+use flotilla_shard::Slot;
 use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId};
 
@@ -446,4 +447,175 @@ fn a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs() 
         sim.heal_all();
         assert!(takes_a_write_within(sim, 5));
     });
+}
+
+/// A WAL that holds all that a story writes.
+fn with_a_long_log() -> Shape {
+    let mut shape = Shape::plain(3, 1);
+    shape.log.cap_bytes = 64 << 20;
+    shape
+}
+
+fn becomes_complete_within(sim: &mut Sim, node: NodeId, seconds: u64) -> bool {
+    sim.run_until(ms(1), secs(seconds), |sim| report(sim, node).stopped.is_none())
+}
+
+/// A snapshot comes in a new slot.
+fn slot(sim: &Sim, node: NodeId) -> Slot {
+    report(sim, node).slot
+}
+
+fn increment(sim: &mut Sim, key: u32) {
+    let increment = Mutation::Increment { key: format!("{key:0200}").into(), delta: 1 };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+    sim.call(write).expect("the increment is acknowledged");
+}
+
+#[test]
+fn what_a_voter_skipped_comes_from_the_log_and_its_tail_is_then_dropped() {
+    tell(with_a_long_log(), |sim| {
+        let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
+        let old = slot(sim, log_only);
+        append_many(sim, ROOM, 200);
+        assert!(sim.stores_a_tail(log_only, ROOM));
+        sim.heal(&slow);
+        assert!(becomes_complete_within(sim, log_only, 3));
+        assert_eq!(slot(sim, log_only), old);
+        sim.run_for(secs(40));
+        assert!(!sim.stores_a_tail(log_only, ROOM));
+        restart(sim, log_only);
+        sim.run_for(secs(3));
+        assert_eq!(sim.peek_log(log_only, ROOM).unwrap().len(), 301);
+    });
+}
+
+#[test]
+fn a_gap_is_filled_through_any_power_loss() {
+    for steps in 0..60 {
+        let sim = &mut Sim::new(Seed(steps), with_a_long_log());
+        let Scene { complete, log_only, slow, .. } = make_a_log_only_voter(sim);
+        let old = slot(sim, log_only);
+        sim.start_load();
+        sim.heal(&slow);
+        let before = report(sim, log_only).gap_filled_to;
+        assert!(sim.run_until(ms(1), secs(3), |sim| report(sim, log_only).gap_filled_to != before));
+        sim.run_for(ms(steps * steps / 8));
+        restart(sim, if steps % 3 == 0 { complete } else { log_only });
+        assert!(takes_a_write_within(sim, 3) && becomes_complete_within(sim, log_only, 5));
+        assert_eq!(slot(sim, log_only), old);
+        sim.finish();
+    }
+}
+
+/// Its peers stop doubting it, and one of them may then skip the same entries.
+#[test]
+fn a_voter_that_has_filled_its_gap_is_complete_only_once_its_state_is_saved() {
+    tell(
+        Shape { checkpoint_time: ms(500), ..Shape::plain(3, 1).with_checkpoints_of(4 << 20) },
+        |sim| {
+            let Scene { complete, log_only, slow, .. } = make_a_log_only_voter(sim);
+            sim.heal(&slow);
+            assert!(becomes_complete_within(sim, log_only, 3));
+            sim.run_for(ms(20));
+            let absence = sim.inject(Fault::Kill(complete));
+            restart(sim, log_only);
+            sim.run_for(secs(2));
+            assert!(sim.peek_log(log_only, ROOM).unwrap().len() >= 100);
+            sim.heal(&absence);
+        },
+    );
+}
+
+#[test]
+fn a_damaged_voter_fills_a_gap_whichever_of_the_two_leads_and_recover_waits_for_that() {
+    let mut first_leaders = [0, 0];
+    for seed in 0..6 {
+        let sim = &mut Sim::new(Seed(seed), with_a_long_log());
+        append(sim, ROOM, "old");
+        sim.run_for(secs(40));
+        let Scene { complete, log_only, slow, .. } = make_a_log_only_voter(sim);
+        sim.spoil(complete, ROOM, StopReason::Damaged);
+        // What is on its way must not be all that it needs.
+        restart(sim, log_only);
+        sim.run_for(secs(2));
+        if seed % 2 == 1 {
+            // The leader loses an entry that its follower has synced.
+            let (hang, write) = (sim.inject(Fault::HungDisk(complete)), sim.new_append(ROOM, "x"));
+            sim.send_to(complete, write);
+            sim.run_for(ms(50));
+            let outage = sim.inject(Fault::PowerLoss(complete));
+            [hang, outage].iter().for_each(|fault| sim.heal(fault));
+        }
+        sim.stop_replica(complete, ROOM, StopReason::Damaged);
+        assert!(sim.run_until(ms(1), secs(5), |sim| sim.leader(ROOM).is_some()));
+        first_leaders[usize::from(sim.leader(ROOM) == Some(log_only))] += 1;
+        for _ in 0..20 {
+            assert_eq!(sim.recover_shards(), 0);
+            sim.run_for(ms(300));
+        }
+        sim.heal(&slow);
+        assert!(takes_a_write_within(sim, 5));
+        assert!(sim.read_log(ROOM).len() >= 103);
+        sim.finish();
+    }
+    assert!(!first_leaders.contains(&0), "{first_leaders:?}");
+}
+
+#[test]
+fn a_gap_that_the_log_no_longer_has_is_left_to_a_snapshot() {
+    tell(Shape::plain(3, 1), |sim| {
+        let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
+        let old = slot(sim, log_only);
+        append_many(sim, ROOM, 500);
+        restart(sim, log_only);
+        sim.heal(&slow);
+        sim.run_for(secs(3));
+        assert!(becomes_complete_within(sim, log_only, 3));
+        assert_ne!(slot(sim, log_only), old);
+    });
+}
+
+#[test]
+fn a_voter_whose_old_state_cannot_be_read_is_sent_a_snapshot() {
+    tell(with_a_long_log(), |sim| {
+        let [_, absent, behind] = cast(sim, ROOM);
+        let old = slot(sim, behind);
+        increment(sim, 0);
+        sim.run_for(secs(40));
+        sim.spoil(behind, ROOM, StopReason::Damaged);
+        let slow = leave_behind(sim, behind);
+        increment(sim, 0);
+        sim.inject(Fault::Kill(absent));
+        assert!(takes_a_write_within(sim, 2) && is_log_only(sim, behind));
+        sim.heal(&slow);
+        assert!(becomes_complete_within(sim, behind, 3));
+        assert_ne!(slot(sim, behind), old);
+    });
+}
+
+#[test]
+fn a_voter_that_applies_its_gap_slowly_holds_little_of_it_in_memory() {
+    let mut shape = with_a_long_log();
+    shape.config.shard_backlog_bytes = 4 << 10;
+    let most_bytes = 2 * shape.config.checkpoint_bytes as u64;
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [_, absent, behind] = cast(sim, ROOM);
+    let old = slot(sim, behind);
+    (0..200).for_each(|key| increment(sim, key));
+    sim.run_for(secs(40));
+    let slow = sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
+    let absence = sim.inject(Fault::Kill(behind));
+    (0..2000).for_each(|key| increment(sim, key % 200));
+    sim.heal(&absence);
+    sim.inject(Fault::Kill(absent));
+    assert!(takes_a_write_within(sim, 3) && is_log_only(sim, behind));
+    let reads = sim.inject(Fault::SlowReads(behind, secs(20)));
+    sim.heal(&slow);
+    sim.run_for(secs(10));
+    let waiting = sim.host(behind).unwrap().counters().gap_bytes;
+    assert!((1..most_bytes).contains(&waiting), "{waiting}");
+    sim.heal(&reads);
+    assert!(becomes_complete_within(sim, behind, 30));
+    assert_eq!(slot(sim, behind), old);
+    sim.finish();
 }
