@@ -59,6 +59,7 @@
 - [If every address changed there was no way out, and the message advised emptying the disks](bug-new-addresses-left-no-way-out.md)
 - [`decommission` accepted dead nodes that a shard still needed](bug-decommission-accepted-needed-nodes.md)
 - [A rebuild put a shard on two nodes that were "safe to stop"](bug-rebuild-put-a-shard-on-two-drained-nodes.md)
+- [Rules for maximum ages ended all backups, and filled a node's memory](bug-removed-rules-ended-backups.md)
 
 ## Earlier ones
 

@@ -30,6 +30,7 @@ mod lifetimes;
 mod log;
 mod max_ages;
 mod pack;
+mod pool;
 mod read;
 mod request_ids;
 mod restore;

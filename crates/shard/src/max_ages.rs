@@ -14,40 +14,51 @@
 //! scope      prefix blob │ 0 (any log), or 1 │ log blob
 //! ```
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardTime};
 
 use crate::keys::{Parts, decode_name};
+use crate::pool::Pool;
 use crate::values::LogState;
+
+/// Every shard has the same lists, at a few KiB each, and a node may have tens of thousands.
+static LISTS: Pool<MaxAgeRules> = Pool::new();
+static REACHES: Pool<Reach> = Pool::new();
 
 /// A shard's rules, and what earlier ones have expired.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct MaxAges {
-    pub list: MaxAgeRules,
+    pub list: Arc<MaxAgeRules>,
     /// How many lists came before this one.
     pub generation: u64,
-    lapsed: Vec<Lapsed>,
+    pub lapsed: Vec<Lapsed>,
 }
 
 /// What a rule had expired when it was raised or removed. It goes once the present rules have caught
 /// up with it.
 #[derive(Clone, Debug, PartialEq, Eq)]
-struct Lapsed {
+pub(crate) struct Lapsed {
     generation: u64,
-    expired_before: ShardTime,
+    pub expired_before: ShardTime,
+    reach: Arc<Reach>,
+}
+
+/// The logs that a rule decided for.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Reach {
     scope: Scope,
     /// Those of the rules that won over it.
     exceptions: Vec<Scope>,
 }
 
 /// A set of logs.
-#[derive(Clone, Debug, PartialEq, Eq)]
-struct Scope {
-    prefix: Bytes,
-    log: Option<Bytes>,
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Scope<Name = Bytes> {
+    prefix: Name,
+    log: Option<Name>,
 }
 
 /// All that decides, besides a log's own state, which of its records have expired.
@@ -74,11 +85,10 @@ impl Expiry {
 }
 
 impl MaxAges {
-    pub const NONE: &MaxAges = &MaxAges {
-        list: MaxAgeRules { version: 0, rules: Vec::new() },
-        generation: 0,
-        lapsed: Vec::new(),
-    };
+    pub fn none() -> &'static MaxAges {
+        static NONE: LazyLock<MaxAges> = LazyLock::new(MaxAges::default);
+        &NONE
+    }
 
     /// Rules from before `first_generation` ended while the log had an age of its own.
     fn expired_before(
@@ -96,8 +106,8 @@ impl MaxAges {
         let present = rules.max_by_key(|rule| rank(rule)).map(|rule| now - rule.max_age);
         let lapsed = self.lapsed.iter().filter(|it| {
             it.generation >= first_generation
-                && in_scope(&it.scope)
-                && !it.exceptions.iter().any(in_scope)
+                && in_scope(&it.reach.scope)
+                && !it.reach.exceptions.iter().any(in_scope)
         });
         lapsed.map(|it| it.expired_before).fold(present.unwrap_or_default(), ShardTime::max)
     }
@@ -105,38 +115,39 @@ impl MaxAges {
     pub fn replaced(&self, list: MaxAgeRules, now: ShardTime) -> MaxAges {
         let mut lapsed = self.lapsed.clone();
         for rule in &self.list.rules {
-            let scope = Scope::of(rule);
             let winners = self.list.rules.iter().filter(|other| rank(other) > rank(rule));
-            let exceptions = winners.map(Scope::of).filter(|it| it.and(&scope).is_some()).collect();
+            let exceptions = winners.filter(|it| Scope::of(it).and(Scope::of(rule)).is_some());
+            let owned = |it: &MaxAgeRule| Scope { prefix: it.prefix.clone(), log: it.log.clone() };
+            let reach = Reach { scope: owned(rule), exceptions: exceptions.map(owned).collect() };
             let (generation, expired_before) = (self.generation, now - rule.max_age);
-            let new = Lapsed { generation, expired_before, scope, exceptions };
+            let new = Lapsed { generation, expired_before, reach: reach.into() };
             lapsed.retain(|old| !new.outdoes(old));
             lapsed.push(new);
         }
         lapsed.retain(|it| it.expired_before > ShardTime(0) && !it.is_outdone_by(&list, now));
-        MaxAges { list, generation: self.generation.saturating_add(1), lapsed }
+        lapsed.shrink_to_fit();
+        for new in lapsed.iter_mut().filter(|it| it.generation == self.generation) {
+            new.reach = REACHES.share(Reach::clone(&new.reach));
+        }
+        MaxAges { list: LISTS.share(list), generation: self.generation.saturating_add(1), lapsed }
     }
 
     pub fn encode(&self, out: &mut Vec<u8>) {
+        self.encode_with_first(self.lapsed.len(), out);
+    }
+
+    /// Leaves out all but the first `count` of the lapsed rules.
+    pub fn encode_with_first(&self, count: usize, out: &mut Vec<u8>) {
+        let lapsed = &self.lapsed[..count.min(self.lapsed.len())];
         self.list.encode(out);
         out.varint(self.generation);
-        out.varint(self.lapsed.len() as u64);
-        for Lapsed { generation, expired_before, scope, exceptions } in &self.lapsed {
-            out.varint(*generation);
-            out.varint(expired_before.0);
-            out.varint(exceptions.len() as u64);
-            [scope].into_iter().chain(exceptions).for_each(|scope| scope.encode(out));
-        }
+        out.varint(lapsed.len() as u64);
+        lapsed.iter().for_each(|it| it.encode(out));
     }
 
     pub fn decode(input: &mut Decoder) -> Result<MaxAges, Malformed> {
-        let (list, generation) = (MaxAgeRules::decode(input)?, input.varint()?);
-        let lapsed = (0..input.varint()?).map(|_| {
-            let (generation, expired_before) = (input.varint()?, ShardTime(input.varint()?));
-            let (count, scope) = (input.varint()?, Scope::decode(input)?);
-            let exceptions = (0..count).map(|_| Scope::decode(input)).collect::<Result<_, _>>()?;
-            Ok(Lapsed { generation, expired_before, scope, exceptions })
-        });
+        let (list, generation) = (LISTS.share(MaxAgeRules::decode(input)?), input.varint()?);
+        let lapsed = (0..input.varint()?).map(|_| Lapsed::decode(input));
         Ok(MaxAges { list, generation, lapsed: lapsed.collect::<Result<_, _>>()? })
     }
 
@@ -147,41 +158,65 @@ impl MaxAges {
 }
 
 impl Lapsed {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let Reach { scope, exceptions } = &*self.reach;
+        out.varint(self.generation);
+        out.varint(self.expired_before.0);
+        out.varint(exceptions.len() as u64);
+        [scope].into_iter().chain(exceptions).for_each(|scope| scope.encode(out));
+    }
+
+    pub fn decode(input: &mut Decoder) -> Result<Lapsed, Malformed> {
+        let (generation, expired_before) = (input.varint()?, ShardTime(input.varint()?));
+        let (count, scope) = (input.varint()?, Scope::decode(input)?);
+        let exceptions = (0..count).map(|_| Scope::decode(input)).collect::<Result<_, _>>()?;
+        Ok(Lapsed { generation, expired_before, reach: REACHES.share(Reach { scope, exceptions }) })
+    }
+
     fn outdoes(&self, older: &Lapsed) -> bool {
         self.expired_before >= older.expired_before
-            && self.scope.covers(&older.scope)
-            && self.exceptions.iter().all(|scope| older.spares(scope))
+            && self.reach.scope.names().covers(older.reach.scope.names())
+            && self.reach.exceptions.iter().all(|scope| older.spares(scope.names()))
     }
 
     /// Whether each of its logs is under a rule that has by `now` expired as much.
     fn is_outdone_by(&self, list: &MaxAgeRules, now: ShardTime) -> bool {
-        let covering = list.rules.iter().filter(|rule| Scope::of(rule).covers(&self.scope));
+        let scope = self.reach.scope.names();
+        let covering = list.rules.iter().filter(|rule| Scope::of(rule).covers(scope));
         covering.map(rank).max().is_some_and(|lowest| {
             let mut winners = list.rules.iter().filter(|rule| rank(rule) >= lowest);
-            winners.all(|it| now - it.max_age >= self.expired_before || self.spares(&Scope::of(it)))
+            winners.all(|it| now - it.max_age >= self.expired_before || self.spares(Scope::of(it)))
         })
     }
 
-    /// Whether it applies to no log of `scope`.
-    fn spares(&self, scope: &Scope) -> bool {
-        self.scope.and(scope).is_none_or(|both| self.exceptions.iter().any(|it| it.covers(&both)))
+    /// Whether it applies to no log of `other`.
+    fn spares(&self, other: Scope<&[u8]>) -> bool {
+        let Reach { scope, exceptions } = &*self.reach;
+        let both = scope.names().and(other);
+        both.is_none_or(|both| exceptions.iter().any(|it| it.names().covers(both)))
+    }
+}
+
+impl<'a> Scope<&'a [u8]> {
+    fn of(rule: &'a MaxAgeRule) -> Self {
+        Scope { prefix: &rule.prefix, log: rule.log.as_deref() }
+    }
+
+    fn covers(self, other: Self) -> bool {
+        other.prefix.starts_with(self.prefix) && (self.log.is_none() || self.log == other.log)
+    }
+
+    /// The logs that are in both, if any are.
+    fn and(self, other: Self) -> Option<Self> {
+        let prefix = std::cmp::max_by_key(self.prefix, other.prefix, |it| it.len());
+        let both = Scope { prefix, log: self.log.or(other.log) };
+        (self.covers(both) && other.covers(both)).then_some(both)
     }
 }
 
 impl Scope {
-    fn of(rule: &MaxAgeRule) -> Scope {
-        Scope { prefix: rule.prefix.clone(), log: rule.log.clone() }
-    }
-
-    fn covers(&self, other: &Scope) -> bool {
-        other.prefix.starts_with(&self.prefix) && (self.log.is_none() || self.log == other.log)
-    }
-
-    /// The logs that are in both, if any are.
-    fn and(&self, other: &Scope) -> Option<Scope> {
-        let prefix = std::cmp::max_by_key(&self.prefix, &other.prefix, |it| it.len()).clone();
-        let both = Scope { prefix, log: self.log.clone().or_else(|| other.log.clone()) };
-        (self.covers(&both) && other.covers(&both)).then_some(both)
+    fn names(&self) -> Scope<&[u8]> {
+        Scope { prefix: &self.prefix, log: self.log.as_deref() }
     }
 
     fn encode(&self, out: &mut Vec<u8>) {

@@ -15,7 +15,7 @@ use crate::limits::{self, check, check_name};
 
 /// A log's own setting wins over any rule. Among rules the longest prefix wins, and then the one
 /// that names the log.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct MaxAgeRule {
     /// Of the partitions that it applies to.
     pub prefix: Bytes,
@@ -25,7 +25,7 @@ pub struct MaxAgeRule {
 }
 
 /// All the rules of a cluster. A list replaces any with a lower version.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct MaxAgeRules {
     pub version: u64,
     pub rules: Vec<MaxAgeRule>,

@@ -8,7 +8,7 @@ use flotilla_types::{RecordKind, Token};
 use super::FORMAT;
 use crate::header::Header;
 use crate::keys::{self, Key, Kind, Parts, Space};
-use crate::max_ages::MaxAges;
+use crate::max_ages::{Lapsed, MaxAges};
 use crate::pack::{self, Origin, Packed, Times};
 use crate::request_ids::Remembered;
 use crate::scoped_id::ScopedId;
@@ -28,6 +28,7 @@ pub(crate) struct Chunk<'a> {
 enum Entry<'a> {
     Stored(Kind, Key, &'a [u8]),
     Id(ScopedId, Remembered<'a>),
+    Lapsed(Lapsed),
 }
 
 impl Shard {
@@ -50,7 +51,7 @@ impl Shard {
     pub(crate) fn absorb(&mut self, mut chunk: Chunk, header: Header) -> Result<(), Malformed> {
         let mut entries = Vec::new();
         chunk.decode_entries(self.slot, |token, entry| {
-            if header.tokens.contains(token) {
+            if token.is_none_or(|token| header.tokens.contains(token)) {
                 entries.push(entry);
             }
         })?;
@@ -59,10 +60,11 @@ impl Shard {
         if let Some(max_ages) = chunk.max_ages {
             self.set_rules(max_ages);
         }
-        let memory = self.change();
-        memory.active.installed = true;
+        self.change().active.installed = true;
         for entry in entries {
+            let memory = self.change();
             match entry {
+                Entry::Lapsed(lapsed) => self.add_lapsed_rule(lapsed),
                 Entry::Id(id, outcome) => memory.ids.insert(id, outcome),
                 Entry::Stored(Kind::Pack, key, pack) => {
                     memory.active.put_sized(&key, pack.len(), |out| {
@@ -106,7 +108,7 @@ impl<'a> Chunk<'a> {
     fn decode_entries(
         &mut self,
         slot: Slot,
-        mut take: impl FnMut(Token, Entry<'a>),
+        mut take: impl FnMut(Option<Token>, Entry<'a>),
     ) -> Result<(), Malformed> {
         // Keys rise, and a pack takes up the keys of all its records.
         let mut last_key = Key::new();
@@ -116,7 +118,13 @@ impl<'a> Chunk<'a> {
                 let id = ScopedId(self.entries.array()?);
                 let outcome = Remembered::decode(&mut self.entries)?;
                 require(outcome.outcome().is_ok() && self.header.keeps(id))?;
-                take(id.token(), Entry::Id(id, outcome));
+                take(Some(id.token()), Entry::Id(id, outcome));
+                continue;
+            }
+            if space == Space::Headers {
+                let lapsed = Lapsed::decode(&mut self.entries)?;
+                require(lapsed.expired_before <= self.header.time)?;
+                take(None, Entry::Lapsed(lapsed));
                 continue;
             }
             let mut key = space.head(slot);
@@ -125,7 +133,7 @@ impl<'a> Chunk<'a> {
             last_key.clone_from(&key);
             let value = self.entries.blob()?;
             let (token, kind) = self.check(&mut last_key, value)?;
-            take(token, Entry::Stored(kind, key, value));
+            take(Some(token), Entry::Stored(kind, key, value));
         }
         Ok(())
     }

@@ -20,6 +20,8 @@ use crate::values::{self, LogState, StoredItem};
 use crate::{Direction, EngineError, Shard, SlotRange, View};
 
 const SPACES: [Space; 3] = [Space::Ids, Space::Items, Space::Records];
+/// Each can take over 4 KiB, and a chunk is limited. The rest follow as entries.
+const LAPSED_IN_FIRST_CHUNK: usize = 128;
 
 /// A shard as it was at one moment. While it exists, the engine keeps what it needs, unless the disk
 /// has no room for that. Reads then fail with [`EngineError::Withdrawn`].
@@ -36,7 +38,9 @@ pub struct SnapshotReader {
     dropped: Dropped,
     chunks_read: u64,
     digested: u128,
-    /// What is left: the rest of `SPACES[space]` from `next_key`, the later spaces, then the ids.
+    /// What is left: the lapsed rules from this one on, the rest of `SPACES[space]` from `next_key`,
+    /// the later spaces, then the ids.
+    next_lapsed: usize,
     space: usize,
     next_key: Key,
     unstored_ids_read: usize,
@@ -77,6 +81,7 @@ impl Shard {
             dropped: Dropped::default(),
             chunks_read: 0,
             digested: 0,
+            next_lapsed: LAPSED_IN_FIRST_CHUNK,
             space: 0,
             next_key: Key::new(),
             unstored_ids_read: 0,
@@ -137,7 +142,8 @@ impl SnapshotReader {
         chunk.varint(self.chunks_read);
         self.header.encode(&mut chunk);
         if self.chunks_read == 0 {
-            self.max_ages.as_deref().unwrap_or(MaxAges::NONE).encode(&mut chunk);
+            let max_ages = self.max_ages.as_deref().unwrap_or(MaxAges::none());
+            max_ages.encode_with_first(LAPSED_IN_FIRST_CHUNK, &mut chunk);
         }
         chunk
     }
@@ -145,6 +151,17 @@ impl SnapshotReader {
     /// Hands entries to `take` until it has had enough or none is left.
     fn read_entries(&mut self, packing: Packing, take: &mut Take) -> Result<(), EngineError> {
         let (view, mut entry) = (self.view.clone(), Vec::new());
+        while let Some(lapsed) =
+            self.max_ages.as_ref().and_then(|it| it.lapsed.get(self.next_lapsed))
+        {
+            self.next_lapsed += 1;
+            entry.clear();
+            entry.push(Space::Headers as u8);
+            lapsed.encode(&mut entry);
+            if !take(&entry) {
+                return Ok(());
+            }
+        }
         while let Some(&space) = SPACES.get(self.space) {
             let mut range = self.replica.keys(space);
             range.start = range.start.max(self.next_key.clone());
