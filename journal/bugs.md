@@ -60,6 +60,7 @@
 - [`decommission` accepted dead nodes that a shard still needed](bug-decommission-accepted-needed-nodes.md)
 - [A rebuild put a shard on two nodes that were "safe to stop"](bug-rebuild-put-a-shard-on-two-drained-nodes.md)
 - [Rules for maximum ages ended all backups, and filled a node's memory](bug-removed-rules-ended-backups.md)
+- [A client whose clock was fast ran every replica out of memory](bug-ids-ahead-filled-memory.md)
 
 ## Earlier ones
 

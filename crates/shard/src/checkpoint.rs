@@ -269,7 +269,7 @@ fn load_ids(view: &dyn View, slot: Slot, dates: Range<WallTime>) -> Result<IdSet
     view.scan(&range, Direction::Forward, &mut |key, pack| {
         packs::for_each(key, pack, |id, outcome| {
             if dates.contains(&id.time()) {
-                ids.insert(id, outcome);
+                ids.insert_stored(id, outcome);
             }
         })?;
         Ok(true)

@@ -6,6 +6,9 @@
 //! Invariant: a remembered id is in memory, or else it is in the engine and its date is among
 //! `Shard::evicted_ids`. Ids of the present date stay in memory, so a fresh one needs no read. What
 //! is in memory differs between replicas; outcomes do not.
+//!
+//! An id that is ahead may stay for a minute or two. A large outcome does not stay with it, and a
+//! retry reads that from the engine.
 
 mod dates;
 mod expiry;
@@ -108,12 +111,22 @@ impl RecentIds {
 
     #[inline]
     pub fn get(&self, id: ScopedId) -> Option<Outcome> {
+        let remembered = self.find(id).filter(|it| *it != Remembered::IN_ENGINE)?;
+        Some(remembered.outcome().expect("outcomes are checked on their way into memory"))
+    }
+
+    #[inline]
+    pub fn lacks_outcome_of(&self, id: ScopedId) -> bool {
+        id.time() < self.closed_before && self.find(id) == Some(Remembered::IN_ENGINE)
+    }
+
+    #[inline]
+    fn find(&self, id: ScopedId) -> Option<Remembered<'_>> {
         let time = id.time();
         let closed = if time < self.closed_before { &self.closed[..] } else { &[] };
         let candidates = closed.iter().filter(|g| (g.oldest..=g.newest).contains(&time));
         let mut sets = [&self.open].into_iter().chain(candidates.map(|g| &*g.ids));
-        let remembered = sets.find_map(|set| set.get(id))?;
-        Some(remembered.outcome().expect("outcomes are checked on their way into memory"))
+        sets.find_map(|set| set.get(id))
     }
 
     #[inline]
@@ -145,7 +158,12 @@ impl RecentIds {
         busy: bool,
         mut evicted: impl FnMut(Range<WallTime>),
     ) {
-        self.advance(Stage::Frozen, Stage::Stored { since: time });
+        for generation in self.closed.iter_mut().filter(|g| g.stage == Stage::Frozen) {
+            generation.stage = Stage::Stored { since: time };
+            if generation.newest >= wall + AHEAD && generation.ids.may_hold_large_outcomes() {
+                generation.drop_large_outcomes();
+            }
+        }
         let keep_from = if busy { wall - KEPT_FOR } else { wall + AHEAD };
         for mut generation in mem::take(&mut self.closed) {
             if let Generation { oldest, newest, stage: Stage::Stored { since }, .. } = generation {
@@ -178,6 +196,12 @@ impl RecentIds {
 }
 
 impl Generation {
+    fn drop_large_outcomes(&mut self) {
+        let mut kept = IdSet::default();
+        self.ids.iter().for_each(|(id, outcome)| kept.insert_stored(id, outcome));
+        self.ids = Arc::new(kept);
+    }
+
     /// Some must go and some stay. Returns a date before which all that went were made.
     fn evict_before(&mut self, date: WallTime) -> WallTime {
         let (mut kept, mut end) = (IdSet::default(), self.oldest);

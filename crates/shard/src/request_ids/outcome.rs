@@ -17,13 +17,16 @@ use flotilla_types::{Effect, Effects, Error, limits};
 
 pub(crate) type Outcome = Result<Effects, Error>;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Remembered<'a> {
     Version(u64),
     Details(&'a [u8]),
 }
 
 impl<'a> Remembered<'a> {
+    /// Stands in memory for an outcome that only the engine has. No real one is empty.
+    pub const IN_ENGINE: Self = Remembered::Details(&[]);
+
     /// `scratch` holds the details, if there are any.
     #[inline]
     pub fn new(outcome: &Outcome, scratch: &'a mut Vec<u8>) -> Remembered<'a> {

@@ -17,6 +17,8 @@ use crate::scoped_id::ScopedId;
 const NEAR_THE_END: usize = 64;
 /// Marks an offset into `details`. Without it, the number is a version.
 const DETAILED: u64 = 1 << 63;
+/// A larger outcome is not kept for long in memory, once the engine has it.
+const SMALL_OUTCOME_BYTES: usize = 32;
 
 #[derive(Debug, Default)]
 pub(crate) struct IdSet {
@@ -112,6 +114,16 @@ impl IdSet {
             Some(at) => self.sorted.insert(at, (id, code)),
             None => _ = self.stragglers.insert(id, code),
         }
+    }
+
+    /// For an id that the engine has too. A large outcome becomes [`Remembered::IN_ENGINE`].
+    pub fn insert_stored(&mut self, id: ScopedId, outcome: Remembered) {
+        let is_large = matches!(outcome, Remembered::Details(it) if it.len() > SMALL_OUTCOME_BYTES);
+        self.insert(id, if is_large { Remembered::IN_ENGINE } else { outcome });
+    }
+
+    pub fn may_hold_large_outcomes(&self) -> bool {
+        self.details.len() > SMALL_OUTCOME_BYTES
     }
 
     /// In no particular order.
