@@ -23,7 +23,7 @@ use crate::{Operation, Request};
 
 const TICK: Duration = Duration::from_secs(1);
 /// Ticks fall on this grid, so that many groups share a wake-up and a frame.
-const TICK_GRID: Duration = Duration::from_millis(125);
+pub(super) const TICK_GRID: Duration = Duration::from_millis(125);
 /// A shard with this many requests since its last tick may be hot enough to move.
 const MANY_REQUESTS: u64 = 256;
 
@@ -47,6 +47,8 @@ pub struct Leadership {
     pub epoch: Epoch,
     /// Where it last proposed maximum ages.
     pub max_ages_index: LogIndex,
+    /// When it will propose the map's, if it is waiting to.
+    pub max_ages_at: Option<Moment>,
     /// Since the last tick.
     pub requests: u64,
     pub proposed: bool,
@@ -75,6 +77,7 @@ impl Leadership {
             misplaced: true,
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
+            max_ages_at: None,
             requests: 0,
             proposed: false,
             load: 0,

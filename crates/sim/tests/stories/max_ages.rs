@@ -91,3 +91,28 @@ fn time_between_outages_still_ages_the_records_of_an_idle_shard() {
         assert!(sim.read_log(ROOM).is_empty());
     });
 }
+
+#[test]
+fn long_lists_of_ages_are_taken_a_few_shards_at_a_time_and_hold_up_no_write() {
+    each_seed(Shape::plain(3, 90), |sim| {
+        let behind = |sim: &Sim| -> usize {
+            let hosts = sim.nodes().into_iter().filter_map(|node| sim.host(node));
+            hosts.map(|host| host.report().stale_max_ages.len()).sum()
+        };
+        for change in 0..20 {
+            let rule = |letter| MaxAgeRule {
+                prefix: vec![letter; 1000].into(),
+                log: None,
+                max_age: secs(3600 + change),
+            };
+            sim.set_max_ages(b"wxyz".map(rule).into());
+            sim.run_for(Duration::from_millis(400));
+            assert!(behind(sim) > 60, "more than a checkpoint's worth was proposed at once");
+            let began = sim.now();
+            append(sim, ROOM, "meanwhile");
+            assert!(sim.now() - began < secs(1));
+        }
+        sim.run_for(secs(12));
+        assert_eq!(behind(sim), 0);
+    });
+}
