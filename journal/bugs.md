@@ -62,6 +62,7 @@
 - [Rules for maximum ages ended all backups, and filled a node's memory](bug-removed-rules-ended-backups.md)
 - [A client whose clock was fast ran every replica out of memory](bug-ids-ahead-filled-memory.md)
 - [Changing the maximum ages stalled every shard](bug-changing-rules-stalled-every-shard.md)
+- [A second restore or recovery handed out the same positions again](bug-second-restore-reused-positions.md)
 
 ## Earlier ones
 

@@ -9,7 +9,8 @@
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 3 ages    the list of rules for maximum ages
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
-//! 1 write   as format 3 made it: the same bytes, but its id is scoped in the old way
+//! 1 write   as format 3 made it: the same bytes, but its id is scoped in the old way, and the date
+//!           does not decide where in an epoch it begins
 //! ```
 //!
 //! Numbers in a body are varints, and byte strings are blobs.

@@ -20,6 +20,7 @@ pub(crate) const LEAP: u64 = 1 << 40;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
 const LARGEST_COUNTER: u64 = 1 << 62;
+const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
 /// Clocks in good order differ by less. Records' dates stand still through so small a step back.
 const CLOCK_JITTER: Duration = Duration::from_millis(500);
 
@@ -64,6 +65,21 @@ impl Header {
         let start = epoch.base() + u64::from(!self.is_unused());
         let target = self.counter.saturating_add(count).max(start);
         self.counter = self.counter.max(target.min(LONGEST_JUMP));
+    }
+
+    /// Before the first write of any epoch but 0, skips 8,000 versions for each second since 2026, and
+    /// half of the epoch at most.
+    ///
+    /// Two restores of one backup, or two recoveries from the same copies, know nothing of each other
+    /// and take the same epoch. This puts the later above the earlier, unless that took writes faster
+    /// or a clock is wrong. A wrong clock does no other harm.
+    #[inline]
+    pub fn enter_epoch(&mut self, date: WallTime) {
+        let base = Epoch::of(self.counter).base();
+        if base > 0 && self.counter <= base + 1 {
+            let skipped = date.0.saturating_sub(START_OF_2026.0).saturating_mul(8);
+            self.counter += skipped.min(Epoch(1).base() / 2);
+        }
     }
 
     /// Whether no version has been handed out. Only then does a jump end at an epoch's very base.
