@@ -10,7 +10,7 @@ history thus begins above the earlier. [Epochs](epochs.md) rejected the clock fo
 Here it moves within half of one epoch, so a wrong clock only fails to help. Writes of format 3 skip nothing, and old logs replay as before.
 
 **What is left, and why.** The positions still meet if the first history took over 8,000 writes a second in one shard on average, was
-itself recovered, or still runs, or if clocks are wrong, or from 2061 on. No fix can cover every case. The second run may have the very
+itself recovered, or still runs, or if clocks are wrong, or after 2060. No fix can cover every case. The second run may have the very
 same bytes and clock readings as the first, and no way to reach it. It must then begin above whatever the first went on to hand out, which has no
 bound, and which it cannot know. Chance can make the two differ, but cannot order them. Only the operator knows, and has `--epoch`.
 
