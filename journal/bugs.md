@@ -63,6 +63,8 @@
 - [A client whose clock was fast ran every replica out of memory](bug-ids-ahead-filled-memory.md)
 - [Changing the maximum ages stalled every shard](bug-changing-rules-stalled-every-shard.md)
 - [A second restore or recovery handed out the same positions again](bug-second-restore-reused-positions.md)
+- [A leader with slow reads kept a stalled shard if its other shards read too](bug-slow-reads-kept-a-stalled-shard.md)
+- [Leadership was passed round among equally slow nodes](bug-leadership-passed-round-slow-nodes.md)
 
 ## Earlier ones
 

@@ -30,6 +30,8 @@ const MANY_REQUESTS: u64 = 256;
 pub struct Leadership {
     pub term: Term,
     pub since: Moment,
+    /// By a transfer, and not an election.
+    pub was_handed: bool,
     pub proposals: VecDeque<Proposal>,
     /// The last proposal that outlasted its deadline.
     pub overdue_index: LogIndex,
@@ -62,10 +64,11 @@ pub struct Leadership {
 }
 
 impl Leadership {
-    pub fn new(term: Term, now: Moment) -> Leadership {
+    pub fn new(term: Term, was_handed: bool, now: Moment) -> Leadership {
         Leadership {
             term,
             since: now,
+            was_handed,
             proposals: VecDeque::new(),
             overdue_index: LogIndex::ZERO,
             reads: ReadIndex::default(),

@@ -104,7 +104,7 @@ impl Replica {
             out.counters.elections += 1;
             out.counters.leader_changes.count(reason);
         }
-        let mut lead = Box::new(Leadership::new(term, env.now));
+        let mut lead = Box::new(Leadership::new(term, was_handed, env.now));
         self.inherit_time(&mut lead, env);
         self.role = Role::Leader(lead);
         for request in self.waiting.take_all() {
