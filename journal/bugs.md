@@ -65,6 +65,9 @@
 - [A second restore or recovery handed out the same positions again](bug-second-restore-reused-positions.md)
 - [A leader with slow reads kept a stalled shard if its other shards read too](bug-slow-reads-kept-a-stalled-shard.md)
 - [Leadership was passed round among equally slow nodes](bug-leadership-passed-round-slow-nodes.md)
+- [Two survivors that were far apart split the vote, and took each other for dead](bug-distant-survivors-split-the-vote.md)
+- [A node that kept crashing spoiled every election of two slow ones](bug-crashing-node-spoiled-elections.md)
+- [A stalled leader was kept while one follower's disk was slow](bug-stalled-leader-kept-beside-a-slow-disk.md)
 
 ## Earlier ones
 

@@ -58,8 +58,10 @@ impl Consensus {
 
     /// Asks for pre-votes. The caller must be a voter: Raft does not check.
     pub fn campaign(&mut self) {
-        // A sole voter wins at once, and Raft insists that a new leader's log is durable.
-        if self.durable == self.entries.last() {
+        // Raft insists that a new leader's log is durable. A sole voter would win at once, and any
+        // other asks for votes only after a sync. It must not wait here too, while entries keep coming.
+        let is_sole = self.raft.prs().has_quorum(&[self.raft.id].into_iter().collect());
+        if !is_sole || self.durable == self.entries.last() {
             let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
             self.with_raft(|raft| {
                 raft.step(hup).expect("only proposals can be refused");
@@ -73,11 +75,10 @@ impl Consensus {
         assert_eq!((self.standing, self.term()), (Standing::Sounding, message.term));
         let votes = self.raft.prs().votes().clone();
         self.step(message);
+        let queued = self.raft.msgs.len();
+        // Raft refuses this if the message has committed a change of membership.
+        self.campaign();
         self.with_raft(|raft| {
-            // Raft refuses this if the message has committed a change of membership.
-            let hup = eraftpb::Message { msg_type: MessageType::MsgHup, ..Default::default() };
-            let queued = raft.msgs.len();
-            raft.step(hup).expect("only proposals can be refused");
             // They have all been asked, and the leader would answer again.
             raft.msgs.truncate(queued);
             if raft.state == StateRole::PreCandidate {

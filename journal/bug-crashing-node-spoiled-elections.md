@@ -1,0 +1,13 @@
+# A node that kept crashing spoiled every election of two slow ones
+
+**How it showed.** The survivors' syncs took 0.2 to 0.8 s, and the third node was up for 300 ms in every 500. No write was taken in the 40 s watched.
+
+**Causes.** The returning node ranked first at once, won, and died before it had committed. A candidate counted it among the voters that had had time to answer, and so gave up a vote that was on its way.
+A replica that had granted a pre-vote waited for less than its rival's own sync. And a leader with a slow sync handed over to a node that had been up for milliseconds.
+
+**Fix.** A node that has been up for under 2 s gets no pre-vote from voters that are a majority without it, and is not counted on for a transfer or for a ballot that began before it came.
+The wait after a pre-vote covers two of the rival's syncs.
+
+**Test.** `a_node_that_keeps_crashing_does_not_win_every_election`.
+
+**Cost.** If the two that stayed cannot elect one of themselves, as when both are congested, a returning node waits 2 s to lead.
