@@ -68,6 +68,7 @@
 - [Two survivors that were far apart split the vote, and took each other for dead](bug-distant-survivors-split-the-vote.md)
 - [A node that kept crashing spoiled every election of two slow ones](bug-crashing-node-spoiled-elections.md)
 - [A stalled leader was kept while one follower's disk was slow](bug-stalled-leader-kept-beside-a-slow-disk.md)
+- [On a slow disk, commits waited for new segments of the log](bug-commits-waited-for-new-segments.md)
 
 ## Earlier ones
 

@@ -99,7 +99,7 @@ recovery. To see whether they bite, we broke the log in five ways:
 
 ## Space
 
-An idle log is three files of 128 KiB. Segments grow to half of the most that has been needed at once, up to 16 MiB.
+An idle log is three files of 128 KiB. Segments grow to half of the most that has been needed at once, up to 16 MiB, or to [eight groups](bug-commits-waited-for-new-segments.md).
 Released segments stay readable for followers until the cap or a tight disk wants them. On a full disk the log restarts
 and carries on in the files that it has, provided that no group has to stretch one.
 

@@ -1,0 +1,75 @@
+//! On a slow disk a new segment takes several syncs to make. A commit must not wait for that.
+
+use std::io;
+use std::sync::{Mutex, mpsc};
+use std::time::Duration;
+
+use flotilla_disk::File;
+
+use super::*;
+
+/// Creates no file while its gate is held.
+#[derive(Debug)]
+struct GatedDisk {
+    disk: Arc<SimDisk>,
+    gate: Mutex<()>,
+}
+
+impl Disk for GatedDisk {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        drop(self.gate.lock());
+        self.disk.create(path)
+    }
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open(path)
+    }
+    fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.disk.open_direct(path)
+    }
+    fn create_dir(&self, path: &str) -> io::Result<()> {
+        self.disk.create_dir(path)
+    }
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        self.disk.rename(from, to)
+    }
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.disk.remove(path)
+    }
+    fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+        self.disk.list(dir)
+    }
+    fn sync_dir(&self, dir: &str) -> io::Result<()> {
+        self.disk.sync_dir(dir)
+    }
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
+    fn salt(&self) -> u64 {
+        self.disk.salt()
+    }
+}
+
+/// Each group is larger than a young log's segments, as groups are when a sync takes most of a second.
+#[test]
+fn a_young_log_with_large_groups_does_not_need_a_new_segment_for_each() {
+    const ROOMY: Options = Options { segment_bytes: 16 << 20, cap_bytes: 1 << 30 };
+    const LEN: usize = 150_000;
+    let disk = new_disk(0);
+    let gated = Arc::new(GatedDisk { disk: disk.clone(), gate: Mutex::default() });
+    let (mut wal, _) = open(&gated, ROOMY, 1).unwrap();
+    wal.keep_house_in_background().unwrap();
+    // These use up the three files that it began with.
+    (0..4).for_each(|_| _ = write(&mut wal, LEN).unwrap());
+
+    let gate = gated.gate.lock().unwrap();
+    let (done, written) = mpsc::channel();
+    std::thread::spawn(move || {
+        (0..6).for_each(|_| _ = write(&mut wal, LEN).unwrap());
+        done.send(wal).ok();
+    });
+    let wal = written.recv_timeout(Duration::from_secs(20)).expect("no write waits for a spare");
+    drop(gate);
+    drop(wal);
+    disk.power_loss();
+    assert!(open(&disk, ROOMY, 1).unwrap().1 == batches(1..=10, LEN));
+}
