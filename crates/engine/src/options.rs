@@ -11,6 +11,7 @@ use crate::{Result, Snapshot};
 pub struct Options {
     pub families: Vec<Family>,
     /// Filters stay in memory up to this much. The largest of the rest are read a page at a time.
+    /// It also sets how much memory a compaction may take.
     pub filter_bytes: usize,
     /// For indexes, pages of filters, and blocks that were read ahead.
     pub cache_bytes: usize,
@@ -39,6 +40,18 @@ impl Default for Options {
             survey_interval: Duration::from_secs(15),
             scarce_disk_bytes: 0..0,
         }
+    }
+}
+
+impl Options {
+    /// In the filter of a compaction's output. It holds eight bytes for each until the run ends.
+    pub(crate) fn most_hashes(&self) -> usize {
+        (self.filter_bytes / 64).max(self.segment_bytes)
+    }
+
+    /// Of one compaction. It holds a block of each, which may be as large as the largest value.
+    pub(crate) fn most_inputs(&self) -> usize {
+        (self.filter_bytes >> 22).max(24)
     }
 }
 

@@ -67,7 +67,7 @@ impl Partition {
     pub fn replace(
         &mut self,
         inputs: Range<usize>,
-        output: Option<Arc<Run>>,
+        output: Vec<Arc<Run>>,
         mut lost: RangeSet<Key>,
         checkpoint: u64,
     ) {

@@ -1,5 +1,8 @@
 //! Merges some adjacent runs of one partition into one.
 //!
+//! Its memory does not grow with the data. It reads only so many runs at once, and where its output
+//! would have too many keys for one filter, it begins another run and splits the partition there.
+//!
 //! A bad block does not stop it. The block's keys are recorded as lost, in the same step that
 //! replaces the runs, so that older entries under them are never taken for the newest.
 
@@ -36,12 +39,24 @@ pub(super) struct Compaction {
     /// What the rewriter judges by.
     judged_by: Weak<Snapshot>,
     writer: RunWriter,
+    /// Those that were full.
+    outputs: Vec<Run>,
     lost: RangeSet<Key>,
 }
 
 impl Compaction {
     /// Nothing else may compact, split or join the partition that begins at `start` until this ends.
-    pub fn new(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
+    /// If `runs` are too many for one compaction, it takes the smallest stretch of them.
+    pub fn new(shared: &Shared, start: &[u8], runs: Range<usize>) -> Compaction {
+        let (version, most) = (shared.version(), shared.context.options.most_inputs());
+        let all = &version.partitions[version.position(start)].runs;
+        let len = runs.len().min(most);
+        let stretches = (runs.start..=runs.end - len).map(|first| first..first + len);
+        let bytes = |it: &Range<usize>| all[it.clone()].iter().map(|run| run.bytes).sum::<u64>();
+        Compaction::of_all(shared, start, stretches.min_by_key(bytes).expect("there is one"))
+    }
+
+    fn of_all(shared: &Shared, start: &[u8], inputs: Range<usize>) -> Compaction {
         let family = *shared.context.family_of(start).expect("a partition has a family");
         // First, so that it dates its output no later than what it knows of garbage.
         let mut writer = shared.context.run_writer(family, Purpose::Compaction);
@@ -69,6 +84,7 @@ impl Compaction {
             judged_by: Weak::new(),
             inputs,
             writer,
+            outputs: Vec::new(),
             lost: RangeSet::new(),
         }
     }
@@ -85,7 +101,7 @@ impl Compaction {
         let count =
             snapshot.version.partition_of(start)?.runs.iter().take_while(has_expired).count();
         let merge = Merge::new(Vec::new(), Direction::Forward);
-        (count > 0).then(|| Compaction { merge, ..Compaction::new(shared, start, 0..count) })
+        (count > 0).then(|| Compaction { merge, ..Compaction::of_all(shared, start, 0..count) })
     }
 
     pub fn written_bytes(&self) -> u64 {
@@ -95,10 +111,21 @@ impl Compaction {
     /// Returns how many bytes it has freed, once it has ended.
     pub fn step(&mut self, shared: &Shared, reader: &mut Reader) -> Result<Option<u64>> {
         let is_bottom = self.inputs.start == 0;
-        let writer = &mut self.writer;
+        let (writer, outputs) = (&mut self.writer, &mut self.outputs);
+        let (checkpoint, most_hashes) =
+            (self.output_checkpoint, shared.context.options.most_hashes());
+        let mut push = |key: &[u8], value: Option<&[u8]>| {
+            if writer.is_full(most_hashes) {
+                let run = writer.finish(checkpoint)?.expect("it is not empty");
+                // It is loaded again once it is in use, if the budget allows.
+                run.filter.iter().for_each(|filter| filter.evict());
+                outputs.push(run);
+            }
+            writer.push(key, value)
+        };
         let mut output = |key: &[u8], value: Option<&[u8]>| match value {
             None if is_bottom => Ok(()),
-            _ => writer.push(key, value),
+            _ => push(key, value),
         };
         // A rewriter's snapshot would keep every run of its time from being freed, so none is kept long.
         let snapshot = shared.snapshot();
@@ -138,12 +165,20 @@ impl Compaction {
     }
 
     fn install(&mut self, shared: &Shared) -> Result<u64> {
-        let output = self.writer.finish(self.output_checkpoint)?;
-        let output = output.map(|run| Arc::new(Run { prepends: self.prepends, ..run }));
-        if let Some(run) = &output {
+        self.outputs.extend(self.writer.finish(self.output_checkpoint)?);
+        let output = self.outputs.drain(..).map(|run| Run { prepends: self.prepends, ..run });
+        let output: Vec<_> = output.map(Arc::new).collect();
+        for run in &output {
             assert!(self.keys.start <= run.keys.start && run.keys.end <= self.keys.end);
         }
-        let freed = self.input_bytes.saturating_sub(output.as_ref().map_or(0, |run| run.bytes));
+        assert!(output.is_sorted_by(|a, b| a.keys.end <= b.keys.start), "outputs overlap");
+        let freed = self.input_bytes.saturating_sub(output.iter().map(|run| run.bytes).sum());
+        let cuts = output.iter().skip(1).map(|run| &run.keys.start);
+        let bounds: Vec<Key> =
+            [&self.keys.start].into_iter().chain(cuts).chain([&self.keys.end]).cloned().collect();
+        let is_cut = output.len() > 1;
+        // The planner counts on partitions keeping their places while it works.
+        let _planner = is_cut.then(|| shared.planner.lock());
         shared.rearrange(|version, partitions| {
             let at = version.position(&self.keys.start);
             let mut partition = Partition::clone(&partitions[at]);
@@ -158,7 +193,12 @@ impl Compaction {
                 partition.lifetime = policy::lifetime(partition.lifetime, age, now, family);
             }
             partition.replace(self.inputs.clone(), output, lost, self.began_at);
-            partitions[at] = partition.seal();
+            if is_cut {
+                let part = |ends: &[Key]| partition.clip(ends[0].clone()..ends[1].clone()).seal();
+                partitions.splice(at..=at, bounds.windows(2).map(part));
+            } else {
+                partitions[at] = partition.seal();
+            }
         });
         Ok(freed)
     }

@@ -7,7 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::room::Room;
 use crate::partition::{Lifetime, Partition};
-use crate::run::Run;
+use crate::run::{Filter, Run};
 use crate::{Family, Key, Options};
 
 /// A partition is meant to hold this fraction of the store.
@@ -146,6 +146,12 @@ pub(super) fn split(partition: &Partition) -> Option<[Partition; 2]> {
     }
     let halves = [start..middle.clone(), middle.clone()..end].map(|keys| partition.clip(keys));
     halves.iter().all(|half| half.bytes() <= bytes * 3 / 4).then_some(halves)
+}
+
+/// Whether the two together have so many keys that a compaction might soon split them again.
+pub(super) fn have_many_keys(partitions: &[Arc<Partition>], options: &Options) -> bool {
+    let filters = partitions.iter().flat_map(|it| &it.runs).filter_map(|run| run.filter.as_ref());
+    filters.map(|it| it.blob.len).sum::<usize>() > Filter::bytes_for(options.most_hashes()) / 2
 }
 
 /// Whether one group may have keys in each of the first two. If so they must not be joined. That

@@ -118,6 +118,8 @@ impl Resident {
 pub(super) struct FilterBuilder {
     groups: Vec<Hash>,
     keys: Vec<Hash>,
+    /// It has been settled that this run's filter has no whole keys.
+    skips_keys: bool,
 }
 
 impl FilterBuilder {
@@ -129,20 +131,35 @@ impl FilterBuilder {
     /// For every key of the run, or for none.
     #[inline]
     pub fn add_key(&mut self, key: &[u8]) {
-        self.keys.push(Hash::of(key));
+        if !self.skips_keys {
+            self.keys.push(Hash::of(key));
+        }
     }
 
-    /// Writes the filter of a run of `run_bytes`, and starts afresh.
-    pub fn finish(&mut self, run_bytes: u64, writer: &mut BlobWriter) -> Result<Filter> {
+    #[inline]
+    pub fn hashes(&self) -> usize {
+        self.groups.len() + self.keys.len()
+    }
+
+    /// Gives up whole keys for the rest of the run, unless its first `run_bytes` make them worth it.
+    pub fn weigh_keys(&mut self, run_bytes: u64) {
         // A run with a few of each group's keys seldom has the one that is wanted, and they are cheap
         // to list. One with a dozen small ones probably has it, and the memory is better saved.
         let are_few = self.keys.len() <= FEW_ENTRIES * self.groups.len();
         let are_large = run_bytes >= LARGE_ENTRY_BYTES * self.keys.len() as u64;
         let are_many = self.keys.len() >= MANY_ENTRIES * self.groups.len();
-        let has_keys = !self.keys.is_empty() && (are_few || are_large || are_many);
-        self.groups.extend(self.keys.drain(..).filter(|_| has_keys));
-        let filter = Filter::write(&self.groups, has_keys, writer);
+        if !(are_few || are_large || are_many) {
+            (self.keys, self.skips_keys) = (Vec::new(), true);
+        }
+    }
+
+    /// Writes the filter of a run of `run_bytes`, and starts afresh.
+    pub fn finish(&mut self, run_bytes: u64, writer: &mut BlobWriter) -> Result<Filter> {
+        self.weigh_keys(run_bytes);
+        let filter = Filter::write(&self.groups, &self.keys, writer);
         self.groups.clear();
+        self.keys.clear();
+        self.skips_keys = false;
         filter
     }
 }
@@ -156,11 +173,17 @@ pub(crate) struct Filter {
 }
 
 impl Filter {
-    fn write(hashes: &[Hash], has_keys: bool, writer: &mut BlobWriter) -> Result<Filter> {
-        let count = (hashes.len() * BITS_PER_HASH).div_ceil(8 * LINE_BYTES);
+    /// About the size of a filter of so many.
+    pub fn bytes_for(hashes: usize) -> usize {
+        (hashes * BITS_PER_HASH).div_ceil(8)
+    }
+
+    fn write(groups: &[Hash], keys: &[Hash], writer: &mut BlobWriter) -> Result<Filter> {
+        let has_keys = !keys.is_empty();
+        let count = Filter::bytes_for(groups.len() + keys.len()).div_ceil(LINE_BYTES);
         let mut resident: Arc<[Line]> = std::iter::repeat_n(Line([0; 8]), count).collect();
         let lines = Arc::get_mut(&mut resident).expect("not yet shared");
-        for hash in hashes {
+        for hash in groups.iter().chain(keys) {
             let words = &mut lines[hash.line(count)].0;
             words.iter_mut().zip(hash.bits()).for_each(|(word, bit)| *word |= bit);
         }

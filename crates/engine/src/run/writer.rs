@@ -96,6 +96,20 @@ impl RunWriter {
         Ok(())
     }
 
+    /// Whether the run should end here, so that its filter is made of no more than `most_hashes`.
+    #[inline]
+    pub fn is_full(&mut self, most_hashes: usize) -> bool {
+        if self.filter.hashes() >= most_hashes {
+            self.filter.weigh_keys(self.entry_bytes());
+        }
+        self.filter.hashes() >= most_hashes
+    }
+
+    fn entry_bytes(&self) -> u64 {
+        let earlier: usize = self.segments.iter().map(|segment| segment.index_offset).sum();
+        (earlier + self.blob.len()) as u64
+    }
+
     /// Returns the run, unless it is empty, and is ready for another.
     pub fn finish(&mut self, checkpoint: u64) -> Result<Option<Run>> {
         if self.last_key.is_empty() {
@@ -103,7 +117,7 @@ impl RunWriter {
         }
         let end = successor(&self.last_key);
         self.end_block(&end, true)?;
-        let bytes = self.segments.iter().map(|segment| segment.index_offset as u64).sum();
+        let bytes = self.entry_bytes();
         let filter = self.family.group.map(|_| self.filter.finish(bytes, &mut self.blob));
         let filter = filter.transpose()?.map(Arc::new);
         self.last_key.clear();
