@@ -2,6 +2,7 @@
 
 ## Each with an entry of its own
 
+- [One unreadable sector could make a node refuse all writes for minutes](bug-unreadable-block-stopped-writers.md)
 - [A compaction's memory grew with the store, so a node was killed at every start](bug-compaction-ran-out-of-memory.md)
 - [A refill overshot the stop for a full disk, and could take the last byte](bug-refill-took-the-last-byte.md)
 - [Deletes used up a full cluster's reserve, and then no delete worked](bug-deletes-used-up-the-reserve.md)

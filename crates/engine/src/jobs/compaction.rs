@@ -42,6 +42,8 @@ pub(super) struct Compaction {
     /// Those that were full.
     outputs: Vec<Run>,
     lost: RangeSet<Key>,
+    /// The checkpoint of the run with a block that it has given up on for now.
+    pub unreadable_run: Option<u64>,
 }
 
 impl Compaction {
@@ -86,6 +88,7 @@ impl Compaction {
             writer,
             outputs: Vec::new(),
             lost: RangeSet::new(),
+            unreadable_run: None,
         }
     }
 
@@ -150,6 +153,7 @@ impl Compaction {
                     return self.install(shared).map(Some);
                 }
                 Err(Error::Damaged(damage)) if shared.context.waits_for(&damage, self.began_at) => {
+                    self.unreadable_run = Some(self.merge.failed().run().checkpoint);
                     return Err(Error::Damaged(damage));
                 }
                 Err(Error::Damaged(damage)) => {

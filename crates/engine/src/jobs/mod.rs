@@ -85,7 +85,9 @@ impl Job {
         Ok(match task {
             Task::Compact(mut compaction) => {
                 let before = compaction.written_bytes();
-                self.outcome.freed_bytes = compaction.step(shared, reader)?;
+                self.outcome.freed_bytes = compaction.step(shared, reader).inspect_err(|_| {
+                    self.outcome.unreadable_run = compaction.unreadable_run;
+                })?;
                 step.written_bytes = compaction.written_bytes() - before;
                 self.outcome.freed_bytes.is_none().then_some(Task::Compact(compaction))
             }

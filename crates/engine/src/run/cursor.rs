@@ -98,6 +98,10 @@ impl Cursor {
         self.entries.value()
     }
 
+    pub fn run(&self) -> &Run {
+        &self.run
+    }
+
     /// The range that it is in.
     pub fn span(&self) -> &Range<Key> {
         &self.span
