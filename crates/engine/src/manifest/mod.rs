@@ -63,6 +63,7 @@ impl Manifest {
         if let Some((error, ..)) = &self.failure {
             return Err(error.clone());
         }
+        self.roots.reserve()?;
         let may_extend = !self.is_long() && self.epoch() == self.storage.heap.epoch();
         let is_mostly_live = |defined: &Definitions| defined.len() <= 2 * version.runs().count();
         let defined = self.defined.take().filter(|it| may_extend && is_mostly_live(it));
