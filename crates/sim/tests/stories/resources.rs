@@ -1,5 +1,6 @@
 //! Nodes that are short of space or bandwidth, and values as large as they come.
 
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, Error, Limit, Mutation, limits};
 
@@ -249,4 +250,18 @@ fn a_refill_takes_no_more_than_the_room_that_was_last_measured() {
         }
         assert!(received(sim) > 4_000_000);
     });
+}
+
+/// The simulator checks the cap at every sync.
+#[test]
+#[known_issue("The log can outgrow its cap behind a slow checkpoint")]
+fn elections_during_a_slow_checkpoint_do_not_take_the_log_over_its_cap() {
+    let shape = Shape { job_time: secs(600), ..Shape::plain(3, 1) };
+    let mut sim = Sim::new(Seed(1), shape);
+    for _ in 0..60 {
+        let pause = sim.leader(ROOM).map(|leader| sim.inject(Fault::Pause(leader)));
+        sim.run_for(secs(2));
+        pause.iter().for_each(|pause| sim.heal(pause));
+        sim.run_for(secs(1));
+    }
 }
