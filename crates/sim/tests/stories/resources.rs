@@ -162,13 +162,16 @@ fn a_scrub_that_a_replica_has_no_room_for_accuses_nobody_and_the_next_one_ends()
 #[test]
 fn a_returning_node_does_not_apply_an_entry_of_every_shard_at_once() {
     const CHECKPOINT_BYTES: usize = 1 << 20;
-    let mut sim = Sim::new(Seed(1), Shape::plain(3, 320).with_checkpoints_of(CHECKPOINT_BYTES));
+    let mut shape = Shape::plain(3, 320).with_checkpoints_of(CHECKPOINT_BYTES);
+    // So that it is sent them all at once.
+    (shape.config.catch_up_bytes_per_s, shape.config.entry_cache_bytes) = (None, 32 << 20);
+    let mut sim = Sim::new(Seed(1), shape);
     let [.., absent] = cast(&sim, ROOM);
     let absence = sim.inject(Fault::Kill(absent));
     for number in 0..320 {
         let put = |key: u8| Mutation::Put { key: vec![key].into(), value: "".into() };
         let partition = format!("{number:01000}").into();
-        let write = sim.new_write(partition, Vec::new(), (0..64).map(put).collect());
+        let write = sim.new_write(partition, Vec::new(), (0..200).map(put).collect());
         sim.call(write).unwrap();
     }
     sim.heal(&absence);
@@ -177,7 +180,7 @@ fn a_returning_node_does_not_apply_an_entry_of_every_shard_at_once() {
         sim.run_for(ms(1));
         most_bytes = most_bytes.max(sim.host(absent).map_or(0, |it| it.counters().buffered_bytes));
     }
-    let (least, most) = (CHECKPOINT_BYTES as u64, 6 * CHECKPOINT_BYTES as u64);
+    let (least, most) = (CHECKPOINT_BYTES as u64, 12 * CHECKPOINT_BYTES as u64);
     assert!((least..most).contains(&most_bytes), "{most_bytes} bytes were buffered");
     sim.finish();
 }
