@@ -94,7 +94,9 @@ async fn report_reachability<L: LocalNode>(node: &Shared<L>) {
             }
             Reachability::Dialable => {
                 undialable_since = None;
-                if state == NodeState::Dead {
+                // One whose host has yet to start would be given replicas that it cannot take.
+                if state == NodeState::Dead && node.local.shard_reports(Vec::new()).await.is_some()
+                {
                     tell(node, Kind::Returned(me)).await;
                 }
             }

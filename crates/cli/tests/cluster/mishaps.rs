@@ -2,6 +2,10 @@
 
 use std::fs;
 
+use flotilla_control::stored_map;
+use flotilla_disk::RealDisk;
+use flotilla_types::ShardId;
+
 use crate::harness::{Cluster, Load, eventually};
 
 async fn await_log(cluster: &Cluster, node: usize, text: &str) {
@@ -49,6 +53,56 @@ async fn one_boot_of_every_node_without_its_log_loses_nothing() {
         survives_a_boot_without("wal", "true"),
         survives_a_boot_without("wal", "mkdir -p $f/lost+found"),
     );
+}
+
+#[tokio::test]
+async fn a_node_without_its_log_waits_while_its_one_running_peer_is_no_majority() {
+    let mut cluster = Cluster::start().await;
+    cluster.drain(1).await;
+    cluster.kill([2]);
+    eventually("one node leads everything", async || {
+        let status = cluster.status().await;
+        status.nodes[0].leaders == 8 && status.directory_leader == Some(1)
+    })
+    .await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([1]);
+    cluster.shell("mv node-1/wal wal").await;
+    cluster.restart(1);
+    let waits = || cluster.log_text(1).contains("so this node waits");
+    eventually("it decides", async || waits() || has_new_life(&cluster, 1)).await;
+    assert!(!has_new_life(&cluster, 1));
+
+    cluster.kill([1]);
+    cluster.shell("mv wal node-1").await;
+    cluster.restart(1);
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn a_dead_node_that_waits_for_its_folder_is_given_no_replicas() {
+    let mut cluster = Cluster::stopped(8, "dead_after = '2s'");
+    cluster.found(8, 32).await;
+    // Two that share a shard, and leave the directory its majority.
+    let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
+    let directory = map.replicas(ShardId::DIRECTORY);
+    let pairs = map.shards().map(|shard| [0, 1].map(|rank| map.replicas(shard)[rank]));
+    let pair = pairs.into_iter().find(|pair| !pair.iter().all(|id| directory.contains(id)));
+    let [waiter, other] = pair.unwrap().map(|id| id.0 as usize - 1);
+    cluster.kill([waiter, other]);
+    eventually("it is dead", async || cluster.status().await.nodes[waiter].state == "dead").await;
+    cluster.shell(&format!("rm -r node-{waiter}/wal")).await;
+    cluster.restart(waiter);
+    await_log(&cluster, waiter, "so this node waits").await;
+    eventually("it knows that it is dead", async || {
+        let map = stored_map(&RealDisk::new(cluster.data_dir(waiter)).unwrap()).unwrap().unwrap();
+        map.version() > 1
+    })
+    .await;
+    // A node that answers would have said by then that it has returned.
+    tokio::time::sleep(std::time::Duration::from_secs(4)).await;
+    let returned = format!("at {} is active", cluster.addr(waiter));
+    assert!(!cluster.nodes().any(|node| cluster.log_text(node).contains(&returned)));
 }
 
 #[tokio::test]
