@@ -89,7 +89,9 @@ pub async fn init(options: &InitOptions) -> Result<Founded, InitError> {
     let (mut nodes, dialer) = (discover(options).await?, &options.dialer);
     // A node that has only just started may yet hear that it has a seat in a cluster, and a new disk.
     let youngest = nodes.values().map(|node| Duration::from_millis(node.uptime_ms)).min();
-    if let Some(wait) = youngest.and_then(|uptime| INVITED_WITHIN.checked_sub(uptime)) {
+    if let Some(wait) = youngest.and_then(|uptime| INVITED_WITHIN.checked_sub(uptime))
+        && nodes.values().all(|node| membership(node).is_none())
+    {
         sleep(wait).await;
         nodes = discover(options).await?;
     }
