@@ -114,9 +114,11 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
+            - { name: stamp, mountPath: /var/tmp }
             - { name: config, mountPath: /etc/flotilla, readOnly: true }
             - { name: certs, mountPath: /certs, readOnly: true }
       volumes:
+        - { name: stamp, emptyDir: {} }
         - { name: config, configMap: { name: flotilla } }
         - { name: certs, secret: { secretName: flotilla-certs, defaultMode: 0440 } }
   volumeClaimTemplates:

@@ -64,6 +64,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Quarantine](quarantine.md) | A doubted disk begins a new life and keeps its replicas, for `recover` to use | Setting all files aside `d949b89`; reading those, or rejoining strictly: on paper |
 | [Old disks](old-disks.md) | Neighbours' stamps and tripwires expose an old disk, and damage to the log refills the node | Always waiting for both peers `46fefd6^` |
 | [Clones](clones.md) | A node asks its other neighbours about each peer that it meets | Asking only the peer `d949b89`; stamps of others in every frame, or leases: on paper |
+| [What no node can know](what-no-node-can-know.md) | Two honest nodes resume without the third, so a whole machine that goes back unseen is missed | Clocks, leases and outside witnesses: on paper |
 | [The log-only voter](log-only-voter.md) | A follower that is far behind skips to a committed entry, one at a time, and replays what it stored once it is refilled | Holding entries in memory during the snapshot `c28004c`; a solid index in every append: on paper |
 | [Damage](damage.md) | Damage stops one replica, and its node is refilled only once it is stoppable | Giving up the node at once `d949b89`; dropping the entries that it cannot apply: on paper |
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |

@@ -73,7 +73,7 @@ func (n *Node) Start() error {
 		cmd.Args = append(cmd.Args, "--rack", n.rack)
 	}
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1")
+	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1", "CACHE_DIRECTORY="+n.cacheDir())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if options.Rigged {
 		cmd.Env = append(cmd.Env, n.clockEnvironment()...)
@@ -93,6 +93,17 @@ func (n *Node) Start() error {
 		n.cluster.recorder.Edit(func(record *history.Record) { record.Exits = append(record.Exits, exit) })
 	}()
 	return nil
+}
+
+// cacheDir stands for the rest of the node's machine, where it keeps a stamp. A power cut spares it.
+func (n *Node) cacheDir() string { return filepath.Join(n.cluster.options.Dir, n.Name+".cache") }
+
+// RollBack puts the whole machine back to an image, so that nothing on it knows better.
+func (n *Node) RollBack(image disk.Image) error {
+	if err := os.RemoveAll(n.cacheDir()); err != nil {
+		return err
+	}
+	return n.Disk.Boot(image)
 }
 
 // WhyNotStoppable returns "" if the node says that its shards can do without it.

@@ -40,7 +40,7 @@ func replacedMajority(t *turn) {
 	t.awaitWhole()
 	c := t.cutOffAnother()
 	c.killTheOtherTwo()
-	t.must(t.victim.Disk.Boot(image))
+	t.must(t.victim.RollBack(image))
 	c.reunite(c.noMajority())
 }
 
@@ -52,7 +52,7 @@ func rolledBackMajority(t *turn) {
 	c := t.cutOffAnother()
 	snapshot := t.victim.Disk.AfterPowerCut() // Any sooner, and the peer that is cut off could expose it.
 	c.killTheOtherTwo()
-	t.must(t.victim.Disk.Boot(snapshot))
+	t.must(t.victim.RollBack(snapshot))
 	c.reunite(c.noMajority())
 	t.awaitWhole()
 	t.restartWith("")

@@ -56,7 +56,7 @@ func restoreOldBlocks(t *turn) {
 	snapshot := t.victim.Disk.AfterPowerCut()
 	time.Sleep(t.between(time.Second, 4*time.Second))
 	t.kill(t.victim)
-	t.must(t.victim.Disk.Boot(snapshot))
+	t.must(t.victim.RollBack(snapshot))
 	t.startLeaving(doubtful(t.victim), t.victim)
 	t.await("a rollback to be noticed", func() string {
 		if t.victim.NewSuspicion() == "" {

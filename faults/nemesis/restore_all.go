@@ -56,7 +56,7 @@ func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm) (r
 	}
 	image := node.Disk.AfterPowerCut()
 	t.note(harm, "took an image of %v", node)
-	return func() { t.must(node.Disk.Boot(image)) }
+	return func() { t.must(node.RollBack(image)) }
 }
 
 // recoverShards runs `recover` once all the nodes are up, and again while any shard stays leaderless.

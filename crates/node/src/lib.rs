@@ -31,6 +31,7 @@ mod local;
 mod machine;
 mod metrics;
 mod node;
+mod outside_stamp;
 mod process;
 mod rebirth;
 mod runtime;

@@ -7,7 +7,8 @@
 //!   The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the stamps that the
 //!   peer and its neighbours hold of it, and none of those hears a second copy of the node.
 //! - **The file system.** A restore by `cp`, `tar` or `rsync` leaves marks that fire a tripwire.
-//! - **A stamp file**, if the operator puts one on another disk.
+//! - **Stamp files.** The node keeps one outside the data directory, as a further tripwire, and the
+//!   operator may put a synced one on another disk.
 //!
 //! A stamp is proof, and convicts: [`Custody`] begins a new life, in which no old replica votes. A
 //! tripwire is only a suspicion, since moving a healthy directory fires it too, so the node keeps
@@ -32,5 +33,5 @@ pub use gate::Gate;
 pub use message::{LiveFrame, Message};
 pub use rejoin::{StrictRejoin, Voters};
 pub use rollback_check::{Conviction, Duplicate, PATIENCE_ROUNDS, RollbackCheck};
-pub use stamp_file::{Place, StampFiles};
+pub use stamp_file::{Place, STAMP_BYTES, StampFiles, decode_stamp, encode_stamp};
 pub use testimony::Testimony;

@@ -19,6 +19,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::tripwires::Seal;
 
+pub const STAMP_BYTES: usize = 24;
+
 /// A file in the root of a disk.
 #[derive(Clone, Debug)]
 pub struct Place {
@@ -80,22 +82,26 @@ impl StampFile {
     fn write(&mut self, life: Life, batch: BatchNo) -> io::Result<()> {
         let offset = (self.next_page * PAGE_BYTES) as u64;
         self.next_page = 1 - self.next_page;
-        self.file.write_at(offset, encode(life, batch).as_flattened())
+        self.file.write_at(offset, &encode_stamp(life, batch))
     }
 }
 
-fn encode(life: Life, batch: BatchNo) -> [[u8; 8]; 3] {
+pub fn encode_stamp(life: Life, batch: BatchNo) -> [u8; STAMP_BYTES] {
     let fields = [life.0, batch.0].map(u64::to_le_bytes);
-    [fields[0], fields[1], xxh3_64(fields.as_flattened()).to_le_bytes()]
+    let stamp = [fields[0], fields[1], xxh3_64(fields.as_flattened()).to_le_bytes()];
+    stamp.as_flattened().try_into().expect("it has three fields")
+}
+
+pub fn decode_stamp(bytes: &[u8; STAMP_BYTES]) -> Option<(Life, BatchNo)> {
+    let field = |number: usize| u64::from_le_bytes(bytes.as_chunks().0[number]);
+    let (life, batch) = (Life(field(0)), BatchNo(field(1)));
+    (*bytes == encode_stamp(life, batch)).then_some((life, batch))
 }
 
 fn read_page(file: &dyn File, page: usize) -> io::Result<Option<(Life, BatchNo)>> {
-    let mut fields = [[0; 8]; 3];
-    match file.read_at((page * PAGE_BYTES) as u64, fields.as_flattened_mut()) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => return Ok(None),
-        read => read?,
+    let mut bytes = [0; STAMP_BYTES];
+    match file.read_at((page * PAGE_BYTES) as u64, &mut bytes) {
+        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
+        read => read.map(|()| decode_stamp(&bytes)),
     }
-    let life = Life(u64::from_le_bytes(fields[0]));
-    let batch = BatchNo(u64::from_le_bytes(fields[1]));
-    Ok((fields == encode(life, batch)).then_some((life, batch)))
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use flotilla_disk::{Disk, RealDisk, SimDisk, read_checked, write_atomic};
-use flotilla_types::BatchNo;
+use flotilla_types::{BatchNo, Life};
 use flotilla_witness::{
     Custody, CustodyError, Place, Safeguards, StampFiles, Suspicion, set_aside,
 };
@@ -59,6 +59,38 @@ fn every_usual_way_to_restore_a_directory_fires_a_tripwire() {
         let (restored, _) = open_real(dir.path());
         assert_eq!(restored.suspicion(), Some(Suspicion::Tripwire), "{restore}");
         assert_eq!((restored.life(), restored.must_reach()), (first.life(), BatchNo(1)));
+    }
+}
+
+#[test]
+fn a_seal_that_is_dated_beyond_the_log_is_suspicious_and_one_that_trails_is_not() {
+    for (wound, last) in
+        [(7, 5), (7, 7), (7, 9), (500_000_001, 499_999_999), (499_999_999, 500_000_001)]
+    {
+        let dir = tempfile::tempdir().unwrap();
+        open_real(dir.path()).1.record(BatchNo(wound)).unwrap();
+        let (mut custody, _) = open_real(dir.path());
+        custody.check_log(BatchNo(last), None).unwrap();
+        assert_eq!(custody.suspicion(), (wound > last).then_some(Suspicion::Outrun));
+    }
+}
+
+#[test]
+fn a_stamp_outside_is_suspicious_if_it_is_ahead_or_a_later_lifes() {
+    for (is_ours, batch, last, is_suspicious) in [
+        (true, 7, 5, true),
+        (true, 7, 7, false),
+        (true, 7, 9, false),
+        (false, 0, 9, true),
+        (false, 7, 0, false),
+    ] {
+        let disk = Arc::new(SimDisk::new(1));
+        let (mut custody, _) = open(&disk).unwrap();
+        let life = if is_ours { custody.life() } else { Life(1) };
+        custody.check_log(BatchNo(last), Some((life, BatchNo(batch)))).unwrap();
+        assert_eq!(custody.suspicion().is_some(), is_suspicious);
+        disk.power_loss();
+        assert_eq!(open(&disk).unwrap().0.suspicion().is_some(), is_suspicious);
     }
 }
 

@@ -18,6 +18,7 @@ use tokio::sync::oneshot;
 use crate::failure::{self, Failure};
 use crate::host::HostHandle;
 use crate::metrics::Metrics;
+use crate::outside_stamp::Stamper;
 
 /// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
 const SPACE_INTERVAL: Duration = Duration::from_secs(1);
@@ -37,6 +38,7 @@ pub struct Log(Sender<Order>);
 pub struct LogThread {
     pub wal: Wal,
     pub stamps: StampFiles,
+    pub outside: Option<Stamper>,
     pub disk: Arc<dyn Disk>,
     pub engine: Arc<dyn Engine>,
     pub scheduler: Arc<IoScheduler>,
@@ -105,6 +107,7 @@ impl LogThread {
             let began = Instant::now();
             let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
             self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
+            self.outside.iter().for_each(|outside| outside.record(synced));
             self.host.input(Input::Synced(synced));
             let latency = began.elapsed();
             self.scheduler.on_sync(bytes, latency);

@@ -194,6 +194,7 @@ impl Cluster {
         let join = self.join.clone().unwrap_or(join);
         let mut command = Command::new(BINARY);
         command
+            .env("CACHE_DIRECTORY", self.data_dir(node).with_extension("cache"))
             .envs(self.env.iter().copied())
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);

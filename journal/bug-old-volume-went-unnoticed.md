@@ -1,0 +1,26 @@
+# An old data volume went unnoticed, and acted as the group
+
+**How it showed.** Twice, with real processes and no witness in reach.
+
+- C was down while A and B acknowledged a write. A stopped, and B was restored by `rsync -rc --inplace`, or from a volume snapshot. B and C read the write as absent.
+- Two volumes failed to mount, and `recover` carried on from the third. At the next boot they mounted, served old values, and acknowledged writes that were later lost.
+
+**The cause.** The seal's date was set with every sync, and that `rsync` leaves it alone, but nobody read it. And by default nothing
+outside the volume said how far the log had gone, or that a later life had served at that address.
+
+**The fix.** Once the log is recovered, its end is compared with the seal's date, and with a stamp that the node now keeps
+[outside the data directory](../docs/disks.md#the-stamp-outside). Either fires a tripwire. A conviction would cost every node its votes when an operator
+restores them all, and would stop a cluster of one for good.
+
+- Neither can lead an honest log, since both are written after the sync. When a new life replaces the stamp, that one write is synced, or a power loss could bring the old life back.
+- The name holds the cluster, the address and the path. Clusters that reuse an address on one machine never meet each other's files.
+- A thread of its own writes the stamp. Written by the log's thread, it would let a busy root disk stall every shard.
+
+**The tests.** In the cluster tests' `disks`: `nor_does_a_disk_of_which_rsync_rewrote_only_the_bytes_that_differ`,
+`nor_does_a_volume_that_is_rolled_back_without_its_machine` and `volumes_that_return_after_a_recovery_do_not_act_as_the_old_group`.
+The older tests and the fault runs now roll back the whole machine, so that they still try the witnesses and the settings.
+
+**The cost.** One thread, which wakes and writes 24 bytes to the page cache after each sync. At most 1,024 small files for each user of a machine.
+A volume that returns after the node has served without it needs both peers of each shard once. No format changed.
+
+**What is left.** The stamp is gone with the machine, and after a power loss it may trail by half a minute. See [what no node can know](what-no-node-can-know.md).

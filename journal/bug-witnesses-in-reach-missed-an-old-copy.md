@@ -1,0 +1,22 @@
+# Witnesses in reach missed an old copy
+
+A rollback is meant to be caught whenever a neighbour that has heard from the node since is in reach. In three cases it was not.
+Each had been written down as a limit.
+
+| How it showed | The cause | The fix | The test |
+|---|---|---|---|
+| A block-level copy from when the cluster had one node answered at once | It names no neighbour, so its gate waited for nobody | A node without neighbours gives others a second to dial in at every restart | `sole_voter::so_does_one_that_is_rolled_back_and_shows_no_sign_of_it` |
+| With C away, a leader acknowledged a write and stopped. An image from before the write was taken for honest, though B held it | A leader sends entries before its own sync, and told of that sync only with its next frame, up to 125 ms later | While any neighbour is away, a node that has sent something ahead of a sync sends a frame once that sync ends | `clones::an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_is_convicted` |
+| A machine that was reverted with its memory wrote as many batches as it had lost before it noticed that its links were dead, and then honoured every stamp | It keeps its boot id, so the new batches had the old ones' names | Half of a stamp's boot id now carries the microsecond at which the batch was made. The node remembers that for its last 65,536 batches | `nor_can_one_that_does_so_before_it_notices_that_its_links_are_dead`, in `crates/witness/src/gate.rs` |
+
+**The cost.** A cluster of one node takes a second longer to restart. While a neighbour is away, a node sends up to one more frame to each peer for each sync.
+The marks take 256 KiB of memory. Stamps keep their size, and only their owner reads the mark. A boot is now told from another by 32 bits, not 64.
+
+**What is left.**
+
+- The frame leaves with the reply, and not before it. If the leader dies between the two, or the third replica is up but has not received the entry, an image from
+  just before still passes. The witness then knows what it would after an honest power loss in the middle of that sync. To close this, the reply would have to wait
+  until the witness had saved the stamp, which puts a second sync and a second round trip into every write.
+- A reverted machine that restarts, or makes 65,536 batches, before it meets a witness has forgotten its marks. It has then run
+  [with no witness in reach](what-no-node-can-know.md).
+- A clone of a running machine has the original's boot id. It is convicted once a witness holds a stamp of the original from after the copy, and not before.

@@ -1,0 +1,34 @@
+# What no node can know
+
+Two gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
+resume within 5 s, and in the other they must not answer. Both arguments were checked against what a node could look at.
+
+## A whole machine that is rolled back or cloned, with no witness in reach
+
+1. C is cut off. At time t, A and B lose power. B and C return, and A does not. They are a majority with honest disks, and must resume.
+2. The same until t. Then A and B acknowledge a write, and A stops. B's machine is put back to t and booted, and C returns.
+
+B holds the same bytes in both, on every disk that it has. So does C, which heard nothing after the cut. They exchange the same messages,
+so they resume in the second run too, and the write is lost. A clone is the second run with the original still going. So is a restore of
+B and C together, where the witness that is left is A.
+
+| What else might tell them apart | Why it does not |
+|---|---|
+| A clock | The outage in the first run may last any time |
+| A witness outside the group, told before each acknowledgement | A and B must also take writes when they reach nobody else. And it may be out of reach when B returns |
+| Clients that remember a stamp | The client that wrote need not be the one that reads |
+| A counter in hardware | It does tell them apart, unless it is virtual and restored with the machine. `stamp_dir` on a disk that is never restored is that counter |
+| Waiting for A after every restart | That is `strict_rejoin`, and it gives up the first run |
+
+So the argument holds, but only where *everything* on B goes back, and A is out of reach. It does not excuse
+[a volume that goes back alone](bug-old-volume-went-unnoticed.md), nor [a witness that is in reach and was not told or not asked](bug-witnesses-in-reach-missed-an-old-copy.md).
+Those were fixed. `strict_rejoin` stays a setting, since the first run is common and the second takes an operator's act.
+
+## Lost nodes that return, and reach only each other
+
+1. All three lose power. A and B return, and C does not. They must resume.
+2. A and B lose power. `recover --lost` carries on from C, which takes writes. A and B return, and reach neither C nor any node that knows.
+
+Nothing has touched A or B since the power failed, so they resume in the second run too, and serve old values. A lease that they must renew with
+a third party would stop them, and would also stop them in the first run. Only something that has met C can tell: a client, or the operator, who
+is asked to wipe those disks first. If the machines did run meanwhile, on empty directories, the stamp outside the volume now stops them.
