@@ -64,10 +64,23 @@ fn a_restored_cluster_of_one_gives_nodes_that_have_joined_since_a_second() {
 }
 
 #[test]
-fn a_cluster_of_one_waits_for_nobody_after_a_crash_and_not_for_long_after_a_move() {
+fn so_does_one_that_is_rolled_back_and_shows_no_sign_of_it() {
+    each_seed(Shape::plain(1, 1), |sim| {
+        sim.back_up(FIRST);
+        for _ in 0..2 {
+            assert!(sim.change(Change::Join));
+            sim.wait_until_settled();
+        }
+        append(sim, ROOM, "since the copy");
+        restore_out_of_reach(sim, FIRST, Restore::Blocks, ms(500));
+    });
+}
+
+#[test]
+fn a_cluster_of_one_waits_only_that_second_after_a_crash_or_a_move() {
     for strict_rejoin in [false, true] {
         each_seed(Shape { strict_rejoin, ..Shape::plain(1, 1) }, |sim| {
-            for (fault, span) in [(Fault::Kill(FIRST), ms(100)), (Fault::Move(FIRST), ms(1200))] {
+            for (fault, span) in [(Fault::Kill(FIRST), ms(1100)), (Fault::Move(FIRST), ms(1200))] {
                 sim.run_for(secs(2));
                 sim.inject(fault);
                 sim.heal_all();
