@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_client::{Client, Error, Options};
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{error_from_status, metadata, v1};
 use tempfile::TempDir;
@@ -141,4 +142,16 @@ async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor(
     get.metadata_mut().insert(metadata::EPOCH, 1.into());
     let mut stub = StoreClient::new(endpoint(&cluster, 0).connect().await.unwrap());
     assert_eq!(error_from_status(&stub.get(get).await.unwrap_err()), Some(Error::NoQuorum));
+}
+
+#[tokio::test]
+#[known_issue("Lost nodes that return and reach only each other act as the old group")]
+async fn lost_nodes_that_return_serve_no_new_client_either() {
+    let mut cluster = one_shard_on(3).await;
+    cluster.run("put room key old").await.text();
+    lose(&mut cluster, &[1, 2]).await;
+    cluster.run("put room key new").await.text();
+    cluster.kill([2]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    assert_ne!(cluster.run("get room key --timeout 20s").await.stdout.trim(), "old");
 }

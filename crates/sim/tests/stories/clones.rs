@@ -1,5 +1,6 @@
 //! A and C cannot reach each other, and B reaches both. An image of A's disk starts on C's side.
 
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
@@ -138,28 +139,49 @@ fn splits_behind_a_full_cut(shape: Shape) -> bool {
     sim.host(c).unwrap().shard_report(ROOM).unwrap().leader.is_some()
 }
 
-/// A limit that `docs/disks.md` states.
 #[test]
-fn only_a_setting_stops_a_clone_that_no_witness_hears_of() {
+fn either_setting_stops_a_clone_that_no_witness_hears_of() {
     let shape = Shape::plain(3, 1);
-    assert!(splits_behind_a_full_cut(shape.clone()));
     assert!(!splits_behind_a_full_cut(Shape { strict_rejoin: true, ..shape.clone() }));
     assert!(!splits_behind_a_full_cut(Shape { stamp_file: true, ..shape }));
 }
 
-/// The other limit. A acknowledges a write and stops, before any frame has said that A synced it.
-/// So B has the write, but no stamp that the image lacks.
 #[test]
-fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_goes_unnoticed() {
-    let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
-    let [a, _, c] = cast(&sim, ROOM);
-    cut(&mut sim, a, c);
-    sim.back_up(a);
-    append(&mut sim, ROOM, "on a and b");
-    sim.inject(Fault::Kill(a));
-    sim.inject(Fault::Clone(a, vec![c]));
-    sim.run_for(secs(3));
-    assert_eq!(sim.coverage().count(Rare::Convicted), 0);
+#[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
+fn so_do_the_defaults() {
+    assert!(!splits_behind_a_full_cut(Shape::plain(3, 1)));
+}
+
+/// A stops as soon as it has acknowledged a write, which it sent to B before its own sync.
+#[test]
+fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_is_convicted() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [a, _, c] = cast(sim, ROOM);
+        cut(sim, a, c);
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        sim.inject(Fault::Kill(a));
+        sim.inject(Fault::Clone(a, vec![c]));
+        sim.run_for(secs(3));
+        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    });
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn so_is_one_whose_leader_had_not_yet_missed_the_third() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [a, _, c] = cast(sim, ROOM);
+        sim.run_for(secs(2));
+        sim.inject(Fault::partition(&[a], &[c]));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        sim.inject(Fault::Kill(a));
+        sim.inject(Fault::Clone(a, vec![c]));
+        sim.run_for(secs(3));
+        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Disks that come back old, moved or damaged.
 
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
@@ -181,19 +182,26 @@ fn a_stamp_file_makes_a_rollback_safe_without_a_witness() {
     the_shard_waits_for_a(shape, Copied::AfterTheCut, Restore::Blocks);
 }
 
-/// The limit that `docs/disks.md` states. It also shows that the stories above can fail.
+/// It also shows that the stories above can fail.
 #[test]
-fn without_either_a_rollback_that_nobody_in_reach_witnessed_goes_unnoticed() {
-    let mut sim = Sim::new(Seed(0), Shape::plain(3, 2));
-    sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
-    let [a, b, c] = cast(&sim, ROOM);
-    let cut = cut_off(&mut sim, c);
-    sim.back_up(b);
-    append(&mut sim, ROOM, "on a and b");
-    sim.inject(Fault::Kill(a));
-    bounce(&mut sim, Fault::Restore(b, Restore::Blocks));
-    sim.heal(&cut);
-    assert!(sim.read_log(ROOM).is_empty());
+#[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
+fn without_either_a_rollback_that_nobody_in_reach_witnessed_is_safe_too() {
+    the_shard_waits_for_a(Shape::plain(3, 2), Copied::AfterTheCut, Restore::Blocks);
+}
+
+#[test]
+#[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
+fn two_machines_that_are_rolled_back_together_wait_for_the_third() {
+    tell(Shape::plain(3, 1), |sim| {
+        let [a, b, c] = cast(sim, ROOM);
+        [b, c].into_iter().for_each(|node| sim.back_up(node));
+        append(sim, ROOM, "since the copies");
+        let stop = sim.inject(Fault::Kill(a));
+        let restores = [b, c].map(|node| sim.inject(Fault::Restore(node, Restore::Blocks)));
+        restores.iter().for_each(|restore| sim.heal(restore));
+        assert_refuses(sim);
+        sim.heal(&stop);
+    });
 }
 
 #[test]
