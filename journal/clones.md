@@ -52,4 +52,4 @@ old ones. A test of the gate showed that.
 Its connections do not survive, though. So a node now notes how far its log was synced when each session ended, and honours no stamp
 from that witness beyond there. That costs nothing while links are up. Only what it writes before it notices that they are dead still counts.
 
-Closing that too would take a stamp that hashes the log, and a hash kept for every batch that a peer might hold. We did not build it.
+Closing that too would take a stamp that hashes the log, and a hash kept for every batch that a peer might hold. We built [a cheaper form of it](bug-witnesses-in-reach-missed-an-old-copy.md) later, and narrowed the leader's gap above.

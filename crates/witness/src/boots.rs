@@ -4,21 +4,34 @@
 //! forks that line: it writes the same numbers again, but under a new boot. So, as with a term and
 //! an index in Raft, a boot and a batch number name one batch for ever, and a disk that holds that
 //! batch holds everything before it.
+//!
+//! A machine that is reverted with its memory forks the line within one boot. So a stamp's boot also
+//! carries, in its upper half, a mark of the moment at which the batch was made.
 
+use std::collections::VecDeque;
 use std::fmt;
 
-use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
+use flotilla_types::{BatchNo, Moment};
 
 /// A stamp from before the oldest of these boots can no longer be checked, and passes.
 const REMEMBERED_BOOTS: usize = 256;
+/// The mark of an older batch, or of an earlier boot's, can no longer be checked, and passes.
+const REMEMBERED_MARKS: usize = 1 << 16;
 
 /// Drawn at random each time that a node starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct BootId(pub u64);
 
+impl BootId {
+    /// The half that no mark alters.
+    fn name(self) -> BootId {
+        BootId(self.0 & u64::from(u32::MAX))
+    }
+}
+
 /// A node's word that its disk durably holds `batch`, as written by `boot`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
 pub struct Stamp {
     pub boot: BootId,
     pub batch: BatchNo,
@@ -33,6 +46,16 @@ impl Stamp {
 
     pub fn decode(input: &mut Decoder) -> Result<Stamp, Malformed> {
         Ok(Stamp { boot: BootId(input.fixed()?), batch: BatchNo(input.varint()?) })
+    }
+}
+
+/// Without the mark, so that a transcript does not change with its timing.
+impl fmt::Debug for Stamp {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Stamp")
+            .field("boot", &self.boot.name())
+            .field("batch", &self.batch)
+            .finish()
     }
 }
 
@@ -67,7 +90,8 @@ impl Boots {
 
     /// Whether a log that is synced up to `synced` holds what `stamp` promised.
     pub fn honours(&self, stamp: Stamp, synced: BatchNo) -> bool {
-        stamp.batch <= synced && self.writer_of(stamp.batch).is_none_or(|boot| boot == stamp.boot)
+        let is_named = |boot: BootId| boot.name() == stamp.boot.name();
+        stamp.batch <= synced && self.writer_of(stamp.batch).is_none_or(is_named)
     }
 
     pub(crate) fn firsts(&self) -> &[Stamp] {
@@ -76,6 +100,30 @@ impl Boots {
 
     fn writer_of(&self, batch: BatchNo) -> Option<BootId> {
         self.firsts.iter().rev().find(|first| first.batch <= batch).map(|first| first.boot)
+    }
+}
+
+/// When this boot made its latest batches. It lives in memory alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Marks {
+    newest: BatchNo,
+    /// Newest first.
+    marks: VecDeque<u32>,
+}
+
+impl Marks {
+    /// Call once for each batch, in order.
+    pub fn note(&mut self, batch: BatchNo, now: Moment) {
+        assert!(self.marks.is_empty() || batch == self.newest.next(), "each batch is marked once");
+        self.newest = batch;
+        self.marks.truncate(REMEMBERED_MARKS - 1);
+        self.marks.push_front(now.0 as u32);
+    }
+
+    /// `None` if its batch has no mark.
+    pub fn put_on(&self, Stamp { boot, batch }: Stamp) -> Option<Stamp> {
+        let mark = *self.marks.get(self.newest.0.checked_sub(batch.0)? as usize)?;
+        Some(Stamp { boot: BootId(boot.0 ^ u64::from(mark) << 32), batch })
     }
 }
 

@@ -112,7 +112,11 @@ impl Gate {
             return None;
         }
         let first = self.check.on_batch(batch);
-        if first.is_none() && self.unsaved.is_empty() {
+        let has_record = first.is_some() || !self.unsaved.is_empty();
+        if substantial || has_record {
+            self.check.marks.note(batch, now);
+        }
+        if !has_record {
             return None;
         }
         self.save_by = Moment::NEVER;
@@ -231,6 +235,22 @@ mod tests {
         reverted.gate.check.link_down(A);
         (0..10).for_each(|_| reverted.turn(Moment(0), true));
         link(&mut a, &mut reverted);
+        assert_eq!(reverted.gate.check.conviction().map(|conviction| conviction.witness), Some(A));
+    }
+
+    #[test]
+    fn nor_can_one_that_does_so_before_it_notices_that_its_links_are_dead() {
+        let (mut a, mut b) = (Node::boot(A, 1, vec![], &[B]), Node::boot(B, 1, vec![], &[A]));
+        link(&mut a, &mut b);
+        b.turn(Moment(10), true);
+        let mut reverted = b.clone();
+        b.turn(Moment(20), true);
+        assert!(b.beat(Moment(20), &mut a));
+
+        (21..30).for_each(|now| reverted.turn(Moment(now), true));
+        link(&mut a.clone(), &mut b);
+        link(&mut a, &mut reverted);
+        assert_eq!(b.gate.check.conviction(), None);
         assert_eq!(reverted.gate.check.conviction().map(|conviction| conviction.witness), Some(A));
     }
 

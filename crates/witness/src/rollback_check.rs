@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use flotilla_types::{BatchNo, Life, NodeId};
 
+use crate::boots::Marks;
 use crate::cross_check::CrossCheck;
 use crate::message::{CheckNo, Greeting, Message, OtherProcess, Query, Reply};
 use crate::{BootId, Stamp, Testimony};
@@ -44,6 +45,7 @@ pub struct Duplicate {
 pub struct RollbackCheck {
     testimony: Testimony,
     boot: BootId,
+    pub(crate) marks: Marks,
     /// The log ended here at the start, so the next batch is this boot's first.
     recovered: BatchNo,
     synced: BatchNo,
@@ -94,6 +96,7 @@ impl RollbackCheck {
         RollbackCheck {
             testimony,
             boot,
+            marks: Marks::default(),
             recovered: last,
             synced: last,
             silence_rounds,
@@ -191,8 +194,7 @@ impl RollbackCheck {
 
     fn on_greeting(&mut self, peer: NodeId, greeting: Greeting) {
         let mut stamps = [(peer, greeting.stamp)].into_iter().chain(greeting.relayed);
-        let is_lost =
-            |&(witness, stamp): &_| !self.testimony.boots.honours(stamp, self.told(witness));
+        let is_lost = |&(witness, stamp): &_| !self.honours(witness, stamp);
         if let Some((witness, promised)) = stamps.find(is_lost) {
             self.conviction = Some(Conviction { witness, promised });
             return;
@@ -204,6 +206,12 @@ impl RollbackCheck {
             awaited.remove(&peer);
         }
         self.outbox.push((peer, Message::Honoured(greeting.passed)));
+    }
+
+    fn honours(&self, witness: NodeId, stamp: Stamp) -> bool {
+        let boots = &self.testimony.boots;
+        boots.honours(stamp, self.told(witness))
+            && self.marks.put_on(boots.stamp(stamp.batch)).is_none_or(|ours| ours == stamp)
     }
 
     /// The furthest that `witness` can have seen our log go. A machine that is reverted with its
@@ -301,7 +309,13 @@ impl RollbackCheck {
 
     /// Our own stamp, for as much of the log up to `batch` as is synced.
     pub fn stamp(&self, batch: BatchNo) -> Stamp {
-        self.testimony.boots.stamp(self.synced.min(batch))
+        let stamp = self.testimony.boots.stamp(self.synced.min(batch));
+        self.marks.put_on(stamp).unwrap_or(stamp)
+    }
+
+    /// Whether the log held anything at the start. If not, it can hardly be an old copy.
+    pub fn is_restart(&self) -> bool {
+        self.recovered > BatchNo(0)
     }
 
     /// Once this is set, nobody is accepted, and the node must stop using its disk.

@@ -60,10 +60,11 @@ impl Host {
         out.convicted.is_none()
     }
 
-    /// A copy from when the cluster had one node names no neighbour. If there is any sign of a copy,
-    /// nodes that have joined since are given the gate's whole time to dial in.
+    /// A copy from when the cluster had one node names no neighbour, and may show no sign of being
+    /// one. So at any restart, nodes that have joined since are given the gate's whole time to dial in.
     pub(super) fn await_witnesses(&mut self, neighbours: &[NodeId]) {
-        if !neighbours.is_empty() || self.suspicion.is_none_or(|it| it == Suspicion::Policy) {
+        let has_no_sign = self.suspicion.is_none_or(|it| it == Suspicion::Policy);
+        if !neighbours.is_empty() || has_no_sign && !self.gate.check.is_restart() {
             self.gate.check.await_neighbours(neighbours.iter().copied());
         }
     }
