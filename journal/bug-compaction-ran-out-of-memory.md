@@ -16,3 +16,6 @@ so many runs, the smallest stretch first.
 
 **Cost.** A store of very many small keys has more partitions, about one for each two million keys at 2 GiB, and each checkpoint writes a run to
 each. A node with under 1 GiB merges ids and records 24 runs at a time, not up to 40. The format is the same.
+
+**Measured.** One partition of 1.5 GiB and 39 million keys raised the process's peak by 2 MiB. The node with 256 MiB peaked at 193 MiB, and
+at 198 with values of 1 MiB on one core. Those are resident sizes, with no cgroup.

@@ -9,6 +9,9 @@ three eighths of the reserve, so it could no longer collect them.
 A log's maximum age is then refused, since its mark is never garbage. Refusing them all would have left no way out for disks that something
 else has filled.
 
+**What remains.** Dropping a log or a partition leaves a small mark for good, even if there was nothing to drop. Those are the best way out, so
+they are only rationed. A client that drops names which never existed can still spend the reserve, at 32 KiB/s for each leader.
+
 **Test.** The story `resources::deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_passes`.
 
 **Cost.** A clean-up is slow down there. Beats carry one more bit of health, which an older node neither sets nor reads.
