@@ -7,10 +7,12 @@ one that waited over 5 s, and up to 10.4 s. Go and Python had none.
 waited out their silence limit there while the pings said that the node was well.
 
 **Fix.** 240 share it. In four runs of that scenario the Rust client's longest wait was then 2.0 s.
+That alone let followers that were not read use up the connection's share of the node's buffers: 56 of them, at `memory = "512 MiB"`, had the client's
+own read of a large value refused as `OVERLOADED`. So a node now gives a connection's follows a share apart, as they had on a connection apart.
 
-**Test.** `fifty_followers_of_a_node_share_the_connection_that_is_pinged`.
+**Tests.** `fifty_followers_of_a_node_share_the_connection_that_is_pinged`, and `follow::a_clients_followers_that_are_not_read_leave_room_for_its_calls`.
 
-**Cost.** None was measured.
+**Cost.** One connection that both follows and calls can hold as much of the buffers as two could.
 
 **What is left.** Each follower that stops reading can hold 4 MiB of the connection's window of 1 GiB, so more could stall the client's calls. Those beyond 240
 still have the other connection, which is a known issue. The cure is to end the stream of a follower that is not read, as a relay does. That was not tried.

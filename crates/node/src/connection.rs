@@ -22,12 +22,15 @@ use crate::limits::slot::ConnectionSlot;
 use crate::security::{Caller, Revocable};
 
 const STREAM: &str = "/flotilla.v1.Store/Stream";
+const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 
 pub struct Connection {
     pub routes: TowerToHyperService<Routes>,
     pub slot: Arc<ConnectionSlot>,
     pub account: Arc<Account>,
     pub buffers: ConnectionBuffers,
+    /// A share apart, so that followers that are not read leave room for the connection's other calls.
+    pub follow_buffers: ConnectionBuffers,
     pub addresses: TcpConnectInfo,
     /// If the node is secured.
     pub caller: Option<Caller>,
@@ -63,7 +66,9 @@ impl Connection {
     ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
         let admitted = self.admit(&mut request);
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
-        let (path, buffers) = (request.uri().path(), self.buffers.of(pass.as_ref()));
+        let path = request.uri().path();
+        let shares = if path == FOLLOW { &self.follow_buffers } else { &self.buffers };
+        let buffers = shares.of(pass.as_ref());
         let (sheddable, is_stream) = (Sheddable::of(path, pass.as_deref()), path == STREAM);
         let call = admitted.map(|(_, permit)| {
             request.extensions_mut().insert(self.account.clone());

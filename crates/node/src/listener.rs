@@ -137,6 +137,7 @@ impl Listener {
                     slot: slot.clone(),
                     account: self.admission.open_account(),
                     buffers: ConnectionBuffers::new(self.buffers.clone()),
+                    follow_buffers: ConnectionBuffers::new(self.buffers.clone()),
                     addresses,
                     caller,
                 };

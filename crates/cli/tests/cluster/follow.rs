@@ -148,6 +148,26 @@ async fn a_relayed_follower_that_stops_reading_lets_go_of_the_leader_and_misses_
     assert!(forwarded().await > before, "its call to node {leader} was kept");
 }
 
+/// They share its connection, and each keeps a page waiting at the node.
+#[tokio::test]
+async fn a_clients_followers_that_are_not_read_leave_room_for_its_calls() {
+    let mut cluster = Cluster::stopped(1, "memory = '512 MiB'");
+    cluster.found(1, 1).await;
+    let client = cluster.client().await;
+    client.put("lobby", "picture", vec![7; 1_000_000]).await.unwrap();
+    let posts = stream::iter(0..2000).map(|_| client.append("lobby", "messages", vec![7; 3000]));
+    posts.buffer_unordered(50).for_each(async |posted| _ = posted.unwrap()).await;
+
+    let mut followers = Vec::new();
+    while cluster.metric(0, "flotilla_overloaded_total").await == 0 {
+        assert!(followers.len() < 1000, "they never ran out of room");
+        let mut follower = client.follow("lobby", "messages", 0);
+        _ = timeout(Duration::from_secs(1), follower.next()).await;
+        followers.push(follower);
+    }
+    client.get("lobby", "picture").await.unwrap().unwrap();
+}
+
 /// For all that it knows, it has been deposed, as a node that is starved of CPU may be without noticing.
 #[tokio::test]
 async fn a_leader_that_no_majority_confirms_stops_telling_followers_that_they_have_everything() {
