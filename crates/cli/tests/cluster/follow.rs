@@ -187,6 +187,31 @@ async fn a_leader_that_no_majority_confirms_stops_telling_followers_that_they_ha
     panic!("the signs of life go on");
 }
 
+/// Had there been room in time, the follow would have gone on.
+#[tokio::test]
+async fn a_shard_that_has_no_room_for_another_read_does_not_end_its_follows_for_that() {
+    // With two voters, every read waits in the shard's own queue.
+    let mut cluster = Cluster::stopped(2, &format!("{ROOMY}\nsuspect_after = '30s'"));
+    cluster.found(2, 1).await;
+    let (leader, _) = leader_and_other(&cluster).await;
+    let mut stub = stub(&cluster, leader).await;
+    let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
+    replies.message().await.unwrap();
+    cluster.signal(1 - leader, Signal::STOP);
+
+    let calls = vec![v1::Call { tag: 0, request: Some(call::Request::Get(get())) }; 9000];
+    let message = stream::iter([v1::StreamRequest { timeout_ms: 60_000, calls }]);
+    let mut reads = stub.stream(message).await.unwrap().into_inner();
+    let refusal = reads.message().await.unwrap().unwrap().replies.remove(0);
+    assert_eq!(refusal, v1::Reply::new(0, Error::Overloaded(Limit::Shard)));
+    let end = loop {
+        if let Err(status) = replies.message().await {
+            break error_from_status(&status);
+        }
+    };
+    assert_eq!(end, Some(Error::DeadlinePassed));
+}
+
 #[tokio::test]
 async fn a_follower_that_came_before_a_restore_is_told_and_then_misses_nothing() {
     let (old, new) = (Cluster::start().await, Cluster::start().await);

@@ -22,6 +22,8 @@ use crate::host::{Call, HostHandle, Mailbox};
 /// With these two and a second of quiet, a follower that is owed a record is told within 5 s.
 const GOOD_FOR: Duration = Duration::from_millis(1500);
 const PATIENCE: Duration = Duration::from_secs(2);
+/// Before asking again, if the shard had no room for another read.
+const PAUSE: Duration = Duration::from_millis(5);
 
 pub type Confirmation = Shared<BoxFuture<'static, Result<(), Error>>>;
 
@@ -47,11 +49,17 @@ impl Confirmations {
         }
         let (partition, range) = (partition.clone(), LogRange::From(u64::MAX));
         let read = Query::Read { partition, log: "probe".into(), range, limit: 1 };
-        let (call, host) =
-            (Call { tag: 0, shard, operation: Operation::Read(read) }, self.host.clone());
-        // Like a watch it needs no admission, so that an overload does not end the follows that are open.
+        let (host, deadline) = (self.host.clone(), now + PATIENCE);
+        // An overload must not end the follows that are open. So like a watch it needs no admission,
+        // and it waits for room among the shard's reads.
         let read = async move {
-            host.call(call, Admitted::default(), now + PATIENCE, Mailbox::default()).await.map(drop)
+            loop {
+                let call = Call { tag: 0, shard, operation: Operation::Read(read.clone()) };
+                match host.call(call, Admitted::default(), deadline, Mailbox::default()).await {
+                    Err(Error::Overloaded(_)) => tokio::time::sleep(PAUSE).await,
+                    outcome => return outcome.map(drop),
+                }
+            }
         };
         let confirmation = read.boxed().shared();
         by_shard.insert(shard, (now, confirmation.clone()));
