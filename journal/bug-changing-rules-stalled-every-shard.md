@@ -4,9 +4,11 @@
 
 **Cause.** Every leader proposed the whole list as soon as it heard of it: 160 MB on each node, for each change, outside admission.
 
-**Fix.** Each leader waits for a random time, chosen so that a node's lists come to one checkpoint in 4 s, and at most 30 s. It then proposes
+**Fix.** Each leader waits for a random time, chosen so that a node's lists come to one checkpoint in 4 s, and at most 5 s. It then proposes
 the latest list, and skips those between. Refusing a change while shards are behind would have let one shard that is down keep all rules from being raised.
 
 **Test.** The story `long_lists_of_ages_are_taken_a_few_shards_at_a_time_and_hold_up_no_write`.
 
 **Cost.** A long list takes longer to reach every shard, which goes by the old rules until then: about 4 s for 4 KiB, with 13,000 leaders and 1 GiB on a node.
+
+**What failed.** A wait of up to 30 s. On one node with 40,000 shards, a change then took longer than the command waits by default.

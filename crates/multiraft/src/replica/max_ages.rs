@@ -15,7 +15,8 @@ use crate::env::Env;
 
 /// The lists that a node's leaders propose come to about one checkpoint in this time.
 const TIME_FOR_A_CHECKPOINT: Duration = Duration::from_secs(4);
-const LONGEST_SPREAD: Duration = Duration::from_secs(30);
+/// The command waits for every shard, by default for 10 s.
+const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 /// About what a rule takes besides its names.
 const RULE_BYTES: usize = 8;
 
