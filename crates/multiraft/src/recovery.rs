@@ -249,6 +249,7 @@ impl LaneReplay {
             Record::Start(_) => unreachable!("handled above"),
             Record::Vote(vote) => image.vote = vote,
             Record::Fenced(fenced) => image.fenced = fenced,
+            Record::Promoted(index) => image.promoted_at = index,
             Record::Removed => saved.image = None,
             Record::Doubts(doubts) => image.doubts = doubts,
             Record::Refilled(slot, applied) => {

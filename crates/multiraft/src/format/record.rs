@@ -10,6 +10,7 @@
 //!   5 doubts     doubts                        (they replace any earlier)
 //!   6 refilled   slot, (term, index)           (a log-only replica has a state as of that entry)
 //!   7 fenced     u8                            (1, or 0 once a rescue has chosen it after all)
+//!   8 promoted   index                         (its doubts allow for the entry that made it a voter)
 //!
 //! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
@@ -59,6 +60,8 @@ pub struct Image {
     pub doubts: Vec<Doubt>,
     pub log_only: Option<LogOnly>,
     pub fenced: bool,
+    /// Of the last promotion that the log has a record of. A checkpoint does not save it.
+    pub promoted_at: LogIndex,
 }
 
 /// An [`Image`] that borrows from a running replica.
@@ -114,6 +117,7 @@ pub enum Record<'a> {
     /// The state is durable already.
     Refilled(Slot, EntryId),
     Fenced(bool),
+    Promoted(LogIndex),
 }
 
 /// Appends records about one replica.
@@ -163,6 +167,10 @@ impl<'a> RecordWriter<'a> {
         self.begin(7).push(fenced.into());
     }
 
+    pub fn promoted(self, index: LogIndex) {
+        index.encode(self.begin(8));
+    }
+
     fn begin(self, tag: u8) -> &'a mut Vec<u8> {
         self.out.varint(self.shard.0.into());
         self.out.varint(self.serial.into());
@@ -188,6 +196,7 @@ impl<'a> Record<'a> {
             5 => Record::Doubts(decode_doubts(input)?),
             6 => Record::Refilled(Slot(input.varint32()?), EntryId::decode(input)?),
             7 => Record::Fenced(input.byte()? != 0),
+            8 => Record::Promoted(LogIndex::decode(input)?),
             _ => return Err(Malformed("unknown kind of record")),
         };
         Ok((shard, serial, record))
@@ -236,6 +245,7 @@ impl Image {
             ref doubts,
             log_only,
             fenced,
+            promoted_at: _,
         } = *self;
         ImageRef { slot, tokens, vote, commit, membership, entries, doubts, log_only, fenced }
     }
@@ -259,6 +269,7 @@ impl Image {
             doubts: vec![],
             log_only: None,
             fenced: false,
+            promoted_at: LogIndex::ZERO,
         })
     }
 }
@@ -365,6 +376,7 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
             }
             Record::Fenced(true) => "is fenced".into(),
             Record::Fenced(false) => "is no longer fenced".into(),
+            Record::Promoted(index) => format!("became a voter at entry {index}"),
             Record::Removed => "is removed".into(),
             Record::Rebased(base, _) => format!("becomes log-only after entry {}", base.index),
             Record::Refilled(slot, applied) => {

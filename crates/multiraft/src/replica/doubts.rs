@@ -66,6 +66,25 @@ impl Replica {
         }
     }
 
+    /// The same for the entry at `index`. A restart may apply that again, long after those doubts
+    /// have ended, and the peer that could end them again may be away.
+    pub(super) fn doubt_once_if_promoted(
+        &mut self,
+        was_full_voter: bool,
+        index: LogIndex,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        if self.is_full_voter() && !was_full_voter && index > self.promoted_at {
+            self.doubt_everyone(&self.membership.clone());
+            // In one batch, so that neither is durable without the other.
+            self.record_doubts(env, out);
+            self.records(out).promoted(index);
+            self.note_recorded(env);
+            self.promoted_at = index;
+        }
+    }
+
     pub(super) fn is_full_voter(&self) -> bool {
         self.membership.get(self.id).is_some_and(|me| me.role == MemberRole::Voter)
     }

@@ -94,6 +94,7 @@ impl Replica {
             doubts: Vec::new(),
             log_only: None,
             fenced: false,
+            promoted_at: LogIndex::ZERO,
         };
         Replica::start(shard, id, image, state, env, out)
     }
@@ -120,6 +121,7 @@ impl Replica {
             doubts: Vec::new(),
             log_only: None,
             fenced: false,
+            promoted_at: LogIndex::ZERO,
         };
         if let Some(earlier) = earlier.filter(|it| it.holds(header.applied)) {
             let later = earlier.entries().from(header.applied.index.next());

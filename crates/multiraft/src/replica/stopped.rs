@@ -166,10 +166,12 @@ impl Replica {
         let Some(stopped) = &mut self.stopped else { return };
         let first = std::mem::replace(&mut stopped.obeyed, commit).next();
         let entries = self.consensus.entries().range(first..commit.next()).iter();
-        let changes = entries.filter(|entry| entry.kind == EntryKind::Membership);
-        for next in changes.map(|entry| Membership::from_entry(entry.data)).collect::<Vec<_>>() {
+        let changes =
+            entries.zip(first.onwards()).filter(|(it, _)| it.kind == EntryKind::Membership);
+        let changes = changes.map(|(entry, index)| (Membership::from_entry(entry.data), index));
+        for (next, index) in changes.collect::<Vec<_>>() {
             if !self.removed {
-                self.adopt(next, env, out);
+                self.adopt(next, index, env, out);
             }
         }
         self.consensus.mark_membership_current();
