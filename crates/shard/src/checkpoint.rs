@@ -250,14 +250,19 @@ pub fn load(view: &Arc<dyn View>) -> Result<Stored, EngineError> {
 fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, EngineError> {
     let (wall, dates) = (header.ids.wall(), header.ids.remembered());
     let mut shard = Shard { stored_counter: header.counter, ..Shard::new(slot) };
-    if dates.within(wall + AHEAD..wall + HORIZON).next().is_none() {
-        shard.evicted_ids = dates.clone();
-    } else {
-        let ahead = load_ids(view, slot, wall..wall + HORIZON)?;
+    let has_ahead = dates.within(wall + AHEAD..wall + HORIZON).next().is_some();
+    let ahead = match has_ahead.then(|| load_ids(view, slot, wall..wall + HORIZON)) {
+        // They only save reads. The write that needs this block will stop this replica, and no other.
+        Some(Err(EngineError::Damaged(_) | EngineError::Unreadable(_))) => None,
+        loaded => loaded.transpose()?,
+    };
+    if let Some(ahead) = ahead {
         shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead, header.time);
         let rest =
             dates.within(WallTime(0)..wall).chain(dates.within(wall + HORIZON..WallTime::END));
         rest.for_each(|dates| shard.evicted_ids.insert(dates, JOIN, wall));
+    } else {
+        shard.evicted_ids = dates.clone();
     }
     Ok(Shard { header, ..shard })
 }

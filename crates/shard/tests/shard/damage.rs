@@ -7,7 +7,7 @@ use std::process::{self, Stdio};
 use std::time::Duration;
 use std::{env, fs, thread};
 
-use flotilla_shard::{Damage, Engine, EngineError, load};
+use flotilla_shard::{Applied, Command, Damage, Engine, EngineError, load};
 use flotilla_types::{Answer, LogRange, Query};
 
 use crate::replica::*;
@@ -85,6 +85,36 @@ fn a_flipped_bit_in_any_file_never_changes_an_answer() {
         };
         offsets(content.len()).map(flip).collect()
     });
+}
+
+/// A node gives up an engine that does not load, with every shard in it.
+#[test]
+fn a_bad_block_of_request_ids_does_not_keep_the_engine_from_loading() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
+    let early = replica.new_write(START + Duration::from_secs(30), append(1));
+    let retry = replica.stamp(Command::write(&early));
+    let outcome = replica.apply(&retry);
+    replica.checkpoint();
+    drop(replica);
+
+    let (path, mut refusals) = (directory.path().join("state/00000.heap"), 0);
+    let sound = fs::read(&path).unwrap();
+    let heap = fs::File::options().write(true).open(&path).unwrap();
+    for at in (0..sound.len()).step_by(4096).filter(|&at| sound[at..][..16] != [0; 16]) {
+        heap.write_all_at(&[sound[at] ^ 1], at as u64).unwrap();
+        let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
+        match replica.shard.apply(&retry, &replica.view, &mut |_| {}) {
+            Applied::Done(repeated) => assert_eq!(repeated, outcome),
+            Applied::Needs(fetch) => {
+                assert!(matches!(fetch.run(), Err(EngineError::Damaged(_))));
+                refusals += 1;
+            }
+            Applied::Malformed(error) => panic!("{error}"),
+        }
+        heap.write_all_at(&sound[at..=at], at as u64).unwrap();
+    }
+    assert!(refusals > 0, "no flip struck the request id");
 }
 
 #[test]
