@@ -7,6 +7,11 @@
 **Fix.** A replica that is stopped as damaged, and has no snapshot promised in the present term, reads all its state again, and runs if it can.
 One that had become log-only, and skipped nothing, replays its tail. A read that fails is repeated after 2 s, then 4 s, and so on up to a minute.
 
+The first fix missed two cases. One failed read of a tail marked it as damaged for good, so a last copy stayed down, and `recover` then
+dropped the tail. That read is now tried again too. And a replica with unsaved writes waited up to 30 s for a checkpoint before it could
+replay. It now asks for one. `a_read_error_that_passes_does_not_cost_the_last_copy_its_tail` and
+`a_replica_that_can_read_its_state_again_does_not_wait_for_the_next_checkpoint` show them.
+
 **Not chosen.** Running again without reading first. A replica with real damage would then serve and stop by turns, and `recover` would
 see a leader at one moment and none at the next.
 

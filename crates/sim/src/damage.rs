@@ -3,7 +3,7 @@
 //! The damage lies unnoticed until a read, a fetch, a snapshot or a scrub meets it. The engine cannot
 //! say where a spoiled shard's damage lies, so that ends only with the whole node's refill.
 
-use flotilla_disk::Disk;
+use flotilla_disk::{Disk, SimDisk};
 use flotilla_multiraft::{Input, ReadFailure, StopReason};
 use flotilla_shard::{Damage, EngineError};
 use flotilla_types::{NodeId, ShardId};
@@ -18,6 +18,21 @@ fn error_for(reason: StopReason) -> EngineError {
     match reason {
         StopReason::Damaged => Damage::everywhere("a block fails its checksum".into()).error(),
         _ => flotilla_types::codec::Malformed("a row of an unknown kind").into(),
+    }
+}
+
+fn damage_text(disk: &SimDisk, folder: &str, text: &[u8], is_unreadable: bool) {
+    let names = disk.list(folder).expect("it has run");
+    for path in names.iter().map(|name| format!("{folder}/{name}")) {
+        let file = disk.open(&path).expect("it is listed");
+        let mut bytes = vec![0; file.metadata().expect("it is open").len as usize];
+        file.read_at(0, &mut bytes).expect("it is whole");
+        for (at, _) in (0..).zip(bytes.windows(text.len())).filter(|(_, it)| *it == text) {
+            match is_unreadable {
+                true => disk.spoil_sector(&path, at),
+                false => disk.flip_bit(&path, 8 * at),
+            }
+        }
     }
 }
 
@@ -45,18 +60,20 @@ impl Sim {
         trace!(self, Story, "FAULT n{node} has a bad block");
         let engine = &mut self.machines[node].data.engine;
         engine.is_damaged = true;
-        let names = engine.disk.list(engine::DIRECTORY).expect("it has run");
-        for path in names.iter().map(|name| format!("{}/{name}", engine::DIRECTORY)) {
-            let file = engine.disk.open(&path).expect("it is listed");
-            let mut bytes = vec![0; file.metadata().expect("it is open").len as usize];
-            file.read_at(0, &mut bytes).expect("it is whole");
-            for (at, _) in (0..).zip(bytes.windows(text.len())).filter(|(_, it)| *it == text) {
-                match is_unreadable {
-                    true => engine.disk.spoil_sector(&path, at),
-                    false => engine.disk.flip_bit(&path, 8 * at),
-                }
-            }
-        }
+        damage_text(&engine.disk, engine::DIRECTORY, text, is_unreadable);
+    }
+
+    /// The sectors of `node`'s engine that could not be read come back.
+    pub fn mend_sectors(&mut self, node: NodeId) {
+        self.machines[node].data.engine.disk.mend_sectors();
+    }
+
+    /// Spoils each batch in the WAL of `node`, which must be down, that holds `text`.
+    pub fn damage_batch(&mut self, node: NodeId, text: &[u8]) {
+        trace!(self, Story, "FAULT n{node} has a bad batch");
+        let data = &mut self.machines[node].data;
+        data.tainted = true;
+        damage_text(&data.disk, flotilla_wal::DIRECTORY, text, false);
     }
 
     /// From now on no read on `node` may fail, and it need not be refilled.

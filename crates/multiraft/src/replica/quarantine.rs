@@ -12,6 +12,9 @@
 //! A replica that a rescue has passed over is *fenced*, and kept on the same terms: the copy that
 //! was chosen may yet turn out to be damaged. That is recorded, since a restart also forgets
 //! damage, and two such replicas would then be a majority of the old group.
+//!
+//! No replica goes merely because its log holds its own removal, which it may apply long after the
+//! others have been lost. It goes when a member of its group tells it to.
 
 use flotilla_types::Life;
 
@@ -85,6 +88,7 @@ impl Replica {
         let merely_asks = message.to.serial == 0
             || matches!(message.body, Body::Enquire { .. } | Body::AskStatus { .. });
         let is_whole = self.consensus.leader().is_some()
+            && self.stopped.is_none()
             && self.membership.voters().count() >= env.target(self.shard).len();
         if is_whole {
             self.tell(message.from, Body::Removed, out);

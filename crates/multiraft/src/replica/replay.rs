@@ -14,7 +14,6 @@ use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
 use crate::format::run::{Entry, EntryKind, Run};
-use crate::membership::Membership;
 use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 use crate::{Job, MalformedCommand, StopReason};
@@ -141,18 +140,19 @@ impl Replica {
 
         // What the state reflects is not stored, so the tail now begins after that.
         let stopped = self.stopped.as_mut().expect("it is replaying");
-        let log_only = stopped.log_only.as_mut().expect("it is log-only");
-        while self.consensus.entries().applied() < log_only.state.index.min(obeyed) {
+        let replayed = stopped.log_only.expect("it is log-only").state.index;
+        while self.consensus.entries().applied() < replayed.min(obeyed) {
             let entries = self.consensus.entries();
             let entry =
                 entries.from(entries.applied().next()).iter().next().expect("it is committed");
             if entry.kind == EntryKind::Membership {
-                stopped.applied_membership = Membership::from_entry(entry.data);
+                stopped.note_applied(entry.data, self.id);
             }
             self.consensus.mark_next_applied();
+            let log_only = stopped.log_only.as_mut().expect("it is log-only");
             log_only.base = self.consensus.entries().applied_id();
         }
-        if log_only.state.index == obeyed && stopped.reason == StopReason::Replaying {
+        if replayed == obeyed && stopped.reason == StopReason::Replaying {
             self.end_log_only(out);
             self.uncounted.restart(env);
             self.announce_complete(env, out);

@@ -62,10 +62,21 @@ impl Replica {
             return;
         }
         let reread = self.reread.get_or_insert_with(|| Reread::at(env.now + FIRST_PAUSE));
-        if reread.due <= env.now {
-            reread.due = Moment::NEVER;
-            let reader = Box::new(self.state.snapshot(env.view));
-            out.jobs.push(Job::reread(self.shard, self.state.slot(), reader));
+        if reread.due > env.now {
+            return;
+        }
+        match self.stopped.as_deref().filter(|it| it.is_tail_damaged).and_then(|it| it.log_only) {
+            // First the part of its tail at which a replay would go on.
+            Some(log_only) => {
+                reread.due = env.now + reread.pause;
+                reread.pause = LONGEST_PAUSE.min(2 * reread.pause);
+                self.read_tail(self.id, log_only.state.index, env, out);
+            }
+            None => {
+                reread.due = Moment::NEVER;
+                let reader = Box::new(self.state.snapshot(env.view));
+                out.jobs.push(Job::reread(self.shard, self.state.slot(), reader));
+            }
         }
     }
 
@@ -74,7 +85,7 @@ impl Replica {
         let Some(stopped) = self.stopped.as_deref() else { return false };
         stopped.reason == StopReason::Damaged
             && stopped.refill_promised_in < self.consensus.term()
-            && (stopped.log_only.is_none() || self.state_that_tail_follows().is_some())
+            && stopped.log_only.is_none_or(|it| it.base.index <= it.state.index)
             && self.diverged() != Some(self.id)
     }
 
@@ -107,7 +118,8 @@ impl Replica {
 
     /// Returns whether it could.
     fn run_again(&mut self, env: &Env, out: &mut Outbox) -> bool {
-        let Some(stopped) = self.stopped.as_deref().filter(|_| self.might_run_again()) else {
+        let stopped = self.stopped.as_deref().filter(|it| !it.is_tail_damaged);
+        let Some(stopped) = stopped.filter(|_| self.might_run_again()) else {
             return false;
         };
         let entries = self.consensus.entries();
@@ -122,6 +134,7 @@ impl Replica {
         // Only a replay passes over the changes of membership that it has obeyed. The record of one
         // says that the state is durable.
         if !self.state.is_stored() {
+            (out.has_replayed, out.awaits_checkpoint) = (true, true);
             return false;
         }
         self.become_log_only_if_damaged();

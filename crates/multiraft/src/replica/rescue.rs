@@ -35,7 +35,7 @@ const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
 
 impl Replica {
     /// Does nothing to a group that has elected a leader since the rescue was planned, nor to a
-    /// replica whose removal is committed, or that has become log-only since the last checkpoint.
+    /// replica that has become log-only since the last checkpoint.
     pub(super) fn rescue(
         &mut self,
         high_water: HighWater,
@@ -48,7 +48,10 @@ impl Replica {
         }
         let has_elected =
             self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
-        if !has_elected && self.lacks_state() {
+        if has_elected {
+            return;
+        }
+        if self.lacks_state() {
             // The record of either way out says that the state is durable.
             if !self.state.is_stored() {
                 return;
@@ -59,14 +62,13 @@ impl Replica {
                 None => self.return_to_old_state(env, out),
             }
         }
-        if !has_elected && self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env) {
-            // The peers that a strict rejoin waits for will never answer.
-            self.rejoin = None;
-            // Even if it had diverged, its state is the shard's from now on.
-            self.scrub = None;
-            self.set_fenced(false, env, out);
-            self.track_leadership(env, out);
-        }
+        self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
+        // The peers that a strict rejoin waits for will never answer.
+        self.rejoin = None;
+        // Even if it had diverged, its state is the shard's from now on.
+        self.scrub = None;
+        self.set_fenced(false, env, out);
+        self.track_leadership(env, out);
     }
 
     /// Even if writes are being refused, since the fast path will not look at the epoch.
@@ -93,24 +95,15 @@ impl Replica {
         replica
     }
 
-    /// Returns whether it could.
-    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) -> bool {
+    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) {
         // An entry that is not known to be committed may still have been acknowledged, so all are
-        // kept, short of one that would remove this very replica.
-        let (mut kept, mut latest) = (self.consensus.entries().applied(), self.membership.clone());
-        for entry in self.consensus.entries().from(kept + 1).iter() {
-            if entry.kind == EntryKind::Membership {
-                let next = Membership::from_entry(entry.data);
-                if next.has_removed(self.id) {
-                    break;
-                }
-                latest = next;
-            }
-            kept = kept.next();
-        }
-        if kept < self.consensus.commit() {
-            return false;
-        }
+        // kept. Any that would remove this very replica is passed over when it is applied.
+        let entries = self.consensus.entries();
+        let (kept, unapplied) = (entries.last(), entries.from(entries.applied().next()));
+        let changes = unapplied.iter().filter(|entry| entry.kind == EntryKind::Membership);
+        let changes = changes.map(|entry| Membership::from_entry(entry.data));
+        let latest = changes.filter(|next| !next.has_removed(self.id)).last();
+        let latest = latest.unwrap_or_else(|| self.membership.clone());
         let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
         let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
@@ -122,6 +115,5 @@ impl Replica {
             kept,
             &entries,
         );
-        true
     }
 }

@@ -63,6 +63,14 @@ impl Stopped {
         })
     }
 
+    /// For a change of membership that now counts as applied. Replica `me` passes over its own removal.
+    pub fn note_applied(&mut self, change: &[u8], me: ReplicaId) {
+        let next = Membership::from_entry(change);
+        if !next.has_removed(me) {
+            self.applied_membership = next;
+        }
+    }
+
     /// Whether its entries go to the engine, so that it can take any number.
     #[inline]
     pub fn stores_entries(&self) -> bool {
