@@ -4,6 +4,9 @@
 //! each replica, however old. Those copies are saved as one more checkpoint, and the new life begins
 //! with an empty WAL. They are all in quarantine, so what they lack harms nobody.
 //!
+//! A batch that cannot be read held records of only some shards. So each replica goes on past it,
+//! if its next entries can be proved to follow those that it has.
+//!
 //! It may be interrupted anywhere and done again, as long as no host has run in between.
 
 use std::collections::BTreeSet;
@@ -17,7 +20,9 @@ use flotilla_wal::DIRECTORY as WAL;
 use flotilla_witness::{Testimony, set_aside};
 
 use crate::entries::LogSpan;
-use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
+use crate::format::record::{
+    CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, Vote,
+};
 use crate::format::sections;
 use crate::numbers::LogIndex;
 use crate::recovery::LaneReplay;
@@ -70,6 +75,10 @@ struct Salvage {
     is_engine_behind: bool,
     /// Shards whose further records cannot be used.
     stopped: BTreeSet<ShardId>,
+    /// The batch after the last that was read.
+    expected: BatchNo,
+    /// Shards whose entries a missing batch may have replaced.
+    unproved: BTreeSet<ShardId>,
     /// The last batch that the checkpoint reflects, for each shard.
     saved_as_of: crate::Map<ShardId, BatchNo>,
 }
@@ -82,6 +91,8 @@ impl Salvage {
             replicas: LaneReplay::default(),
             is_engine_behind: false,
             stopped: BTreeSet::new(),
+            expected: BatchNo(0),
+            unproved: BTreeSet::new(),
             saved_as_of: crate::Map::default(),
         };
         for (key, bytes) in flotilla_shard::load(&engine.view())?.records {
@@ -95,10 +106,15 @@ impl Salvage {
                 salvage.testimony.merge(&bytes)?;
             }
         }
-        Ok(salvage)
+        Ok(Salvage { expected: salvage.node.replay_from, ..salvage })
     }
 
     fn replay(&mut self, number: BatchNo, batch: &[u8]) -> Result<(), Malformed> {
+        if std::mem::replace(&mut self.expected, number.next()) != number {
+            // What is missing may have said so.
+            self.is_engine_behind = true;
+            self.unproved.extend(self.replicas.shards.keys());
+        }
         for (tag, section) in sections(batch)? {
             let mut input = Decoder(section);
             match tag {
@@ -125,9 +141,31 @@ impl Salvage {
             || matches!(&record, Record::Start(image) if image.entries.applied() > LogIndex::FIRST);
         let log = LogSpan { oldest: batch, checkpoint: batch, current: batch };
         if (is_snapshot && self.is_engine_behind)
+            || !self.follows_on(shard, &record)
             || self.replicas.replay_record(shard, serial, record, log).is_err()
         {
             self.stopped.insert(shard);
+        }
+    }
+
+    /// Whether `record` can be used, whatever the missing batches held.
+    fn follows_on(&mut self, shard: ShardId, record: &Record) -> bool {
+        let image = self.replicas.shards.get(&shard).and_then(|it| it.0.image.as_ref());
+        let Some(image) = image.filter(|_| self.unproved.contains(&shard)) else { return true };
+        match record {
+            Record::Vote(_) | Record::Doubts(_) | Record::Promoted(_) | Record::Fenced(_) => true,
+            Record::Entries { first, entries, .. } => {
+                // A committed entry is never replaced. And two neighbours of one term were made by
+                // one leader, so every log that holds the second holds the first, and all before it.
+                let term_before = image.entries.id_at(first.previous()).map(|it| it.term);
+                let is_proved = *first == image.commit.next()
+                    || entries.iter().next().is_some_and(|it| Some(it.term) == term_before);
+                self.unproved.remove(&shard);
+                is_proved
+            }
+            Record::Start(_) | Record::Removed | Record::Rebased(..) | Record::Refilled(..) => {
+                false
+            }
         }
     }
 
@@ -135,7 +173,14 @@ impl Salvage {
     fn into_records(mut self) -> Vec<(u64, Option<Vec<u8>>)> {
         self.testimony.forget_own_boots();
         let encode = |(shard, (saved, _)): (&ShardId, &mut (Saved, bool))| {
-            saved.image.iter_mut().for_each(|image| image.entries.forget_marks());
+            if let Some(image) = &mut saved.image {
+                image.entries.forget_marks();
+                // A missing batch may have begun the term of its last entry.
+                let term = image.entries.last_id().term;
+                if image.vote.term < term {
+                    image.vote = Vote { term, candidate: None };
+                }
+            }
             let image = saved.image.as_ref().map(|image| image.as_ref());
             (shard.0.into(), Some(Saved::encode(saved.serial, BatchNo(0), image)))
         };

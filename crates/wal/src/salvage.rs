@@ -12,8 +12,8 @@ use crate::format::PAGE;
 use crate::segment::{self, Segment};
 use crate::{DIRECTORY, OpenError};
 
-/// Visits the batches from `from` on, up to the first that is missing or unreadable. Returns whether
-/// that was all: if not, the files may hold later batches.
+/// Visits the batches from `from` on, in order, passing over any that are missing or unreadable.
+/// Returns whether there were none such.
 pub fn salvage(
     disk: &dyn Disk,
     from: BatchNo,
@@ -37,7 +37,7 @@ pub fn salvage(
         };
         while let Some(group) = scan.next_group()? {
             if group.header.first > expected {
-                return Ok(false);
+                (expected, is_all) = (group.header.first, false);
             }
             if group.header.first == expected {
                 is_stuck = group.batches.is_none();

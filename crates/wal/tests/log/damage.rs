@@ -152,7 +152,7 @@ fn a_reader_reports_damage_instead_of_skipping_it() {
 }
 
 #[test]
-fn a_salvage_reads_up_to_the_damage_and_says_that_more_may_follow() {
+fn a_salvage_reads_all_but_the_damage_and_says_that_some_is_missing() {
     let (disk, paths) = healthy_log(true);
     let read_from = |from| {
         let mut found = Vec::new();
@@ -163,6 +163,7 @@ fn a_salvage_reads_up_to_the_damage_and_says_that_more_may_follow() {
     for damaged in [10, 6] {
         let (path, offset) = locate(&disk, &paths, damaged);
         disk.flip_bit(&path, offset * 8);
-        assert!(read_from(3) == (batches(3..damaged, LEN), false));
+        let intact = [batches(3..damaged, LEN), batches(damaged + 1..10, LEN)].concat();
+        assert!(read_from(3) == (intact, false));
     }
 }
