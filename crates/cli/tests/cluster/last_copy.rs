@@ -119,6 +119,39 @@ async fn the_last_copy_is_recovered_from_before_the_damage_in_its_wal() {
     before.verify(&cluster).await;
 }
 
+#[tokio::test]
+async fn the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1]);
+    let client = cluster.client().await;
+    let rooms: Vec<_> = (0..32).map(|number| format!("room-{number}")).collect();
+    for record in ["before", "after"] {
+        for room in &rooms {
+            client.write(append(room, record)).await.unwrap();
+        }
+        if record == "before" {
+            cluster.run("put lobby topic where-the-damage-is").await.text();
+        }
+    }
+    cluster.kill([0, 2]);
+    overwrite(&cluster.data_dir(0).join("wal"), b"where-the-damage-is");
+    cluster.wipe(1);
+    cluster.wipe(2);
+    cluster.restart_all();
+    await_new_life(&cluster, 0).await;
+    await_leaderless(&cluster, 8).await;
+
+    cluster.run("recover --accept-data-loss").await.text();
+    let (client, mut whole) = (cluster.client().await, 0);
+    for room in &rooms {
+        let records = read_all(&client, room).await;
+        assert_eq!(records[0].value, "before");
+        whole += records.len() - 1;
+    }
+    // Which shards shared that batch, or changed leader just then, is up to chance.
+    assert!(whole > 0, "every shard stopped at the damage");
+}
+
 /// It passes only if a checkpoint happens to come right after the writes.
 #[tokio::test]
 #[known_issue("Recovery cannot use what lies past the damage in a last copy", sometimes)]

@@ -1,10 +1,12 @@
 //! Which copy `recover` carries on from when some are damaged, and what becomes of the others.
 
+use std::time::Duration;
+
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
 use flotilla_multiraft::{HighWater, Host, ShardReport};
 use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
-use flotilla_types::{Mutation, NodeId};
+use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, append_many, cast, each_seed};
 
@@ -123,38 +125,145 @@ fn a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read() {
     });
 }
 
-/// C knows that its own removal is committed, so it cannot go on alone. Slow reads keep it and its
-/// leader from applying that.
+/// Returns a node that knows its own removal to be committed, and has just started. All others are
+/// down. Slow reads kept it and its leader from applying that.
+fn leave_a_copy_that_holds_its_removal(sim: &mut Sim, reads: Duration) -> NodeId {
+    let [a, _, c] = fill(sim);
+    assert!(sim.change(Change::Dead(c)));
+    let is_joint = |host: &Host| host.shard_report(ROOM).is_some_and(|it| it.voters.len() == 4);
+    assert_eq!(sim.run_to_change(secs(5), is_joint), Some(a));
+    let slow = [a, c].map(|node| sim.inject(Fault::SlowReads(node, secs(60))));
+    // The second append tells C's log of the commit.
+    for key in ["never read", "nor this"] {
+        let increment = Mutation::Increment { key: key.into(), delta: 1 };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+        sim.send_to(a, write);
+        sim.run_for(ms(100));
+    }
+    let report = sim.host(c).unwrap().shard_report(ROOM).unwrap();
+    assert!(report.membership.members.iter().all(|it| it.id.node != c));
+    for node in sim.nodes() {
+        sim.inject(Fault::Kill(node));
+    }
+    slow.iter().for_each(|fault| sim.heal(fault));
+    sim.inject(Fault::SlowReads(c, reads));
+    sim.heal(&Fault::Kill(c));
+    sim.run_for(secs(1));
+    c
+}
+
 #[test]
 fn a_rescue_that_does_nothing_does_not_end_a_strict_rejoin() {
     each_seed(Shape { strict_rejoin: true, ..Shape::plain(4, 1) }, |sim| {
-        let [a, _, c] = fill(sim);
-        assert!(sim.change(Change::Leave(c)));
-        let is_joint = |host: &Host| host.shard_report(ROOM).is_some_and(|it| it.voters.len() == 4);
-        assert_eq!(sim.run_to_change(secs(5), is_joint), Some(a));
-        for node in [a, c] {
-            sim.inject(Fault::SlowReads(node, secs(60)));
-        }
-        // The second append tells C's log of the commit.
-        for key in ["never read", "nor this"] {
-            let increment = Mutation::Increment { key: key.into(), delta: 1 };
-            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
-            sim.send_to(a, write);
-            sim.run_for(ms(100));
-        }
-        for node in sim.nodes() {
-            sim.inject(Fault::Kill(node));
-        }
-        sim.heal(&Fault::Kill(c));
-        sim.run_for(secs(1));
-
+        let c = leave_a_copy_that_holds_its_removal(sim, secs(60));
         let report = |sim: &Sim| sim.host(c).unwrap().shard_report(ROOM).unwrap();
         assert!(report(sim).rejoining);
-        sim.recover_shards();
+        sim.order_rescue(c, ROOM, HighWater { term: u64::MAX, serial: 0 });
         sim.run_for(secs(1));
-        assert_eq!(sim.coverage().count(Rare::Rescued), 1);
         assert!(report(sim).term < 100, "it was rescued after all");
         assert!(report(sim).rejoining, "it may vote again");
+    });
+}
+
+/// The rescue comes before it has reached that entry, or after.
+#[test]
+fn a_last_copy_that_holds_its_own_removal_is_kept_and_used() {
+    for reads in [secs(3), ms(1)] {
+        each_seed(Shape::plain(4, 1), |sim| {
+            let c = leave_a_copy_that_holds_its_removal(sim, reads);
+            for node in sim.nodes().into_iter().filter(|&node| node != c) {
+                sim.inject(Fault::Wipe(node));
+            }
+            sim.recover_shards();
+            sim.run_for(secs(1));
+            sim.inject(Fault::PowerLoss(c));
+            recover(sim);
+            assert_eq!(sim.read_log(ROOM), ["old"]);
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_holds_its_own_removal_goes_once_its_group_is_back() {
+    each_seed(Shape::plain(4, 1), |sim| {
+        let c = leave_a_copy_that_holds_its_removal(sim, ms(1));
+        sim.heal_all();
+        sim.run_for(secs(10));
+        assert!(sim.replicas(ROOM).all(|(node, _)| node != c));
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+#[test]
+fn a_group_that_can_read_none_of_its_copies_does_not_tell_an_old_one_to_go() {
+    each_seed(Shape::plain(4, 1), |sim| {
+        let c = leave_a_copy_that_holds_its_removal(sim, ms(1));
+        let others: Vec<_> = sim.nodes().into_iter().filter(|&node| node != c).collect();
+        sim.inject(Fault::Kill(c));
+        others.iter().for_each(|&node| sim.heal(&Fault::Kill(node)));
+        sim.run_for(secs(40));
+        others.iter().for_each(|&node| sim.spoil(node, ROOM, Damaged));
+        others.iter().for_each(|&node| sim.stop_replica(node, ROOM, Damaged));
+        sim.run_for(secs(5));
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+/// `last` has a bad batch in its WAL, which holds "in the bad batch". The other disks are lost.
+fn recover_from_a_damaged_wal(sim: &mut Sim, last: NodeId) {
+    sim.run_for(ms(200));
+    sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+    for node in sim.nodes() {
+        sim.inject(if node == last { Fault::Kill(node) } else { Fault::Wipe(node) });
+    }
+    sim.damage_batch(last, b"in the bad batch");
+    recover(sim);
+}
+
+#[test]
+fn a_bad_batch_in_the_last_wal_costs_only_the_shards_that_wrote_to_it() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
+        let other = ShardId(1);
+        append(sim, ROOM, "before");
+        append(sim, other, "before");
+        sim.run_for(ms(200));
+        append(sim, other, "in the bad batch");
+        sim.run_for(ms(200));
+        append(sim, ROOM, "after");
+        append(sim, other, "after");
+        append(sim, ROOM, "later");
+        recover_from_a_damaged_wal(sim, NodeId(1));
+        assert_eq!(sim.read_log(ROOM), ["before", "after", "later"]);
+        assert_eq!(sim.read_log(other), ["before"]);
+    });
+}
+
+/// The bad batch replaced two entries with two others, so the next has the index that would follow.
+#[test]
+fn entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
+    each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [deposed, ..] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        let cut = sim.inject(sim.isolation(deposed));
+        for _ in 0..2 {
+            let write = sim.new_append(ROOM, "replaced");
+            sim.send_to(deposed, write);
+            sim.run_for(ms(20));
+        }
+        let end = |sim: &Sim| sim.host(deposed).unwrap().shard_report(ROOM).unwrap().last_index;
+        let replaced_to = end(sim);
+        let absence = sim.inject(Fault::Kill(deposed));
+        sim.run_for(secs(3));
+        append(sim, ROOM, "in the bad batch");
+        [cut, absence].iter().for_each(|fault| sim.heal(fault));
+        let has_it = |sim: &mut Sim| sim.peek_log(deposed, ROOM).is_some_and(|it| it.len() == 2);
+        assert!(sim.run_until(ms(1), secs(5), has_it));
+        assert_eq!(end(sim), replaced_to);
+        sim.run_for(ms(20));
+        append(sim, ROOM, "after");
+        recover_from_a_damaged_wal(sim, deposed);
+        assert_eq!(sim.read_log(ROOM), ["before", "replaced", "replaced"]);
     });
 }
 
