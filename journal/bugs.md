@@ -57,6 +57,8 @@
 - [A read error that passed left a shard down](bug-passing-read-error-left-a-shard-down.md)
 - [Two replicas that `recover` passed over could act as the old group](bug-passed-over-replicas-acted-as-the-old-group.md)
 - [`recover` could not use a diverged copy, nor do without one](bug-recover-could-not-use-a-diverged-copy.md)
+- [A last copy that held its own removal deleted itself](bug-last-copy-removed-itself.md)
+- [One bad batch or block in a last copy cost every shard on the node](bug-one-bad-batch-cost-every-shard.md)
 - [A replica with bad memory answers wrongly until the scrub (open)](bug-bad-memory-answers-wrongly.md)
 - [A Rust client's followers waited for over 5 s on a lossy link](bug-rust-followers-waited-on-a-lossy-link.md)
 - [A seed with a new disk never rejoined, and advised an `init` that founded a second cluster](bug-emptied-seed-never-rejoined.md)
