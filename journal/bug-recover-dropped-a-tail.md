@@ -11,3 +11,7 @@ does not reach back far enough, the leader says so, and the next run rescues the
 
 **Tests.** `one_lost_disk_loses_no_write_though_the_third_directory_was_moved` and `one_lost_machine_loses_no_write_under_strict_rejoin`,
 in `crates/sim/tests/repair.rs`. **Cost.** One more field in the rescue order.
+
+**Still open.** If A is in quarantine, and not merely rejoining, the tail is dropped as before. The group has no majority, and a quarantined
+replica takes no entries. A fix is yet to be tried: the rescue could go to C, and seat A's copy as a voter of its node's new life, so that C
+passes the tail on. `recover_keeps_a_tail_that_follows_on_from_a_quarantined_state` is expected to fail.
