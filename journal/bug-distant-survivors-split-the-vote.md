@@ -5,10 +5,10 @@
 **Causes.** Of two rivals, each took the other's slow link for unfitness and put itself first. One that did make way waited 300 to 600 ms, which is less than a round trip.
 A gap of 750 ms between frames was taken for death, however long the link. And a new leader waited a round trip for the answer to its first append.
 
-**Fix.** A tie goes by the map's order alone. A replica that has granted a pre-vote waits for twice its rival's lag. A peer's lag is added to the silence that it is allowed.
+**Fix.** A tie goes by the map's order alone. A replica that has granted a pre-vote waits for twice its rival's lag. Twice a peer's lag is added to the silence that it is allowed: up to 1.5 s, or 4.5 s while any neighbour is down.
 A distant voter whose log ends where the candidate's does says so right after its vote, with an ordinary acknowledgement, so the first write goes out at once.
 
-**Tests.** `two_survivors_that_are_far_apart_do_not_split_the_vote`, and `two_survivors_that_are_seconds_apart_resume_within_four_round_trips`.
+**Tests.** `two_survivors_that_are_far_apart_do_not_split_the_vote`, and the two stories `two_survivors_that_are_seconds_apart_*`.
 
 | Longest delay each way, in the simulator | Seconds to a write, before | After, in 20 seeds or more |
 |---|---|---|
@@ -17,6 +17,11 @@ A distant voter whose log ends where the candidate's does says so right after it
 | 1.5 s | 17 to 100 | 6.6 to 9.9 |
 | 3 s | Over 200 | 16 to 23 |
 
-**Cost.** The death of a peer that was lagging is noticed up to 1.5 s later. No format changed.
+With real nodes under load, 460 ms each way now gave 4.5 and 4.6 s, though the Go client once waited 7.7 s.
 
-**Still open.** Three round trips and the time to notice a death pass 5 s from about 700 ms each way. Doing without the pre-vote would save one, but a replica that is merely out of touch could then depose a sound leader.
+**What failed.** Adding the lag only once, and at most 1.5 s. Real nodes 1 s apart still took each other for dead.
+
+**Cost.** The silent death of a peer that was lagging is noticed that much later. Prompt followers replace such a leader as soon as before, since its lag goes on growing. No format changed.
+
+**Still open.** Three round trips and the time to notice a death pass 5 s from about 700 ms each way in the simulator, and from about 500 ms with real nodes under load.
+At 1 s those took no write for 17 s, since the far one had fallen behind and TCP carries little at first. Two nodes that restart 550 ms apart need 9 s, with their handshakes. Doing without the pre-vote would save one, but a replica that is merely out of touch could then depose a sound leader.

@@ -157,7 +157,8 @@ impl Host {
             return;
         }
         let awake = self.vitals.awake.advance(now.moment);
-        self.next_suspicion_at = now.moment + self.peers.suspect(awake, self.config.suspect_after);
+        self.next_suspicion_at =
+            now.moment + self.peers.suspect(awake, self.config.suspect_after, &self.neighbours);
         let is_beat = self.next_beat_at <= now.moment;
         if is_beat {
             self.beat(awake);
