@@ -5,8 +5,10 @@
 **Causes.** The returning node ranked first at once, won, and died before it had committed. A candidate counted it among the voters that had had time to answer, and so gave up a vote that was on its way.
 A replica that had granted a pre-vote waited for less than its rival's own sync. And a leader with a slow sync handed over to a node that had been up for milliseconds.
 
-**Fix.** A node that has been up for under 2 s gets no pre-vote from voters that are a majority without it, and is not counted on for a transfer or for a ballot that began before it came.
-The wait after a pre-vote covers two of the rival's syncs.
+**Fix.** A node that has been up for under 2 s gets no pre-vote from voters that were a majority half a second before it came, and is not counted on for a transfer or for a ballot that began before it came.
+The wait after a pre-vote covers two of the rival's syncs, and a candidate's patience covers its own.
+
+**What failed.** Asking that the others had been up for 2 s themselves. Just after they had started, one seed in fifteen then took over 5 s. Now none of 100 does.
 
 **Test.** `a_node_that_keeps_crashing_does_not_win_every_election`.
 
