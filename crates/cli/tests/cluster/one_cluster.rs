@@ -81,6 +81,28 @@ async fn a_node_whose_seed_may_be_of_another_cluster_neither_follows_an_invitati
     assert!(!cluster.status().await.nodes[0].up);
 }
 
+/// The others would follow it in, be given replicas, and be wiped by an operator who starts over.
+#[tokio::test]
+async fn new_nodes_are_not_drawn_into_a_cluster_that_has_a_seat_at_one_of_their_addresses() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(3, 8).await;
+    cluster.kill([2]);
+    cluster.wipe(2);
+    cluster.set_join(&cluster.addrs()[2..]);
+    for node in [3, 4] {
+        cluster.restart(node);
+        eventually("it listens", async || cluster.log_text(node).contains("listening")).await;
+    }
+    cluster.restart(2);
+    let declines = || cluster.log_text(2).contains("To take that seat");
+    let has_seat = || cluster.log_text(2).matches("recovered").count() > 1;
+    eventually("it decides", async || declines() || has_seat()).await;
+    assert!(!has_seat());
+    let init = format!("init --shards 8 --addr {}", cluster.addr(2));
+    run(&init).await.fails(1, "already belongs to cluster");
+    assert_eq!(cluster.status().await.nodes.len(), 3);
+}
+
 /// Node 3 is down while nodes 1 and 2 are replaced. Those three are all that it knows, and all its seeds.
 async fn with_node_3_left_behind() -> Cluster {
     let mut cluster = Cluster::stopped(6, "dead_after = '2s'");
