@@ -11,9 +11,12 @@ elsewhere, or a sound replica on every other voter. The second case is for peers
 
 **What was rejected.** Exiting when a folder is empty. That leaves a missing folder as fatal as before, and needs an operator for one
 emptied folder, which the node can mend by itself. A first version took any leader for evidence, but one may lead on for a moment after both its peers have gone.
-It also let a waiting node say that it had returned, which called off the rebuild of its other shards.
+It also let a waiting node say that it had returned, which called off the rebuild of its other shards. And the data was still lost if an old
+copy stood in for the folder, as under a mount point, or if the stamp had gone with the log. A start that finds an old or foreign folder now waits
+too, unless the whole directory was restored by copy. And an engine with no log counts as incomplete once a tripwire has fired.
 
-**Test.** `mishaps::one_boot_of_every_node_without_its_engine_loses_nothing`, and the five after it.
+**Test.** `mishaps::one_boot_of_every_node_without_its_engine_loses_nothing`, and the seven after it.
 
 **Cost.** A survey before such a node is refilled. If its folder really held a last copy, an operator must delete `identity` before
-`recover` can use the rest. A `wal/` that is missing, not empty, is known by the stamp file, so it is not noticed if that is lost too.
+`recover` can use the rest. A log that ends before the directory's stamp for another reason, such as damage to several pages of its last write, waits in the same way.
+A missing `wal/` is known by the stamp, so the node does not wait if a power cut in the first seconds of a life has also kept every stamp from the disk.

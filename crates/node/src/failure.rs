@@ -14,8 +14,8 @@ use std::time::Duration;
 use flotilla_control::ControlError;
 use flotilla_multiraft::{Conviction, Input, JobError, ReadFailure, RecoveryError};
 use flotilla_shard::EngineError;
-use flotilla_types::{Moment, ShardId};
-use flotilla_wal::{OpenError, ReadError};
+use flotilla_types::{BatchNo, Moment, ShardId};
+use flotilla_wal::{Damage, OpenError, ReadError};
 use parking_lot::Mutex;
 
 use crate::data_dir::{DataDirError, Doubt};
@@ -65,6 +65,18 @@ pub enum Failure {
 }
 
 impl Failure {
+    /// Whether a start has found `wal/` or `state/` intact, but not the one that goes with the rest of
+    /// the directory, whose stamp says `stamped`. The right one may then still exist.
+    pub fn is_of_a_wrong_folder(&self, stamped: BatchNo) -> bool {
+        match self {
+            Failure::Recovery(RecoveryError::OldEngine { .. } | RecoveryError::ForeignEngine) => {
+                true
+            }
+            Failure::OpenLog(OpenError::Damaged(Damage::Lacks(batch))) => *batch <= stamped,
+            _ => false,
+        }
+    }
+
     /// `None` unless the disk has lost or altered what it once held. An I/O error or a full disk may
     /// pass with the data intact, so neither counts. Nor does what passes its checksum and cannot be
     /// decoded: that is a bug, which the other replicas may meet too.

@@ -4,6 +4,7 @@ use std::fs;
 
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
+use flotilla_known_issue::known_issue;
 use flotilla_types::ShardId;
 
 use crate::harness::{Cluster, Load, eventually};
@@ -53,6 +54,46 @@ async fn one_boot_of_every_node_without_its_log_loses_nothing() {
         survives_a_boot_without("wal", "true"),
         survives_a_boot_without("wal", "mkdir -p $f/lost+found"),
     );
+}
+
+#[tokio::test]
+async fn nor_does_one_without_its_log_and_its_stamp() {
+    survives_a_boot_without("wal", "rm $n/stamp").await;
+}
+
+/// As when a folder was once copied to another volume, and that volume fails to mount over it.
+async fn survives_a_boot_with_an_old(folder: &str) {
+    let mut cluster = Cluster::with_config("checkpoint_bytes = '256 KiB'").await;
+    cluster.kill(cluster.nodes());
+    let on_each = |script| format!("for n in node-?; do f=$n/{folder}; {script}; done");
+    cluster.shell(&on_each("cp -a $f old-$n")).await;
+    cluster.restart_all();
+    let load = Load::start(&cluster, 2000).await;
+    cluster.await_whole().await;
+    for node in cluster.nodes() {
+        let checkpoints = async || cluster.metric(node, "flotilla_checkpoints_total").await;
+        eventually("the copy is out of date", async || checkpoints().await > 2).await;
+    }
+    load.progress(2).await;
+    let acknowledged = load.stop().await;
+    cluster.kill(cluster.nodes());
+
+    cluster.shell(&on_each("mv $f away-$n; mv old-$n $f")).await;
+    cluster.restart_all();
+    for node in cluster.nodes() {
+        let waits = || cluster.log_text(node).contains("so this node waits");
+        eventually("it decides", async || waits() || has_new_life(&cluster, node)).await;
+    }
+    cluster.kill(cluster.nodes());
+    cluster.shell(&on_each("rm -rf $f; mv away-$n $f")).await;
+    cluster.restart_all();
+    assert!(!cluster.nodes().any(|node| has_new_life(&cluster, node)));
+    acknowledged.verify(&cluster).await;
+}
+
+#[tokio::test]
+async fn one_boot_of_every_node_with_an_old_copy_of_a_folder_loses_nothing() {
+    tokio::join!(survives_a_boot_with_an_old("wal"), survives_a_boot_with_an_old("state"));
 }
 
 #[tokio::test]
@@ -129,6 +170,7 @@ async fn a_folder_that_held_the_last_copy_is_given_up_on_an_operators_word() {
     cluster.shell("rm -r node-0/state node-1 node-2").await;
     cluster.restart_all();
     await_log(&cluster, 0, "delete `identity`").await;
+    cluster.run("recover --lost 1 --dry-run").await.fails(1, "Its log says why");
 
     cluster.kill([0]);
     cluster.shell("rm node-0/identity").await;
@@ -171,6 +213,50 @@ async fn a_lone_node_with_a_damaged_membership_leaves_its_files_alone() {
     rot(&cluster, 0, "membership");
     cluster.restart(0);
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+/// The cluster is founded on one node, which is everybody's only seed, and grows to `nodes`.
+async fn outlasts_a_damaged_membership(nodes: usize, victim: usize) {
+    let mut cluster = Cluster::with_one_seed(nodes, "");
+    cluster.found(1, 2).await;
+    cluster.run("put lobby topic news").await.text();
+    (1..nodes).for_each(|node| cluster.restart(node));
+    eventually("every node has its replicas", async || {
+        let status = cluster.status().await;
+        let is_filled = status.nodes.iter().all(|node| node.up && node.replicas == 2);
+        status.nodes.len() == nodes && is_filled && status.moving + status.under_replicated == 0
+    })
+    .await;
+    cluster.kill([victim]);
+    rot(&cluster, victim, "membership");
+    cluster.restart(victim);
+    cluster.await_whole().await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn the_founder_of_a_cluster_that_has_grown_outlasts_a_damaged_membership() {
+    outlasts_a_damaged_membership(3, 0).await;
+}
+
+#[tokio::test]
+async fn either_of_two_nodes_outlasts_a_damaged_membership() {
+    tokio::join!(outlasts_a_damaged_membership(2, 0), outlasts_a_damaged_membership(2, 1));
+}
+
+#[tokio::test]
+#[known_issue("A cluster whose nodes all get new addresses stays down")]
+async fn a_cluster_whose_every_address_has_changed_serves_again_unaided() {
+    let (mut old, mut new) = (Cluster::start().await, Cluster::stopped(3, ""));
+    old.run("put lobby topic news").await.text();
+    old.kill(old.nodes());
+    old.nodes().for_each(|node| fs::rename(old.data_dir(node), new.data_dir(node)).unwrap());
+    new.restart_all();
+    eventually("it serves", async || {
+        assert!(!new.log_text(0).contains("When addresses change"), "the node has exited");
+        new.run("get lobby topic --timeout 1s").await.stdout.trim() == "news"
+    })
+    .await;
 }
 
 #[tokio::test]
