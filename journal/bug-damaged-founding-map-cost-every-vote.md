@@ -7,9 +7,11 @@ damaged began a new life, removed its log and waited for `init`.
 cluster's size from `membership`, and let the node go on if it could not.
 
 **Fix.** A `founding` that cannot be read is passed over: it only creates voters, which leaders replace if they are missing. If `membership` cannot
-be read, the guard takes the size from `founding`.
+be read, the node first fetches the map, and so learns the size. In a cluster of two it then carries on, and in a larger one it begins a new life.
 
-**Test.** `mishaps::a_damaged_founding_map_costs_no_vote` and `mishaps::a_lone_node_with_a_damaged_membership_leaves_its_files_alone`.
+**What failed.** Taking the size from `founding`. The founder of a cluster that had grown then exited where it used to heal, and the second
+node of two, which has no `founding`, gave up a vote that its cluster could not do without.
 
-**Cost.** In a cluster that began with one or two nodes and has grown, a founder with a damaged `membership` now exits, and says which
-file to move away. It keeps its votes that way. A node that joined a cluster of one has no `founding`, and still goes into quarantine.
+**Test.** `mishaps::a_damaged_founding_map_costs_no_vote`, and the three after it.
+
+**Cost.** A node that founded its cluster alone exits if its `membership` is damaged and no other node answers within 10 s. Its files are untouched.
