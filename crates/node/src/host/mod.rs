@@ -70,16 +70,17 @@ impl HostThread {
         let mut messages = Vec::new();
         let mut out = Output::default();
         let mut last_upkeep = Instant::now();
-        let mut last_awake = last_upkeep;
+        let mut last_awake = clock::since_boot();
         self.follow_neighbours();
         self.handle.publish(Status::of(&self.host));
         loop {
             self.wait(&mut events);
             let (began, now) = (Instant::now(), clock::now());
             // Two nodes that were given up while they were frozen would be a majority of their old groups.
-            if began - std::mem::replace(&mut last_awake, began) >= LONG_PAUSE {
+            let awake = clock::since_boot();
+            if awake.saturating_sub(std::mem::replace(&mut last_awake, awake)) >= LONG_PAUSE {
                 (self.confirm_seat)();
-                last_awake = Instant::now();
+                last_awake = clock::since_boot();
                 continue;
             }
 
