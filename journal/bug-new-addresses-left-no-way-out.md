@@ -9,4 +9,5 @@ restore. The message points there. Every other message that advises `init`, a re
 
 **Test.** `mishaps::a_cluster_whose_every_address_has_changed_is_moved_as_the_guide_says_and_loses_nothing`, with loopback addresses in place of the namespace.
 
-**Cost.** None. Seats still cannot be given new addresses, so the way out copies all the data, and the cluster is down meanwhile.
+**Cost.** None. Seats still cannot be given new addresses, so the way out copies all the data, and the cluster is down meanwhile. That is a
+[known issue](../README.md#known-issues).
