@@ -13,7 +13,7 @@ to be invited. The messages now say that `init` founds a cluster with no data.
 **What failed.** A first version asked that only of silent seeds. New nodes that were meant for a new cluster, one of them at an address where a
 running cluster had a seat, then all joined that cluster and were given its replicas.
 
-**Test.** The first five of `one_cluster::`.
+**Test.** The first six of `one_cluster::`.
 
 **Cost.** `init` takes up to 1.25 s longer. Invitations go out twice a second, not every two. A new cluster cannot be founded at the address of a
 seat that a running cluster still has. Two fields were added to the internal protocol, which older nodes ignore. `init` can still found a second

@@ -50,6 +50,23 @@ async fn seeds_that_have_all_lost_their_disks_rejoin_and_found_nothing() {
 }
 
 #[tokio::test]
+async fn so_do_seeds_that_know_each_other_by_other_names() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.set_join(&cluster.addrs()[..2]);
+    for node in cluster.nodes() {
+        let name = cluster.addr(node).replace(':', ":0");
+        cluster.set_flags(node, &format!("--rack {} --advertise {name}", node / 2));
+    }
+    cluster.found(6, 8).await;
+    cluster.kill([0, 1]);
+    for seed in [0, 1] {
+        cluster.wipe(seed);
+        cluster.restart(seed);
+    }
+    cluster.await_whole().await;
+}
+
+#[tokio::test]
 async fn a_seed_that_was_given_up_for_dead_rejoins_with_a_new_disk_while_another_is_down() {
     let mut cluster = Cluster::stopped(6, "dead_after = '2s'");
     cluster.set_join(&cluster.addrs()[..2]);
