@@ -180,6 +180,35 @@ async fn replicas_without_a_membership_are_given_no_other_seat() {
     assert_eq!(cluster.status().await.nodes.len(), 3);
 }
 
+/// Its fourth node is no founder, so nothing but its membership names its cluster.
+async fn with_a_fourth_node() -> Cluster {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.found(3, 8).await;
+    cluster.restart(3);
+    eventually("it has replicas", async || {
+        let status = cluster.status().await;
+        status.nodes.get(3).is_some_and(|node| node.up && node.replicas > 0) && status.moving == 0
+    })
+    .await;
+    cluster.kill([3]);
+    cluster.shell("rm node-3/membership").await;
+    cluster
+}
+
+#[tokio::test]
+async fn nor_are_they_given_their_address_in_another_cluster() {
+    let (mut ours, theirs) = tokio::join!(with_a_fourth_node(), with_a_fourth_node());
+    ours.shell(&format!("mv node-3 own; cp -a {} node-3", theirs.data_dir(3).display())).await;
+    tokio::select! {
+        refusal = ours.try_node(3, 3) => refusal.fails(1, "has no membership file"),
+        () = eventually("it is up", async || ours.status().await.nodes[3].up) => panic!("it took the seat"),
+    }
+
+    ours.shell("rm -r node-3; mv own node-3").await;
+    ours.restart(3);
+    ours.await_whole().await;
+}
+
 #[tokio::test]
 async fn recover_does_not_give_up_nodes_that_are_only_frozen() {
     let mut cluster = Cluster::start().await;
