@@ -11,4 +11,8 @@ gets a snapshot. A walk passes over damaged batches before the first that it was
 
 **The tests.** `released_damage` and `damage_to_a_released_batch_spares_the_needed_ones_in_its_segment`, in `crates/wal`.
 
+**What failed.** At first a walk also passed over damage between the last intact group and a torn write. The log then resumed behind that group,
+below its checkpoint, and would have given new batches numbers that no later start replays. That is now reported as damage:
+`a_log_never_ends_before_its_checkpoint_though_a_torn_write_follows_a_bad_page`.
+
 **The cost.** None. `EIO` in a segment that a start must read still ends the node, with its files untouched.

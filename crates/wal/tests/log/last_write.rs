@@ -135,6 +135,21 @@ fn a_torn_write_that_was_dropped_stays_dropped_though_a_later_one_supplies_a_pag
 }
 
 #[test]
+fn a_log_never_ends_before_its_checkpoint_though_a_torn_write_follows_a_bad_page() {
+    let (disk, options) = (new_disk(0), Options::default());
+    let (mut wal, _) = open(&disk, options, 1).unwrap();
+    [100, 100, 9000].into_iter().for_each(|len| _ = write(&mut wal, len).unwrap());
+    let (path, released) = locate(&disk, 2, 100);
+    let (_, torn) = locate(&disk, 3, 9000);
+    torn[1..].iter().for_each(|&at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));
+    disk.flip_bit(&path, 8 * (released[0] + 40));
+    match open(&disk, options, 3) {
+        Ok((wal, _)) => assert_eq!(wal.last(), BatchNo(2)),
+        Err(error) => assert!(matches!(error, OpenError::Damaged(_))),
+    }
+}
+
+#[test]
 #[known_issue("Damage to several pages of the last log write passes for a torn write")]
 fn several_bad_pages_in_the_last_write_are_mended_or_reported() {
     let (disk, path, pages) = log_of(2, 9000);
