@@ -11,6 +11,7 @@ of it, its header included, and then writes it again. A torn write that lacks on
 as before, so neither raises a suspicion. The next group begins on the parity page. If its header lands, that proves the sync instead.
 
 **The tests.** `last_write`, in `crates/wal`, harms each page of groups of several sizes, and cuts the power at each step of the repair.
+With real processes: `disks::a_flipped_bit_in_the_last_write_and_a_power_loss_lose_nothing`.
 
 **The cost.** Each sync writes 4 KiB more: twice the bytes for a group of one page, and 6% more for one of 64 KiB. The log takes one
 page more for each segment, and 8 bytes for each group. There is no further sync. The format keeps its version, since readers have always passed over

@@ -95,6 +95,23 @@ fn a_stamp_outside_is_suspicious_if_it_is_ahead_or_a_later_lifes() {
 }
 
 #[test]
+fn a_stamp_outside_that_was_set_back_accuses_other_copies_and_spares_the_restored_one() {
+    let disk = Arc::new(SimDisk::new(1));
+    let (mut custody, _) = open(&disk).unwrap();
+    let other_copy = Arc::new(disk.image());
+    custody.check_log(BatchNo(5), Some((custody.outside_name(), BatchNo(9)))).unwrap();
+    let set_back = Some((custody.outside_name(), BatchNo(5)));
+    custody.rejoined().unwrap();
+    disk.power_loss();
+
+    for (disk, suspicion) in [(disk, None), (other_copy, Some(Suspicion::Outrun))] {
+        let (mut custody, _) = open(&disk).unwrap();
+        custody.check_log(BatchNo(7), set_back).unwrap();
+        assert_eq!(custody.suspicion(), suspicion);
+    }
+}
+
+#[test]
 fn a_power_cut_at_any_step_raises_no_suspicion_and_claims_no_unsynced_batch() {
     for (seed, step) in (0..30).flat_map(|seed| (0..30).map(move |step| (seed, step))) {
         let [disk, other] = [seed, !seed].map(|seed| Arc::new(SimDisk::new(seed)));
