@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use flotilla_disk::{Disk, PAGE_BYTES, ReadBatch, ReadMethod, SimDisk};
-use flotilla_engine::{Direction, Error, Job, Result, Scan, Snapshot};
+use flotilla_engine::{Direction, Error, Excerpt, Job, Key, Result, Scan, Snapshot};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
@@ -42,6 +42,28 @@ fn live<'a>(
     found.into_iter().filter(|(key, value)| key[0] != EXPIRING || value[0] >= floor).collect()
 }
 
+/// An excerpt, and what it must show for as long as it shows anything.
+pub struct SlowReader {
+    excerpt: Arc<Excerpt>,
+    ranges: Vec<Range<Key>>,
+    all: Contents,
+}
+
+impl SlowReader {
+    /// Returns whether it still has its excerpt.
+    pub fn check(&self) -> bool {
+        let Some(snapshot) = self.excerpt.snapshot() else { return false };
+        for Range { start, end } in &self.ranges {
+            let expected = live(self.all.range(start.to_vec()..end.to_vec()), &self.all);
+            assert!(live(&contents(&snapshot, start..end).unwrap(), &self.all) == expected);
+            for (key, value) in expected.into_iter().step_by(7) {
+                assert_eq!(snapshot.get(key, None).unwrap().as_deref(), Some(&value[..]));
+            }
+        }
+        true
+    }
+}
+
 /// Runs a read with or without a batch.
 fn read<T>(batched: bool, mut read: impl FnMut(Option<&mut ReadBatch>) -> Result<T>) -> Result<T> {
     let mut batch = batched.then(|| ReadBatch::new(ReadMethod::Plain));
@@ -69,6 +91,14 @@ impl History {
 
     fn range(&mut self) -> Range<Vec<u8>> {
         self.load.range(self.rig.store.snapshot().checkpoint())
+    }
+
+    pub fn slow_reader(&mut self) -> SlowReader {
+        let mut ends: Vec<Key> = (0..6).map(|_| self.load.key()[..].into()).collect();
+        ends.sort();
+        let ranges: Vec<_> = ends.chunks(2).map(|it| it[0].clone()..it[1].clone()).collect();
+        let (snapshot, all) = self.held.last().unwrap();
+        SlowReader { excerpt: snapshot.excerpt(&ranges), ranges, all: all.clone() }
     }
 
     pub fn commit(&mut self) -> Result<()> {

@@ -32,3 +32,20 @@ fn every_commit_outlasts_power_losses_failed_syncs_and_a_full_disk() {
 fn with_damage_everywhere_every_read_is_right_or_names_its_keys() {
     for_seeds(20, |seed| run(seed, 125));
 }
+
+#[test]
+fn an_excerpt_shows_its_checkpoint_or_nothing_while_its_space_is_wanted() {
+    for_seeds(12, |seed| {
+        let disk = Arc::new(SimDisk::new(seed));
+        let (mut history, mut readers) = (History::new(disk, seed, 600).unwrap(), Vec::new());
+        for round in 0..300 {
+            // Commits, jobs and a disk that fills. No reader outlasts a restart.
+            let choice = history.load.rng.random_range(0..60);
+            assert!(history.endure(if choice < 55 { choice } else { choice + 35 }));
+            if round % 10 == 0 {
+                readers.push(history.slow_reader());
+                readers.retain(|it| it.check() && history.load.rng.random_ratio(5, 6));
+            }
+        }
+    });
+}
