@@ -11,6 +11,8 @@ else has filled.
 
 **What remains.** Dropping a log or a partition leaves a small mark for good, even if there was nothing to drop. Those are the best way out, so
 they are only rationed. A client that drops names which never existed can still spend the reserve, at 32 KiB/s for each leader.
+So can one that trims them. Leaving the mark out would take a read for every drop, and a fixed total would lock out a large and honest clean-up.
+The marked test is `dropping_logs_that_never_existed_takes_no_lasting_space` in `shard`'s `tenants`.
 
 **Test.** The story `resources::deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_passes`.
 

@@ -9,6 +9,7 @@
 That is checked at least once a second, so it also holds when something else fills an idle node's disk. The log keeps the files that its
 own writer goes through between two checkpoints, since a full disk might not give them back.
 
-**Test.** `space::wanted_batches_give_way_to_the_free_space_that_writers_need` in `wal`.
+**Tests.** `space::wanted_batches_give_way_to_the_free_space_that_writers_need` in `wal`. With real nodes,
+`shared_log::the_log_that_is_kept_for_a_dead_node_is_given_up_on_a_disk_that_is_short_of_room`.
 
 **Cost.** On a disk with less free than `disk_reserve` and 20 checkpoints, a neighbour that misses a checkpoint's worth gets snapshots.

@@ -17,6 +17,9 @@ Dropping the snapshots of a full receiver did nothing for backups.
 
 **Tests.** `an_old_snapshot_does_not_stop_young_runs_from_being_merged` and the two tests of excerpts in the engine's `hazards`. The stories
 `resources::a_snapshot_that_its_sender_has_no_room_to_keep_is_sent_afresh` and `a_scrub_that_a_replica_has_no_room_for_...` beside it.
+Random histories check what excerpts show, in `an_excerpt_shows_its_checkpoint_or_nothing_while_its_space_is_wanted`. The node's
+`a_copy_that_the_disk_has_no_room_for_is_neither_done_nor_a_failure_of_the_node` covers backups.
 
 **Cost.** On a disk that is under pressure for space, a copy of one shard begins again each time that an eighth of the room has been rewritten
-under it. A backup gives up after ten such tries, and must then be run faster. A refill keeps trying.
+under it. A backup gives up after ten such tries, and must then be run faster. A refill keeps trying, and
+may never end. The marked test is `a_slow_copy_on_a_tight_disk_ends_some_time`.

@@ -7,4 +7,5 @@
 **Fix.** So does a bad sector, if the other root is whole. Either holds every commit that has returned, and the start rewrites the bad one.
 With no whole root it stays an I/O error, since that may pass.
 
-**Test.** `a_root_that_cannot_be_read_costs_nothing_while_the_other_can` in the engine's `hazards`. **Cost.** None.
+**Tests.** `a_root_that_cannot_be_read_costs_nothing_while_the_other_can` in the engine's `hazards`, and
+`a_newer_root_that_cannot_be_read_costs_only_the_commit_that_had_not_returned` beside it. **Cost.** None.

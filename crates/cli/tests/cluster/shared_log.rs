@@ -115,6 +115,31 @@ async fn a_dead_node_does_not_pin_the_log_and_catches_up_by_snapshot_with_reques
 }
 
 #[tokio::test]
+async fn the_log_that_is_kept_for_a_dead_node_is_given_up_on_a_disk_that_is_short_of_room() {
+    const SMALL: &str = "checkpoint_bytes = '256 KiB'\nlog_segment = '256 KiB'";
+    let mut cluster = Cluster::with_config(SMALL).await;
+    let client = cluster.client().await;
+    cluster.kill([2]);
+    for room in 0..400 {
+        client.write(append(&format!("room-{room}"), vec![7; 64 << 10])).await.unwrap();
+    }
+    let log_bytes = async |cluster: &Cluster| {
+        let page = cluster.http_get(0, "/metrics").await;
+        let value = page.lines().find_map(|line| line.strip_prefix("flotilla_log_bytes "));
+        value.map_or(0, |it| it.parse::<u64>().unwrap())
+    };
+    eventually("it keeps all that", async || log_bytes(&cluster).await > 24 << 20).await;
+
+    cluster.kill([0]);
+    cluster.configure(&format!("{SMALL}\ndisk_reserve = '1 PiB'"));
+    cluster.restart(0);
+    eventually("it keeps only what it needs", async || {
+        (1..12 << 20).contains(&log_bytes(&cluster).await)
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_snapshot_survives_a_crash_of_either_side() {
     let mut cluster = Cluster::with_config(&format!("{TINY_LOG}\ncatch_up_rate = '8 MiB'")).await;
     cluster.kill([2]);

@@ -150,3 +150,42 @@ async fn send_chunks(
     let _ = replies.send_timeout(done, PATIENCE).await;
     None
 }
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use flotilla_shard::{Direction, Shard, Slot, View, Visitor};
+    use smallvec::SmallVec;
+
+    use super::*;
+
+    type Keys = Range<SmallVec<[u8; 64]>>;
+
+    #[derive(Debug)]
+    struct Withdrawn;
+
+    impl View for Withdrawn {
+        fn get(&self, _: &[u8]) -> Result<Option<Bytes>, EngineError> {
+            Err(EngineError::Withdrawn)
+        }
+
+        fn scan(&self, _: &Keys, _: Direction, _: &mut Visitor) -> Result<(), EngineError> {
+            Err(EngineError::Withdrawn)
+        }
+
+        fn approximate_bytes(&self, _: &Keys) -> u64 {
+            0
+        }
+    }
+
+    /// The client begins again after any copy that ends without `done`.
+    #[tokio::test]
+    async fn a_copy_that_the_disk_has_no_room_for_is_neither_done_nor_a_failure_of_the_node() {
+        let reader = Shard::new(Slot(1)).snapshot(&(Arc::new(Withdrawn) as Arc<dyn View>));
+        let (sender, mut replies) = mpsc::channel(8);
+        let done = ExportReply { done: true, ..ExportReply::default() };
+        assert!(send_chunks(reader, done, &sender).await.is_none());
+        assert!(replies.try_recv().is_err());
+    }
+}
