@@ -129,7 +129,8 @@ fn a_snapshot_that_its_sender_has_no_room_to_keep_is_sent_afresh() {
         sim.withdraw_excerpts(leader);
         sim.wait_until_settled();
         assert!(received(sim) > 300_000, "it began again");
-        assert!(sim.host(follower).unwrap().counters().snapshots_installed > 0);
+        let installed = sim.host(follower).unwrap().counters().snapshots_installed;
+        assert!((1..=2).contains(&installed), "{installed}, for one shard and the directory");
         assert_eq!(sim.host(leader).unwrap().counters().snapshots_installed, 0);
     });
 }
