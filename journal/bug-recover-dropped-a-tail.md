@@ -12,6 +12,10 @@ does not reach back far enough, the leader says so, and the next run rescues the
 **Tests.** `one_lost_disk_loses_no_write_though_the_third_directory_was_moved` and `one_lost_machine_loses_no_write_under_strict_rejoin`,
 in `crates/sim/tests/repair.rs`. **Cost.** One more field in the rescue order.
 
-**Still open.** If A is in quarantine, and not merely rejoining, the tail is dropped as before. The group has no majority, and a quarantined
-replica takes no entries. A fix is yet to be tried: the rescue could go to C, and seat A's copy as a voter of its node's new life, so that C
-passes the tail on. `recover_keeps_a_tail_that_follows_on_from_a_quarantined_state` is expected to fail.
+**If A is in quarantine,** and not merely rejoining, the first fix did not help: the group has no majority, so nobody leads. A now *borrows*
+C's entries before its rescue, from C's tail and memory, where they follow on from an entry that it holds. `recover` waits until that
+ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from_a_quarantined_state`. It costs two new messages,
+`Borrow` and `Lent`, and another field in the rescue order.
+
+**Still open.** What a damaged replica had applied before it stopped is only in its WAL, which is read only for a leader's followers. A fix
+is yet to be tried. `recover_keeps_what_a_damaged_replica_logged_after_a_quarantined_state` is expected to fail.

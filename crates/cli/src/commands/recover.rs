@@ -143,7 +143,13 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
                 "shard {shard} has only a copy that the scrub found to differ: some of its data is wrong"
             )?;
         }
-        if let Some(other) = survivor.and_then(|it| it.passed_over) {
+        if let Some(other) = recovery.lenders.get(shard).map(|it| it.node) {
+            writeln!(
+                text,
+                "shard {shard} has a later log on node {other}, which is damaged or lacks committed \
+                 entries: what only that one holds is kept if it follows on, and is otherwise lost"
+            )?;
+        } else if let Some(other) = survivor.and_then(|it| it.passed_over) {
             writeln!(
                 text,
                 "shard {shard} has a later log on node {other}, which is damaged or lacks committed \

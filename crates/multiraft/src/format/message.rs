@@ -129,6 +129,16 @@ pub enum Body {
     /// Can the receiver read all of its state? It answers only if so, once it has.
     AskIfReadable,
     Readable,
+    /// The sender is about to be rescued, and wants the receiver's entries past this one.
+    Borrow {
+        after: LogIndex,
+    },
+    /// As an append, but from a replica that does not lead. It has no entries if none are left.
+    Lent {
+        previous: EntryId,
+        commit: LogIndex,
+        entries: Run,
+    },
     /// Could the receiver carry on without the sender's node? `membership` is the committed one.
     AskStatus {
         round: u64,
@@ -242,6 +252,11 @@ impl Message {
             Body::Complete { through } => put(33, &[through.0]),
             Body::AskIfReadable => put(40, &[]),
             Body::Readable => put(41, &[]),
+            Body::Borrow { after } => put(44, &[after.0]),
+            Body::Lent { previous, commit, ref entries } => {
+                put(45, &[previous.term.0, previous.index.0, commit.0]);
+                entries.as_slice().encode(out);
+            }
         }
     }
 
@@ -318,6 +333,8 @@ impl Message {
             33 => Body::Complete { through: LogIndex::decode(input)? },
             40 => Body::AskIfReadable,
             41 => Body::Readable,
+            44 => Body::Borrow { after: LogIndex::decode(input)? },
+            45 => decode_lent(input, section, term)?,
             19 => Body::AskStatus {
                 round: input.varint()?,
                 membership: Box::new(Membership::decode(input)?),
@@ -341,6 +358,13 @@ fn decode_append(input: &mut Decoder, section: &Bytes, term: Term) -> Result<Bod
     let entries = Run::decode(input)?;
     check_terms(previous, entries, term)?;
     Ok(Body::Append { previous, commit, replicated, entries: entries.share(section) })
+}
+
+fn decode_lent(input: &mut Decoder, section: &Bytes, term: Term) -> Result<Body, Malformed> {
+    let (previous, commit) = (EntryId::decode(input)?, LogIndex::decode(input)?);
+    let entries = Run::decode(input)?;
+    check_terms(previous, entries, term)?;
+    Ok(Body::Lent { previous, commit, entries: entries.share(section) })
 }
 
 /// For an append from the leader of `term`.
@@ -430,6 +454,8 @@ mod tests {
             Body::Refill,
             Body::AskIfReadable,
             Body::Readable,
+            Body::Borrow { after: LogIndex(9) },
+            Body::Lent { previous: id, commit: LogIndex(9), entries: Run::from_iter([entry]) },
             Body::AskIfComplete,
             Body::Complete { through: LogIndex(9) },
             Body::AskStatus { round: 10, membership: Box::new(membership) },

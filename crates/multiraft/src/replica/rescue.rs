@@ -65,6 +65,7 @@ impl Replica {
         self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
         // The peers that a strict rejoin waits for will never answer.
         self.rejoin = None;
+        self.loan = None;
         // Even if it had diverged, its state is the shard's from now on.
         self.scrub = None;
         self.set_fenced(false, env, out);

@@ -1,0 +1,117 @@
+//! A quarantined replica that is about to be rescued first *borrows* a later log's entries.
+//!
+//! The lender is log-only or damaged, so no rescue could use them there, and it leads nobody, since
+//! its group has no majority. The borrower takes them by Raft's own rule, only where they follow on
+//! from an entry that it holds. It acknowledges none, and stays in quarantine.
+
+use std::time::Duration;
+
+use flotilla_types::Moment;
+
+use super::Replica;
+use crate::entries::EntryId;
+use crate::env::Env;
+use crate::format::message::{Body, Message};
+use crate::format::run::{Entry, Run};
+use crate::membership::ReplicaId;
+use crate::numbers::LogIndex;
+use crate::outbox::Outbox;
+
+const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
+/// While it applies or syncs what came last.
+const PAUSE: Duration = Duration::from_millis(20);
+/// Without an answer.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Loan {
+    lender: ReplicaId,
+    /// The two logs agree up to here.
+    after: LogIndex,
+    ask_at: Moment,
+    ends_at: Moment,
+}
+
+impl Loan {
+    fn new(lender: ReplicaId, after: LogIndex, now: Moment) -> Box<Loan> {
+        Box::new(Loan { lender, after, ask_at: now, ends_at: now + GIVE_UP_AFTER })
+    }
+
+    pub fn wake_at(&self) -> Moment {
+        self.ask_at
+    }
+}
+
+impl Replica {
+    pub(super) fn borrow_from(&mut self, lender: ReplicaId, env: &Env) {
+        self.loan = Some(Loan::new(lender, self.consensus.commit(), env.now));
+    }
+
+    #[inline]
+    pub(super) fn continue_loan(&mut self, env: &Env, out: &mut Outbox) {
+        let Some(mut loan) = self.loan.take() else { return };
+        if !self.is_quarantined() || self.stopped.is_some() || loan.ends_at <= env.now {
+            return;
+        }
+        if loan.ask_at <= env.now {
+            let is_ready = self.consensus.entries().applied() == self.consensus.commit()
+                && self.has_synced_all(env)
+                && !env.health.congested;
+            loan.ask_at = env.now + if is_ready { ASK_AGAIN_AFTER } else { PAUSE };
+            if is_ready {
+                self.tell(loan.lender, Body::Borrow { after: loan.after }, out);
+            }
+        }
+        self.loan = Some(loan);
+    }
+
+    /// Sends the first entries past `after` that it has in its tail or in memory.
+    pub(super) fn lend(&mut self, to: ReplicaId, after: LogIndex, env: &Env, out: &mut Outbox) {
+        // Whatever it has logged since it left the borrower behind may rest on another state.
+        if self.committed_membership().has_removed(to) || self.role.leads() {
+            return;
+        }
+        let entries = self.consensus.entries();
+        let before_cached = entries.first_cached().previous();
+        let after = after.max(self.log_only().map_or(before_cached, |it| it.base.index));
+        if after < before_cached {
+            return self.read_tail(to, after, env, out);
+        }
+        let Some(previous) = entries.id_at(after) else { return };
+        let mut room = env.config.chunk_bytes();
+        let fits = |entry: &Entry| {
+            let had_room = room > 0;
+            room = room.saturating_sub(entry.data.len() + 64);
+            had_room
+        };
+        let next = entries.from(after.next()).iter().take_while(fits).collect();
+        self.tell_lent(to, previous, next, out);
+    }
+
+    pub(super) fn tell_lent(
+        &self,
+        to: ReplicaId,
+        previous: EntryId,
+        entries: Run,
+        out: &mut Outbox,
+    ) {
+        self.tell(to, Body::Lent { previous, commit: self.consensus.commit(), entries }, out);
+    }
+
+    pub(super) fn on_lent(&mut self, message: Message, env: &Env, out: &mut Outbox) {
+        let Body::Lent { previous, commit, entries } = message.body else { return };
+        let is_awaited =
+            |it: &mut Box<Loan>| it.lender == message.from && it.after <= previous.index;
+        let Some(loan) = self.loan.take_if(is_awaited) else { return };
+        let count = entries.as_slice().len() as u64;
+        if count == 0 || !self.consensus.holds(previous) || !self.is_quarantined() {
+            return;
+        }
+        let term = message.term.max(self.consensus.term());
+        let body = Body::Append { previous, commit, replicated: self.replicated, entries };
+        self.consensus.step(Message { term, body, ..message });
+        self.consensus.take_messages(self.replicated, |_, _| {});
+        self.consensus.forget_leader();
+        self.record_changes(env, out);
+        self.loan = Some(Loan::new(loan.lender, previous.index + count, env.now));
+    }
+}
