@@ -4,7 +4,7 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use flotilla_multiraft::Channel;
 use flotilla_placement::{NodeInfo, NodeState};
@@ -33,6 +33,8 @@ pub struct Established {
     pub we_dialled: bool,
     /// How long the handshake took.
     pub round_trip: Duration,
+    /// Shortly before the peer's certificate ends. A later step of the wall clock does not move it.
+    pub expiry: Option<Instant>,
 }
 
 impl Established {
@@ -42,8 +44,13 @@ impl Established {
         we_dialled: bool,
         began: Instant,
     ) -> io::Result<Established> {
+        let expiry = flotilla_security::expiry(&stream).and_then(|end| {
+            let left = end.duration_since(SystemTime::now()).unwrap_or_default();
+            // Nodes' certificates end together, and every shard would hold an election if all links did.
+            Instant::now().checked_add(left.mul_f64(rand::random_range(0.99..1.0)))
+        });
         let (socket, tls) = flotilla_security::into_parts(stream)?;
-        Ok(Established { socket, tls, theirs, we_dialled, round_trip: began.elapsed() })
+        Ok(Established { socket, tls, theirs, we_dialled, round_trip: began.elapsed(), expiry })
     }
 }
 
