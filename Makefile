@@ -77,6 +77,8 @@ test-faults: faults-tool
 	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only crawling-link,lossy-link,slow-voter,slow-applier,rolling-restart'
 	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only restart-while-away,rationed-catch-up'
 	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 5 -rooms 8 -rate 2000 -only read-flood,stutter-beside-dead'
+	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only slow-disk-beside-dead -known-issue "A slow disk that has fallen behind stops writes when it is needed" -sometimes'
+	$(stage) $(MAKE) client-faults FAULT_FLAGS='-only crowded-link -known-issue "A crowded link delays small calls" -sometimes'
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool

@@ -1,12 +1,16 @@
 //! Someone with no credentials cannot shut clients out of a secured node, nor take its memory or files.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_types::limits::VALUE_BYTES;
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, prlimit};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tonic::Code;
 use tonic::metadata::MetadataValue;
 use tonic_health::pb::HealthCheckRequest;
@@ -194,4 +198,36 @@ async fn a_prober_that_keeps_its_channel_never_fails_a_health_check() {
     for _ in 0..1000 {
         health.check(HealthCheckRequest::default()).await.unwrap();
     }
+}
+
+/// A stranger sends the same first message again and again, which costs it no arithmetic.
+#[tokio::test]
+#[known_issue("Nothing limits the CPU that handshakes take", sometimes)]
+async fn a_strangers_handshakes_take_a_small_share_of_a_core() {
+    let cluster = secured_victim("").await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+    let dialer = cluster.dialer();
+    tokio::spawn(async move { dialer.open_link(socket).await });
+    let mut hello = Vec::with_capacity(4096);
+    listener.accept().await.unwrap().0.read_buf(&mut hello).await.unwrap();
+
+    let cpu_time = || {
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(0))).unwrap();
+        let ticks = stat.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap());
+        Duration::from_millis(10 * ticks.sum::<u64>())
+    };
+    let (began, before) = (Instant::now(), cpu_time());
+    let attack = async |_| {
+        while began.elapsed() < Duration::from_secs(1) {
+            let mut socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+            // So that no port stays taken.
+            socket.set_zero_linger().unwrap();
+            _ = socket.write_all(&hello).await;
+            _ = socket.read_u8().await;
+        }
+    };
+    join_all((0..8).map(attack)).await;
+    let cores = (cpu_time() - before).div_duration_f64(began.elapsed());
+    assert!(cores < 0.25, "they took {cores:.2} cores");
 }

@@ -1,7 +1,9 @@
 //! A follower catches up from the WAL while that holds what it lacks, whoever leads and whoever restarted.
 
-use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
-use flotilla_types::{NodeId, ShardId};
+use bytes::Bytes;
+use flotilla_known_issue::known_issue;
+use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, append_many, cast, tell};
 
@@ -194,4 +196,44 @@ fn one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log() {
         let received = sim.host(absent).unwrap().counters().catch_up_bytes_received;
         assert!((400 * 8000..2 * 400 * 8000).contains(&received), "{received} bytes");
     });
+}
+
+/// The link carries over twice what is written, and needs 20 s for the shard's 8 MB.
+fn refill_a_busy_shard(log_bytes: u64) {
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(256 << 10);
+    shape.log.cap_bytes = log_bytes;
+    let sim = &mut Sim::new(Seed(1), shape);
+    let [.., emptied] = cast(sim, ROOM);
+    let noise = (1..=500u64).map(|it| format!("{:016x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let value = Bytes::from(noise.collect::<String>());
+    let overwrite = |sim: &mut Sim, step: u32| {
+        let put = Mutation::Put { key: (step % 1000).to_string().into(), value: value.clone() };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
+        sim.call(write).unwrap();
+        sim.run_for(ms(50));
+    };
+    let loss = sim.inject(Fault::Wipe(emptied));
+    (0..1000).for_each(|step| overwrite(sim, step));
+    sim.inject(Fault::SlowLink(emptied, 400_000));
+    sim.heal(&loss);
+    let applied = |sim: &Sim, node| Some(sim.host(node)?.shard_report(ROOM)?.applied);
+    let has_caught_up = (0..1500).any(|step| {
+        overwrite(sim, step);
+        applied(sim, emptied).is_some_and(|it| Some(it + 20) > applied(sim, cast(sim, ROOM)[0]))
+    });
+    let counters = sim.host(emptied).unwrap().counters();
+    let (copies, bytes) = (counters.snapshots_installed, counters.catch_up_bytes_received);
+    assert!(has_caught_up, "still behind after {copies} snapshots and {bytes} bytes");
+    sim.finish();
+}
+
+#[test]
+fn a_busy_shard_that_is_copied_before_the_log_wraps_is_refilled() {
+    refill_a_busy_shard(16 << 20);
+}
+
+#[test]
+#[known_issue("A large, busy shard may never be refilled")]
+fn a_busy_shard_that_cannot_be_copied_before_the_log_wraps_is_refilled() {
+    refill_a_busy_shard(2 << 20);
 }

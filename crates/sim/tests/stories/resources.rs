@@ -2,7 +2,7 @@
 
 use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
-use flotilla_types::{Answer, Error, Limit, Mutation, limits};
+use flotilla_types::{Answer, Error, Limit, Mutation, ShardId, limits};
 
 use crate::{ROOM, append, append_many, cast, leaders_on, tell};
 
@@ -268,4 +268,30 @@ fn elections_during_a_slow_checkpoint_do_not_take_the_log_over_its_cap() {
         pause.iter().for_each(|pause| sim.heal(pause));
         sim.run_for(secs(1));
     }
+}
+
+/// Each write must read a counter before it is applied. No shard's own backlog is large.
+#[test]
+#[known_issue("A follower with slow reads outgrows its memory")]
+fn a_follower_with_slow_reads_bounds_the_backlog_of_all_its_shards_together() {
+    const CHECKPOINT_BYTES: u64 = 256 << 10;
+    const VALUE_BYTES: u64 = 8 << 10;
+    let shape = Shape::plain(3, 64).with_checkpoints_of(CHECKPOINT_BYTES as usize);
+    let mut sim = Sim::new(Seed(1), shape);
+    let [.., slow] = cast(&sim, ROOM);
+    sim.inject(Fault::SlowReads(slow, secs(10)));
+    for step in 0..1500 {
+        let shard = ShardId(step % 64);
+        let count = Mutation::Increment { key: step.to_string().into(), delta: 1 };
+        let value = vec![7; VALUE_BYTES as usize].into();
+        let mutations = vec![count, Mutation::Put { key: "key".into(), value }];
+        let write = sim.new_write(sim.partition_in(shard), Vec::new(), mutations);
+        sim.leader(shard).into_iter().for_each(|leader| sim.send_to(leader, write));
+        sim.run_for(ms(10));
+        let reports = sim.map().shards().filter_map(|it| sim.host(slow)?.shard_report(it));
+        let in_memory = reports.filter(|it| it.stopped.is_none() && it.log_only.is_none());
+        let bytes = in_memory.map(|it| it.last_index - it.applied).sum::<u64>() * VALUE_BYTES;
+        assert!(bytes < 12 * CHECKPOINT_BYTES, "{bytes} bytes wait to be applied");
+    }
+    sim.finish();
 }

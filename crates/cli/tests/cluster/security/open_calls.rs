@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::fs;
 
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::limits::VALUE_BYTES;
 use futures::StreamExt;
@@ -228,4 +229,19 @@ async fn relayed_follows_that_a_reader_leaves_unread_leave_room_for_others() {
     let mut writer = secured.stub(&secured.token(&secured.writer), relays[0]);
     let mut replies = writer.follow(other).await.unwrap().into_inner();
     assert_eq!(replies.message().await.unwrap().unwrap().records.len(), 2);
+}
+
+#[tokio::test]
+#[known_issue("One user can take all the room for connections")]
+async fn one_users_connections_leave_room_for_others() {
+    let secured = Secured::with_config(CRAMPED).await;
+    let (reader, mut stubs) = (secured.token(&secured.reader), Vec::new());
+    while stubs.len() < 900 {
+        let mut stub = secured.stub(&reader, 0);
+        match stub.routes(v1::RoutesRequest::default()).await {
+            Ok(_) => stubs.push(stub),
+            Err(_) => break,
+        }
+    }
+    assert_node_serves(&secured).await;
 }

@@ -1,0 +1,80 @@
+package flotilla_test
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	flotilla "flotilla/clients/go"
+	"flotilla/clients/go/internal/pb"
+)
+
+// A starvedNode answers pings at once, and five calls a second. The routes name it before its successor.
+type starvedNode struct {
+	pb.UnimplementedStoreServer
+	addr, successor string
+	received        atomic.Int64
+}
+
+func (n *starvedNode) Routes(context.Context, *pb.RoutesRequest) (*pb.RoutesReply, error) {
+	nodes := []*pb.NodeAddress{{Id: 1, Addr: n.addr}, {Id: 2, Addr: n.successor}}
+	return &pb.RoutesReply{ClusterId: 1, Version: 2, ShardCount: 1, EqualShards: 1, Nodes: nodes, Replicas: []uint32{1, 2, 0}}, nil
+}
+
+func (n *starvedNode) Stream(stream pb.Store_StreamServer) error {
+	messages := make(chan *pb.StreamRequest, 1000)
+	go func() {
+		for message, err := stream.Recv(); err == nil; message, err = stream.Recv() {
+			messages <- message
+		}
+	}()
+	var unanswered []*pb.Call
+	for turns := time.Tick(200 * time.Millisecond); ; {
+		select {
+		case <-stream.Context().Done():
+			return nil
+		case message := <-messages:
+			unanswered = append(unanswered, message.Calls...)
+			n.received.Add(int64(len(message.Calls)))
+			stream.Send(&pb.StreamReply{})
+		case <-turns:
+			if len(unanswered) > 0 {
+				tag := unanswered[0].Tag
+				unanswered = unanswered[1:]
+				stream.Send(&pb.StreamReply{Replies: []*pb.Reply{{Tag: tag, Result: &pb.Reply_Write{Write: &pb.WriteReply{Version: tag}}}}})
+			}
+		}
+	}
+}
+
+// The starved node has a hundred writes that it committed before it was deposed, and has yet to answer.
+func TestAWriteLeavesANodeThatAnswersOnlyOldCalls(t *testing.T) {
+	if knownIssue(t, "The Go client stays with a starved node", sometimes) {
+		return
+	}
+	successor, _ := startSlowNode(t, 0)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	starved, server := &starvedNode{addr: listener.Addr().String(), successor: successor.addr}, grpc.NewServer()
+	pb.RegisterStoreServer(server, starved)
+	go server.Serve(listener)
+	defer server.Stop()
+	client, err := flotilla.Connect(t.Context(), []string{starved.addr}, flotilla.Options{})
+	check(t, err)
+	defer client.Close()
+
+	for range 100 {
+		go client.Append(t.Context(), "room", "messages", nil)
+	}
+	for end := time.Now().Add(5 * time.Second); starved.received.Load() < 100 && time.Now().Before(end); {
+		time.Sleep(10 * time.Millisecond)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	_, err = client.Append(ctx, "room", "messages", nil)
+	check(t, err)
+}
