@@ -23,3 +23,7 @@ snapshots sooner and small logs overran their caps. Five stories and several see
 **What is left.** Two bad pages: both in the group, or one there and a parity page that a torn next write has garbled. An interrupted
 write may garble every page that it touches, so an honest power loss can leave those very bytes, and then the node must resume without suspicion.
 Only a second sync can tell the two apart, and `stamp_dir` is that.
+
+In 6,000 random histories of writes, releases and power cuts, no undamaged log was reported or lost a batch. In 2,718 of them a bit of the last synced batch was flipped.
+It was rebuilt or reported in all but 15, in each of which the power had failed during a later write. Parity in two fixed pages of each segment, written in turn, would be
+out of that write's reach. We have not tried it: it takes a second write in each sync, and moves the first group of every segment.

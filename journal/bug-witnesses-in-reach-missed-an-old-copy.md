@@ -12,6 +12,9 @@ Each had been written down as a limit.
 **The cost.** A cluster of one node takes a second longer to restart. While a neighbour is away, a node sends up to one more frame to each peer for each sync.
 The marks take 256 KiB of memory. Stamps keep their size, and only their owner reads the mark. A boot is now told from another by 32 bits, not 64.
 
+**What failed.** We also sent that frame after every sync, with no neighbour away. `so_is_one_whose_leader_had_not_yet_missed_the_third` then passed. But nothing waits for the
+frame, so the gap would remain whenever it is lost, and every write would pay a frame to each follower. Two stories of other matters failed with the new timing. We left it out.
+
 **What is left.**
 
 - The frame leaves with the reply, and not before it. If the leader dies between the two, or the third replica is up but has not received the entry, an image from

@@ -22,7 +22,11 @@ B and C together, where the witness that is left is A.
 
 So the argument holds, but only where *everything* on B goes back, and A is out of reach. It does not excuse
 [a volume that goes back alone](bug-old-volume-went-unnoticed.md), nor [a witness that is in reach and was not told or not asked](bug-witnesses-in-reach-missed-an-old-copy.md).
-Those were fixed. `strict_rejoin` stays a setting, since the first run is common and the second takes an operator's act.
+Those were fixed, but for two moments that the argument does not cover either. One is an image from a leader's last moment. The other is a volume that goes
+back by under half a minute while its machine also loses power, so that the stamp outside may trail as far. `stamp_dir` closes both, with a second sync in every write.
+A volume whose stamp outside is missing is covered, since an honest node can lose that file too.
+
+`strict_rejoin` stays a setting, since the first run is common and the second takes an operator's act.
 
 ## Lost nodes that return, and reach only each other
 
@@ -31,4 +35,4 @@ Those were fixed. `strict_rejoin` stays a setting, since the first run is common
 
 Nothing has touched A or B since the power failed, so they resume in the second run too, and serve old values. A lease that they must renew with
 a third party would stop them, and would also stop them in the first run. Only something that has met C can tell: a client, or the operator, who
-is asked to wipe those disks first. If the machines did run meanwhile, on empty directories, the stamp outside the volume now stops them.
+is asked to wipe those disks first. If the machines did join the survivor meanwhile, on empty directories, the stamp outside the volume now stops them.

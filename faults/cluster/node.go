@@ -98,9 +98,12 @@ func (n *Node) Start() error {
 // cacheDir stands for the rest of the node's machine, where it keeps a stamp. A power cut spares it.
 func (n *Node) cacheDir() string { return filepath.Join(n.cluster.options.Dir, n.Name+".cache") }
 
+// DropOutsideStamp leaves it to the tripwires and the witnesses to expose an old disk.
+func (n *Node) DropOutsideStamp() error { return os.RemoveAll(n.cacheDir()) }
+
 // RollBack puts the whole machine back to an image, so that nothing on it knows better.
 func (n *Node) RollBack(image disk.Image) error {
-	if err := os.RemoveAll(n.cacheDir()); err != nil {
+	if err := n.DropOutsideStamp(); err != nil {
 		return err
 	}
 	return n.Disk.Boot(image)

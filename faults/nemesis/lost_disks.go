@@ -147,6 +147,7 @@ func (t *turn) copyData(node *cluster.Node) (backup string) {
 func (t *turn) restore(backup string, node *cluster.Node, harm history.Harm) {
 	script := oneOf(t, restores...)
 	t.note(harm, "restoring %v by %s", node, script)
+	t.must(node.DropOutsideStamp())
 	t.must(shell.Run("sh", "-c", script+` && sync -f "$2"`, "sh", backup, node.DataDir))
 }
 
