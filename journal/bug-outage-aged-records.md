@@ -10,6 +10,11 @@ the whole outage, before the new rule could be applied. A leader that was paused
 `suspect_after`. Only the stamps change, so old logs replay as before. Starting afresh when a new leader finds newer rules was not enough:
 it may win before the map reaches it, and a paused leader holds no election.
 
-**Tests.** The stories `time_without_a_majority_does_not_age_records` and `time_in_which_every_replica_is_paused_does_not_age_records`.
+Nor was the leader enough to go by. One keeps its place while a disk that every majority needs has hung, and that time still counted. So the
+measure also stands still unless a majority of the voters are in reach, with disks that are not stalled.
 
-**Cost.** Records and request ids expire later, by the length of each election and pause. The time that it takes to notice an outage still counts.
+**Tests.** The stories `time_without_a_majority_does_not_age_records`, `time_in_which_every_replica_is_paused_does_not_age_records` and
+`time_in_which_a_leader_waits_for_a_hung_disk_does_not_age_records`.
+
+**Cost.** Records and request ids expire later, by the length of each election, pause and stall of a majority's disks. The time that it
+takes to notice an outage still counts, and a hung disk is noticed only once something is written to it.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_sim::{Fault, Shape, Sim, secs};
-use flotilla_types::{MaxAgeRule, NodeId, ShardId};
+use flotilla_types::{MaxAgeRule, Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, each_seed};
 
@@ -74,6 +74,23 @@ fn time_in_which_every_replica_is_paused_does_not_age_records() {
         nodes.into_iter().for_each(|node| _ = sim.inject(Fault::Pause(node)));
     };
     outage_does_not_count(pause, true);
+}
+
+#[test]
+fn time_in_which_a_leader_waits_for_a_hung_disk_does_not_age_records() {
+    for (hung, is_written_to) in [(0, false), (1, false), (0, true), (1, true)] {
+        let outage = |sim: &mut Sim, nodes: [NodeId; 3]| {
+            sim.inject(Fault::Kill(nodes[2]));
+            sim.inject(Fault::HungDisk(nodes[hung]));
+            if is_written_to {
+                sim.run_for(secs(5));
+                let delete = vec![Mutation::Delete { key: "key".into() }];
+                let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), delete);
+                sim.send_to(nodes[0], write);
+            }
+        };
+        outage_does_not_count(outage, false);
+    }
 }
 
 #[test]
