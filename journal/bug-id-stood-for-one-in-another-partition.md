@@ -18,4 +18,4 @@ A secret in each shard's header would have kept the cheap hash, but no write cou
 **Tests.** `no_id_in_one_partition_stands_for_an_id_in_another` and `a_write_of_format_3_is_not_run_again_by_a_retry_in_format_4`, in `shard`.
 
 **Cost.** One SHA-256 for each write on each replica. The directory, backups and the handshake go to version 4. Version 3 is read, but
-cannot be returned to, and nodes of the two do not link.
+cannot be returned to, and nodes of the two do not link. So this one upgrade [stops the whole cluster](../docs/formats.md#from-version-3).

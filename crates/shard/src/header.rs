@@ -15,7 +15,8 @@ use crate::restore::Origin;
 use crate::scoped_id::ScopedId;
 
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
-/// but this holds even for a shard that has used up an epoch, or is rescued twice in one.
+/// but this holds even for a shard that has used up an epoch. It may be less than the lost history
+/// [skipped](Header::enter_epoch), so only a later epoch is sure to be above that.
 pub(crate) const LEAP: u64 = 1 << 40;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
