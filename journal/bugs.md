@@ -2,6 +2,7 @@
 
 ## Each with an entry of its own
 
+- [Calls that were forwarded to a slow leader had other shards refused](bug-forwarded-calls-filled-the-node.md)
 - [A link between nodes outlived its certificate](bug-link-outlived-its-certificate.md)
 - [A root that was cut short, and then a full disk, ended the node](bug-short-root-on-a-full-disk-ended-the-node.md)
 - [One unreadable sector could make a node refuse all writes for minutes](bug-unreadable-block-stopped-writers.md)

@@ -127,7 +127,7 @@ impl Exporter {
         out.add("flotilla_lookup_batches", "Times that they waited for the disk together", &own.lookups.submissions)?;
         out.add("flotilla_fetches", "Times that a write waited for what memory did not know", &own.fetches.tasks)?;
         out.add("flotilla_fetch_disk_reads", "Reads of the disk that they made in batches", &own.fetches.disk_reads)?;
-        out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered, but for those that wait for slow copysets or the disk", load.requests as u64)?;
+        out.gauge("flotilla_requests_in_flight", "Requests admitted and not yet answered, but for those that wait for slow copysets, another leader or the disk", load.requests as u64)?;
         out.gauge("flotilla_request_bytes_in_flight", "Bytes charged for those requests", load.bytes as u64)?;
         out.gauge("flotilla_connection_bytes", "Bytes charged for open connections, calls and followers", self.connections.bytes() as u64)?;
         out.gauge("process_resident_memory_bytes", "Resident memory", process::resident_bytes().unwrap_or(0))?;

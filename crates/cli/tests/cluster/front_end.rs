@@ -1,6 +1,7 @@
 //! The gRPC API as generated stubs meet it, without our client's routing and retries.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use flotilla_client::{Options, Routes};
 use flotilla_proto::v1::store_client::StoreClient;
@@ -8,6 +9,9 @@ use flotilla_proto::v1::{self, call, reply};
 use flotilla_proto::{error_from_status, metadata};
 use flotilla_types::Error;
 use futures::StreamExt;
+use rustix::process::Signal;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
 use tonic::Streaming;
 use tonic::transport::{Channel, Endpoint};
 use tonic_health::pb::HealthCheckRequest;
@@ -246,4 +250,47 @@ async fn a_node_that_is_cut_off_refuses_without_its_host_and_serves_again_once_i
     for room in 0..50 {
         client.append(format!("room-{room}"), "messages", "Ahoy").await.unwrap();
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn calls_that_are_forwarded_to_a_silent_leader_leave_room_for_other_shards() {
+    let mut cluster = Cluster::with_config("memory = '2 GiB'\nsuspect_after = '60s'").await;
+    let routes = Routes::discover(&cluster.addrs(), &Options::default()).await.unwrap();
+    let mut rooms = Vec::new();
+    for node in cluster.nodes() {
+        let home =
+            |room: &String| routes.addr(routes.replicas(routes.shard_of(room.as_bytes()))[0]);
+        let mut names = (0..).map(|number| format!("room-{number}"));
+        let room = names.find(|room| home(room).unwrap() == cluster.addr(node)).unwrap();
+        eventually("the leader is home", async || cluster.leader_of(&room).await == node).await;
+        rooms.push(room);
+    }
+    let mut stub = StoreClient::new(connect(&cluster, 1).await);
+    let get = |room: &str| v1::GetRequest { partition: room.to_owned().into(), key: "key".into() };
+    cluster.signal(0, Signal::STOP);
+
+    // More than a node keeps in flight for longer than a second.
+    let mut callers = JoinSet::new();
+    for _ in 0..4500 {
+        let (mut stub, get) = (stub.clone(), get(&rooms[0]));
+        callers.spawn(async move {
+            while stub.get(get.clone()).await.is_err() {
+                sleep(Duration::from_millis(200)).await;
+            }
+        });
+    }
+    let forwarded = async || cluster.metric(1, "flotilla_forwarded_total").await;
+    eventually("the calls wait", async || forwarded().await >= 4500).await;
+
+    // One room is led by the node that is called, and the other by the third.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(4) {
+        for room in &rooms[1..] {
+            let error = stub.get(get(room)).await.err().and_then(|it| error_from_status(&it));
+            assert!(!matches!(error, Some(Error::Overloaded(_))), "{room}: {error:?}");
+        }
+        sleep(Duration::from_millis(10)).await;
+    }
+    assert!(stub.get(get(&rooms[1])).await.is_ok());
+    cluster.signal(0, Signal::CONT);
 }

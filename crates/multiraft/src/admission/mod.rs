@@ -5,6 +5,8 @@
 //!            requests ──── its copyset is slow ────► that copyset's
 //! arrives ─► (the node's)                               │
 //!                └──────── a read needs the disk ───────┴─► cold_reads, or large_reads
+//!
+//! is passed on to its leader ─► forwards, of which each connection and leader has a share
 //! ```
 //!
 //! The front end admits whole messages through a connection's [`Account`], on any thread. The host's
@@ -16,10 +18,11 @@ mod copysets;
 mod ledger;
 mod queue_limit;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex};
 
-use flotilla_types::Limit;
+use flotilla_types::{Limit, NodeId};
 
 pub use self::budget::{Budget, Load, Permit};
 pub use self::ledger::{Charge, Ledger};
@@ -34,6 +37,8 @@ pub const LARGE_READ_BYTES: usize = 64 << 10;
 pub const LEAST_REQUEST_LIMIT: usize = 4096;
 /// A connection alone gets four fifths of each budget.
 const HELD_PER_FREE: usize = 4;
+/// Of the limit on requests' bytes. It lets a node forward about half the calls that it has room for.
+const BYTES_PER_FORWARD: usize = 6 << 10;
 
 impl Operation {
     /// What it holds in memory while it waits.
@@ -51,6 +56,8 @@ pub struct Admission {
     requests: Arc<Budget>,
     /// Cold, then large.
     reads: [Arc<Budget>; 2],
+    /// Its limit is fixed: one that fell below what waits for a slow leader would refuse all the others.
+    forwards: Arc<Budget>,
     /// How each limit on requests begins.
     first_limit: QueueLimit,
     least_requests: usize,
@@ -62,10 +69,12 @@ impl Admission {
         // On its way through, a request is queued in several places, and copied for each follower.
         let first_limit = QueueLimit::new(least_requests, bytes / (4 * OVERHEAD_BYTES));
         let requests = first_limit.get();
+        let forwards = least_requests.max(bytes / BYTES_PER_FORWARD);
         let for_reads = |limit| Budget::new(limit, Load::requests(requests));
         Admission {
             requests: Budget::new(Limit::Requests, Load { requests, bytes }),
             reads: [Limit::ColdReads, Limit::LargeReads].map(for_reads),
+            forwards: Budget::new(Limit::Copyset, Load::requests(forwards)),
             first_limit,
             least_requests,
         }
@@ -80,6 +89,8 @@ impl Admission {
         Arc::new(Account {
             requests: self.requests.share(HELD_PER_FREE),
             reads: self.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
+            forwards: self.forwards.share(HELD_PER_FREE),
+            forwards_by_leader: Mutex::default(),
             answer_bytes: Default::default(),
             large_streak: AtomicUsize::new(0),
         })
@@ -90,6 +101,9 @@ impl Admission {
 pub struct Account {
     requests: Arc<Budget>,
     reads: [Arc<Budget>; 2],
+    forwards: Arc<Budget>,
+    /// Shares of `forwards`.
+    forwards_by_leader: Mutex<BTreeMap<NodeId, Arc<Budget>>>,
     /// The recent mean of what the disk has given its short reads, and its scans. 0 until it has.
     answer_bytes: [AtomicUsize; 2],
     /// How many of its reads in a row were large, and needed the disk.
@@ -109,6 +123,14 @@ impl Account {
     pub fn admit(self: &Arc<Self>, load: Load) -> Result<Admitted, Limit> {
         self.requests.take(load)?;
         Ok(Admitted { account: Some(self.clone()), taken: load, held: Load::default() })
+    }
+
+    /// For a request that is passed on to `leader`. It waits for that node and not for this one, so
+    /// only its memory is charged here.
+    pub fn forward(&self, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Limit> {
+        let mut shares = self.forwards_by_leader.lock().expect("nothing panics under it");
+        let share = shares.entry(leader).or_insert_with(|| self.forwards.share(HELD_PER_FREE));
+        Ok([share.acquire(Load::requests(1))?, self.requests.acquire(Load::bytes(bytes))?])
     }
 }
 

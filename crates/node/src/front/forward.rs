@@ -31,6 +31,7 @@ const IDLE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// A connection to the node that is to be asked.
 pub struct Hop {
+    pub node: NodeId,
     pub client: StoreClient<Channel>,
     pub headers: Headers,
 }
@@ -114,6 +115,7 @@ impl Front {
         let client = connecting.await.ok().flatten().ok_or(Error::NoQuorum)?;
         self.metrics.forwarded.inc();
         let hop = Hop {
+            node,
             client,
             headers: Headers { cluster: map.cluster(), epoch: map.epoch(), deadline },
         };

@@ -1,13 +1,11 @@
 //! Calls that come one at a time, from clients that need not know where the leaders are.
 
-use std::sync::Arc;
-
 use flotilla_control::Membership;
 use flotilla_multiraft::Reply;
-use flotilla_multiraft::admission::{Account, Admitted, Load, OVERHEAD_BYTES};
+use flotilla_multiraft::admission::{Account, OVERHEAD_BYTES, Permit};
 use flotilla_proto::v1::call;
 use flotilla_proto::{Request, Response};
-use flotilla_types::{Answer, Error};
+use flotilla_types::{Answer, Error, NodeId};
 use prost::Message;
 use tonic::Status;
 
@@ -51,20 +49,20 @@ impl Front {
     async fn call_peer(
         &self,
         mut hop: Hop,
-        account: &Arc<Account>,
+        account: &Account,
         request: Request,
     ) -> Result<Response, Status> {
         let query = match request {
             Request::Read(query) => query,
             Request::Write(write) => {
                 let batch = flotilla_proto::v1::BatchRequest::from(write);
-                let _held = hold(account, batch.encoded_len())?;
+                let _held = hold(account, hop.node, batch.encoded_len())?;
                 let reply = hop.client.batch(hop.headers.on(batch)).await?;
                 return Ok(Response::Written(reply.into_inner().into()));
             }
         };
-        let _held = hold(account, 0)?;
-        let Hop { mut client, headers } = hop;
+        let _held = hold(account, hop.node, 0)?;
+        let Hop { mut client, headers, .. } = hop;
         Ok(Response::Answer(match query.into() {
             call::Request::Get(get) => {
                 Answer::Item(client.get(headers.on(get)).await?.into_inner().into())
@@ -81,7 +79,7 @@ impl Front {
 }
 
 /// Admits a call that is on its way to another node, since it takes memory here too.
-fn hold(account: &Arc<Account>, bytes: usize) -> Result<Admitted, Status> {
-    let admitted = account.admit(Load::one(OVERHEAD_BYTES + bytes));
+fn hold(account: &Account, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Status> {
+    let admitted = account.forward(leader, OVERHEAD_BYTES + bytes);
     admitted.map_err(|limit| flotilla_proto::status_from_error(refuse(limit)))
 }
