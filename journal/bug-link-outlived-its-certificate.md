@@ -12,5 +12,5 @@ renewed, and all 300 shards of a test cluster held elections.
 
 **Test.** `link::tests::a_link_ends_with_its_certificate_whoever_dialled`.
 
-**Cost.** Each link is dialled once more for each certificate. A cluster whose certificates are not renewed now loses its links when they expire, where it
+**Cost.** Each link is dialled once more for each certificate, or a few times more if that is not renewed before the last hundredth. A cluster whose certificates are not renewed now loses its links when they expire, where it
 used to lose only new connections.
