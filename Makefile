@@ -8,7 +8,7 @@ DURATION := 1h
 STAGE_LIMIT := 20m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build test sim planted test-clients stubs fixtures test-faults faults client-faults faults-tool bench fuzz demo audit tools
+.PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls faults client-faults faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -79,6 +79,14 @@ test-faults: faults-tool
 	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 5 -rooms 8 -rate 2000 -only read-flood,stutter-beside-dead'
 	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only slow-disk-beside-dead -known-issue "A slow disk that has fallen behind stops writes when it is needed" -sometimes'
 	$(stage) $(MAKE) client-faults FAULT_FLAGS='-only crowded-link -known-issue "A crowded link delays small calls" -sometimes'
+
+# The runs for known issues that need too many minutes or cores for `make test`. Most need the cores to be busy.
+known-stalls: run := target/release/faults run -seed 1 -sometimes
+known-stalls: build faults-tool
+	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "A catch-up beside a busy disk may last as long as the load"
+	$(run) -nodes 3 -shards 40000 -memory '2 GiB' -bulky -rooms 256 -rate 50000 -only pause-as-another-returns -known-issue "A large node that has just returned is slow to stand in"
+	$(run) -nodes 30 -shards 4000 -rate 15000 -only kill-all,power-loss-all -known-issue "A restart of every node uses most of the 5 s"
+	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "Writes have resumed late for no known reason"
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool

@@ -4,6 +4,7 @@ package nemesis
 
 import (
 	"fmt"
+	"time"
 
 	"flotilla/faults/history"
 )
@@ -23,6 +24,17 @@ func restartWhileAway(t *turn) {
 	t.startLeaving(down(t.victim), other)
 	t.start(t.victim)
 	t.awaitWhole()
+}
+
+// pauseAsAnotherReturns makes every shard depend on a node that has been back for only a second.
+func pauseAsAnotherReturns(t *turn) {
+	t.awaitWhole()
+	first := t.others()[0]
+	t.kill(first)
+	time.Sleep(20 * time.Second)
+	t.start(first)
+	time.Sleep(time.Second)
+	pause(t)
 }
 
 // rationCatchUp lets the victim ask for far less than the load writes: first after an absence, and

@@ -155,6 +155,25 @@ async fn steady_callers_resume_after_an_outage_that_outlasts_their_timeout() {
 }
 
 #[tokio::test]
+#[known_issue("A restart of every node uses most of the 5 s", sometimes)]
+async fn writes_to_many_shards_resume_as_soon_as_a_long_outage_ends() {
+    let cluster = Cluster::start();
+    cluster.state().replicas = [1, 2, 3].repeat(400);
+    cluster.state().equal_shards = 400;
+    cluster.state().refusal = Some(Error::NoQuorum);
+    let client = cluster.client(PATIENT).await;
+    let writes = (0..400).map(|room| client.append(format!("room-{room}"), "log", "hello"));
+    let outage = async {
+        tokio::time::sleep(4 * HASTY).await;
+        cluster.state().refusal = None;
+        tokio::time::Instant::now()
+    };
+    let (results, ended) = tokio::join!(join_all(writes), outage);
+    assert!(results.iter().all(Result::is_ok));
+    assert!(ended.elapsed() < HASTY / 2, "the last waited {:?} more", ended.elapsed());
+}
+
+#[tokio::test]
 async fn a_leader_that_only_the_client_cannot_reach_is_reached_through_a_follower() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;

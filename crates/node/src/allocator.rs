@@ -95,10 +95,7 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
                 return_free_pages(0, SMALL_RANGE_KIB);
                 next_sweep = Instant::now() + CAUTION;
             } else if Instant::now() >= next_sweep {
-                // Returning part of a huge page splits it, and it seldom becomes whole again.
-                let uses_huge_pages = USES_HUGE_PAGES.load(Relaxed);
-                let least_kib = if uses_huge_pages { HUGE_PAGE_KIB } else { SMALL_RANGE_KIB };
-                return_free_pages(USUAL_DELAY_MS, least_kib);
+                sweep(USES_HUGE_PAGES.load(Relaxed));
                 next_sweep = Instant::now() + SWEEP_INTERVAL;
             }
             let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
@@ -135,6 +132,12 @@ impl Budget {
     }
 }
 
+fn sweep(uses_huge_pages: bool) {
+    // Returning part of a huge page splits it, and it seldom becomes whole again.
+    let least_kib = if uses_huge_pages { HUGE_PAGE_KIB } else { SMALL_RANGE_KIB };
+    return_free_pages(USUAL_DELAY_MS, least_kib);
+}
+
 /// Those that are free now go at once, and later ones after `delay_ms`.
 #[expect(unsafe_code, reason = "no library wraps these calls")]
 fn return_free_pages(delay_ms: c_long, least_kib: c_long) {
@@ -148,7 +151,59 @@ fn return_free_pages(delay_ms: c_long, least_kib: c_long) {
 
 #[cfg(test)]
 mod tests {
+    use std::os::unix::fs::FileExt;
+
+    use flotilla_known_issue::known_issue;
+    use libmimalloc_sys::{mi_free, mi_malloc};
+
     use super::*;
+
+    /// A surge takes 64 buffers, and every other one outlives it. Returns what share of those that
+    /// were freed is still resident after a sweep, and so is taken from the rows.
+    #[expect(unsafe_code, reason = "the tests' own allocator is the system's")]
+    fn resident_after_a_surge(uses_huge_pages: bool) -> f64 {
+        const BYTES: usize = 1 << 20;
+        static OPTIONS: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
+        let _alone = OPTIONS.lock();
+        sweep(uses_huge_pages);
+        // SAFETY: each buffer is written within its size, and freed once.
+        let take = |_| unsafe {
+            let buffer = std::ptr::NonNull::new(mi_malloc(BYTES)).unwrap();
+            buffer.cast::<u8>().write_bytes(1, BYTES);
+            buffer.as_ptr()
+        };
+        // SAFETY: as above.
+        let free = |&buffer| unsafe { mi_free(buffer) };
+        let buffers = [(); 64].map(take);
+        buffers.iter().step_by(2).for_each(free);
+        sweep(uses_huge_pages);
+
+        let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
+        let is_resident = |buffer: &&*mut std::ffi::c_void| {
+            let page = (buffer.addr() + BYTES / 2) / rustix::param::page_size();
+            let mut entry = [0; 8];
+            pages.read_exact_at(&mut entry, 8 * page as u64).unwrap();
+            u64::from_ne_bytes(entry) >> 63 == 1
+        };
+        let resident = buffers.iter().step_by(2).filter(is_resident).count();
+        buffers.iter().skip(1).step_by(2).for_each(free);
+        resident as f64 / 32.0
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn what_a_surge_has_freed_goes_back_to_the_rows() {
+        let share = resident_after_a_surge(false);
+        assert!(share < 0.25, "{share} is still resident");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    #[known_issue("A surge leaves a large node less room for rows")]
+    fn what_a_surge_has_freed_goes_back_to_the_rows_with_huge_pages_too() {
+        let share = resident_after_a_surge(true);
+        assert!(share < 0.25, "{share} is still resident");
+    }
 
     #[test]
     fn rows_give_memory_back_at_once_and_borrow_it_again_slowly() {

@@ -39,9 +39,11 @@ func (k knownIssue) judge(outcome error) error {
 	return nil
 }
 
-func onlyStalled(verdict *check.Verdict) bool {
+func onlyStalled(verdict *check.Verdict) bool { return onlyBroke(check.Resumes, verdict) }
+
+func onlyBroke(promise check.Promise, verdict *check.Verdict) bool {
 	for _, violation := range verdict.Violations {
-		if violation.Promise != check.Resumes {
+		if violation.Promise != promise {
 			return false
 		}
 	}

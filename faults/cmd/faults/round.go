@@ -23,7 +23,7 @@ const (
 	manyShards = 256              // Far more than there are busy rooms, so most can idle.
 )
 
-const nodeConfig = `memory = "256 MiB"
+const nodeConfig = `memory = %q
 log_cap = "%d MiB"
 request_id_window = "%v"
 dead_after = "%v"
@@ -84,7 +84,7 @@ func (r *round) chooseShape(dir string) {
 	}
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: cmp.Or(r.shards, shards), Rigged: r.network != nil,
-		Config: fmt.Sprintf(nodeConfig, logMiB, idWindow, nemesis.DeadAfter),
+		Config: fmt.Sprintf(nodeConfig, r.memory, logMiB, idWindow, nemesis.DeadAfter),
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"flotilla/faults/check"
 	"flotilla/faults/cluster"
 	"flotilla/faults/load"
 	"flotilla/faults/nemesis"
@@ -23,10 +24,12 @@ import (
 // A campaign is a series of rounds. Each has the next seed and a new cluster.
 type campaign struct {
 	binary, out     string
+	memory          string
 	seed            uint64
 	duration, round time.Duration
 	nodes, shards   int
 	keep, keepGoing bool
+	healsLate       bool
 	load            load.Options
 	faults          []nemesis.Fault
 	knownIssue      knownIssue
@@ -70,6 +73,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.DurationVar(&c.round, "round", 3*time.Minute, "how long to attack one cluster")
 	flags.IntVar(&c.nodes, "nodes", 0, "at least 3; 0 lets each round's seed choose")
 	flags.IntVar(&c.shards, "shards", 0, "0 lets each round's seed choose")
+	flags.StringVar(&c.memory, "memory", "256 MiB", "of each node")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
 	flags.BoolVar(&c.keep, "keep", false, "leave the evidence of rounds that pass too")
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
@@ -78,6 +82,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
 	except := flags.String("except", "", "faults to leave out")
 	c.knownIssue.addFlags(flags)
+	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue is that the cluster is not whole again in time")
 	flags.Parse(args)
 
 	var errs [4]error
@@ -130,7 +135,7 @@ func (c *campaign) run(ctx context.Context) error {
 		}
 		rounds, faults, checked = rounds+1, faults+result.faults, checked+result.Checked
 		if !result.Passed() {
-			if !onlyStalled(result.Verdict) {
+			if !onlyStalled(result.Verdict) && !(c.healsLate && onlyBroke(check.Heals, result.Verdict)) {
 				failure = errNotPassed
 			}
 			if failed++; !c.keepGoing {
