@@ -17,5 +17,17 @@ C's entries before its rescue, from C's tail and memory, where they follow on fr
 ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from_a_quarantined_state`. It costs two new messages,
 `Borrow` and `Lent`, and another field in the rescue order.
 
-**Still open.** What a damaged replica had applied before it stopped is only in its WAL, which is read only for a leader's followers. A fix
-is yet to be tried. `recover_keeps_what_a_damaged_replica_logged_after_a_quarantined_state` is expected to fail.
+**That loan still dropped writes that a disk held,** in four ways.
+
+- Only a quarantined replica borrowed. If C was the one in quarantine, A went on without 451 of 551 records. A now fences itself, unless it
+  has a leader, and then borrows: `recover_keeps_a_quarantined_tail_that_follows_on_from_a_voters_state`.
+- What a damaged replica had already applied was only in its WAL. A lender now searches that too, 4 MiB at a time:
+  `recover_keeps_what_a_damaged_replica_logged_after_a_quarantined_state`, and
+  `last_copy::a_quarantined_copy_takes_what_two_damaged_replicas_logged_in_its_absence`.
+- Only one lender was asked, whose entries might begin too late. Each is now asked in turn, the latest last:
+  `recover_keeps_what_a_damaged_replica_logged_though_a_tail_ends_as_late`.
+- Nothing was lent to a copy that its group had removed. That is now refused only if the serials show a rescue since:
+  `recover::a_copy_that_its_group_has_removed_takes_what_the_damaged_members_logged_since`.
+
+No format changed. `recover` takes 5 s longer for each round of lenders in which some entries do not follow on. Entries that the WAL has
+recycled are in no log, and cannot be borrowed.

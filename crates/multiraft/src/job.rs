@@ -7,17 +7,21 @@ use flotilla_shard::{
     SnapshotReader, TailSegment, View,
 };
 use flotilla_types::codec::Malformed;
-use flotilla_types::{NodeId, ShardId};
+use flotilla_types::{BatchNo, NodeId, ShardId};
 use flotilla_wal::{ReadError, Reader};
 
 use crate::StopReason;
 use crate::catch_up::{CatchUpRead, CatchUpReadDone};
 use crate::entries::EntryId;
 use crate::format::log_only::decode_segment;
+use crate::format::record::{Record, for_each_record};
 use crate::format::run::Run;
 use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 use crate::replica::Digested;
+
+/// One search of the WAL for a borrower reads about this much.
+const SEARCH_BYTES: usize = 4 << 20;
 
 /// At most one checkpoint, four reads for each peer, and four jobs for each replica are out at once.
 pub struct Job(Work);
@@ -30,6 +34,15 @@ pub struct Done {
 
 /// The replica that waits for a fetch.
 pub struct FetchFor(ShardId, Slot);
+
+/// What a stretch of the WAL holds of one shard's entries past `after`. Some may have been replaced.
+pub struct Logged {
+    pub after: LogIndex,
+    /// Each with the index of its first entry, in the order of the WAL.
+    pub runs: Vec<(LogIndex, Run)>,
+    /// The batch that follows the stretch, unless no more can be read.
+    pub next: Option<BatchNo>,
+}
 
 /// Stored state that could not be read. The node carries on.
 #[derive(Debug)]
@@ -75,6 +88,14 @@ enum Work {
         after: LogIndex,
         view: Arc<dyn View>,
     },
+    /// The entries that follow `after`, from batch `from` of the WAL on.
+    Logged {
+        shard: ShardId,
+        to: ReplicaId,
+        after: LogIndex,
+        from: BatchNo,
+        chunk_bytes: usize,
+    },
     /// In parts, since joining them would take the host's thread milliseconds.
     Checkpoint(Vec<Checkpoint>, RowCache),
     CatchUp {
@@ -90,6 +111,7 @@ pub(crate) enum Finished {
     Digest(ShardId, LogIndex, Digested),
     Reread(ShardId, Slot, Option<Digested>),
     Tail(ShardId, ReplicaId, Option<(EntryId, Run)>),
+    Logged(ShardId, ReplicaId, Logged),
     /// With all the damage that the engine knows of.
     Checkpoint(Arc<dyn View>, Vec<Damage>),
     CatchUp(NodeId, u64, CatchUpReadDone),
@@ -122,6 +144,16 @@ impl Job {
         Job(Work::Tail { shard, to, replica, after, view })
     }
 
+    pub(crate) fn logged(
+        shard: ShardId,
+        to: ReplicaId,
+        after: LogIndex,
+        from: BatchNo,
+        chunk_bytes: usize,
+    ) -> Job {
+        Job(Work::Logged { shard, to, after, from, chunk_bytes })
+    }
+
     pub(crate) fn checkpoint(parts: Vec<Checkpoint>, rows: RowCache) -> Job {
         Job(Work::Checkpoint(parts, rows))
     }
@@ -139,7 +171,7 @@ impl Job {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
-            Work::CatchUp { .. } | Work::Tail { .. } => JobKind::CatchUp,
+            Work::CatchUp { .. } | Work::Tail { .. } | Work::Logged { .. } => JobKind::CatchUp,
             Work::Digest(..) | Work::Reread(..) => JobKind::Scrub,
         }
     }
@@ -177,6 +209,10 @@ impl Job {
                     Err(error) => (Finished::FailedTail(shard, to), Some((Some(shard), error))),
                 }
             }
+            Work::Logged { shard, to, after, from, chunk_bytes } => {
+                let found = read_logged(shard, after, from, chunk_bytes, log)?;
+                (Finished::Logged(shard, to, found), None)
+            }
             Work::Checkpoint(parts, rows) => {
                 let view = rows.commit(engine, Checkpoint::join(parts))?;
                 let mut damage = engine.damage();
@@ -202,6 +238,40 @@ fn read_tail(
 ) -> Result<Option<(EntryId, Run)>, EngineError> {
     let segment = TailSegment::find(replica, after.next().0, view)?;
     Ok(segment.map(|it| decode_segment(&it, after)).transpose()?.flatten())
+}
+
+fn read_logged(
+    shard: ShardId,
+    after: LogIndex,
+    mut from: BatchNo,
+    chunk_bytes: usize,
+    log: &Reader,
+) -> Result<Logged, Malformed> {
+    let (mut runs, mut found_bytes, mut read_bytes) = (Vec::new(), 0, 0);
+    while found_bytes < chunk_bytes && read_bytes < SEARCH_BYTES {
+        let batches = match log.read(from, chunk_bytes) {
+            Ok(batches) if !batches.is_empty() => batches,
+            Err(ReadError::Gone { oldest }) if oldest > from => {
+                from = oldest;
+                continue;
+            }
+            // The node may hold other shards' last copies, so it must not stop for this.
+            _ => return Ok(Logged { after, runs, next: None }),
+        };
+        for (number, batch) in batches {
+            for_each_record(&batch, |owner, _, record| {
+                if let Record::Entries { first, entries, .. } = record
+                    && owner == shard
+                    && after.next() < first + entries.len() as u64
+                {
+                    found_bytes += entries.byte_len();
+                    runs.push((first, entries.share(&batch)));
+                }
+            })?;
+            (from, read_bytes) = (number.next(), read_bytes + batch.len());
+        }
+    }
+    Ok(Logged { after, runs, next: Some(from) })
 }
 
 impl FetchFor {

@@ -143,7 +143,7 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
                 "shard {shard} has only a copy that the scrub found to differ: some of its data is wrong"
             )?;
         }
-        if let Some(other) = recovery.lenders.get(shard).map(|it| it.node) {
+        if let Some(other) = recovery.lenders[shard].last().map(|it| it.node) {
             writeln!(
                 text,
                 "shard {shard} has a later log on node {other}, which is damaged or lacks committed \

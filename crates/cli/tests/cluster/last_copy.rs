@@ -174,6 +174,16 @@ async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
 
 #[tokio::test]
 async fn two_damaged_replicas_are_fenced_and_their_shard_carries_on_from_a_quarantined_copy() {
+    recover_from_a_quarantined_copy_beside_two_damaged_ones(0).await;
+}
+
+#[tokio::test]
+async fn a_quarantined_copy_takes_what_two_damaged_replicas_logged_in_its_absence() {
+    recover_from_a_quarantined_copy_beside_two_damaged_ones(20).await;
+}
+
+/// The quarantined copy has `missed` so many large records.
+async fn recover_from_a_quarantined_copy_beside_two_damaged_ones(missed: usize) {
     let mut cluster = Cluster::stopped(3, "checkpoint_bytes = '256 KiB'");
     cluster.found(3, 1).await;
     // Nothing that compression could shorten.
@@ -188,7 +198,11 @@ async fn two_damaged_replicas_are_fenced_and_their_shard_carries_on_from_a_quara
             client.write(append("filler", vec![0; 100_000])).await.unwrap();
         }
     }
-    cluster.kill(cluster.nodes());
+    cluster.kill([2]);
+    for _ in 0..missed {
+        client.write(append("missed", vec![0; 100_000])).await.unwrap();
+    }
+    cluster.kill([0, 1]);
     for node in [0, 1] {
         overwrite(&cluster.data_dir(node).join("state"), &value.as_bytes()[800..812]);
     }
@@ -204,6 +218,7 @@ async fn two_damaged_replicas_are_fenced_and_their_shard_carries_on_from_a_quara
     .await;
     cluster.await_whole().await;
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), value);
+    assert_eq!(read_all(&cluster.client().await, "missed").await.len(), missed);
 }
 
 #[tokio::test]

@@ -1,18 +1,20 @@
-//! A quarantined replica that is about to be rescued first *borrows* a later log's entries.
+//! A replica that is about to be rescued first *borrows* a later log's entries.
 //!
 //! The lender is log-only or damaged, so no rescue could use them there, and it leads nobody, since
 //! its group has no majority. The borrower takes them by Raft's own rule, only where they follow on
-//! from an entry that it holds. It acknowledges none, and stays in quarantine.
+//! from an entry that it holds. It acknowledges none, and is quarantined or fenced until its rescue.
 
 use std::time::Duration;
 
 use flotilla_types::Moment;
 
 use super::Replica;
+use crate::Job;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::run::{Entry, Run};
+use crate::job::Logged;
 use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
@@ -42,7 +44,11 @@ impl Loan {
 }
 
 impl Replica {
-    pub(super) fn borrow_from(&mut self, lender: ReplicaId, env: &Env) {
+    pub(super) fn borrow_from(&mut self, lender: ReplicaId, env: &Env, out: &mut Outbox) {
+        // A voter takes entries from its leader alone. One that has a leader may need no rescue after all.
+        if !self.is_quarantined() && self.consensus.leader().is_none() {
+            self.fence(env, out);
+        }
         self.loan = Some(Loan::new(lender, self.consensus.commit(), env.now));
     }
 
@@ -64,17 +70,22 @@ impl Replica {
         self.loan = Some(loan);
     }
 
-    /// Sends the first entries past `after` that it has in its tail or in memory.
+    /// Sends the first entries past `after` that it has in its WAL, its tail or its memory.
     pub(super) fn lend(&mut self, to: ReplicaId, after: LogIndex, env: &Env, out: &mut Outbox) {
-        // Whatever it has logged since it left the borrower behind may rest on another state.
-        if self.committed_membership().has_removed(to) || self.role.leads() {
+        // Whatever it has logged since a rescue left the borrower behind may rest on another state.
+        if self.committed_membership().has_leapt_past(to) || self.role.leads() {
             return;
         }
         let entries = self.consensus.entries();
         let before_cached = entries.first_cached().previous();
-        let after = after.max(self.log_only().map_or(before_cached, |it| it.base.index));
+        let before_tail = self.log_only().map_or(before_cached, |it| it.base.index);
+        let after =
+            after.max(before_cached.min(before_tail).min(entries.first_logged().previous()));
         if after < before_cached {
-            return self.read_tail(to, after, env, out);
+            return match after < before_tail {
+                true => self.read_logged(to, after, env, out),
+                false => self.read_tail(to, after, env, out),
+            };
         }
         let Some(previous) = entries.id_at(after) else { return };
         let mut room = env.config.chunk_bytes();
@@ -85,6 +96,40 @@ impl Replica {
         };
         let next = entries.from(after.next()).iter().take_while(fits).collect();
         self.tell_lent(to, previous, next, out);
+    }
+
+    fn read_logged(&mut self, to: ReplicaId, after: LogIndex, env: &Env, out: &mut Outbox) {
+        let Some(stopped) = self.stopped.as_mut().filter(|it| !it.reading_for.contains(&to)) else {
+            return;
+        };
+        let resumed = stopped.lent_to.filter(|it| it.0 == after).map(|it| it.1);
+        if let Some(from) = resumed.or(self.consensus.entries().locate(after.next())) {
+            stopped.reading_for.push(to);
+            out.jobs.push(Job::logged(self.shard, to, after, from, env.config.chunk_bytes()));
+        }
+    }
+
+    pub(super) fn on_logged(&mut self, to: ReplicaId, found: Logged, env: &Env, out: &mut Outbox) {
+        self.stopped.iter_mut().for_each(|it| it.reading_for.retain(|&id| id != to));
+        let Some(previous) = self.consensus.entries().id_at(found.after) else { return };
+        let (mut last, mut own) = (previous, Vec::new());
+        for (first, run) in &found.runs {
+            if let Some((more, end)) =
+                self.own_entries_after(last, LogIndex::MAX, *first, run.as_slice())
+            {
+                own.extend(more.iter());
+                last = end;
+            }
+        }
+        let Some(stopped) = &mut self.stopped else { return };
+        stopped.lent_to = found.next.map(|next| (last.index, next));
+        if last != previous {
+            return self.tell_lent(to, previous, own.into_iter().collect(), out);
+        }
+        if found.next.is_none() {
+            self.consensus.forget_marks_through(found.after.next());
+        }
+        self.lend(to, found.after, env, out);
     }
 
     pub(super) fn tell_lent(

@@ -10,7 +10,7 @@
 //! become *log-only*. It then stays stopped until it has a state again: see `rebase`, `gap`, `refill`, `tail` and `replay`.
 //! A failed read may also turn out to have passed: see `reread`.
 
-use flotilla_types::NodeId;
+use flotilla_types::{BatchNo, NodeId};
 
 use super::Replica;
 use super::gap::Gap;
@@ -39,8 +39,10 @@ pub struct Stopped {
     pub log_only: Option<LogOnly>,
     pub gap: Gap,
     pub replay: Replay,
-    /// The followers for which the tail is being read.
+    /// The followers for which the tail is being read, and the borrowers for which that or the WAL is.
     pub reading_for: Vec<ReplicaId>,
+    /// A borrower that wants what follows this index need not have earlier batches read again.
+    pub lent_to: Option<(LogIndex, BatchNo)>,
     pub is_tail_damaged: bool,
     /// The last term whose leader said that it would send a snapshot.
     pub refill_promised_in: Term,
@@ -58,6 +60,7 @@ impl Stopped {
             gap: Gap::default(),
             replay: Replay::default(),
             reading_for: Vec::new(),
+            lent_to: None,
             is_tail_damaged: false,
             refill_promised_in: Term::default(),
         })

@@ -210,6 +210,22 @@ fn a_group_that_can_read_none_of_its_copies_does_not_tell_an_old_one_to_go() {
     });
 }
 
+#[test]
+fn a_copy_that_its_group_has_removed_takes_what_the_damaged_members_logged_since() {
+    each_seed(Shape::plain(4, 1).with_checkpoints_of(4 << 20), |sim| {
+        let c = leave_a_copy_that_holds_its_removal(sim, ms(1));
+        let others: Vec<_> = sim.nodes().into_iter().filter(|&node| node != c).collect();
+        sim.inject(Fault::Kill(c));
+        others.iter().for_each(|&node| sim.heal(&Fault::Kill(node)));
+        sim.run_for(secs(40));
+        append(sim, ROOM, "since it left");
+        others.iter().for_each(|&node| stop_for_damage(sim, node));
+        sim.run_for(secs(5));
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "since it left"]);
+    });
+}
+
 /// `last` has a bad batch in its WAL, which holds "in the bad batch". The other disks are lost.
 fn recover_from_a_damaged_wal(sim: &mut Sim, last: NodeId) {
     sim.run_for(ms(200));
