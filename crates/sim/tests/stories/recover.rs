@@ -43,7 +43,7 @@ fn a_quarantined_copy_is_used_when_the_majority_is_damaged() {
         stop_for_damage(sim, b);
         recover(sim);
         assert_eq!(sim.coverage().count(Rare::Convicted), 1);
-        assert_eq!(sim.read_log(ROOM), ["old"]);
+        assert_eq!(sim.read_log(ROOM), ["old", "on the damaged ones"]);
     });
 }
 
