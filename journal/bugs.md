@@ -3,6 +3,7 @@
 ## Each with an entry of its own
 
 - [Calls that were forwarded to a slow leader had other shards refused](bug-forwarded-calls-filled-the-node.md)
+- [The log outgrew its cap behind a slow checkpoint](bug-log-outgrew-its-cap.md)
 - [A link between nodes outlived its certificate](bug-link-outlived-its-certificate.md)
 - [A root that was cut short, and then a full disk, ended the node](bug-short-root-on-a-full-disk-ended-the-node.md)
 - [One unreadable sector could make a node refuse all writes for minutes](bug-unreadable-block-stopped-writers.md)
@@ -244,7 +245,6 @@
 | A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same |
 | A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |
 | A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | None but random seeds: one in 3,000 |
-| **Open.** The WAL outgrows `log_cap` if a congested node syncs many small batches before a checkpoint ends. It takes no more entries, but still logs new terms and installed snapshots, at a page for each sync. A cap of 256 KiB was passed by 12.5% at most. Nothing stops and nothing is lost | Simulator seed 20270, on `aede495` and `9630443` | `resources::elections_during_a_slow_checkpoint_do_not_take_the_log_over_its_cap`, marked |
 | **Open.** A second power loss while a node is behind stalls 40,000 shards for 5.5 to 7.1 s, as the survivor elects and rebases them all | The independent check at `9630443`, on three machines at 50,000 writes/s | None |
 | **Open.** After a power loss on all, with the log-only voter still away, 37 of 130 probed shards took up to 5.4 s. Nine more rounds did not repeat it | The same check | `faults run -seed 7607000 -duration 12m -round 100s -rate 3000 -shards 4000 -only erratic-node,erratic-link,erratic-pair,erratic-under-ballast,sluggish-majority,behind-and-erratic,behind-in-turn,behind-and-lost-disk,behind-and-moving,while-log-only,behind-and-unaided,log-only-beside-dead` |
 | **Open.** With one replica far behind and 460 ms added between the others, one shard had no leader for 5.8 s | The same check | `faults run -seed 7105000 -duration 12m -round 100s -rate 5000 -only erratic-node,erratic-link,sluggish-majority,behind-and-erratic`, round 7105005 |

@@ -172,6 +172,14 @@ impl Checkpointer {
         self.began
     }
 
+    /// The batch that must be durable before the checkpoint under way can be written.
+    pub fn awaited_batch(&self) -> Option<BatchNo> {
+        match self.stage {
+            Stage::Syncing { through, .. } => Some(through),
+            Stage::Idle | Stage::Saving { .. } | Stage::Writing => None,
+        }
+    }
+
     /// Call with every batch, since any may hold a record that relies on the last checkpoint.
     pub fn log_if_written(&mut self, batch: &mut Vec<u8>) {
         if std::mem::replace(&mut self.logged, self.written) < self.written {

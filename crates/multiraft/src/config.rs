@@ -88,6 +88,12 @@ impl Config {
         3 * self.checkpoint_bytes
     }
 
+    /// With this much to replay, the log takes only what a checkpoint waits for. A WAL keeps to its
+    /// cap while half of that is needed, and a node is congested well before.
+    pub(crate) fn full_log_bytes(&self, wal_cap_bytes: u64) -> u64 {
+        (wal_cap_bytes / 2).max(4 * self.checkpoint_bytes as u64)
+    }
+
     /// A follower may be sent a shard's whole backlog at once, so that too must fit in the log.
     pub(crate) fn max_unapplied_bytes(&self) -> usize {
         self.shard_backlog_bytes.min(self.checkpoint_bytes)

@@ -8,6 +8,8 @@ use flotilla_types::{BatchNo, Moment};
 /// The batches issued to the shared log and not yet durable.
 pub struct Syncs {
     pub issued: BatchNo,
+    /// Later batches wait for room in the log.
+    pub writable: BatchNo,
     pub synced: BatchNo,
     pub unsynced_bytes: usize,
     /// When each was issued, and its size.
@@ -20,6 +22,7 @@ impl Syncs {
     pub fn new(last: BatchNo) -> Syncs {
         Syncs {
             issued: last,
+            writable: last,
             synced: last,
             unsynced_bytes: 0,
             unsynced: VecDeque::new(),

@@ -164,6 +164,7 @@ impl Sim {
         if let Some((no, parts)) = out.batch {
             self.append(node, no, parts);
         }
+        self.start_sync(node);
         if let Some(release) = out.release {
             self.machines[node].running().log.release(release);
         }

@@ -70,16 +70,17 @@ impl Sim {
         machine.data.last_handed_out = no;
         let process = machine.running();
         process.log.queue.push_back((parts, Pledges::of(&process.host, no, &self.map)));
-        self.start_sync(node);
     }
 
-    fn start_sync(&mut self, node: NodeId) {
+    pub(crate) fn start_sync(&mut self, node: NodeId) {
         let longest = self.machines[node].slow_disk.unwrap_or(self.shape.sync_time);
-        let log = &mut self.machines[node].running().log;
-        if log.syncing.is_some() || log.queue.is_empty() {
+        let process = self.machines[node].running();
+        let (log, through) = (&mut process.log, process.host.writable_through());
+        let writable = log.queue.partition_point(|(_, pledges)| pledges.batch <= through);
+        if log.syncing.is_some() || writable == 0 {
             return;
         }
-        for (parts, pledges) in log.queue.drain(..) {
+        for (parts, pledges) in log.queue.drain(..writable) {
             log.wal.append(pledges.batch, &parts);
             log.syncing = Some(pledges);
         }

@@ -20,7 +20,7 @@ use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Damage, View};
-use flotilla_types::{Moment, NodeId, Now, WallTime};
+use flotilla_types::{BatchNo, Moment, NodeId, Now, WallTime};
 use flotilla_witness::Gate;
 
 use self::beat::EntryWindow;
@@ -171,10 +171,12 @@ impl Host {
         let fires = self.tend_batching_timer();
         self.run_replicas(fires, cores);
 
+        let was_log_full = self.is_log_full();
         self.collect(awake, out);
         let testimony = self.gate.check.testimony();
         let is_awaited = self.vitals.health.catching_up || self.vitals.health.disk_low;
         self.checkpointer.advance(&mut self.lanes, &self.syncs, testimony, is_awaited, out);
+        self.let_batches_through(was_log_full);
         self.checkpointer.write_snapshots_if_due(now.moment, &mut self.intake, out);
         self.check_healing(out);
         out.refill_due = self.refill == Refill::Due;
@@ -183,6 +185,12 @@ impl Host {
         if self.neighbours_are_stale && (is_beat || began_review) {
             out.neighbours_changed |= self.find_neighbours();
         }
+    }
+
+    /// The driver keeps any later [batch](Output::batch) back, in order, until a turn raises this.
+    /// Those that it then lets go should share one sync, after that turn's release.
+    pub fn writable_through(&self) -> BatchNo {
+        self.syncs.writable
     }
 
     /// Requests given before this moment wait until then, so the driver need not hurry with them.

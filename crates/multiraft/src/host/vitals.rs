@@ -148,6 +148,11 @@ impl Host {
         !health.disk_critical && free_bytes >= self.config.critical_disk_bytes()
     }
 
+    pub(super) fn is_log_full(&self) -> bool {
+        let full_bytes = self.config.full_log_bytes(self.vitals.storage.wal_cap_bytes);
+        self.checkpointer.replay_bytes() as u64 >= full_bytes
+    }
+
     pub(super) fn disk_wait(&self, awake: Moment) -> Duration {
         self.syncs.longest_wait(awake).max(self.vitals.fetches.stuck_for(awake))
     }

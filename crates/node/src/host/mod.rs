@@ -31,7 +31,7 @@ use crate::limits::refusals::Refusals;
 use crate::link::Links;
 use crate::metrics::Metrics;
 use crate::process::CpuMeter;
-use crate::workers::{Crew, Workers};
+use crate::workers::{Batch, Crew, Workers};
 use crate::{clock, failure};
 
 /// A turn takes no further submission once the requests that it has cost this much.
@@ -49,6 +49,8 @@ pub struct HostThread {
     pub poll: Poll,
     pub links: Links,
     pub workers: Workers,
+    /// Batches that wait for room in the log. The host takes no entries meanwhile, so they are small.
+    pub unwritten: Vec<Batch>,
     pub crew: Crew,
     pub alarm: Alarm,
     pub cpu: CpuMeter,
@@ -204,11 +206,14 @@ impl HostThread {
         // Frames go first, since a follower's sync ends later than ours.
         let dropped = self.links.send(out.frames.drain(..), began);
         self.metrics.frames_dropped.inc_by(dropped);
-        if let Some((number, parts)) = out.batch.take() {
-            self.workers.log.append(number, parts);
-        }
         if let Some(release) = out.release.take() {
             self.workers.log.release(release);
+        }
+        self.unwritten.extend(out.batch.take());
+        let through = self.host.writable_through();
+        let writable = self.unwritten.partition_point(|&(number, _)| number <= through);
+        if writable > 0 {
+            self.workers.log.append(self.unwritten.drain(..writable).collect());
         }
 
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));

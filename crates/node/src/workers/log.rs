@@ -26,8 +26,10 @@ const SPACE_INTERVAL: Duration = Duration::from_secs(1);
 /// it then shares the next sync, and does not wait for the one after.
 const SLOW_SYNC: Duration = Duration::from_millis(500);
 
+pub type Batch = (BatchNo, Vec<Bytes>);
+
 enum Order {
-    Append(BatchNo, Vec<Bytes>),
+    Append(Vec<Batch>),
     Release(Release),
     Seal(oneshot::Sender<()>),
 }
@@ -55,9 +57,9 @@ impl Log {
         Log(sender)
     }
 
-    /// The host is told `Synced` once the batch is durable, and never otherwise.
-    pub fn append(&self, number: BatchNo, parts: Vec<Bytes>) {
-        self.0.send(Order::Append(number, parts)).expect("the log thread outlives its queue");
+    /// They share a sync. The host is told `Synced` once they are durable, and never otherwise.
+    pub fn append(&self, batches: Vec<Batch>) {
+        self.0.send(Order::Append(batches)).expect("the log thread outlives its queue");
     }
 
     pub fn release(&self, release: Release) {
@@ -92,9 +94,12 @@ impl LogThread {
         let mut appended_bytes = None;
         for order in orders {
             match order {
-                Order::Append(number, parts) => {
-                    self.wal.append(number, &parts);
-                    *appended_bytes.get_or_insert(0) += parts.iter().map(Bytes::len).sum::<usize>();
+                Order::Append(batches) => {
+                    for (number, parts) in batches {
+                        self.wal.append(number, &parts);
+                        let bytes: usize = parts.iter().map(Bytes::len).sum();
+                        *appended_bytes.get_or_insert(0) += bytes;
+                    }
                 }
                 Order::Release(Release { needed, wanted }) => self.wal.release(needed, wanted),
                 Order::Seal(done) => {

@@ -16,7 +16,7 @@ use flotilla_shard::{Engine, Lookup};
 use flotilla_types::ShardId;
 
 pub use self::crew::Crew;
-pub use self::log::{Log, LogThread};
+pub use self::log::{Batch, Log, LogThread};
 use self::pool::{Pool, Settings};
 pub use self::readers::Readers;
 use crate::failure;

@@ -258,7 +258,6 @@ fn a_refill_takes_no_more_than_the_room_that_was_last_measured() {
 
 /// The simulator checks the cap at every sync.
 #[test]
-#[known_issue("The log can outgrow its cap behind a slow checkpoint")]
 fn elections_during_a_slow_checkpoint_do_not_take_the_log_over_its_cap() {
     let shape = Shape { job_time: secs(600), ..Shape::plain(3, 1) };
     let mut sim = Sim::new(Seed(1), shape);
@@ -268,6 +267,31 @@ fn elections_during_a_slow_checkpoint_do_not_take_the_log_over_its_cap() {
         pause.iter().for_each(|pause| sim.heal(pause));
         sim.run_for(secs(1));
     }
+}
+
+/// Every node's log is full, so each must sync what its next checkpoint waits for, and no more.
+#[test]
+fn votes_that_wait_for_room_in_the_log_are_written_when_a_checkpoint_ends() {
+    let shape = Shape { checkpoint_time: secs(400), ..Shape::plain(3, 1) };
+    let mut sim = Sim::new(Seed(1), shape);
+    append(&mut sim, ROOM, "before");
+    let is_full = |sim: &Sim, node| {
+        sim.host(node).is_some_and(|it| it.counters().unflushed_bytes >= 4 * (64 << 10))
+    };
+    let are_all_full = |sim: &Sim| sim.nodes().into_iter().all(|node| is_full(sim, node));
+    for _ in 0..30 {
+        let pause = sim.leader(ROOM).map(|leader| sim.inject(Fault::Pause(leader)));
+        sim.run_for(secs(2));
+        pause.iter().for_each(|pause| sim.heal(pause));
+        sim.run_for(secs(1));
+    }
+    assert!(are_all_full(&sim));
+    let has_room = |sim: &Sim, node| sim.host(node).unwrap().counters().unflushed_bytes < 64 << 10;
+    let have_room = |sim: &mut Sim| sim.nodes().into_iter().all(|node| has_room(sim, node));
+    assert!(sim.run_until(secs(1), secs(2000), have_room));
+    append(&mut sim, ROOM, "after");
+    let Ok(Answer::Log(page)) = sim.read(sim.whole_log(ROOM)) else { panic!("no page") };
+    assert_eq!(page.records.len(), 2);
 }
 
 /// Each write must read a counter before it is applied. No shard's own backlog is large.
