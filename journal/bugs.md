@@ -3,6 +3,7 @@
 ## Each with an entry of its own
 
 - [Calls that were forwarded to a slow leader had other shards refused](bug-forwarded-calls-filled-the-node.md)
+- [A slow leader that reaches one follower keeps leading (open)](bug-slow-leader-behind-a-cut-keeps-leading.md)
 - [The log outgrew its cap behind a slow checkpoint](bug-log-outgrew-its-cap.md)
 - [A link between nodes outlived its certificate](bug-link-outlived-its-certificate.md)
 - [A root that was cut short, and then a full disk, ended the node](bug-short-root-on-a-full-disk-ended-the-node.md)
