@@ -21,6 +21,10 @@ With real nodes under load, 460 ms each way now gave 4.5 and 4.6 s, though the G
 
 **What failed.** Adding the lag only once, and at most 1.5 s. Real nodes 1 s apart still took each other for dead.
 
+Sending that acknowledgement whenever Raft's last message was a grant. Raft does not answer a request from an earlier term, so one that was read just after
+another's was acknowledged in the present term, and its sender, if it led by then with other entries, could have committed them alone. No run showed it.
+The voter now checks that its vote is for that candidate in that term: `an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_granted`.
+
 **Cost.** The silent death of a peer that was lagging is noticed that much later. Prompt followers replace such a leader as soon as before, since its lag goes on growing. No format changed.
 
 **Still open.** Three round trips and the time to notice a death pass 5 s from about 700 ms each way in the simulator, and from about 500 ms with real nodes under load.

@@ -4,14 +4,16 @@ use flotilla_shard::{Engine, MemEngine, Shard, Slot};
 use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, ShardId, WallTime};
 
 use super::fast_path::Sent;
-use super::{Outcome, Replica, Step};
+use super::{Event, Outcome, Replica, Step};
 use crate::env::Env;
+use crate::format::frame::LiveHeader;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
 use crate::format::run::EntryKind;
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
-use crate::{Config, Host, Identity, Membership, OneCore, Recovery};
+use crate::peers::Peers;
+use crate::{Channel, Config, Host, Identity, Membership, OneCore, Recovery};
 
 fn empty_host() -> Host {
     let (me, view) = (Identity { node: NodeId(1), life: Life(0) }, MemEngine::default().view());
@@ -74,4 +76,34 @@ fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
     let (host, grown) = (empty_host(), three_voters().with_learner(NodeId(4), Life(0)));
     let joint = grown.entering_joint(Some(grown.members[3].id), Some(grown.members[1].id));
     assert!(!commits(leader_of(joint, &host.env()), Term(2), &host.env()));
+}
+
+/// Node 2 may lead by now, with other entries than it had when it asked. It would commit those.
+#[test]
+fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_granted() {
+    let (host, mut peers, far) = (empty_host(), Peers::default(), NodeId(2));
+    peers.on_link_up(far, Life(0), Moment(0));
+    peers.on_beat(far, &LiveHeader { hears_you: true, ..Default::default() }, Moment(0), Moment(0));
+    peers.judge_progress(Moment(0) + Config::default().suspect_after, &Config::default());
+    let env = &Env { peers: &peers, ..host.env() };
+    let is_acknowledged = |term| {
+        let out = &mut Outbox::default();
+        let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+        let [to, old, new] = [0, 1, 2].map(|member| voter.membership.members[member].id);
+        let last = voter.consensus.last();
+        let mut hear = |voter: &mut Replica, from, term, ballot| {
+            let body = Body::Vote { ballot, last, commit: last };
+            let message = Message { from, to, term, body };
+            voter.handle(Event::Message(message, Channel::Live), env, out);
+        };
+        // It has learned of term 4, but not who leads it.
+        voter.consensus.enter_term_without_vote(Term(4));
+        hear(&mut voter, new, Term(5), Ballot::Trial);
+        hear(&mut voter, old, term, Ballot::Election);
+        let mut expected = Vec::new();
+        let body = Body::Appended { index: last.index, commit: last.index };
+        voter.message(old, body).encode(ShardId(0), None, &mut expected);
+        out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
+    };
+    assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
 }
