@@ -7,12 +7,14 @@ The retry did the same to the next leader.
 
 **Fix.** The link tells the host when more of a frame of 64 KiB or more has come. That time is excused: it is not silence, and it is taken off the round trip. The receiver adds it to the
 clock that it echoes, so the sender does not think its links stalled either. A leader whose own link is narrow must still be replaced within 5 s, so the excuse ends after 1.5 s.
-It lasts 30 s where another leader would be no quicker: when no other neighbour is up, or another's large frames were as slow within the last 30 s.
+It lasts 30 s where another leader would be no quicker: when no other neighbour is up, or another's large frames were too slow within the last 30 s and came at most four times as quickly.
 
 **What failed.** Counting the bytes only as hearing. The echo was still late, so at 8 Mbit/s the leader was replaced for making no progress.
+And not comparing the rates. After one link had crawled and been mended, the next leader whose link crawled was kept for 28 s:
+`a_leader_whose_link_is_too_narrow_is_replaced_though_the_last_one_was_too`.
 
 **Tests.** The stories `a_large_write_on_*`, `a_leader_whose_link_alone_is_too_narrow_for_a_large_write_is_replaced` and `one_large_frame_on_a_slow_link_is_not_taken_for_silence`,
 for which the simulator's frames now arrive in pieces; and `the_host_is_told_of_a_large_frame_only_while_more_of_it_comes`.
 
-**Cost.** A leader whose link alone crawls is replaced up to 1.5 s later if it is sending large frames, and up to 30 s later if a second node's link has just crawled under such frames too.
+**Cost.** A leader whose link alone crawls is replaced up to 1.5 s later if it is sending large frames, and up to 30 s later if a second node's link was about as narrow when its last such frame came, under 30 s before.
 No format changed. A frame that takes over 30 s, which is 1 MiB at 280 kbit/s, is still taken for silence, and so is one of under 64 KiB that takes 750 ms.

@@ -139,7 +139,9 @@ impl Sim {
                 trace!(self, Everything, "n{node} lost its link to n{peer}");
                 Input::LinkDown { peer: id }
             }
-            Packet::Piece { session } if current == Some(session) => Input::Receiving { peer: id },
+            Packet::Piece { session, bytes } if current == Some(session) => {
+                Input::Receiving { peer: id, bytes }
+            }
             Packet::Close { .. } | Packet::Piece { .. } => return,
             Packet::Open { session, .. } | Packet::Frame { session, .. } => {
                 return self.close(node, peer, session);

@@ -38,6 +38,8 @@ pub(crate) enum Packet {
     /// A part of the large frame that follows.
     Piece {
         session: Session,
+        /// This part and those before it.
+        bytes: usize,
     },
     Close {
         session: Session,
@@ -144,8 +146,10 @@ impl Network {
             && payload.len() >= LARGE_FRAME_BYTES
         {
             let pieces = (1..=MOST_PIECES).map(|count| sent.start + PIECE_GAP * count);
-            for due in pieces.take_while(|it| *it < sent.end).map(|it| earliest.max(it + delay)) {
-                pipe.push_back((due, Packet::Piece { session }));
+            for at in pieces.take_while(|it| *it < sent.end) {
+                let share = (at - sent.start).div_duration_f64(sent.end - sent.start);
+                let (due, bytes) = (earliest.max(at + delay), (payload.len() as f64 * share) as _);
+                pipe.push_back((due, Packet::Piece { session, bytes }));
                 expect_piece(due);
             }
         }
