@@ -35,13 +35,18 @@ pub struct Gap {
     pub unapplied_bytes: usize,
     /// The last that it has taken.
     taken: EntryId,
-    is_given_up: bool,
+    given_up_for: Option<StopReason>,
 }
 
 impl Gap {
-    /// Its old state cannot be read, or a command decoded, so only a snapshot will do.
-    pub fn given_up() -> Gap {
-        Gap { is_given_up: true, ..Gap::default() }
+    /// Its old state cannot be read, or a command decoded, so it asks for a snapshot.
+    pub fn give_up(&mut self, reason: StopReason) {
+        *self = Gap { given_up_for: self.given_up_for.or(Some(reason)), ..Gap::default() };
+    }
+
+    /// The error may pass: see `reread`.
+    pub fn has_met_a_failed_read(&self) -> bool {
+        self.given_up_for == Some(StopReason::Damaged)
     }
 }
 
@@ -49,7 +54,7 @@ impl Replica {
     /// How far this voter has the log before its base, if the rest of that would make it complete.
     pub(super) fn gap_filled_to(&self) -> Option<EntryId> {
         let stopped = self.stopped.as_deref().filter(|it| it.reason == StopReason::Behind)?;
-        let state = stopped.log_only.filter(|_| !stopped.gap.is_given_up)?.state;
+        let state = stopped.log_only.filter(|_| stopped.gap.given_up_for.is_none())?.state;
         Some(if stopped.gap.unapplied.is_empty() { state } else { stopped.gap.taken })
     }
 

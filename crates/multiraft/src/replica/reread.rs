@@ -2,7 +2,7 @@
 //!
 //! One that a failed read has stopped does so when no snapshot is promised. The error may have
 //! passed, and nobody else may be left to refill it. It runs again only if every block can be read,
-//! so real damage never makes it come and go.
+//! so real damage never makes it come and go. In the same way a log-only voter goes on with its gap.
 //!
 //! One that runs does so for a peer whose node is about to give up its own copy. If that meets
 //! damage, it is stopped as after any other read, and is refilled while that copy still exists.
@@ -13,6 +13,7 @@ use flotilla_shard::Slot;
 use flotilla_types::Moment;
 
 use super::Replica;
+use super::gap::Gap;
 use super::scrub::Digested;
 use crate::env::Env;
 use crate::format::message::Body;
@@ -65,7 +66,8 @@ impl Replica {
         if reread.due > env.now {
             return;
         }
-        match self.stopped.as_deref().filter(|it| it.is_tail_damaged).and_then(|it| it.log_only) {
+        let damaged = self.stopped.as_deref().filter(|it| it.reason == StopReason::Damaged);
+        match damaged.filter(|it| it.is_tail_damaged).and_then(|it| it.log_only) {
             // First the part of its tail at which a replay would go on.
             Some(log_only) => {
                 reread.due = env.now + reread.pause;
@@ -83,9 +85,10 @@ impl Replica {
     /// Whether only a failed read keeps it stopped, and no leader has said that it will refill it.
     fn might_run_again(&self) -> bool {
         let Some(stopped) = self.stopped.as_deref() else { return false };
-        stopped.reason == StopReason::Damaged
+        let has_skipped_nothing = stopped.log_only.is_none_or(|it| it.base.index <= it.state.index);
+        let is_damaged = stopped.reason == StopReason::Damaged && has_skipped_nothing;
+        (is_damaged || stopped.gap.has_met_a_failed_read())
             && stopped.refill_promised_in < self.consensus.term()
-            && stopped.log_only.is_none_or(|it| it.base.index <= it.state.index)
             && self.diverged() != Some(self.id)
     }
 
@@ -118,6 +121,11 @@ impl Replica {
 
     /// Returns whether it could.
     fn run_again(&mut self, env: &Env, out: &mut Outbox) -> bool {
+        if let Some(stopped) = self.stopped.as_mut().filter(|it| it.gap.has_met_a_failed_read()) {
+            stopped.gap = Gap::default();
+            self.tell_leader_stopped(env, out);
+            return true;
+        }
         let stopped = self.stopped.as_deref().filter(|it| !it.is_tail_damaged);
         let Some(stopped) = stopped.filter(|_| self.might_run_again()) else {
             return false;

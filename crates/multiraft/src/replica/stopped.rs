@@ -94,10 +94,8 @@ impl Replica {
                 damaged.for_each(|it| it.reason = reason);
             }
             Some(stopped) if stopped.reason == StopReason::Behind => {
-                stopped.gap = Gap::given_up();
-                // It may be leading, to pass its tail on.
-                let leader = self.consensus.leader().filter(|&it| it != self.id);
-                return leader.into_iter().for_each(|leader| self.tell_stopped(leader, env, out));
+                stopped.gap.give_up(reason);
+                return self.tell_leader_stopped(env, out);
             }
             Some(_) => return,
         }
@@ -209,6 +207,12 @@ impl Replica {
         let body =
             Body::Stopped { reason, applied, is_full, is_log_only, gap_filled_to, logged_from };
         self.tell_synced(leader, body, env, out);
+    }
+
+    pub(super) fn tell_leader_stopped(&mut self, env: &Env, out: &mut Outbox) {
+        // It may be leading, to pass its tail on.
+        let leader = self.consensus.leader().filter(|&it| it != self.id);
+        leader.into_iter().for_each(|leader| self.tell_stopped(leader, env, out));
     }
 
     /// A stopped leader has no snapshot to send. `recover` must know that waiting will not help.

@@ -619,3 +619,130 @@ fn a_voter_that_applies_its_gap_slowly_holds_little_of_it_in_memory() {
     assert_eq!(slot(sim, behind), old);
     sim.finish();
 }
+
+/// The first leader logs a write that no other disk gets, and sends it to a voter that cannot catch
+/// up. The second replaces it. Returns them in that order, and the delay of the catch-up.
+fn replace_an_entry_that_is_on_its_way(sim: &mut Sim) -> ([NodeId; 3], Fault) {
+    let [first, second, behind] = cast(sim, ROOM);
+    let slow = sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
+    let absence = sim.inject(Fault::Kill(behind));
+    append_many(sim, ROOM, 30);
+    sim.heal(&absence);
+    sim.run_for(secs(1));
+    let cut = sim.inject(Fault::partition(&[first], &[second]));
+    let write = sim.new_append(ROOM, "replaced");
+    sim.send_to(first, write);
+    sim.run_for(ms(200));
+    let reset = sim.inject(Fault::Reset(first, second));
+    let pause = sim.inject(Fault::Pause(first));
+    assert!(sim.run_until(ms(1), secs(5), |sim| report(sim, second).leader == Some(second)));
+    [reset, cut, pause].iter().for_each(|fault| sim.heal(fault));
+    append_many(sim, ROOM, 5);
+    assert!(!is_log_only(sim, behind));
+    ([first, second, behind], slow)
+}
+
+fn has_all_but_the_replaced_entry(sim: &mut Sim, node: NodeId, old: Slot) {
+    assert!(becomes_complete_within(sim, node, 10));
+    assert_eq!(slot(sim, node), old);
+    sim.run_for(secs(40));
+    let log = sim.read_log(ROOM);
+    assert!(log.iter().all(|record| record != "replaced"));
+    assert_eq!(sim.peek_log(node, ROOM), Some(log));
+}
+
+fn with_a_long_log_and_no_cache() -> Shape {
+    let mut shape = with_a_long_log();
+    shape.config.entry_cache_bytes = 0;
+    shape
+}
+
+#[test]
+fn a_gap_is_not_taken_from_a_leader_of_an_earlier_term() {
+    tell(with_a_long_log_and_no_cache(), |sim| {
+        let ([first, second, behind], slow) = replace_an_entry_that_is_on_its_way(sim);
+        let old = slot(sim, behind);
+        sim.inject(Fault::Pause(first));
+        assert!(takes_a_write_within(sim, 5) && is_log_only(sim, behind));
+        let before = report(sim, behind).gap_filled_to;
+        let received = |sim: &Sim| sim.host(behind).unwrap().counters().catch_up_bytes_received;
+        // Only what the first leader sent arrives.
+        let (cut, bytes) = (sim.inject(Fault::one_way(&[second], &[behind])), received(sim));
+        sim.heal(&slow);
+        sim.run_for(ms(100));
+        assert!(received(sim) > bytes);
+        assert_eq!(report(sim, behind).gap_filled_to, before);
+        sim.heal(&cut);
+        has_all_but_the_replaced_entry(sim, behind, old);
+    });
+}
+
+#[test]
+fn a_gap_is_filled_from_a_log_that_also_holds_replaced_entries() {
+    tell(with_a_long_log_and_no_cache(), |sim| {
+        let ([_, second, behind], slow) = replace_an_entry_that_is_on_its_way(sim);
+        let old = slot(sim, behind);
+        sim.inject(Fault::Kill(second));
+        assert!(takes_a_write_within(sim, 5) && is_log_only(sim, behind));
+        // What is on its way is lost.
+        restart(sim, behind);
+        sim.run_for(secs(2));
+        sim.heal(&slow);
+        has_all_but_the_replaced_entry(sim, behind, old);
+    });
+}
+
+/// A voter that is trying to replace its leader drops what that one sends, and no link breaks.
+#[test]
+fn a_gap_that_was_dropped_is_sent_again() {
+    let mut dropped = 0;
+    for seed in 0..6 {
+        let sim = &mut Sim::new(Seed(seed), with_a_long_log());
+        let Scene { log_only, slow, loss, .. } = make_a_log_only_voter(sim);
+        sim.heal(&loss);
+        sim.run_for(secs(3));
+        let (leader, before) = (sim.leader(ROOM).unwrap(), report(sim, log_only));
+        let cut = sim.inject(Fault::one_way(&[log_only], &[leader]));
+        sim.run_for(ms(1600));
+        sim.heal(&slow);
+        sim.run_for(ms(20));
+        dropped += u32::from(report(sim, log_only).gap_filled_to == before.gap_filled_to);
+        sim.heal(&cut);
+        assert!(becomes_complete_within(sim, log_only, 8));
+        assert_eq!(slot(sim, log_only), before.slot);
+        sim.finish();
+    }
+    assert!(dropped > 0);
+}
+
+/// No snapshot can come, so the gap is all that can give the shard a state.
+#[test]
+fn a_voter_goes_on_with_its_gap_once_a_read_error_has_passed() {
+    tell(with_a_long_log(), |sim| {
+        append(sim, ROOM, "old");
+        sim.run_for(secs(40));
+        let Scene { complete, log_only, slow, .. } = make_a_log_only_voter(sim);
+        sim.spoil(complete, ROOM, StopReason::Damaged);
+        sim.stop_replica(complete, ROOM, StopReason::Damaged);
+        sim.run_for(secs(3));
+        sim.stop_replica(log_only, ROOM, StopReason::Damaged);
+        assert_eq!(report(sim, log_only).gap_filled_to, None);
+        sim.heal(&slow);
+        assert!(takes_a_write_within(sim, 5));
+        assert_eq!(sim.read_log(ROOM).len(), 103);
+    });
+}
+
+/// `recover` must not wait for a gap that can never be applied.
+#[test]
+fn a_voter_whose_old_state_stays_unreadable_does_not_ask_for_its_gap_again() {
+    each_seed(with_a_long_log(), |sim| {
+        append(sim, ROOM, "old");
+        sim.run_for(secs(40));
+        let Scene { log_only, .. } = make_a_log_only_voter(sim);
+        sim.spoil(log_only, ROOM, StopReason::Damaged);
+        sim.stop_replica(log_only, ROOM, StopReason::Damaged);
+        let asks = |sim: &mut Sim| report(sim, log_only).gap_filled_to.is_some();
+        assert!(!sim.run_until(ms(10), secs(20), asks));
+    });
+}
