@@ -15,8 +15,14 @@ It also let a waiting node say that it had returned, which called off the rebuil
 copy stood in for the folder, as under a mount point, or if the stamp had gone with the log. A start that finds an old or foreign folder now waits
 too, unless the whole directory was restored by copy. And an engine with no log counts as incomplete once a tripwire has fired.
 
-**Test.** `mishaps::one_boot_of_every_node_without_its_engine_loses_nothing`, and the seven after it.
+A missing `wal/` was then still known only by the stamp, which is not synced. After a power cut early in a life, every node made a fresh log and
+carried on. Syncing the stamp once did not do, since a power cut can garble both its pages. Now `identity` says whether the life has made its log.
+
+**Test.** `mishaps::one_boot_of_every_node_without_its_engine_loses_nothing`, and those after it.
 
 **Cost.** A survey before such a node is refilled. If its folder really held a last copy, an operator must delete `identity` before
 `recover` can use the rest. A log that ends before the directory's stamp for another reason, such as damage to several pages of its last write, waits in the same way.
-A missing `wal/` is known by the stamp, so the node does not wait if a power cut in the first seconds of a life has also kept every stamp from the disk.
+`identity` has one more byte, which may be absent, and is written once more in each life.
+
+**Still open.** An old folder at the first start after the whole directory was copied. The node then holds the same bytes as one restored from a copy
+that was taken file by file while it ran, and that one must start, or `recover` could not reach it. Each case has a test in `mishaps`.

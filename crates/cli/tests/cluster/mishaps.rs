@@ -61,8 +61,42 @@ async fn nor_does_one_without_its_log_and_its_stamp() {
     survives_a_boot_without("wal", "rm $n/stamp").await;
 }
 
+/// The stamp is not synced, so after a power cut it may be as a new life made it.
+#[tokio::test]
+async fn nor_does_one_without_its_log_after_a_power_cut_that_spared_no_stamp() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.restart_all();
+    for node in cluster.nodes() {
+        await_log(&cluster, node, "listening").await;
+    }
+    cluster.shell("for n in node-?; do cp $n/stamp stamp-$n; done").await;
+    cluster.run("init --shards 8 --nodes 3").await.text();
+    cluster.await_whole().await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill(cluster.nodes());
+
+    cluster.shell("for n in node-?; do cat stamp-$n > $n/stamp; mv $n/wal wal-$n; done").await;
+    cluster.restart_all();
+    for node in cluster.nodes() {
+        let waits = || cluster.log_text(node).contains("so this node waits");
+        let has_started = || cluster.log_text(node).matches("recovered").count() > 1;
+        eventually("it decides", async || waits() || has_started()).await;
+        assert!(!has_started());
+    }
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in node-1 node-2; do mv wal-$n $n/wal; done").await;
+    cluster.restart_all();
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+
+    // The one whose log stays away has forgotten its votes.
+    eventually("it starts", async || cluster.log_text(0).matches("recovered").count() > 1).await;
+    let log = cluster.log_text(0);
+    assert!(log[..log.rfind("recovered").unwrap()].contains("cannot be trusted"));
+    cluster.await_whole().await;
+}
+
 /// As when a folder was once copied to another volume, and that volume fails to mount over it.
-async fn survives_a_boot_with_an_old(folder: &str) {
+async fn survives_a_boot_with_an_old(folder: &str, meanwhile: &str) {
     let mut cluster = Cluster::with_config("checkpoint_bytes = '256 KiB'").await;
     cluster.kill(cluster.nodes());
     let on_each = |script| format!("for n in node-?; do f=$n/{folder}; {script}; done");
@@ -79,6 +113,7 @@ async fn survives_a_boot_with_an_old(folder: &str) {
     cluster.kill(cluster.nodes());
 
     cluster.shell(&on_each("mv $f away-$n; mv old-$n $f")).await;
+    cluster.shell(&on_each(meanwhile)).await;
     cluster.restart_all();
     for node in cluster.nodes() {
         let waits = || cluster.log_text(node).contains("so this node waits");
@@ -93,7 +128,49 @@ async fn survives_a_boot_with_an_old(folder: &str) {
 
 #[tokio::test]
 async fn one_boot_of_every_node_with_an_old_copy_of_a_folder_loses_nothing() {
-    tokio::join!(survives_a_boot_with_an_old("wal"), survives_a_boot_with_an_old("state"));
+    tokio::join!(
+        survives_a_boot_with_an_old("wal", "true"),
+        survives_a_boot_with_an_old("state", "true"),
+    );
+}
+
+#[tokio::test]
+#[known_issue("An old folder in a directory that was just copied is taken for part of a restore")]
+async fn nor_does_one_with_an_old_log_just_after_every_directory_was_copied() {
+    survives_a_boot_with_an_old("wal", "cp -a $n copy; rm -r $n; mv copy $n").await;
+}
+
+/// A copy of a running node takes its files one after another, so its folders need not fit together.
+#[tokio::test]
+async fn copies_whose_folders_are_of_different_moments_are_recovered() {
+    let mut cluster = Cluster::with_config("checkpoint_bytes = '256 KiB'").await;
+    let load = Load::start(&cluster, 2000).await;
+    load.progress(2).await;
+    let acknowledged = load.stop().await;
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in node-?; do cp -a $n old-$n; done").await;
+    cluster.restart_all();
+    let client = cluster.client().await;
+    for node in cluster.nodes() {
+        eventually("the copy is out of date", async || {
+            client.put("lobby", "filler", vec![0; 100_000]).await.unwrap();
+            cluster.metric(node, "flotilla_checkpoints_total").await > 2
+        })
+        .await;
+    }
+    cluster.kill(cluster.nodes());
+
+    let mix = "for f in node-0/wal node-1/state node-2/wal; do rm -r $f; mv old-$f $f; done";
+    cluster.shell(mix).await;
+    cluster.shell("for n in node-?; do cp -a $n copy; rm -r $n; mv copy $n; done").await;
+    cluster.restart_all();
+    for node in cluster.nodes() {
+        eventually("it has a new life", async || has_new_life(&cluster, node)).await;
+    }
+    eventually("all are up", async || cluster.status().await.nodes.iter().all(|it| it.up)).await;
+    cluster.run("recover --accept-data-loss").await.text();
+    cluster.await_whole().await;
+    acknowledged.verify(&cluster).await;
 }
 
 #[tokio::test]
@@ -180,7 +257,7 @@ async fn a_folder_that_held_the_last_copy_is_given_up_on_an_operators_word() {
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }
 
-fn rot(cluster: &Cluster, node: usize, name: &str) {
+pub fn rot(cluster: &Cluster, node: usize, name: &str) {
     let path = cluster.data_dir(node).join(name);
     let mut bytes = fs::read(&path).unwrap();
     *bytes.last_mut().unwrap() ^= 1;
