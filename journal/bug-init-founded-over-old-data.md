@@ -8,7 +8,10 @@
 A node with a log and no membership also takes only a seat that is already at its address, and only in the cluster that it founded, or if the seat was
 made for this very life. Without that last test, a directory that was moved to another cluster took a seat there, and its replicas were overwritten.
 
-**Test.** `one_cluster::init_refuses_directories_that_hold_data`, and the two after it.
+That was not enough. A node whose `membership` was damaged still took its address in another cluster, a founder took a fellow founder's seat, and
+a refilled node could not show that its own seat was its own. So a small file, `seat`, now names the cluster and the node a second time, and decides if it can be read.
 
-**Cost.** One field in the internal protocol. The directory's format is the same, so a node that has been refilled cannot show which cluster it
-is of once its membership is deleted. It then exits, until that file is put back or `identity` is deleted too. If the file is only damaged, it takes the seat at its address.
+**Test.** `one_cluster::init_refuses_directories_that_hold_data`, and the five after it.
+
+**Cost.** One field in the internal protocol. One more file, which an earlier version ignores, and which any start with a sound `membership` writes
+if it is absent. If both files are unreadable, the weaker tests above apply, and a damaged `membership` takes the seat at its address.

@@ -1,7 +1,7 @@
 # What no node can know
 
-Two gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
-resume within 5 s, and in the other they must not answer. Both arguments were checked against what a node could look at.
+Three gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
+serve, and in the other they must not answer. The arguments were checked against what a node could look at.
 
 ## A whole machine that is rolled back or cloned, with no witness in reach
 
@@ -36,3 +36,11 @@ A volume whose stamp outside is missing is covered, since an honest node can los
 Nothing has touched A or B since the power failed, so they resume in the second run too, and serve old values. A lease that they must renew with
 a third party would stop them, and would also stop them in the first run. Only something that has met C can tell: a client, or the operator, who
 is asked to wipe those disks first. If the machines did join the survivor meanwhile, on empty directories, the stamp outside the volume now stops them.
+
+## Emptied seeds that no member can reach
+
+1. A cluster is taken down for good. Its seed is emptied, and `init` must found a new cluster there.
+2. The cluster's other nodes are only off, or cut off. Its seed loses its disk, and someone runs `init`.
+
+The seed holds nothing in both, names only itself, and hears from nobody. The stamp outside, where it survives, is the same in both. So `init` founds a
+second cluster in the second run too. Naming more nodes in `--join` closes the gap, since `init` waits for every one of them.

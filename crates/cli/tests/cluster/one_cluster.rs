@@ -1,5 +1,6 @@
 //! Whatever has become of its nodes, no command makes two clusters of one.
 
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use futures::future::join_all;
@@ -7,6 +8,7 @@ use rustix::process::Signal;
 
 use crate::harness::{Cluster, eventually, run};
 use crate::joining::forward_port;
+use crate::mishaps::rot;
 
 async fn state_of(cluster: &Cluster, id: u32, through: usize) -> String {
     let status =
@@ -45,6 +47,25 @@ async fn seeds_that_have_all_lost_their_disks_rejoin_and_found_nothing() {
     }
     let init = format!("init --shards 8 --addr {} --timeout 90s", cluster.addr(0));
     run(&init).await.fails(1, "already belongs to cluster");
+    cluster.await_whole().await;
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
+}
+
+#[tokio::test]
+async fn so_do_those_of_a_secured_cluster() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.secure().await;
+    cluster.set_join(&cluster.addrs()[..2]);
+    cluster.nodes().for_each(|node| cluster.set_flags(node, &format!("--rack {}", node / 2)));
+    cluster.restart_all();
+    cluster.run("init --shards 8 --nodes 6").await.text();
+    cluster.await_whole().await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill([0, 1]);
+    for seed in [0, 1] {
+        cluster.wipe(seed);
+        cluster.restart(seed);
+    }
     cluster.await_whole().await;
     assert_eq!(cluster.run("get lobby topic").await.text().trim(), "news");
 }
@@ -120,6 +141,21 @@ async fn new_nodes_are_not_drawn_into_a_cluster_that_has_a_seat_at_one_of_their_
     assert_eq!(cluster.status().await.nodes.len(), 3);
 }
 
+#[tokio::test]
+#[known_issue("Emptied seeds that no member can reach accept `init`")]
+async fn seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing() {
+    let mut cluster = Cluster::with_one_seed(3, "");
+    cluster.found(3, 8).await;
+    cluster.run("put lobby topic news").await.text();
+    cluster.kill(cluster.nodes());
+    cluster.wipe(0);
+    cluster.restart(0);
+    run(&format!("init --shards 8 --addr {} --timeout 90s", cluster.addr(0))).await;
+    (1..3).for_each(|node| cluster.restart(node));
+    let get = run(&format!("get lobby topic --addr {} --timeout 90s", cluster.addr(0))).await;
+    assert_eq!(get.stdout.trim(), "news", "{get:?}");
+}
+
 /// Node 3 is down while nodes 1 and 2 are replaced. Those three are all that it knows, and all its seeds.
 async fn with_node_3_left_behind() -> Cluster {
     let mut cluster = Cluster::stopped(6, "dead_after = '2s'");
@@ -180,7 +216,20 @@ async fn replicas_without_a_membership_are_given_no_other_seat() {
     assert_eq!(cluster.status().await.nodes.len(), 3);
 }
 
-/// Its fourth node is no founder, so nothing but its membership names its cluster.
+#[tokio::test]
+async fn nor_are_they_given_that_of_a_fellow_founder() {
+    let mut cluster = Cluster::start().await;
+    cluster.kill([1, 2]);
+    cluster.shell("rm node-2/membership").await;
+    tokio::select! {
+        refusal = cluster.try_node(1, 2) => refusal.fails(1, "has no membership file"),
+        () = eventually("it is seated", async || cluster.data_dir(2).join("membership").exists()) => {
+            panic!("it took the seat")
+        }
+    }
+}
+
+/// Its fourth node is no founder, and is stopped.
 async fn with_a_fourth_node() -> Cluster {
     let mut cluster = Cluster::stopped(4, "");
     cluster.found(3, 8).await;
@@ -191,13 +240,16 @@ async fn with_a_fourth_node() -> Cluster {
     })
     .await;
     cluster.kill([3]);
-    cluster.shell("rm node-3/membership").await;
     cluster
 }
 
 #[tokio::test]
 async fn nor_are_they_given_their_address_in_another_cluster() {
     let (mut ours, theirs) = tokio::join!(with_a_fourth_node(), with_a_fourth_node());
+    for cluster in [&ours, &theirs] {
+        // An earlier version wrote no `seat`.
+        cluster.shell("rm node-3/membership node-3/seat").await;
+    }
     ours.shell(&format!("mv node-3 own; cp -a {} node-3", theirs.data_dir(3).display())).await;
     tokio::select! {
         refusal = ours.try_node(3, 3) => refusal.fails(1, "has no membership file"),
@@ -207,6 +259,33 @@ async fn nor_are_they_given_their_address_in_another_cluster() {
     ours.shell("rm -r node-3; mv own node-3").await;
     ours.restart(3);
     ours.await_whole().await;
+}
+
+#[tokio::test]
+async fn not_even_if_their_membership_is_only_damaged() {
+    let (ours, theirs) = tokio::join!(with_a_fourth_node(), with_a_fourth_node());
+    rot(&theirs, 3, "membership");
+    ours.shell(&format!("rm -r node-3; cp -a {} node-3", theirs.data_dir(3).display())).await;
+    tokio::select! {
+        refusal = ours.try_node(3, 3) => refusal.fails(1, "has no membership file"),
+        () = eventually("it is up", async || ours.status().await.nodes[3].up) => panic!("it took the seat"),
+    }
+}
+
+#[tokio::test]
+async fn a_node_that_was_refilled_finds_its_seat_without_its_membership() {
+    let mut cluster = with_a_fourth_node().await;
+    cluster.wipe(3);
+    cluster.restart(3);
+    eventually("it is up", async || cluster.status().await.nodes[3].up).await;
+    cluster.await_whole().await;
+    cluster.kill([3]);
+    cluster.shell("rm node-3/membership").await;
+    cluster.restart(3);
+    let has_exited = || cluster.log_text(3).contains("has no membership file");
+    eventually("it decides", async || has_exited() || cluster.status().await.nodes[3].up).await;
+    assert!(!has_exited());
+    cluster.await_whole().await;
 }
 
 #[tokio::test]
