@@ -4,6 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"slices"
 
 	"flotilla/faults/check"
 )
@@ -39,11 +40,11 @@ func (k knownIssue) judge(outcome error) error {
 	return nil
 }
 
-func onlyStalled(verdict *check.Verdict) bool { return onlyBroke(check.Resumes, verdict) }
+func onlyStalled(verdict *check.Verdict) bool { return onlyBroke(verdict, check.Resumes) }
 
-func onlyBroke(promise check.Promise, verdict *check.Verdict) bool {
+func onlyBroke(verdict *check.Verdict, promises ...check.Promise) bool {
 	for _, violation := range verdict.Violations {
-		if violation.Promise != promise {
+		if !slices.Contains(promises, violation.Promise) {
 			return false
 		}
 	}

@@ -82,7 +82,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
 	except := flags.String("except", "", "faults to leave out")
 	c.knownIssue.addFlags(flags)
-	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue is that the cluster is not whole again in time")
+	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue also excuses a cluster that is not whole again in time")
 	flags.Parse(args)
 
 	var errs [4]error
@@ -135,7 +135,7 @@ func (c *campaign) run(ctx context.Context) error {
 		}
 		rounds, faults, checked = rounds+1, faults+result.faults, checked+result.Checked
 		if !result.Passed() {
-			if !onlyStalled(result.Verdict) && !(c.healsLate && onlyBroke(check.Heals, result.Verdict)) {
+			if !onlyStalled(result.Verdict) && !(c.healsLate && onlyBroke(result.Verdict, check.Resumes, check.Heals)) {
 				failure = errNotPassed
 			}
 			if failed++; !c.keepGoing {
