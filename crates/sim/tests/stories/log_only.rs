@@ -269,6 +269,10 @@ fn a_rescue_from_a_log_only_voter_goes_on_from_its_old_state() {
 
 #[test]
 fn a_voter_that_replays_more_slowly_than_it_is_written_to_keeps_its_tail_on_disk() {
+    [false, true].into_iter().for_each(replay_more_slowly_than_the_writes_come);
+}
+
+fn replay_more_slowly_than_the_writes_come(needs_snapshot: bool) {
     let mut sim = Sim::new(Seed(0), Shape::plain(3, 1).with_checkpoints_of(1 << 20));
     let Scene { log_only, slow, .. } = make_a_log_only_voter(&mut sim);
     let increment = |sim: &mut Sim, key: u32| {
@@ -279,6 +283,11 @@ fn a_voter_that_replays_more_slowly_than_it_is_written_to_keeps_its_tail_on_disk
     };
     (0..500).for_each(|key| increment(&mut sim, key));
     sim.run_for(secs(40));
+    let old = slot(&sim, log_only);
+    if needs_snapshot {
+        sim.stop_replica(log_only, ROOM, StopReason::Damaged);
+        sim.run_for(ms(500));
+    }
     // So little follows the snapshot that the replay begins near its end.
     (0..20).for_each(|key| increment(&mut sim, key));
     sim.inject(Fault::SlowReads(log_only, secs(30)));
@@ -290,6 +299,7 @@ fn a_voter_that_replays_more_slowly_than_it_is_written_to_keeps_its_tail_on_disk
         assert!(replica.last_index - replica.applied < 1500, "{replica:?}");
     }
     assert_eq!(report(&sim, log_only).stopped, Some(StopReason::Replaying));
+    assert_eq!(slot(&sim, log_only) != old, needs_snapshot);
     sim.finish();
 }
 
