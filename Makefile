@@ -5,7 +5,7 @@ CARGO_FLAGS := --release --locked
 DURATION := 1h
 
 # Each stage of `make test` fails after this long, so that a hang cannot hold the suite. A small machine may need more.
-STAGE_LIMIT := 20m
+STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
 .PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls faults client-faults faults-tool bench fuzz demo audit tools

@@ -6,6 +6,7 @@
 #![no_main]
 
 // By path, since the node keeps these modules private.
+#[allow(dead_code, reason = "the rest of the node uses it")]
 #[path = "../../crates/node/src/link/frame.rs"]
 mod frame;
 #[allow(dead_code, reason = "the rest of the node uses it")]
