@@ -26,8 +26,9 @@ ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from
   `last_copy::a_quarantined_copy_takes_what_two_damaged_replicas_logged_in_its_absence`.
 - Only one lender was asked, whose entries might begin too late. Each is now asked in turn, the latest last:
   `recover_keeps_what_a_damaged_replica_logged_though_a_tail_ends_as_late`.
-- Nothing was lent to a copy that its group had removed. That is now refused only if the serials show a rescue since:
-  `recover::a_copy_that_its_group_has_removed_takes_what_the_damaged_members_logged_since`.
+- Nothing was lent to a copy that its group had removed, or that an earlier rescue had passed over for one whose damage was still hidden. It
+  now takes entries as far as the leap of terms that marks a rescue: `recover::a_copy_that_its_group_has_removed_takes_what_the_damaged_members_logged_since`,
+  and `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read`.
 
 No format changed. `recover` takes 5 s longer for each round of lenders in which some entries do not follow on. Entries that the WAL has
 recycled are in no log, and cannot be borrowed.

@@ -7,9 +7,6 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Life, NodeId};
 use smallvec::{SmallVec, smallvec};
 
-/// A rescue spends at least so many serials. Any other change spends at most one.
-pub const RESCUE_SERIALS: u32 = 1 << 16;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReplicaId {
     pub node: NodeId,
@@ -110,12 +107,6 @@ impl Membership {
     /// Whether `id` once belonged and never will again.
     pub fn has_removed(&self, id: ReplicaId) -> bool {
         id.serial < self.next_serial && self.get(id).is_none()
-    }
-
-    /// Whether `id` is removed, and there may have been a rescue since it joined. That rescue may not
-    /// have known of the last few to join.
-    pub fn has_leapt_past(&self, id: ReplicaId) -> bool {
-        self.has_removed(id) && self.next_serial - id.serial >= RESCUE_SERIALS / 2
     }
 
     /// Whether another member is to take the place of `member`, on the same disk.

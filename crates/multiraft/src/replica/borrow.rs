@@ -9,6 +9,7 @@ use std::time::Duration;
 use flotilla_types::Moment;
 
 use super::Replica;
+use super::rescue::RESCUE_TERMS;
 use crate::Job;
 use crate::entries::EntryId;
 use crate::env::Env;
@@ -72,8 +73,7 @@ impl Replica {
 
     /// Sends the first entries past `after` that it has in its WAL, its tail or its memory.
     pub(super) fn lend(&mut self, to: ReplicaId, after: LogIndex, env: &Env, out: &mut Outbox) {
-        // Whatever it has logged since a rescue left the borrower behind may rest on another state.
-        if self.committed_membership().has_leapt_past(to) || self.role.leads() {
+        if self.role.leads() {
             return;
         }
         let entries = self.consensus.entries();
@@ -147,8 +147,16 @@ impl Replica {
         let is_awaited =
             |it: &mut Box<Loan>| it.lender == message.from && it.after <= previous.index;
         let Some(loan) = self.loan.take_if(is_awaited) else { return };
-        let count = entries.as_slice().len() as u64;
-        if count == 0 || !self.consensus.holds(previous) || !self.is_quarantined() {
+        // Whatever was logged after an earlier rescue may rest on another state.
+        let is_before_rescue = |entry: &Entry| entry.term < previous.term + RESCUE_TERMS;
+        let entries: Run = entries.as_slice().iter().take_while(is_before_rescue).collect();
+        let Some(term) = entries.as_slice().iter().last().map(|entry| entry.term) else { return };
+        let end = EntryId { term, index: previous.index + entries.as_slice().len() as u64 };
+        // Without what followed that rescue, the lender's log may be the earlier of the two.
+        let last = self.consensus.last();
+        let may_be_earlier = message.term >= last.term + RESCUE_TERMS / 2;
+        let would_go_back = may_be_earlier && end < last && !self.consensus.holds(end);
+        if would_go_back || !self.consensus.holds(previous) || !self.is_quarantined() {
             return;
         }
         let term = message.term.max(self.consensus.term());
@@ -157,6 +165,6 @@ impl Replica {
         self.consensus.take_messages(self.replicated, |_, _| {});
         self.consensus.forget_leader();
         self.record_changes(env, out);
-        self.loan = Some(Loan::new(loan.lender, previous.index + count, env.now));
+        self.loan = Some(Loan::new(loan.lender, end.index, env.now));
     }
 }

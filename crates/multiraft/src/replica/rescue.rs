@@ -19,7 +19,7 @@ use super::leadership::Leadership;
 use crate::HighWater;
 use crate::env::Env;
 use crate::format::run::EntryKind;
-use crate::membership::{Membership, RESCUE_SERIALS, ReplicaId};
+use crate::membership::{Membership, ReplicaId};
 use crate::numbers::Term;
 use crate::outbox::Outbox;
 
@@ -29,7 +29,9 @@ struct Leap {
     serials: u32,
 }
 
-const PAST_A_SURVIVOR: Leap = Leap { terms: 1 << 20, serials: RESCUE_SERIALS };
+/// The terms of a log leap so far at each rescue, and nowhere else.
+pub const RESCUE_TERMS: u64 = 1 << 20;
+const PAST_A_SURVIVOR: Leap = Leap { terms: RESCUE_TERMS, serials: 1 << 16 };
 /// With nothing left to go by, it allows for 255 earlier rescues.
 const FROM_NOTHING: Leap = Leap { terms: 1 << 28, serials: 1 << 24 };
 

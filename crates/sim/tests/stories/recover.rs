@@ -125,6 +125,28 @@ fn a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read() {
     });
 }
 
+/// B goes on alone without A's last write. Then B is damaged, and A returns.
+#[test]
+fn a_copy_takes_nothing_that_was_logged_after_a_rescue_that_passed_it_over() {
+    each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [a, b, c] = fill(sim);
+        let cut = sim.inject(sim.isolation(b));
+        append(sim, ROOM, "on a");
+        sim.inject(Fault::Wipe(c));
+        let absence = sim.inject(Fault::Kill(a));
+        sim.run_for(secs(2));
+        sim.inject(Fault::Reset(a, b));
+        sim.heal(&cut);
+        sim.recover_shards();
+        sim.run_for(secs(5));
+        append(sim, ROOM, "after the rescue");
+        stop_for_damage(sim, b);
+        sim.heal(&absence);
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "on a"]);
+    });
+}
+
 /// Returns a node that knows its own removal to be committed, and has just started. All others are
 /// down. Slow reads kept it and its leader from applying that.
 fn leave_a_copy_that_holds_its_removal(sim: &mut Sim, reads: Duration) -> NodeId {
