@@ -121,7 +121,7 @@ fn a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read() {
             sim.run_for(secs(10));
         }
         recover(sim);
-        assert_eq!(sim.read_log(ROOM), ["old"]);
+        assert_eq!(sim.read_log(ROOM), ["old", "on a alone"]);
     });
 }
 
