@@ -13,8 +13,16 @@ it may win before the map reaches it, and a paused leader holds no election.
 Nor was the leader enough to go by. One keeps its place while a disk that every majority needs has hung, and that time still counted. So the
 measure also stands still unless a majority of the voters are in reach, with disks that are not stalled.
 
-**Tests.** The stories `time_without_a_majority_does_not_age_records`, `time_in_which_every_replica_is_paused_does_not_age_records` and
-`time_in_which_a_leader_waits_for_a_hung_disk_does_not_age_records`.
+**What failed.** That alone stopped the time of a shard that worked. A busy disk whose every sync outlasts `disk_stall_after` is stalled without a break,
+so with two of them nothing ever expired. A leader's measure now runs again whenever it applies a command, until the next review. In case its own
+stalled disk then hangs, a node reviews its replicas when it has waited 4 s, 8 s and so on.
 
-**Cost.** Records and request ids expire later, by the length of each election, pause and stall of a majority's disks. The time that it
-takes to notice an outage still counts, and a hung disk is noticed only once something is written to it.
+**Tests.** The stories `time_without_a_majority_does_not_age_records`, `time_in_which_every_replica_is_paused_does_not_age_records`,
+`time_in_which_a_leader_waits_for_a_hung_disk_does_not_age_records`, `records_expire_in_a_shard_that_takes_writes_on_stalled_disks` and
+`they_stop_ageing_once_a_stalled_disk_hangs`.
+
+**Cost.** Records and request ids expire later, by the length of each election and pause, and by up to that of each stall of a majority's disks.
+A node whose disk hangs makes a few more reviews.
+
+**What is left.** The time that it takes to notice an outage still counts, and a hung disk is noticed only once something is written to it. That is
+a known issue: `nor_does_time_in_which_nothing_is_written_to_the_hung_disks`. To close it, an idle node would have to sync now and then. We have not tried that.

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use flotilla_sim::{Fault, Shape, Sim, secs};
+use flotilla_known_issue::known_issue;
+use flotilla_sim::{Fault, Shape, Sim, WriteNo, ms, secs};
 use flotilla_types::{MaxAgeRule, Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, each_seed};
 
 fn set_for_all(sim: &mut Sim, max_age: Duration) {
     sim.set_max_ages(vec![MaxAgeRule { prefix: "".into(), log: None, max_age }]);
+}
+
+fn new_delete(sim: &mut Sim) -> WriteNo {
+    sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![Mutation::Delete { key: "key".into() }])
 }
 
 #[test]
@@ -84,12 +89,80 @@ fn time_in_which_a_leader_waits_for_a_hung_disk_does_not_age_records() {
             sim.inject(Fault::HungDisk(nodes[hung]));
             if is_written_to {
                 sim.run_for(secs(5));
-                let delete = vec![Mutation::Delete { key: "key".into() }];
-                let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), delete);
+                let write = new_delete(sim);
                 sim.send_to(nodes[0], write);
             }
         };
         outage_does_not_count(outage, false);
+    }
+}
+
+fn hang_two_idle_disks(sim: &mut Sim, nodes: [NodeId; 3]) {
+    sim.run_for(secs(3));
+    nodes[1..].iter().for_each(|&node| _ = sim.inject(Fault::HungDisk(node)));
+}
+
+#[test]
+#[known_issue("Records age while hung disks go unnoticed")]
+fn nor_does_time_in_which_nothing_is_written_to_the_hung_disks() {
+    outage_does_not_count(hang_two_idle_disks, false);
+}
+
+#[test]
+fn a_longer_rule_saves_records_from_hung_disks_that_had_gone_unnoticed() {
+    outage_does_not_count(hang_two_idle_disks, true);
+}
+
+/// Every sync of the followers outlasts `disk_stall_after`, and the next always waits behind it.
+#[test]
+fn records_expire_in_a_shard_that_takes_writes_on_stalled_disks() {
+    let mut shape = Shape::plain(3, 2);
+    shape.config.disk_stall_after = ms(100);
+    each_seed(shape, |sim| {
+        set_for_all(sim, secs(20));
+        append(sim, ROOM, "old");
+        let [leader, followers @ ..] = cast(sim, ROOM);
+        followers.into_iter().for_each(|node| _ = sim.inject(Fault::SlowDisk(node, ms(600))));
+        let keep_writing = |_| {
+            let write = new_delete(sim);
+            sim.send_to(leader, write);
+            sim.run_for(ms(50));
+            write
+        };
+        let writes: Vec<_> = (0..1200).map(keep_writing).collect();
+        assert!(writes[..1100].iter().all(|&write| sim.is_acknowledged(write)), "the shard is up");
+        assert!(sim.read_log(ROOM).is_empty(), "a record is three times its maximum age");
+    });
+}
+
+#[test]
+fn they_stop_ageing_once_a_stalled_disk_hangs() {
+    for (nodes, hung) in [(3, 0), (3, 1), (1, 0)] {
+        let mut shape = Shape::plain(nodes, 2);
+        shape.config.disk_stall_after = ms(100);
+        each_seed(shape, |sim| {
+            set_for_all(sim, secs(30));
+            append(sim, ROOM, "kept");
+            let mut nodes = sim.nodes();
+            nodes.sort_by_key(|node| sim.leader(ROOM) != Some(*node));
+            nodes.iter().skip(2).for_each(|&node| _ = sim.inject(Fault::Kill(node)));
+            sim.run_for(secs(2));
+            nodes.iter().for_each(|&node| _ = sim.inject(Fault::SlowDisk(node, ms(600))));
+            for step in 0..200 {
+                if step == 100 {
+                    sim.inject(Fault::HungDisk(nodes[hung]));
+                }
+                let write = new_delete(sim);
+                sim.send_to(sim.leader(ROOM).unwrap_or(nodes[0]), write);
+                sim.run_for(ms(50));
+            }
+            sim.run_for(secs(40));
+            sim.heal_all();
+            sim.run_for(secs(5));
+            set_for_all(sim, secs(3600));
+            sim.run_for(secs(5));
+            assert_eq!(sim.read_log(ROOM), ["kept"]);
+        });
     }
 }
 
