@@ -22,9 +22,3 @@ acknowledged, so the change was undone. `a_write_that_is_acknowledged_beside_a_l
 | The voters are changing | The model shows that a rebase then loses data: `RebaseWhileMembersChange` |
 | The two are overloaded | A choice. Rebases would add to the load. A limit on that wait was not tried |
 | Neither has the current state | A write's outcome needs the state, and the tail that must be applied first has no bound |
-
-## A replay that never ends
-
-A replay reads one segment of the tail at a time, and each checkpoint adds one, however little was written. If a read takes longer than the time between checkpoints, the voter
-stays log-only, so the stalls above stay within reach: `a_voter_with_slow_reads_becomes_complete_under_a_light_load`. Reading several segments at once would not be enough, since
-the voter must also come within two checkpoints of the end. Keeping a small tail in memory during a replay should do it, but needs a bound for the whole node. Neither was tried.
