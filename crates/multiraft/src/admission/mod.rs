@@ -170,3 +170,23 @@ impl Drop for Admitted {
         self.settle();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_known_issue::known_issue;
+
+    use super::*;
+
+    /// The second shrinks the share of the first to less than that holds already.
+    #[test]
+    #[known_issue("Calls that are forwarded to a silent leader can still crowd out others")]
+    fn calls_of_two_connections_to_a_silent_leader_leave_room_for_another() {
+        let admission = Admission::new(Load { requests: LEAST_REQUEST_LIMIT, bytes: 16 << 20 });
+        let (silent, sound) = (NodeId(1), NodeId(2));
+        let accounts = [(); 2].map(|()| admission.open_account());
+        let calls = accounts.iter().flat_map(|it| std::iter::repeat_n(it, 3000));
+        let _held: Vec<_> = calls.map(|it| it.forward(silent, OVERHEAD_BYTES)).collect();
+        let refusals = accounts.each_ref().map(|it| it.forward(sound, OVERHEAD_BYTES).err());
+        assert_eq!(refusals, [None; 2]);
+    }
+}

@@ -1,5 +1,6 @@
 //! A replica that is too far behind to wait for votes with its log alone.
 
+use flotilla_known_issue::known_issue;
 use flotilla_multiraft::{ShardReport, StopReason};
 use flotilla_shard::Slot;
 use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
@@ -755,4 +756,37 @@ fn a_voter_whose_old_state_stays_unreadable_does_not_ask_for_its_gap_again() {
         let asks = |sim: &mut Sim| report(sim, log_only).gap_filled_to.is_some();
         assert!(!sim.run_until(ms(10), secs(20), asks));
     });
+}
+
+/// The leader's restart ends the snapshot that it may have read before its own damage.
+fn resumes_from_the_gap_alone(has_met_a_read_error: bool) {
+    tell(with_a_long_log(), |sim| {
+        append(sim, ROOM, "old");
+        sim.run_for(secs(40));
+        let [gone, complete, behind] = cast(sim, ROOM);
+        let slow = leave_behind(sim, behind);
+        if has_met_a_read_error {
+            sim.stop_replica(behind, ROOM, StopReason::Damaged);
+        }
+        sim.inject(Fault::PowerLoss(gone));
+        assert!(takes_a_write_within(sim, 5) && is_log_only(sim, behind));
+        sim.spoil(complete, ROOM, StopReason::Damaged);
+        sim.stop_replica(complete, ROOM, StopReason::Damaged);
+        sim.run_for(secs(3));
+        restart(sim, complete);
+        sim.run_for(secs(3));
+        sim.heal(&slow);
+        assert!(takes_a_write_within(sim, 5), "the shard stays down");
+    });
+}
+
+#[test]
+fn a_damaged_leader_still_fills_a_gap_after_a_restart() {
+    resumes_from_the_gap_alone(false);
+}
+
+#[test]
+#[known_issue("A read error just before a rebase is not tried again")]
+fn a_voter_takes_its_gap_once_a_read_error_from_before_its_rebase_has_passed() {
+    resumes_from_the_gap_alone(true);
 }
