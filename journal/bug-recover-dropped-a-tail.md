@@ -32,3 +32,7 @@ ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from
 
 No format changed. `recover` takes 5 s longer for each round of lenders in which some entries do not follow on. Entries that the WAL has
 recycled are in no log, and cannot be borrowed.
+
+**Still open.** `recover` cannot tell a loan whose entries do not follow on from one that is only held up, and goes on after 5 s in both
+cases. A borrower that restarts forgets its loan, and one that is stopped or still knows a leader never begins it. No fix has been tried.
+`recover::so_does_a_loan_that_stands_still_for_a_while` and the three after it are expected to fail.

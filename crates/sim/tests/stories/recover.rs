@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
 use flotilla_multiraft::{HighWater, Host, ShardReport};
-use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, ms, secs};
+use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, Trap, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, append_many, cast, each_seed};
@@ -144,6 +144,102 @@ fn a_copy_takes_nothing_that_was_logged_after_a_rescue_that_passed_it_over() {
         sim.heal(&absence);
         recover(sim);
         assert_eq!(sim.read_log(ROOM), ["old", "on a"]);
+    });
+}
+
+/// B logs a write that nobody else has, and A leads in its place. B is rescued, and then damaged.
+#[test]
+fn nor_does_it_take_a_deposed_leaders_entries_over_acknowledged_ones() {
+    each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [b, one, other] = fill(sim);
+        sim.inject(sim.isolation(b));
+        let stale = sim.new_append(ROOM, "never committed");
+        sim.send_to(b, stale);
+        let leads = |sim: &Sim, node| {
+            sim.replicas(ROOM).any(|(at, it)| at == node && it.leader == Some(node))
+        };
+        assert!(sim.run_until(ms(1) / 20, secs(10), |sim| leads(sim, one) || leads(sim, other)));
+        let (a, c) = if leads(sim, one) { (one, other) } else { (other, one) };
+        // At once, so that A's disk does not say that anything of its term is committed.
+        let write = sim.new_append(ROOM, "on a");
+        sim.send_to(a, write);
+        assert!(sim.run_until(ms(1) / 20, secs(10), |sim| sim.is_acknowledged(write)));
+        sim.inject(Fault::PowerLoss(a));
+        sim.inject(Fault::Wipe(c));
+        sim.run_for(secs(5));
+        sim.recover_shards();
+        sim.run_for(secs(5));
+        assert_eq!(sim.read_log(ROOM), ["old", "never committed"]);
+        stop_for_damage(sim, b);
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "on a"]);
+    });
+}
+
+/// Only a damaged replica's WAL has the last 50 writes. `mishap` is given its node, and the old copy's.
+fn recover_with_a_loan(mishap: impl Fn(&mut Sim, NodeId, NodeId)) {
+    each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [lost, damaged, old] = fill(sim);
+        sim.back_up(old);
+        (0..50).for_each(|number| append(sim, ROOM, &format!("{number:09000}")));
+        sim.run_for(ms(500));
+        sim.inject(Fault::Wipe(lost));
+        sim.inject(Fault::Restore(old, Restore::Blocks));
+        stop_for_damage(sim, damaged);
+        sim.heal_all();
+        sim.run_for(secs(10));
+        mishap(sim, damaged, old);
+        sim.recover_shards();
+        // A restart stands for an upgrade.
+        sim.run_for(secs(1));
+        sim.inject(Fault::Kill(old));
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM).len(), 51);
+    });
+}
+
+#[test]
+fn an_undisturbed_loan_keeps_every_write() {
+    recover_with_a_loan(|_, _, _| {});
+}
+
+#[test]
+#[known_issue("Recovery goes on without entries that it has failed to borrow")]
+fn so_does_a_loan_that_stands_still_for_a_while() {
+    recover_with_a_loan(|sim, lender, borrower| {
+        sim.inject(Fault::partition(&[lender], &[borrower]));
+    });
+}
+
+#[test]
+#[known_issue("Recovery goes on without entries that it has failed to borrow")]
+fn so_does_a_loan_whose_borrower_restarts() {
+    recover_with_a_loan(|sim, _, borrower| {
+        sim.inject(Fault::Trap(borrower, Trap::PowerCut { operations: 0, everywhere: false }));
+    });
+}
+
+#[test]
+#[known_issue("Recovery goes on without entries that it has failed to borrow")]
+fn so_does_a_loan_to_a_copy_that_awaits_an_upgrade() {
+    recover_with_a_loan(|sim, _, borrower| sim.stop_replica(borrower, ROOM, Malformed));
+}
+
+#[test]
+#[known_issue("Recovery goes on without entries that it has failed to borrow")]
+fn so_does_a_loan_to_a_voter_that_has_yet_to_miss_its_leader() {
+    each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [a, b, c] = fill(sim);
+        sim.inject(Fault::one_way(&[a], &[c]));
+        append(sim, ROOM, "new");
+        sim.run_for(ms(20));
+        stop_for_damage(sim, b);
+        sim.inject(Fault::Wipe(a));
+        // As by an earlier run that was interrupted.
+        sim.fence(ROOM, vec![b]);
+        sim.recover_shards();
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "new"]);
     });
 }
 
