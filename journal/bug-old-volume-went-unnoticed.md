@@ -25,6 +25,8 @@ A volume that returns after the node has served without it needs both peers of e
 
 **What failed.** The stamp is set back with a restored log, so at first a second, later snapshot passed for honest, and served an old value. The directory now
 draws a number when it finds itself outrun, and the stamp's name for its life includes that: `nor_does_a_later_snapshot_that_is_tried_after_an_earlier_one`.
+A snapshot from before the first write then passed for a new life, and a founder made voters out of it. So a founder takes a stamp of any other name
+for a later one: `nor_does_one_from_before_the_first_write_that_is_tried_after_a_later_one`.
 
 **What is left.** The stamp is gone with the machine, and after a power loss it may trail by half a minute. If it cannot be reached when a new life
 begins or a volume is restored, and can be at a later start, it raises one needless suspicion. See [what no node can know](what-no-node-can-know.md).
