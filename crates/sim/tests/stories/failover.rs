@@ -322,3 +322,25 @@ fn catch_up_from_the_wal_leaves_out_entries_that_were_replaced() {
         assert_eq!(sim.read_log(ROOM), ["in its place"]);
     });
 }
+
+/// Beats still come from the deaf nodes, and echo nothing new. That must not pass for slow links.
+#[test]
+fn two_voters_elect_though_their_candidate_and_most_neighbours_stop_hearing_them() {
+    tell(Shape::plain(6, 40), |sim| {
+        let voters = cast(sim, ROOM);
+        let term = |sim: &Sim, node| sim.host(node).unwrap().shard_report(ROOM).unwrap().term;
+        let old = term(sim, voters[0]);
+        let newer = |sim: &Sim| voters.into_iter().filter(|&it| term(sim, it) > old).collect();
+        let cuts = voters.map(|node| sim.inject(sim.isolation(node)));
+        sim.run_for(secs(3));
+        cuts.iter().for_each(|cut| sim.heal(cut));
+        assert!(sim.run_until(ms(1) / 20, secs(5), |sim| !Vec::is_empty(&newer(sim))));
+        let candidate = newer(sim)[0];
+        assert!(sim.run_until(ms(1) / 20, secs(5), |sim| newer(sim).len() == 3));
+
+        let is_unheard = |node: &_| voters.contains(node) && *node != candidate;
+        let (unheard, deaf): (Vec<_>, Vec<_>) = sim.nodes().into_iter().partition(is_unheard);
+        sim.inject(Fault::one_way(&unheard, &deaf));
+        assert!(sim.expect_progress());
+    });
+}
