@@ -18,3 +18,6 @@ for which the simulator's frames now arrive in pieces; and `the_host_is_told_of_
 
 **Cost.** A leader whose link alone crawls is replaced up to 1.5 s later if it is sending large frames, and up to 30 s later if a second node's link was about as narrow when its last such frame came, under 30 s before.
 No format changed. A frame that takes over 30 s, which is 1 MiB at 280 kbit/s, is still taken for silence, and so is one of under 64 KiB that takes 750 ms.
+
+It also brought a stall that is still open (seed 610004167). A node whose own link is narrow, and which two neighbours send large frames, takes the long excuse and
+adds it to its echoes, so nobody replaces it. The fix stays, since the old bug needed no fault and never ended. The senders could cap that excuse while another of their links is prompt.
