@@ -21,3 +21,4 @@ No format changed. A frame that takes over 30 s, which is 1 MiB at 280 kbit/s, i
 
 It also brought a stall that is still open (seed 610004167). A node whose own link is narrow, and which two neighbours send large frames, takes the long excuse and
 adds it to its echoes, so nobody replaces it. The fix stays, since the old bug needed no fault and never ended. The senders could cap that excuse while another of their links is prompt.
+Counting only a link that was slow before the present frame began was tried. It mended four of the story's five runs and not the seed, and was dropped.
