@@ -20,5 +20,6 @@ Storing the gap as more of the tail was weighed. It writes everything once more,
 **Cost.** `Stopped` has two more fields in version 4 of the link protocol, which version 3 refuses. Nothing on disk changed.
 While gaps are being closed, checkpoints may follow each other by 400 ms. A node grants no catch-up while 8 MiB of gaps wait to be applied.
 A part of a gap that the voter drops, as while it tries to replace its leader, is sent again after 5 s. Most rebases no longer cost a snapshot.
+A gap can be larger than a snapshot, though. Where a log-only voter dies and the third replica has missed 200 MB, at 200 Mbit/s, writes waited 10.2 s, and had waited 7.4.
 
 **What is left.** If the WAL has lost the gap too, the shard still depends on one readable state, as it would with no rebase.
