@@ -11,3 +11,6 @@
 **Tests.** `a_shard_is_not_passed_round_among_nodes_whose_reads_are_equally_slow`, and the table in `balance/tests.rs`.
 
 **Cost.** A slow successor whose other shards make it seem quick keeps the shard for up to 2 s.
+
+**What is left.** With real processes the same case still stalled one shard for 6.5 s, in one run of three. Both slow nodes gave their shards away for stalled reads, and three shards
+had no leader for seconds. Why is not known. Two stories with slow syncs and reads on two nodes did not show it.
