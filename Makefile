@@ -8,7 +8,7 @@ DURATION := 1h
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls faults client-faults faults-tool bench fuzz demo audit tools
+.PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -25,7 +25,7 @@ test: tools
 	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-fail-fast
 	@if command -v promtool >/dev/null; then $(stage) promtool test rules deploy/alerts.test.yml; \
 	 else echo "Not running the alert rules' tests, which need Prometheus's promtool."; fi
-	$(stage) $(MAKE) build target/venv/installed faults-tool
+	$(stage) $(MAKE) build drivers faults-tool
 	$(MAKE) test-clients
 	$(MAKE) test-faults
 
@@ -64,21 +64,12 @@ fixtures: build
 	crates/cli/tests/fixtures/make.sh target/release/flotilla crates/cli/tests/fixtures/v4
 	UPDATE_EXPECT=1 cargo test $(CARGO_FLAGS) --workspace --lib --test shard -- keep_their_bytes keeps_its_bytes
 
-# The judge's own tests, and then each fault once.
-test-faults: faults-tool
+# The judge's own tests, and then the runs in faults/runs.txt, side by side. MATCH=churn makes only those that name it.
+test-faults: build faults-tool drivers
 	! gofmt -l faults | grep .
 	$(stage) go -C faults vet ./...
 	$(stage) go -C faults test ./...
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only clone-across-a-cut'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only unsynced-majority'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only far-behind,bad-block'
-	$(stage) $(MAKE) client-faults FAULT_FLAGS='-quick -hold 7s -parallel 5'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only crawling-link,lossy-link,slow-voter,slow-applier,rolling-restart'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only restart-while-away,rationed-catch-up'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 5 -rooms 8 -rate 2000 -only read-flood,stutter-beside-dead'
-	$(stage) $(MAKE) faults DURATION=0 SEED=1 FAULT_FLAGS='-nodes 3 -rooms 8 -rate 2000 -only slow-disk-beside-dead -known-issue "A slow disk that has fallen behind stops writes when it is needed" -sometimes'
-	$(stage) $(MAKE) client-faults FAULT_FLAGS='-only crowded-link -known-issue "A crowded link delays small calls" -sometimes'
+	target/release/faults suite -limit $(STAGE_LIMIT) -match '$(MATCH)' -- $(CLIENTS)
 
 # The runs for known issues that need too many minutes or cores for `make test`. Most need the cores to be busy.
 known-stalls: run := target/release/faults run -seed 1 -sometimes
@@ -93,13 +84,17 @@ faults: build faults-tool
 	target/release/faults run -duration $(DURATION) $(if $(SEED),-seed $(SEED)) $(FAULT_FLAGS)
 
 # Runs the same faults against every shipped client: see faults/README.md.
-client-faults: build faults-tool target/venv/installed
+client-faults: build faults-tool drivers
+	target/release/faults clients $(CLIENTS) $(FAULT_FLAGS)
+
+CLIENTS := -command-line command=target/release/flotilla \
+  -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
+  -driver 'python=target/venv/bin/python -B clients/python/tests/driver.py blocking' \
+  -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio'
+
+drivers: tools target/venv/installed
 	cargo build $(CARGO_FLAGS) --package flotilla --package flotilla-client --example driver
 	go -C clients/go build -o ../../target/release/go-driver ./internal/driver
-	target/release/faults clients -command-line command=target/release/flotilla \
-	  -driver rust=target/release/examples/driver -driver go=target/release/go-driver \
-	  -driver 'python=target/venv/bin/python -B clients/python/tests/driver.py blocking' \
-	  -driver 'asyncio=target/venv/bin/python -B clients/python/tests/driver.py asyncio' $(FAULT_FLAGS)
 
 # Times failover, restarts, catch-up and overload: see docs/resilience.md.
 drills: build faults-tool

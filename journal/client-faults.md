@@ -42,7 +42,7 @@ The old Python client only stalled in `silent-rack` when its first node was in t
 **Starved of CPU, the suite does not pass.** At a load of about 200, 7 of 33 scenarios failed, and at 250 to 380, 6 did. All were late, by up to 3.7 s, but for
 one large call that timed out and one count of retries. Two causes were the suite's own, and were corrected: it counted its queue for starting commands, and
 the time that a driver took to make its calls. One was Python copying an oversized batch. The rest are put down to starvation, which is inferred:
-the scenarios with two faults take 3 to 4.5 s at best, and so have little to spare. They are not in `make test`. The short form can fail too: in one run at a load
+the scenarios with two faults take 3 to 4.5 s at best, and so have little to spare. They are in `make test` all the same, on cores of their own. The short form can fail too: in one run at a load
 of 165, `silent-rack` was late for the command line, and `large-batch` and `oversized` for Go. A starved suite probably carries less than a link's rate.
 
 Python is now slower when it alone is cut off from a leader: 2 s, where it used to forward everything. That is the price of routing.

@@ -5,7 +5,7 @@ cd "$(dirname "$0")/.."
 export LC_ALL=C
 
 listed=$(sed -n '/^## Known issues/,/^## /s/^- \*\*\([^*]*\)\.\*\*.*/\1/p' README.md | sort)
-marked=$(grep -rhozE --include='*.rs' --include='*.go' --include='*.py' --include=Makefile \
+marked=$(grep -rhozE --include='*.rs' --include='*.go' --include='*.py' --include=Makefile --include=runs.txt \
   '(known_issue\(|knownIssue\(t, |-known-issue )\s*"[^"]+"' Makefile clients crates examples faults |
   tr -d '\n' | tr '\0' '\n' | cut -d'"' -f2 | grep -vxE 'Title|An example' | sort -u || true)
 

@@ -66,7 +66,7 @@ func parseClientRun(args []string) (*clientRun, error) {
 	flags.StringVar(&r.out, "out", "target/faults", "where scenarios that do not pass leave the nodes' logs")
 	flags.DurationVar(&r.Hold, "hold", 20*time.Second, "how long a fault lasts")
 	flags.IntVar(&r.parallel, "parallel", 4, "scenarios at once")
-	quick := flags.Bool("quick", false, "only the scenarios of `make test`")
+	quick := flags.Bool("quick", false, "only one or two scenarios of each kind")
 	only := flags.String("only", "", "scenarios to play, with commas")
 	add := func(isCommandLine bool) func(string) error {
 		return func(value string) error {
