@@ -55,22 +55,41 @@ func findStalls(record *history.Record) []Stall {
 }
 
 // checkResumption allows a shard with a majority 5 s from the latest change in the cluster's condition.
+// A change that only continues a fault does not count, unless it gives the shard its majority back.
 func checkResumption(record *history.Record, stalls []Stall, maxStall time.Duration, found *findings) {
 	for _, stall := range stalls {
 		if len(record.Conditions) == 0 && maxStall > 0 && stall.Length() > maxStall {
 			found.add(Resumes, stall.From, "", "shard %d took no write for %v", stall.Shard, stall.Length())
 		}
-		for i, condition := range record.Conditions {
-			from, to := max(stall.From, condition.At), min(stall.To, conditionEnd(record, i))
-			if to-from <= ResumeWithin {
+		for first := 0; first < len(record.Conditions) && stall.Length() > ResumeWithin; first++ {
+			from := max(stall.From, record.Conditions[first].At)
+			if from >= conditionEnd(record, first) {
 				continue
 			}
-			if nodes := possibleReplicas(record, stall.Shard, from, to); condition.HasMajority(nodes) {
-				found.add(Resumes, from, "", "shard %d on %v took no write for %v after %q (%v in all)",
-					stall.Shard, nodes, to-from, condition.Change, stall.Length())
+			last := lastOwed(record, stall, first)
+			if last < first {
+				continue
 			}
+			if to := min(stall.To, conditionEnd(record, last)); to-from > ResumeWithin {
+				found.add(Resumes, from, "", "shard %d on %v took no write for %v after %q (%v in all)", stall.Shard,
+					possibleReplicas(record, stall.Shard, from, to), to-from, record.Conditions[first].Change, stall.Length())
+			}
+			first = last
 		}
 	}
+}
+
+// lastOwed returns the last of the conditions that continue the first, with no break in the stalled shard's majority.
+// It is the one before the first if that has none.
+func lastOwed(record *history.Record, stall Stall, first int) int {
+	i := first
+	for ; i < len(record.Conditions) && (i == first || record.Conditions[i].Continues); i++ {
+		from, to := max(stall.From, record.Conditions[i].At), min(stall.To, conditionEnd(record, i))
+		if from > to || !record.Conditions[i].HasMajority(possibleReplicas(record, stall.Shard, from, to)) {
+			break
+		}
+	}
+	return i - 1
 }
 
 // checkMinoritiesAreSilent finds requests that were both made and answered while their shard had no majority.

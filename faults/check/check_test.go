@@ -73,6 +73,10 @@ var doctorings = []struct {
 	{PositionsRise, "a counter that falls", func(s *story) { reply(s.Probes[0]).Effects[0].Version = 9 }},
 
 	{Resumes, "a slow failover", func(s *story) { reply(s.Probes[2]).Received = 18100 * time.Millisecond }},
+	{Resumes, "a slow failover while a fault comes and goes", func(s *story) {
+		s.Conditions = append(s.Conditions, history.Condition{At: 16 * time.Second, Continues: true})
+		reply(s.Probes[2]).Received = 18100 * time.Millisecond
+	}},
 	{Resumes, "a shard that never resumes", func(s *story) { s.Probes = s.Probes[:2]; s.probe(time.Minute, history.NotApplied) }},
 	{NeedsMajority, "a write to a minority", func(s *story) { s.probe(5*time.Second, history.Done) }},
 	{NeedsMajority, "a right answer from a minority", func(s *story) {
@@ -144,5 +148,15 @@ func TestAFailureCanBeSavedCheckedAgainAndDrawn(t *testing.T) {
 	}
 	if err := DrawTimeline(&timeline, loaded, All(loaded, unhurried)); err != nil || !strings.Contains(timeline.String(), string(Durable)) {
 		t.Errorf("no picture of the run: %v", err)
+	}
+}
+
+func TestOnlyANewFailureOrTheReturnOfAMajorityStartsTheTimeAgain(t *testing.T) {
+	s := honestStory()
+	s.Conditions[2].Continues = true
+	s.Conditions = append(s.Conditions, history.Condition{At: 16 * time.Second})
+	reply(s.Probes[2]).Received = 20 * time.Second
+	if verdict := All(&s.Record, Options{SearchTime: time.Minute}); !verdict.Passed() {
+		t.Error(verdict.Violations)
 	}
 }

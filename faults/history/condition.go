@@ -7,6 +7,8 @@ import "slices"
 type Condition struct {
 	At     Time
 	Change string
+	// It is the next step of a fault that comes and goes, and no new failure.
+	Continues bool `json:",omitempty"`
 	Harm
 }
 

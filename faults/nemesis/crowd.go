@@ -21,8 +21,7 @@ func crowd(t *turn) {
 	expect("followers of", client.Fill(mob.Follow))
 	t.hold()
 
-	// A full node keeps its leadership, so no shard is owed service.
-	t.note(doubtful(t.Cluster.Members...), "filling %v with connections and calls", t.victim)
+	t.note(doubtful(t.victim), "filling %v with connections and calls", t.victim)
 	expect("connections to", client.Fill(mob.Connect))
 	expect("calls to", client.Fill(mob.Call))
 	expect("a health check of", mob.CheckHealth())

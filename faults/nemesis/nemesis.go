@@ -124,7 +124,7 @@ func (n *Nemesis) declare(t *turn, change string, harm history.Harm) {
 			delete(n.harm, t)
 		}
 	}
-	n.condition = history.Condition{At: n.Load.Now(), Change: change, Harm: sum}
+	n.condition = history.Condition{At: n.Load.Now(), Change: change, Continues: t != nil && t.continues, Harm: sum}
 	n.Load.Edit(func(record *history.Record) { record.Conditions = append(record.Conditions, n.condition) })
 	fmt.Fprintf(n.Log, "%s %8.3fs %s\n", time.Now().UTC().Format("15:04:05.000"), n.condition.At.Seconds(), change)
 }

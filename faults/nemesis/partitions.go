@@ -4,8 +4,10 @@ package nemesis
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
+	"flotilla/faults/check"
 	"flotilla/faults/cluster"
 	"flotilla/faults/history"
 	"flotilla/faults/network"
@@ -82,10 +84,26 @@ func partitionOneWay(t *turn) {
 }
 
 // flap cuts the victim off again and again, for about as long as it takes to be suspected.
+// That is one failure, and it goes on until each shard with a majority has served, or has clearly broken its promise to.
 func flap(t *turn) {
-	for range 3 + t.dice.IntN(3) {
+	poor := bothWays(t.alone(), t.Cluster.Members).pairs()
+	t.note(history.Harm{Poor: poor}, "%v comes and goes", t.victim)
+	t.continues = true
+	defer func() { t.continues = false }()
+	cutBriefly := func() {
 		t.partition(bothWays(t.alone(), t.others()), func() { time.Sleep(t.between(0, 1200*time.Millisecond)) })
 		time.Sleep(t.between(0, 400*time.Millisecond))
+	}
+	began := t.Load.Now()
+	for range 3 + t.dice.IntN(3) {
+		cutBriefly()
+	}
+	for since := max(began, t.Load.Now()-time.Second); t.Load.Now() < since+check.ResumeWithin+time.Second; cutBriefly() {
+		harm := t.currentCondition().Harm
+		harm.Poor = slices.Concat(harm.Poor, poor)
+		if len(t.waitingShards(harm, since)) == 0 {
+			return
+		}
 	}
 }
 

@@ -22,6 +22,8 @@ type turn struct {
 	victim *cluster.Node
 	dice   *rand.Rand
 	err    error
+	// What it notes does not start the time that the shards are allowed again.
+	continues bool
 	// Values that the victim's engine is known to hold.
 	markers, markerRooms []string
 	// Settings that a node must have whatever else the turn gives it.
