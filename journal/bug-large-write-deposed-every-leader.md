@@ -19,6 +19,11 @@ for which the simulator's frames now arrive in pieces; and `the_host_is_told_of_
 **Cost.** A leader whose link alone crawls is replaced up to 1.5 s later if it is sending large frames, and up to 30 s later if a second node's link was about as narrow when its last such frame came, under 30 s before.
 No format changed. A frame that takes over 30 s, which is 1 MiB at 280 kbit/s, is still taken for silence, and so is one of under 64 KiB that takes 750 ms.
 
-It also brought a stall that is still open (seed 610004167). A node whose own link is narrow, and which two neighbours send large frames, takes the long excuse and
-adds it to its echoes, so nobody replaces it. The fix stays, since the old bug needed no fault and never ended. The senders could cap that excuse while another of their links is prompt.
-Counting only a link that was slow before the present frame began was tried. It mended four of the story's five runs and not the seed, and was dropped.
+## A narrow node kept leading while two neighbours sent it large writes
+
+The fix brought this stall (seed 610004167). Both of the node's links seemed as slow, so it took the long excuse and added it to its echoes, and nobody replaced it for 30 s.
+It cannot tell that from links that are all narrow, but the senders can. A frame now says how much of its echo is an excuse, and a sender that has a prompt link to
+another node allows only the short one. Test: `a_leader_whose_link_is_too_narrow_for_what_two_neighbours_send_is_replaced`. The seed passes.
+
+That takes 16 bits of the flags which were zero, and which earlier builds ignore, so the two kinds still work together. The narrow node hears that it was replaced only once a frame has crossed.
+Counting only a link that was slow before the present frame began was tried first. It mended four of the story's five runs and not the seed.

@@ -150,6 +150,7 @@ impl Link {
         LiveHeader {
             number: self.sent,
             echo: self.echo + self.excused,
+            excused: self.excused,
             hears_you,
             resync,
             beat,

@@ -5,7 +5,7 @@
 //!              leaders, map version, settled, [want], [grant], sections
 //! bulk frame   stream: 8 bytes, number, sections
 //! flags        from the lowest bit: 5 flags, leader capacity: 5 bits, utilisation: 8 bits,
-//!              storage pressure: 8 bits
+//!              storage pressure: 8 bits, excused time: 16 bits
 //! times        the commit time in microseconds, and the others in milliseconds
 //! ```
 //!
@@ -36,6 +36,8 @@ pub struct LiveHeader {
     pub number: u64,
     /// The awake clock in the last frame that the sender has read. It times the round trip.
     pub echo: Moment,
+    /// How much has been added to that, for the time that large frames took to come.
+    pub excused: Duration,
     /// The sender has heard from the receiver lately. It exposes one-way partitions.
     pub hears_you: bool,
     /// The sender may have missed something, and asks to hear about all shared groups again.
@@ -124,7 +126,8 @@ impl LiveHeader {
             pack(flags)
                 | u64::from(beat.capacity.0) << 5
                 | u64::from(beat.utilisation) << 10
-                | u64::from(beat.pressure) << 18,
+                | u64::from(beat.pressure) << 18
+                | (self.excused.as_millis().min(u16::MAX.into()) as u64) << 26,
             beat.health.pack(),
             beat.wall.0,
             beat.awake.0 / 1000,
@@ -172,7 +175,8 @@ impl LiveHeader {
         let settled = Number(input.varint()?);
         let want = wants.then(|| Want::decode(input)).transpose()?;
         let grant = grants.then(|| Grant::decode(input)).transpose()?;
-        Ok(LiveHeader { number, echo, hears_you, resync, beat, settled, want, grant })
+        let excused = Duration::from_millis(flags >> 26 & 0xffff);
+        Ok(LiveHeader { number, echo, excused, hears_you, resync, beat, settled, want, grant })
     }
 }
 
@@ -264,6 +268,7 @@ mod tests {
         let header = LiveHeader {
             number: 300,
             echo: Moment(2000),
+            excused: Duration::ZERO,
             hears_you: true,
             resync: false,
             beat: Beat {
@@ -287,6 +292,10 @@ mod tests {
         let mut live = Vec::new();
         header.encode(&mut live);
         assert_eq!(LiveHeader::decode(&mut Decoder(&live)), Ok(header));
+        let (excusing, mut bytes) =
+            (LiveHeader { excused: Duration::from_secs(30), ..header }, vec![]);
+        excusing.encode(&mut bytes);
+        assert_eq!(LiveHeader::decode(&mut Decoder(&bytes)), Ok(excusing));
 
         let membership = Membership::founding([1, 2].map(|n| (NodeId(n), Life(9))).into_iter());
         let [from, to] = [0, 1].map(|member| membership.members[member].id);
