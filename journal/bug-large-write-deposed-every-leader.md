@@ -16,7 +16,7 @@ And not comparing the rates. After one link had crawled and been mended, the nex
 **Tests.** The stories `a_large_write_on_*`, `a_leader_whose_link_alone_is_too_narrow_for_a_large_write_is_replaced` and `one_large_frame_on_a_slow_link_is_not_taken_for_silence`,
 for which the simulator's frames now arrive in pieces; and `the_host_is_told_of_a_large_frame_only_while_more_of_it_comes`.
 
-**Cost.** A leader whose link alone crawls is replaced up to 1.5 s later if it is sending large frames, and up to 30 s later if a second node's link was about as narrow when its last such frame came, under 30 s before.
+**Cost.** A leader whose link alone crawls is replaced up to 1.5 s later if it is sending large frames, and up to 30 s later if a second node's link was about as narrow [just before](#what-remains).
 No format changed. A frame that takes over 30 s, which is 1 MiB at 280 kbit/s, is still taken for silence, and so is one of under 64 KiB that takes 750 ms.
 
 ## A narrow node kept leading while two neighbours sent it large writes
@@ -27,3 +27,23 @@ another node allows only the short one. Test: `a_leader_whose_link_is_too_narrow
 
 That takes 16 bits of the flags which were zero, and which earlier builds ignore, so the two kinds still work together. The narrow node hears that it was replaced only once a frame has crossed.
 Counting only a link that was slow before the present frame began was tried first. It mended four of the story's five runs and not the seed.
+
+## A link that had been mended excused the next leader for 30 s
+
+Nobody knows that a link was mended until a large frame crosses it. So a slow link now earns the long excuse only for frames that begin within 2 s, as a prompt retry does.
+An older one needs a second: a third node's, or the same sender's earlier. Test: `a_leader_whose_link_is_too_narrow_is_replaced_though_the_last_one_seems_to_be_so_still`.
+
+Measuring what that would cost showed that the first bug was still there for a client that paused for 4 s or more between tries. The first leader had been given the shard back by then, and each of nine tries
+deposed it again. A node whose large frames were slow is now given nothing by choice for 30 s, and such a write took three tries, with pauses of 4 to 28 s.
+Test: `a_large_write_on_very_narrow_links_succeeds_though_its_retries_are_far_apart`. The cost is that leadership is even again that much later.
+
+## What remains
+
+**The large write itself has no fix.** It must reach a second disk before it is acknowledged, and 1 MiB takes over 5 s below 1.7 Mbit/s.
+
+**Nor has a later write of its shard, while a shard has one log.** An entry commits only after those before it. To let it pass, a value would have to be sent ahead of its place in the log,
+and to let other shards pass, frames would have to be cut up and interleaved. Either is a new protocol, and was not tried. The limit of 30 s stays, since beyond it only a new leader frees the other writes.
+
+**Nor has a narrow link that moves with the leadership.** Take two histories. In one every link is narrow. In the other only the leader's is, and just after each election the narrowness moves to the new leader.
+The same frames arrive at the same times, until the links that are no longer narrow carry a large one. In the first, some leader must in the end be left to finish, or the write never succeeds.
+In the second, that leader keeps a sound majority waiting. Only large frames that are sent just to measure could tell the two apart, and on narrow links they would be the very stall that is to be avoided.
