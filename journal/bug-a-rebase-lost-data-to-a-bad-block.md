@@ -13,6 +13,9 @@ in the slot of its state, and that checkpoint's successor drops the tail alone. 
 At first one failed read made the voter give up its gap until a restart. Beside a damaged leader no snapshot could come, so the shard stayed down, and `recover` would have dropped the tail.
 The voter now reads its old state again, as any stopped replica does (`replica/reread.rs`): `a_voter_goes_on_with_its_gap_once_a_read_error_has_passed`.
 
+That missed a read that failed just before the rebase. The voter was then log-only as damaged, which is saved, and only one that had skipped nothing was read again.
+Now one that has a gap is too, and then asks for that gap: `a_voter_takes_its_gap_once_a_read_error_from_before_its_rebase_has_passed`. With lasting damage and no donor it reads as far as the bad block once a minute.
+
 Storing the gap as more of the tail was weighed. It writes everything once more, and needs a new record of how far it has come.
 
 **Tests.** `a_voter_that_the_log_can_bring_up_to_date_outlasts_the_loss_of_both_other_states`, the stories of gaps in `stories/log_only.rs`, and the planted `log-only-gap-*`.

@@ -2,7 +2,8 @@
 //!
 //! One that a failed read has stopped does so when no snapshot is promised. The error may have
 //! passed, and nobody else may be left to refill it. It runs again only if every block can be read,
-//! so real damage never makes it come and go. In the same way a log-only voter goes on with its gap.
+//! so real damage never makes it come and go. In the same way a log-only voter goes on with its gap,
+//! whether the read failed before its rebase or after.
 //!
 //! One that runs does so for a peer whose node is about to give up its own copy. If that meets
 //! damage, it is stopped as after any other read, and is refilled while that copy still exists.
@@ -85,8 +86,9 @@ impl Replica {
     /// Whether only a failed read keeps it stopped, and no leader has said that it will refill it.
     fn might_run_again(&self) -> bool {
         let Some(stopped) = self.stopped.as_deref() else { return false };
-        let has_skipped_nothing = stopped.log_only.is_none_or(|it| it.base.index <= it.state.index);
-        let is_damaged = stopped.reason == StopReason::Damaged && has_skipped_nothing;
+        // Only a replay could tell whether a tail can be read again, and a gap comes before that.
+        let is_damaged = stopped.reason == StopReason::Damaged
+            && !(stopped.has_gap() && stopped.is_tail_damaged);
         (is_damaged || stopped.gap.has_met_a_failed_read())
             && stopped.refill_promised_in < self.consensus.term()
             && self.diverged() != Some(self.id)
@@ -130,6 +132,13 @@ impl Replica {
         let Some(stopped) = stopped.filter(|_| self.might_run_again()) else {
             return false;
         };
+        if stopped.has_gap() {
+            let stopped = self.stopped.as_mut().expect("it is stopped");
+            stopped.reason = StopReason::Behind;
+            stopped.log_only.iter_mut().for_each(|it| it.reason = StopReason::Behind);
+            self.tell_leader_stopped(env, out);
+            return true;
+        }
         let entries = self.consensus.entries();
         let obeyed = entries.range(entries.applied().next()..stopped.obeyed.next());
         let has_same_members = obeyed.iter().all(|it| it.kind != EntryKind::Membership);

@@ -74,6 +74,11 @@ impl Stopped {
         }
     }
 
+    /// Whether its tail begins beyond its state.
+    pub fn has_gap(&self) -> bool {
+        self.log_only.is_some_and(|it| it.state.index < it.base.index)
+    }
+
     /// Whether its entries go to the engine, so that it can take any number.
     #[inline]
     pub fn stores_entries(&self) -> bool {

@@ -1,6 +1,5 @@
 //! A replica that is too far behind to wait for votes with its log alone.
 
-use flotilla_known_issue::known_issue;
 use flotilla_multiraft::{ShardReport, StopReason};
 use flotilla_shard::Slot;
 use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
@@ -786,7 +785,6 @@ fn a_damaged_leader_still_fills_a_gap_after_a_restart() {
 }
 
 #[test]
-#[known_issue("A read error just before a rebase is not tried again")]
 fn a_voter_takes_its_gap_once_a_read_error_from_before_its_rebase_has_passed() {
     resumes_from_the_gap_alone(true);
 }
