@@ -225,9 +225,15 @@ impl Replica {
     }
 
     /// Whether a majority, and this node for the moment, can store more.
+    ///
+    /// A shard is full once a majority is known to be below the reserve. Until then a voter that is
+    /// below it is fed until it is critically full, and so also while it stands in for one that is down.
     pub(super) fn has_disk_room(&self, env: &Env) -> bool {
-        let has_room = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_low);
-        !env.health.disk_critical && self.membership.has_quorum(has_room)
+        let may_have_room = |member: &Member| env.health_of(member).is_none_or(|it| !it.disk_low);
+        let can_store = |member: &Member| env.health_of(member).is_some_and(|it| !it.disk_critical);
+        !env.health.disk_critical
+            && self.membership.has_quorum(may_have_room)
+            && self.membership.has_quorum(can_store)
     }
 
     /// Of a shard that lacks room. All its members are then sent what it accepts, however full.

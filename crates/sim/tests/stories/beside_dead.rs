@@ -42,7 +42,6 @@ fn two_replicas_whose_syncs_take_up_to_two_seconds_resume() {
 }
 
 #[test]
-#[known_issue("A full disk beside a dead node stops writes")]
 fn two_replicas_resume_though_one_has_only_its_reserve_left() {
     resumes_in_time(|sim, [full, _]| drop(sim.inject(Fault::FullDisk(full))));
 }

@@ -215,6 +215,25 @@ fn a_full_disk_refuses_growth_and_still_reads_frees_space_and_restarts() {
 }
 
 #[test]
+fn a_dead_node_does_not_let_puts_take_the_room_that_deletes_need() {
+    let fills: [fn([NodeId; 2]) -> Vec<Fault>; 2] =
+        [|both| both.map(Fault::FullDisk).into(), |[_, one]| vec![Fault::CriticalDisk(one)]];
+    for fill in fills {
+        tell(Shape::plain(3, 1), |sim| {
+            let [leader, follower, dead] = cast(sim, ROOM);
+            sim.inject(Fault::Kill(dead));
+            fill([leader, follower]).into_iter().for_each(|fault| drop(sim.inject(fault)));
+            sim.run_for(secs(2));
+            let growth = sim.new_append(ROOM, "new");
+            assert_eq!(sim.call(growth), Err(Error::DiskFull));
+            let delete = vec![Mutation::Delete { key: "a".into() }];
+            let delete = sim.new_write(sim.partition_in(ROOM), Vec::new(), delete);
+            sim.call(delete).expect("deletes are let through");
+        });
+    }
+}
+
+#[test]
 fn the_directory_takes_writes_on_full_disks_so_that_nodes_can_be_added() {
     tell(Shape::plain(3, 2), |sim| {
         sim.nodes().into_iter().for_each(|node| _ = sim.inject(Fault::FullDisk(node)));
