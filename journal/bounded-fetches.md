@@ -31,4 +31,4 @@ review's "disk stalled" did not appear in our runs, before or after.
 
 Two more costs turned up on the way. Reading ahead looked through 64 later commands on the host's thread, however many operations
 they had, and now stops at 1,024. And a search for an old request id reads every later id of its two-second period, of which a client
-that chooses its ids' times can make very many. That search now goes in short fetches too, but **its total is not bounded**.
+that chooses its ids' times can make very many. That search now goes in short fetches too, and its total [was bounded later](bug-ids-of-one-date-stalled-a-shard.md).

@@ -26,6 +26,8 @@ pub struct Frozen {
     /// Among its replica's freezes.
     pub(crate) number: u32,
     pub(crate) header: Header,
+    /// The wall time of its first change.
+    pub(crate) changed_at: WallTime,
     /// If they changed.
     pub(crate) max_ages: Option<Arc<MaxAges>>,
     pub(crate) buffer: Arc<Buffer>,
@@ -121,7 +123,9 @@ impl Checkpoint {
             }
             // The replicas of a slot share its packs.
             let sets = shards.iter().flat_map(|frozen| &frozen.ids);
-            packs::write(shards[0].slot, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
+            let Frozen { slot, changed_at, ref header, .. } = shards[0];
+            let during = changed_at..header.ids.wall();
+            packs::write(slot, during, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
         }
         self.write_tails(store)
     }

@@ -7,6 +7,7 @@
 //! Headers  2 │ slot │ first token                 a replica's header
 //!          2 │ slot │ first token │ 1             its maximum ages
 //! Ids      3 │ slot │ period u64 │ newest id      a pack of request ids
+//!          3 │ slot │ period u64 │ 255 │ id       a pack of one, among too many to search through
 //! Marks    4 │ P │ 0, 1 or 2 ...                  a copy of each mark below
 //!          4 │ P │ 1 │ log blob │ !position u64   a record is erased
 //! Items    5 │ P │ 0                              mark: all the logs were dropped
@@ -53,6 +54,8 @@ pub(crate) const HEAD: usize = 5;
 /// Where a partition's name begins.
 pub(crate) const NAME_AT: usize = HEAD + size_of::<Token>();
 const POSITION: usize = 8;
+/// Sorts after the first byte of any id from before the year 10,800.
+const LONE: u8 = u8::MAX;
 
 /// Request ids are grouped in periods of about two seconds.
 const PERIOD_BITS: u32 = 11;
@@ -372,6 +375,23 @@ pub(crate) fn id_pack(slot: Slot, period: u64, newest: ScopedId) -> Key {
     key.extend_from_slice(&period.to_be_bytes());
     key.extend_from_slice(&newest.0);
     key
+}
+
+/// The key of a pack that holds only `id`, and that searches for other ids need not read.
+pub(crate) fn lone_id(slot: Slot, period: u64, id: ScopedId) -> Key {
+    let mut key = id_pack(slot, period, id);
+    key.insert(key.len() - id.0.len(), LONE);
+    key
+}
+
+/// The keys of the packs that may hold `id`, besides its [own](lone_id).
+pub(crate) fn id_packs_from(slot: Slot, id: ScopedId) -> Range<Key> {
+    let pack = |newest| id_pack(slot, id_period(id.time()), newest);
+    let mut end = pack(ScopedId::MAX);
+    if id.0[0] < LONE {
+        end.truncate(end.len() - id.0.len() + 1);
+    }
+    pack(id)..end
 }
 
 /// Every pack that holds an id made at or after `time` has this key or a later one.

@@ -78,6 +78,11 @@ impl<'a> Remembered<'a> {
     }
 
     #[inline]
+    pub fn details_bytes(self) -> usize {
+        if let Remembered::Details(details) = self { details.len() } else { 0 }
+    }
+
+    #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         match self {
             Remembered::Version(version) => out.varint(version << 1),

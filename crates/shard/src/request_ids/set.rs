@@ -118,7 +118,7 @@ impl IdSet {
 
     /// For an id that the engine has too. A large outcome becomes [`Remembered::IN_ENGINE`].
     pub fn insert_stored(&mut self, id: ScopedId, outcome: Remembered) {
-        let is_large = matches!(outcome, Remembered::Details(it) if it.len() > SMALL_OUTCOME_BYTES);
+        let is_large = outcome.details_bytes() > SMALL_OUTCOME_BYTES;
         self.insert(id, if is_large { Remembered::IN_ENGINE } else { outcome });
     }
 

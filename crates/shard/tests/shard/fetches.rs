@@ -156,9 +156,13 @@ fn an_id_is_sought_among_many_in_short_fetches() {
     let first = replica.new_write(START, append(1));
     replica.send(&first).unwrap();
     replica.now.0 += 1;
-    let writes: Vec<_> =
-        (0..100).map(|_| increments(&mut replica, [0; BATCH_OPERATIONS])).collect();
-    let outcomes: Vec<_> = writes.iter().map(|write| replica.send(write)).collect();
+    // Ids are packed only while a checkpoint has few, and the clock has not moved on.
+    let writes: Vec<_> = (0..200).map(|_| increments(&mut replica, [0; 2000])).collect();
+    let outcomes = Vec::from_iter(writes.iter().map(|write| {
+        let outcome = replica.send(write);
+        replica.checkpoint();
+        outcome
+    }));
     replica.now = replica.now + WINDOW / 10;
     replica.write(append(1));
     replica.reload();
@@ -170,5 +174,26 @@ fn an_id_is_sought_among_many_in_short_fetches() {
     assert!(outcome.is_ok() && bytes > 4 * MIB, "it read {bytes} bytes");
     for (write, outcome) in writes.iter().zip(outcomes) {
         assert_eq!(send_metered(&mut replica, write, &[]).0, outcome);
+    }
+}
+
+#[test]
+fn a_date_that_is_used_for_many_checkpoints_makes_no_search_long() {
+    for date in [START, START + WINDOW / 12] {
+        let (mut replica, mut done) = (Replica::in_memory(), Vec::new());
+        for _ in 0..100 {
+            for _ in 0..100 {
+                let write = replica.new_write(date, put("key", 0));
+                done.push((replica.send(&write), write));
+            }
+            replica.checkpoint();
+            replica.now.0 += 2000;
+        }
+        replica.reload();
+        for (outcome, write) in done.iter().step_by(37) {
+            let (again, bytes) = send_metered(&mut replica, write, &[]);
+            assert_eq!(again, *outcome);
+            assert!(bytes < 16 << 10, "it read {bytes} bytes");
+        }
     }
 }
