@@ -26,6 +26,7 @@ use flotilla_types::{
 use smallvec::SmallVec;
 
 use crate::RestoreStep;
+use crate::fetch::READ_BYTES;
 use crate::header::LEAP;
 use crate::keys::decode_name;
 use crate::request_ids::IdExpiry;
@@ -63,6 +64,7 @@ pub struct Command {
     counts_time: bool,
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
+    most_read_mib: u8,
 }
 
 impl Command {
@@ -83,6 +85,7 @@ impl Command {
             sets_max_age,
             counts_time: true,
             growth_bytes,
+            most_read_mib: most_read_mib(write),
         }
     }
 
@@ -102,6 +105,7 @@ impl Command {
             sets_max_age: false,
             counts_time: epoch == Epoch(0),
             growth_bytes: 0,
+            most_read_mib: 0,
         }
     }
 
@@ -135,6 +139,7 @@ impl Command {
             sets_max_age: false,
             counts_time: false,
             growth_bytes: 0,
+            most_read_mib: 0,
         }
     }
 
@@ -149,6 +154,7 @@ impl Command {
             sets_max_age: false,
             counts_time: true,
             growth_bytes: 0,
+            most_read_mib: 0,
         }
     }
 
@@ -162,6 +168,11 @@ impl Command {
     /// stores it with every key. Never much over the largest batch, which must always be admitted.
     pub fn footprint(&self) -> usize {
         (self.len() + self.growth_bytes as usize).min(limits::BATCH_BYTES).max(self.len())
+    }
+
+    /// The most that applying it may have to read, besides a search for its id.
+    pub fn most_read_mib(&self) -> u32 {
+        self.most_read_mib.into()
     }
 
     /// Chores have none, nor has a write with [`RequestId::NONE`].
@@ -194,6 +205,20 @@ impl Command {
         self.bytes[13..BODY_AT].copy_from_slice(&stamp.id_window_ms.to_le_bytes());
         self.bytes.into()
     }
+}
+
+/// Any key that it names may hold the largest value, and no read is of less than a block.
+fn most_read_mib(write: &Write) -> u8 {
+    let (mut values, mut marks) = (write.guards.len(), 0);
+    for mutation in &write.mutations {
+        match mutation {
+            Mutation::Increment { .. } | Mutation::Erase { .. } => values += 1,
+            Mutation::Trim { .. } | Mutation::SetMaxAge { .. } => marks += 1,
+            _ => {}
+        }
+    }
+    let value_bytes = (values * limits::VALUE_BYTES).min(limits::BATCH_READ_BYTES);
+    ((value_bytes + (values + marks) * READ_BYTES) >> 20).try_into().unwrap_or(u8::MAX)
 }
 
 fn start(kind: u8, capacity: usize) -> Vec<u8> {

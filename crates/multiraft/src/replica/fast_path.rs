@@ -84,7 +84,9 @@ impl Replica {
         out: &mut Outbox,
         mut send: impl FnMut(NodeId, &Append),
     ) -> Outcome {
-        let has_room = self.role.leader().is_some_and(|lead| self.has_room_for_write(lead, env));
+        let has_room = self.role.leader().is_some_and(|lead| {
+            self.has_room_for_write(lead, env) && self.may_read_for(lead, &request)
+        });
         let voters = self.fast_path_voters().filter(|_| has_room);
         let Some(voters) = voters.filter(|_| self.waiting.is_empty()) else {
             return Outcome::Ordinary(Event::Request(request).into());

@@ -10,6 +10,7 @@ use flotilla_types::{Epoch, Error, Moment, ShardId};
 
 use super::Replica;
 use super::followers::Followers;
+use super::read_budget::ReadBudget;
 use super::read_index::{ClientRead, ReadIndex};
 use super::requests::Proposal;
 use super::transfer::Transfer;
@@ -35,6 +36,7 @@ pub struct Leadership {
     pub proposals: VecDeque<Proposal>,
     /// The last proposal that outlasted its deadline.
     pub overdue_index: LogIndex,
+    pub read_budget: ReadBudget,
     pub reads: ReadIndex,
     /// The last visit may have had to leave some unanswered.
     pub has_ready_reads: bool,
@@ -71,6 +73,7 @@ impl Leadership {
             was_handed,
             proposals: VecDeque::new(),
             overdue_index: LogIndex::ZERO,
+            read_budget: ReadBudget::default(),
             reads: ReadIndex::default(),
             has_ready_reads: false,
             watches: Watches::default(),

@@ -23,6 +23,9 @@ use crate::ration::Ration;
 use crate::{Operation, Request, Ticket};
 
 const PARK_TIME: Duration = Duration::from_secs(1);
+/// A write that has waited this long, and finds the shard's budget for reads spent, is refused. So none
+/// waits much longer behind such writes.
+const READ_BUDGET_PATIENCE: Duration = Duration::from_secs(1);
 /// Beyond either of these, one shard's further requests are refused as overloaded.
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -144,10 +147,12 @@ impl Replica {
         let mut index = self.consensus.last().index;
         let mut commands = SmallVec::<[Command; 2]>::new();
         let last_allowed = self.consensus.entries().applied() + MAX_UNAPPLIED;
-        while let Some(request) = self
-            .waiting
-            .pop_if(|_, _| backlog < env.config.max_unapplied_bytes() && index < last_allowed)
+        while backlog < env.config.max_unapplied_bytes()
+            && index < last_allowed
+            && let Some((next, since)) = self.waiting.queue.front()
         {
+            let is_due = self.may_read_for(lead, next) || *since + READ_BUDGET_PATIENCE <= env.now;
+            let Some(request) = self.waiting.pop_if(|_, _| is_due) else { break };
             if let Some(command) = self.admit_write(lead, request, index.next(), wall, env, out) {
                 index = index.next();
                 backlog += command.len();
@@ -172,6 +177,14 @@ impl Replica {
             && entries.last() < entries.applied() + MAX_UNAPPLIED
     }
 
+    /// Whether this leader's backlog can take what the write may have to read.
+    #[inline]
+    pub(super) fn may_read_for(&self, lead: &Leadership, request: &Request) -> bool {
+        let Operation::Write(command) = &request.operation else { return true };
+        let applied = self.consensus.entries().applied();
+        lead.read_budget.has_room(self.state.most_read_mib(command), applied)
+    }
+
     /// Refuses a write, or returns its command, which the caller must append at `index`.
     #[inline]
     pub(super) fn admit_write(
@@ -192,6 +205,8 @@ impl Replica {
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
         let rationed_bytes = out.rationed_bytes + Ration::cost_of(&command);
+        let (read_mib, applied) =
+            (self.state.most_read_mib(&command), self.consensus.entries().applied());
         let error = if deadline <= env.now {
             Error::DeadlinePassed
         } else if env.backlogged {
@@ -200,12 +215,15 @@ impl Replica {
             self.judged_by_majority(Error::DiskFull, env)
         } else if is_rationed && rationed_bytes > env.ration_bytes {
             Error::Overloaded(Limit::Storage)
+        } else if !lead.read_budget.has_room(read_mib, applied) {
+            Error::Overloaded(Limit::Shard)
         } else if wall.is_from_the_future(&command) {
             self.judged_by_majority(Error::FutureRequestId, env)
         } else {
             if is_rationed {
                 out.rationed_bytes = rationed_bytes;
             }
+            lead.read_budget.charge(read_mib, index, applied);
             out.counters.proposed_bytes += command.len() as u64;
             if lead.proposals.capacity() == 0 {
                 lead.proposals = out.spare_proposals.take();
@@ -249,11 +267,11 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) -> bool {
-        for request in self.waiting.take_all() {
+        for (request, since) in std::mem::take(&mut self.waiting).queue {
             if request.deadline <= env.now {
                 out.fail(request.ticket, Error::DeadlinePassed);
             } else {
-                self.waiting.push(request, env.now, out);
+                self.waiting.push(request, since, out);
             }
         }
         lead.proposals.retain(|proposal| {

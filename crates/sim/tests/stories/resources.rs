@@ -235,6 +235,29 @@ fn deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_
     });
 }
 
+/// Each batch is short, and reads keys that no other has.
+#[test]
+fn a_flood_of_batches_that_read_much_holds_up_no_other_write() {
+    let shape = Shape { job_time: ms(50), ..Shape::plain(3, 1).with_checkpoints_of(8 << 20) };
+    let mut sim = Sim::new(Seed(1), shape);
+    let [leader, ..] = cast(&sim, ROOM);
+    let counts = |sim: &mut Sim, keys: std::ops::Range<u32>| {
+        let count = |key: u32| Mutation::Increment { key: key.to_string().into(), delta: 1 };
+        sim.new_write(sim.partition_in(ROOM), Vec::new(), keys.map(count).collect())
+    };
+    let others = [sim.new_append(ROOM, "blind"), counts(&mut sim, 0..1)];
+    for batch in 1..=400 {
+        let write = counts(&mut sim, 64 * batch..64 * (batch + 1));
+        sim.send_to(leader, write);
+    }
+    sim.run_for(ms(100));
+    others.iter().for_each(|&write| sim.send_to(leader, write));
+    sim.run_for(secs(3));
+    assert!(others.iter().all(|&write| sim.is_acknowledged(write)));
+    assert!(sim.refusals(Limit::Shard) > 0);
+    sim.finish();
+}
+
 /// The disk is measured once a second, and always has a quarter of the reserve to spare.
 #[test]
 fn a_refill_takes_no_more_than_the_room_that_was_last_measured() {
