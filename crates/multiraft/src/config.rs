@@ -33,6 +33,8 @@ pub struct Config {
     pub unsynced_bytes: usize,
     /// Applied entries kept in memory for followers that trail, over all groups.
     pub entry_cache_bytes: usize,
+    /// While request ids that are ahead of the clock take this much memory, no more are admitted.
+    pub ahead_id_bytes: usize,
     /// The most that the rows of what has been read may take.
     pub row_cache_bytes: usize,
     /// Entries that one shard may have proposed and not yet applied.
@@ -127,6 +129,7 @@ impl Default for Config {
             checkpoint_interval: Duration::from_secs(30),
             unsynced_bytes: 128 << 20,
             entry_cache_bytes: 32 << 20,
+            ahead_id_bytes: 64 << 20,
             row_cache_bytes: 256 << 20,
             shard_backlog_bytes: 2 << 20,
             catch_up_bytes_per_s: Some(512 << 20),

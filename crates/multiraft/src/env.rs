@@ -43,6 +43,8 @@ pub struct Env<'a> {
     pub buffers_full: bool,
     /// Stopped replicas hold as many unapplied entries as they may.
     pub stopped_backlog_full: bool,
+    /// The memory that request ids take because they are ahead of the clock.
+    pub ahead_id_bytes: usize,
     /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
     pub checkpoint_stride: usize,
     pub review_stride: usize,

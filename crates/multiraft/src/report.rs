@@ -87,6 +87,8 @@ counters! {
     buffered_bytes,
     /// Applied entries kept for followers.
     cached_bytes,
+    /// Stored request ids that stay in memory because they are ahead of the clock.
+    ahead_id_bytes,
 }
 
 #[derive(Clone, Debug)]

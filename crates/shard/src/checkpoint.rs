@@ -261,7 +261,7 @@ fn load_shard(view: &dyn View, slot: Slot, header: Header) -> Result<Shard, Engi
         loaded => loaded.transpose()?,
     };
     if let Some(ahead) = ahead {
-        shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead, header.time);
+        shard.memory.get_or_insert_default().ids = RecentIds::from_stored(ahead, wall, header.time);
         let rest =
             dates.within(WallTime(0)..wall).chain(dates.within(wall + HORIZON..WallTime::END));
         rest.for_each(|dates| shard.evicted_ids.insert(dates, JOIN, wall));

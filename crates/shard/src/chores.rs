@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use flotilla_types::{MaxAgeRules, ShardTime};
+use flotilla_types::{MaxAgeRules, ShardTime, limits};
 
 use crate::Shard;
 use crate::header::Header;
@@ -39,6 +39,10 @@ impl Header {
     fn ids_due(&self) -> ShardTime {
         match self.ids.due_in() {
             Some(Duration::ZERO) => self.time,
+            // Only the checkpoint after another command frees their memory.
+            Some(wait) if self.ids.has_far_ahead() => {
+                self.time + wait.min(limits::REQUEST_ID_LEAD) + PAUSE
+            }
             Some(wait) => self.time + wait + PAUSE,
             None => ShardTime::NEVER,
         }

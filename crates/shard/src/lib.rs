@@ -55,6 +55,7 @@ pub use engine::{Damage, Debt, Direction, Engine, EngineError, EngineStats, View
 pub use fetch::{Fetch, Fetched};
 pub use keys::{Slot, SlotRange, is_partition_key};
 pub use read::{Lookup, Read};
+pub use request_ids::FAR_AHEAD;
 pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
 pub use shard::Shard;
 pub use snapshot::SnapshotReader;

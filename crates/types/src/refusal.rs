@@ -35,7 +35,7 @@ limits! {
     Copyset = "copyset": "too many requests wait for this shard's slow replicas",
     ColdReads = "cold_reads": "too many reads wait for the disk",
     LargeReads = "large_reads": "too many large reads wait for the disk",
-    Storage = "storage": "checkpoints or compaction are behind",
+    Storage = "storage": "checkpoints or compaction are behind, or too many request ids are ahead of the clock",
     Exports = "exports": "too many exports are running",
     Directory = "directory": "too many changes wait for the directory",
     Client = "client": "this client has too many calls waiting",

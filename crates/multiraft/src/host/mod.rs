@@ -292,6 +292,7 @@ impl Host {
             ration_bytes: self.vitals.ration.bytes(),
             buffers_full: self.vitals.buffers_full,
             stopped_backlog_full: self.vitals.stopped_backlog_full,
+            ahead_id_bytes: self.vitals.ahead_id_bytes,
             checkpoint_stride: self.checkpointer.stride(&self.config),
             review_stride: self.reviews.stride,
             entry_window_bytes: self.entry_window.bytes,

@@ -23,6 +23,7 @@ pub struct Vitals {
     pub health: Health,
     pub buffers_full: bool,
     pub stopped_backlog_full: bool,
+    pub ahead_id_bytes: usize,
     pub ration: Ration,
     pub traffic: Traffic,
     pub even_share: f64,
@@ -50,6 +51,7 @@ impl Vitals {
             health: Health::default(),
             buffers_full: false,
             stopped_backlog_full: false,
+            ahead_id_bytes: 0,
             ration: Ration::new(now.moment),
             traffic: Traffic::default(),
             even_share: 0.0,
@@ -88,6 +90,7 @@ impl Host {
         self.entry_window.narrow_if_full(cached_bytes, || total(|it| it.replicas));
         self.vitals.stopped_backlog_full =
             total(|it| it.stopped_bytes) >= self.config.stopped_backlog_bytes();
+        self.vitals.ahead_id_bytes = total(|it| it.ahead_id_bytes);
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
         self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);

@@ -228,6 +228,11 @@ impl Lane {
         for_each_prefetched(lanes, &mut releases, need, |lane, shard| {
             if let Some(seat) = lane.seats.get_mut(shard) {
                 seat.replica.state().checkpointed();
+                // The leaders on other nodes go by their own memory.
+                if env.ahead_id_bytes >= 2 * env.config.ahead_id_bytes {
+                    seat.replica.state().let_go_of_ids_ahead();
+                }
+                seat.recount(&mut lane.out.counters);
                 lane.visits.extend(seat.replica.has_applied_gap().then_some((shard, NO_EVENT)));
             }
         });

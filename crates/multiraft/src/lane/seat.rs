@@ -77,4 +77,5 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.quarantined, old.quarantined.into(), new.quarantined.into());
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
     change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
+    change(&mut gauges.ahead_id_bytes, old.ahead_id_bytes, new.ahead_id_bytes);
 }

@@ -219,6 +219,8 @@ impl Replica {
             Error::Overloaded(Limit::Shard)
         } else if wall.is_from_the_future(&command) {
             self.judged_by_majority(Error::FutureRequestId, env)
+        } else if env.ahead_id_bytes >= env.config.ahead_id_bytes && wall.is_far_ahead(&command) {
+            Error::Overloaded(Limit::Storage)
         } else {
             if is_rationed {
                 out.rationed_bytes = rationed_bytes;

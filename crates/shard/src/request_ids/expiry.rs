@@ -21,7 +21,7 @@ use std::time::Duration;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{ShardTime, WallTime};
 
-use super::{Dates, JOIN};
+use super::{Dates, FAR_AHEAD, HORIZON, JOIN};
 use crate::{Stamp, keys};
 
 /// How long a step forward must last to be believed, unless the window is longer. Meanwhile ids pile
@@ -150,6 +150,11 @@ impl IdExpiry {
             return Some(Duration::ZERO);
         }
         Some(whole_periods(self.remembered.first()?.clone()).end - self.clock.floor())
+    }
+
+    /// Whether replicas may be keeping ids in memory because they are [far ahead](FAR_AHEAD).
+    pub fn has_far_ahead(&self) -> bool {
+        self.remembered.within(self.wall() + FAR_AHEAD..self.wall() + HORIZON).next().is_some()
     }
 
     /// The latest reading, right or wrong.

@@ -8,7 +8,7 @@
 //! is in memory differs between replicas; outcomes do not.
 //!
 //! An id that is ahead may stay for a minute or two. A large outcome does not stay with it, and a
-//! retry reads that from the engine.
+//! retry reads that from the engine. The rest is [counted](RecentIds::ahead_bytes).
 
 mod dates;
 mod expiry;
@@ -39,6 +39,8 @@ const KEPT_FOR: Duration = Duration::from_secs(2);
 pub(crate) const AHEAD: Duration = Duration::from_millis(250);
 /// Unless it is ahead by this much, or has waited this long: then a clock has stepped or stopped.
 pub(crate) const HORIZON: Duration = limits::REQUEST_ID_LEAD.saturating_mul(2);
+/// An id that is ahead by more than this takes memory for longer than any other.
+pub const FAR_AHEAD: Duration = KEPT_FOR;
 /// Dates this close share a range.
 pub(crate) const JOIN: Duration = limits::REQUEST_ID_LEAD;
 /// A larger set is not worth keeping for its memory.
@@ -57,6 +59,7 @@ pub(crate) struct RecentIds {
     /// A fresh id needs nothing from here on.
     closed: SmallVec<[Generation; 2]>,
     spare: Spare<IdSet>,
+    ahead_bytes: usize,
 }
 
 #[derive(Debug)]
@@ -78,9 +81,10 @@ enum Stage {
 impl RecentIds {
     pub const HOT_BYTES: usize = mem::offset_of!(RecentIds, closed);
 
-    pub fn from_stored(ids: IdSet, time: ShardTime) -> RecentIds {
+    pub fn from_stored(ids: IdSet, wall: WallTime, time: ShardTime) -> RecentIds {
         let mut recent = RecentIds { open: ids, ..RecentIds::default() };
         recent.close(Stage::Stored { since: time });
+        recent.count_ahead(wall);
         recent
     }
 
@@ -107,6 +111,11 @@ impl RecentIds {
 
     pub fn buffered_bytes(&self) -> usize {
         self.open.bytes() + self.closed_bytes
+    }
+
+    /// What stays after a checkpoint because some of it is [far ahead](FAR_AHEAD).
+    pub fn ahead_bytes(&self) -> usize {
+        self.ahead_bytes
     }
 
     #[inline]
@@ -180,6 +189,13 @@ impl RecentIds {
             }
             self.closed.push(generation);
         }
+        self.count_ahead(wall);
+    }
+
+    fn count_ahead(&mut self, wall: WallTime) {
+        let stored = self.closed.iter().filter(|g| matches!(g.stage, Stage::Stored { .. }));
+        let ahead = stored.filter(|g| g.newest > wall + FAR_AHEAD);
+        self.ahead_bytes = ahead.map(|g| size_of::<(Generation, IdSet)>() + g.ids.bytes()).sum();
     }
 
     fn close(&mut self, stage: Stage) {

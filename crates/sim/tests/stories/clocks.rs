@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_sim::{Fault, Seed, Shape, Sim, TimeSource, WriteNo, ms, secs};
-use flotilla_types::{Mutation, NodeId, ShardId};
+use flotilla_types::{Limit, Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, tell};
 
@@ -140,4 +140,31 @@ fn a_shard_that_is_founded_while_checkpoints_are_behind_is_told_the_time_at_once
         sim.run_for(secs(2));
         (0..20).for_each(|shard| append(sim, ShardId(shard), "from a right clock"));
     });
+}
+
+#[test]
+fn a_fast_client_is_refused_once_its_ids_fill_their_share_of_memory_and_others_are_not() {
+    const SHARE: u64 = 16 << 10;
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(32 << 10);
+    shape.config.ahead_id_bytes = SHARE as usize;
+    let mut sim = Sim::new(Seed(0), shape);
+    let [leader, ..] = cast(&sim, ROOM);
+    let most_bytes = |sim: &Sim| {
+        let bytes = |node| sim.host(node).unwrap().counters().ahead_id_bytes;
+        sim.nodes().into_iter().map(bytes).max().unwrap()
+    };
+    let fast = mislead(&mut sim, &[], true, 55_000);
+    for _ in 0..3000 {
+        let write = sim.new_append(ROOM, "");
+        sim.send_to(leader, write);
+        sim.run_for(ms(5));
+        assert!(most_bytes(&sim) < 2 * SHARE);
+    }
+    assert!(most_bytes(&sim) >= SHARE && sim.refusals(Limit::Storage) > 1500);
+    sim.heal(&fast);
+    append(&mut sim, ROOM, "from a right clock");
+
+    sim.run_for(secs(100));
+    assert_eq!(most_bytes(&sim), 0);
+    sim.finish();
 }
