@@ -15,6 +15,8 @@ crowded is searched as before, until it expires.
 
 **Tests.** `an_id_is_looked_for_in_one_fetch_however_many_share_its_date` and `a_date_that_is_used_for_many_checkpoints_makes_no_search_long`, in `shard`.
 
+The case that showed it now takes 16 to 21 s for the batches, on busy cores, and 0.4 to 1.2 s for the other put.
+
 **Cost.** A search makes two reads, usually of the same blocks. An id takes a key in the engine if its client's clock is some seconds off,
 or if its shard took over 1,500 writes in one period and one checkpoint. That is about twice the bytes, before compression.
 

@@ -61,6 +61,7 @@
 - [Two distant nodes closed each other's connections for ever](bug-distant-nodes-closed-each-others-links.md)
 - [A node was called stoppable while a peer had a full disk](bug-stoppable-beside-a-full-disk.md)
 - [One large write on narrow links deposed every leader in turn](bug-large-write-deposed-every-leader.md)
+- [Wrong clocks stopped writes (partly open)](bug-wrong-clocks-stopped-writes.md)
 - [Guards on large values stalled a shard](bug-guards-stalled-a-shard.md)
 - [Request ids that shared a date stalled a shard](bug-ids-of-one-date-stalled-a-shard.md)
 - [A request id could stand for one in another partition](bug-id-stood-for-one-in-another-partition.md)

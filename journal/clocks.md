@@ -43,7 +43,7 @@ forward by the shard's time. So it follows a step back at once and a step forwar
 - Servers ahead for under an hour: nothing happens. Right clients go on writing, and no id expires early.
 - Servers ahead for longer: they are believed, and refuse right clients. Only dates that ids really had become forgotten, and those are in
   the past. The first right reading ends it.
-- Servers behind: right clients are refused as future, until the first right reading.
+- Servers behind: right clients are refused as future, until the first right reading, [unless one voter is right](bug-wrong-clocks-stopped-writes.md).
 - Clients ahead with them, for under an hour: their ids wait in the engine until their dates have really passed.
 - Clients ahead with them for longer, or from the cluster's founding: their ids are forgotten. When those dates really come, writes are
   refused for as long as the error lasted, or as it was large, whichever is less.

@@ -217,7 +217,7 @@ impl Replica {
             Error::Overloaded(Limit::Storage)
         } else if !lead.read_budget.has_room(read_mib, applied) {
             Error::Overloaded(Limit::Shard)
-        } else if wall.is_from_the_future(&command) {
+        } else if self.is_from_the_future(&command, wall, env) {
             self.judged_by_majority(Error::FutureRequestId, env)
         } else if env.ahead_id_bytes >= env.config.ahead_id_bytes && wall.is_far_ahead(&command) {
             Error::Overloaded(Limit::Storage)

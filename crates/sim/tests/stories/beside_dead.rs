@@ -1,7 +1,7 @@
 //! One replica is dead, and the other two are connected but poorly off. They owe a write within 5 s.
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Fault, Quality, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Quality, Seed, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, cast, each_seed};
@@ -47,7 +47,23 @@ fn two_replicas_resume_though_one_has_only_its_reserve_left() {
 }
 
 #[test]
-#[known_issue("Two clocks that are behind stop writes")]
 fn two_replicas_whose_clocks_are_behind_resume() {
     resumes_in_time(|sim, late| _ = late.map(|node| sim.inject(Fault::Clock(node, -120_000))));
+}
+
+/// Neither has heard the only right clock since it started.
+#[test]
+#[known_issue("Clocks that are far behind stop writes")]
+fn two_replicas_whose_clocks_are_behind_resume_after_a_restart_too() {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
+    let [right, late @ ..] = cast(&sim, ROOM);
+    sim.inject(Fault::Kill(right));
+    for node in late {
+        sim.inject(Fault::Clock(node, -120_000));
+        let crash = sim.inject(Fault::Kill(node));
+        sim.heal(&crash);
+    }
+    sim.run_for(secs(10));
+    let write = sim.new_append(ROOM, "probe");
+    sim.call(write).unwrap();
 }

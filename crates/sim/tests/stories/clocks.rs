@@ -168,3 +168,24 @@ fn a_fast_client_is_refused_once_its_ids_fill_their_share_of_memory_and_others_a
     assert_eq!(most_bytes(&sim), 0);
     sim.finish();
 }
+
+#[test]
+fn an_id_that_only_one_clock_vouches_for_takes_effect_once() {
+    for error_ms in [120_000, 3_000_000] {
+        for is_alone_right in [true, false] {
+            tell(with_short_window(), |sim| {
+                let nodes = sim.nodes();
+                let step = match is_alone_right {
+                    true => mislead(sim, &nodes[..2], false, -error_ms),
+                    false => mislead(sim, &nodes[2..], true, error_ms),
+                };
+                sim.run_for(secs(1));
+                let writes = keep_writing(sim, 10);
+                sim.heal(&step);
+                keep_writing(sim, 130);
+                writes.into_iter().for_each(|write| _ = sim.call(write));
+                assert_eq!(sim.read_log(ROOM).len(), 140);
+            });
+        }
+    }
+}

@@ -1,0 +1,42 @@
+# Wrong clocks stopped writes
+
+## Two clocks that are behind
+
+**How it showed.** While two of a shard's clocks were 2 minutes behind, every write from a right client failed as `FUTURE_REQUEST_ID`.
+
+**Cause.** A leader refused an id that was over a minute ahead of the median clock. That refusal only bounds how long ids are kept.
+Taking effect at most once rests on the forgotten dates, and not on it.
+
+**Fix.** One voter's clock is enough to vouch for an id, up to an hour beyond the median. That of a voter which is down counts too, carried on from its last beat. Stamps
+still go by the median, so nothing expires earlier.
+
+**Tests.** The stories `beside_dead::two_replicas_whose_clocks_are_behind_resume` and `clocks::an_id_that_only_one_clock_vouches_for_takes_effect_once`.
+
+**Cost.** One clock that is up to an hour ahead now lets in ids that are as far ahead, such as those that its own node makes. They stay on disk until
+their dates have passed, at about 40 bytes each.
+
+**What failed.** With no such limit, one node whose clock was a day ahead had its ids kept for a day, which a cluster test rightly forbids.
+Two clocks that are far behind look just the same.
+
+**What is left.** Two clocks that are over an hour behind. If no clock that the leader has heard is right, as when the two restart while the third is down, it sees just what it
+sees when a client is fast. The API promises to refuse that client, or anyone could have ids kept for ever.
+
+## Dates that come a second time
+
+**How it shows.** After all clocks step back by more than `request_id_window`, or have been ahead together for long, fresh ids are refused
+as `EXPIRED_REQUEST_ID` while dates that the shard has forgotten pass again. All clocks agree meanwhile.
+
+**No fix in the servers is safe.** Take two runs in which a shard applies writes dated *d*, a window passes, and the clocks go back to *d*.
+Until the step, both look like a cluster with right clocks, whose memory of ids must not grow for ever. So there are more sets of ids that
+it may have applied than states that it can be in, and two different sets, A and B, leave it in the same state. Let *x* be in A and
+not in B. After the step, *x* arrives: in one run as a retry that was held up on the way, and in the other as a fresh write. The shard, its
+clocks and the request are the same in both, so it gives the same answer. To apply *x* runs a write twice in the first run. So it must refuse in both.
+
+| Option | Why not |
+|---|---|
+| Keep ids for longer | That is `request_id_window`, and any step beyond it does the same |
+| A filter of forgotten ids | It fills, and then refuses everything as now |
+| The client says that an attempt is its first | That attempt may be the one that was held up, behind its own retry |
+| The refusal names a date that is free, and the client makes a new id with it | Safe after a first attempt only. It changes the protocol and every client, and does nothing for ids that callers make |
+
+The marked test is `fresh_ids_are_taken_after_every_clock_has_stepped_back`, in `shard`.
