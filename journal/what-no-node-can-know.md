@@ -1,6 +1,6 @@
 # What no node can know
 
-Three gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
+Four gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
 serve, and in the other they must not answer. The arguments were checked against what a node could look at.
 
 ## A whole machine that is rolled back or cloned, with no witness in reach
@@ -22,11 +22,22 @@ B and C together, where the witness that is left is A.
 
 So the argument holds, but only where *everything* on B goes back, and A is out of reach. It does not excuse
 [a volume that goes back alone](bug-old-volume-went-unnoticed.md), nor [a witness that is in reach and was not told or not asked](bug-witnesses-in-reach-missed-an-old-copy.md).
-Those were fixed, but for two moments that the argument does not cover either. One is an image from a leader's last moment. The other is a volume that goes
-back by under half a minute while its machine also loses power, so that the stamp outside may trail as far. `stamp_dir` closes both, with a second sync in every write.
+Those were fixed, but for [the last moment before a power loss](#the-last-write-before-a-power-loss).
 A volume whose stamp outside is missing is covered, since an honest node can lose that file too.
 
 `strict_rejoin` stays a setting, since the first run is common and the second takes an operator's act.
+
+## The last write before a power loss
+
+1. B loses power in the middle of a sync, which leaves any of its pages old or garbled. It returns, and must resume with C.
+2. The sync ends, B acknowledges the write, and loses power. Those same pages are then damaged or put back.
+
+The runs differ only by what was made durable, somewhere, after that sync ended and before the acknowledgement. Whatever is written
+together with the batch may be torn in the first run as it is harmed in the second, so more parity only moves the limit. A mark that is written
+beside the batch on another disk may land first, and would accuse the honest disk. So it takes a second sync in a row, on B or on a witness, in
+every vote and every write. That is `stamp_dir`. An election and a write then take twice the syncs, and miss the 5 s on disks with which they meet it now.
+
+Without it the gap is as long as the stamp outside and the witnesses trail, which is about a tenth of a second.
 
 ## Lost nodes that return, and reach only each other
 

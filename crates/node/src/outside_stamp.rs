@@ -1,31 +1,36 @@
 //! A stamp outside the data directory, so that a rollback of the data volume alone leaves a mark.
 //!
-//! It is an extra, on a disk that nobody chose for it. So it is written by a thread of its own, for
-//! which nothing waits, and it is not synced. It may trail the log or be missing, but never leads it.
+//! It is an extra, on a disk that nobody chose for it. So it is written and synced by threads of its
+//! own, for which nothing waits. It may trail the log or be missing, but never leads it.
 //! Whatever goes wrong with it is logged, and the node carries on without.
 //!
 //! ```text
 //! $CACHE_DIRECTORY or /var/tmp / flotilla-USER / CLUSTER-HASH, of the node's address and data directory
 //! ```
 
-use std::fs::{self, DirBuilder, File};
+use std::fs::{self, DirBuilder};
 use std::io::{self, ErrorKind};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::thread::{self, Thread};
+use std::time::Duration;
 
+use flotilla_disk::{Disk, File, RealDisk};
 use flotilla_types::{BatchNo, ClusterId, Life};
 use flotilla_witness::{STAMP_BYTES, decode_stamp, encode_stamp};
 
 /// No node can know that another's is of no more use, so the oldest beyond these are deleted.
 const KEPT_FILES: usize = 1024;
+/// A power loss takes back this much, and the time of two syncs. Witnesses forget about as much.
+const SYNC_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct OutsideStamp {
     path: PathBuf,
-    file: File,
+    folder: Arc<dyn Disk>,
+    file: Arc<dyn File>,
     /// What it said when it was opened, if that was legible.
     pub found: Option<(Life, BatchNo)>,
 }
@@ -65,11 +70,17 @@ impl OutsideStamp {
         if !path.exists() {
             make_room(folder)?;
         }
-        let file =
-            File::options().read(true).write(true).create(true).truncate(false).open(&path)?;
+        OutsideStamp::open_on(Arc::new(RealDisk::new(folder)?), name, path)
+    }
+
+    fn open_on(folder: Arc<dyn Disk>, name: &str, path: PathBuf) -> io::Result<OutsideStamp> {
+        let file = match folder.open(name) {
+            Err(error) if error.kind() == ErrorKind::NotFound => folder.create(name)?,
+            file => file?,
+        };
         let mut bytes = [0; STAMP_BYTES];
-        let found = file.read_exact_at(&mut bytes, 0).ok().and_then(|()| decode_stamp(&bytes));
-        Ok(OutsideStamp { path, file, found })
+        let found = file.read_at(0, &mut bytes).ok().and_then(|()| decode_stamp(&bytes));
+        Ok(OutsideStamp { path, folder, file, found })
     }
 
     /// Call once any suspicion is durable, and before the log goes beyond `last`.
@@ -79,29 +90,49 @@ impl OutsideStamp {
     }
 
     fn try_follow(self, life: Life, last: BatchNo) -> io::Result<Stamper> {
-        let OutsideStamp { path, file, found } = self;
+        let OutsideStamp { path, folder, file, found } = self;
         // Were a power loss to bring it back, it would accuse an honest disk.
         if found.is_some_and(|found| found.0 != life || found.1 > last) {
-            let replaced = file.write_all_at(&encode_stamp(life, last), 0);
-            replaced.and_then(|()| file.sync_data()).inspect_err(|_| _ = fs::remove_file(&path))?;
+            let replaced = file.write_at(0, &encode_stamp(life, last));
+            replaced.and_then(|()| file.sync()).inspect_err(|_| _ = fs::remove_file(&path))?;
         }
+        // A slow sync must not hold up the next write, which outlasts anything but a power loss.
+        let (written, mut is_named) = (file.clone(), false);
+        let syncer = spawn_repeating("stamp-sync", path.clone(), move || {
+            let named = if is_named { Ok(()) } else { folder.sync_dir("") };
+            is_named = named.is_ok();
+            let saved = written.sync().and(named);
+            thread::sleep(SYNC_PAUSE);
+            saved
+        })?;
         let synced = Arc::new(AtomicU64::new(last.0));
         let latest = synced.clone();
-        let write_each = move || {
-            let mut has_failed = false;
-            loop {
-                let stamp = encode_stamp(life, BatchNo(latest.load(Ordering::Relaxed)));
-                if let Err(error) = file.write_all_at(&stamp, 0)
-                    && !std::mem::replace(&mut has_failed, true)
-                {
-                    warn(&path, &error);
-                }
-                thread::park();
-            }
-        };
-        let thread = thread::Builder::new().name("stamp".into()).spawn(write_each)?;
-        Ok(Stamper { synced, thread: thread.thread().clone() })
+        let thread = spawn_repeating("stamp", path, move || {
+            let stamp = encode_stamp(life, BatchNo(latest.load(Ordering::Relaxed)));
+            file.write_at(0, &stamp).map(|()| syncer.unpark())
+        })?;
+        Ok(Stamper { synced, thread })
     }
+}
+
+/// Does `work` now, and again whenever the thread has been unparked. Its first failure is logged.
+fn spawn_repeating(
+    name: &str,
+    path: PathBuf,
+    mut work: impl FnMut() -> io::Result<()> + Send + 'static,
+) -> io::Result<Thread> {
+    let repeat = move || {
+        let mut has_failed = false;
+        loop {
+            if let Err(error) = work()
+                && !std::mem::replace(&mut has_failed, true)
+            {
+                warn(&path, &error);
+            }
+            thread::park();
+        }
+    };
+    Ok(thread::Builder::new().name(name.into()).spawn(repeat)?.thread().clone())
 }
 
 impl Stamper {
@@ -131,9 +162,31 @@ fn warn(path: &Path, error: &io::Error) {
 #[cfg(test)]
 mod tests {
     use std::os::unix::fs::{PermissionsExt, symlink};
-    use std::time::SystemTime;
+    use std::time::{Instant, SystemTime};
+
+    use flotilla_disk::SimDisk;
 
     use super::*;
+
+    #[test]
+    fn the_stamp_soon_outlasts_a_power_loss() {
+        let open = |disk| OutsideStamp::open_on(disk, "stamp", PathBuf::new()).unwrap();
+        let disk = Arc::new(SimDisk::new(0));
+        let stamper = open(disk.clone()).follow(Life(7), BatchNo(0)).unwrap();
+        let after_a_power_loss = || {
+            let image = disk.image();
+            image.power_loss();
+            open(Arc::new(image)).found
+        };
+        for batch in (1..=5).map(BatchNo) {
+            stamper.record(batch);
+            let began = Instant::now();
+            while (0..20).any(|_| after_a_power_loss() != Some((Life(7), batch))) {
+                assert!(began.elapsed() < Duration::from_secs(20), "{batch} was never synced");
+                thread::sleep(SYNC_PAUSE / 10);
+            }
+        }
+    }
 
     #[test]
     fn a_folder_that_others_could_write_is_not_used() {
@@ -152,7 +205,7 @@ mod tests {
         let folder = root.path().join("folder");
         let oldest = OutsideStamp::open_in(&folder, "oldest").unwrap();
         oldest.file.set_modified(SystemTime::UNIX_EPOCH).unwrap();
-        (1..KEPT_FILES).for_each(|n| _ = File::create(folder.join(n.to_string())).unwrap());
+        (1..KEPT_FILES).for_each(|n| _ = fs::File::create(folder.join(n.to_string())).unwrap());
         OutsideStamp::open_in(&folder, "newest").unwrap();
         assert_eq!(fs::read_dir(&folder).unwrap().count(), KEPT_FILES);
         assert!(!oldest.path.exists());
