@@ -1,22 +1,22 @@
 //! The bytes of a segment, format version 1. Integers are little-endian, checksums are XXH3-64.
 //!
 //! ```text
-//! segment   | header page | group | group | ... | zeros, or groups of an earlier use |
+//! segment   | header page | two slots for parity | group | ... | zeros, or groups of an earlier use |
 //!
 //! header    | "FLOTWAL\n" | checksum: u64 | version: u64 | sequence: u64 | salt: u64 | size: u64 |
 //! page      | zeros to the end of the page, which the checksum covers: room for more fields     |
 //!
 //! group     | header checksum: u64 | first batch: u64 | body length: u64 | body checksum: u64 |
 //!           | body: (length: u32, batch)... | zeros | page sum: u64, which ends a page        |
-//!           | a page of parity, until the next group is written over it                       |
+//!           | without slots: a page of parity, until the next group is written over it        |
 //! ```
 //!
 //! A group's checksums are seeded with the segment's salt and the group's offset. So neither what
 //! a recycled file held before nor anything that a client stores can pass for a group.
 //!
-//! The page sum and the parity are explained in `parity.rs`. Older logs have neither, and end a
-//! group with the page that holds the end of its body. Since pages that hold no group are passed
-//! over, the code of either time reads both.
+//! The page sum and the parity are explained in `parity.rs`. Older logs have no slots. The oldest
+//! have neither sum nor parity, and end a group with the page that holds the end of its body. Since
+//! pages that hold no group are passed over, the code of any time reads them all.
 //!
 //! A group without batches is a *seal*. Its `first` is the number that the next batch will get.
 
@@ -26,13 +26,15 @@ use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::parity::{self, SUM_BYTES};
+use crate::parity::{self, PAST_SLOTS, SUM_BYTES};
 
 pub const PAGE: u64 = PAGE_BYTES as u64;
 pub const VERSION: u64 = 1;
 pub const GROUP_HEADER_BYTES: usize = 32;
 const LENGTH_BYTES: usize = 4;
 const MAGIC: &[u8; 8] = b"FLOTWAL\n";
+/// A smaller segment cannot spare two pages and keep the log under its cap.
+const LEAST_SLOTTED_SEGMENT_BYTES: u64 = 64 << 10;
 
 /// The most log space that a batch takes, which is when it is synced alone.
 pub fn footprint(batch_bytes: usize) -> usize {
@@ -75,6 +77,11 @@ impl SegmentHeader {
             salt: field()?,
             size: field()?,
         })
+    }
+
+    /// Where this code begins the segment's first group. Older code began it at `PAGE`.
+    pub fn first_offset(&self) -> u64 {
+        if self.size >= LEAST_SLOTTED_SEGMENT_BYTES { PAST_SLOTS } else { PAGE }
     }
 
     /// What the checksums of a group at `offset` start from.

@@ -1,12 +1,12 @@
-//! The page of parity that follows each group, and how the last group is rebuilt from it.
+//! The page of parity that is written with each group, and how the last group is rebuilt from it.
 //!
 //! After a power loss nothing says whether the last group was synced. If it was, it was whole, so
 //! one page that has gone bad since can be worked out from the others. If it was not, it may be
 //! rebuilt all the same, which is as if the write had finished. So neither raises a suspicion.
 //!
-//! The next group begins on that very page, so parity takes no lasting space. A power loss during
-//! that write leaves either the parity, or a header which proves that the group was synced. Only if
-//! it garbles the page does that count as a second bad one.
+//! A power loss may garble every page of the next write. So parity goes to two *slots* at the start
+//! of the segment, in turn. In a segment that has none, it follows its group, and the next group
+//! begins on that very page.
 //!
 //! The parity is the XOR of the group's other pages, and of the seed of the group before it. That
 //! ties it to its place in the log: what a recovery has dropped can never be rebuilt later.
@@ -24,7 +24,45 @@ use crate::segment::Segment;
 
 pub const SUM_BYTES: usize = size_of::<u64>();
 
+pub const SLOTS: [u64; 2] = [PAGE, 2 * PAGE];
+/// Where the first group of a segment with slots begins.
+pub const PAST_SLOTS: u64 = 3 * PAGE;
+
 type Page = [u8; PAGE_BYTES];
+
+pub struct Rebuilt {
+    pub group: Group,
+    /// The offset of the parity that served.
+    pub parity: u64,
+}
+
+/// The slot that the next group must use, if the last one's parity is at `parity`.
+pub fn slot_after(parity: u64) -> u64 {
+    SLOTS[usize::from(parity == SLOTS[0])]
+}
+
+/// Whether groups that follow `last` may write to the slots of its segment: no group lies there.
+pub fn has_slots(last: &Group) -> io::Result<bool> {
+    let first = Scan::new(last.segment.clone(), PAGE)?.next_group()?;
+    Ok(last.offset >= PAST_SLOTS
+        && last.segment.header.first_offset() == PAST_SLOTS
+        && first.is_none_or(|first| first.offset >= PAST_SLOTS))
+}
+
+/// The offset of an intact group's parity.
+pub fn locate(group: &Group) -> io::Result<u64> {
+    let mut scan = Scan::new(group.segment.clone(), PAGE)?;
+    let mut expected = [0; PAGE_BYTES];
+    let pages = scan.read(group.offset, group.header.disk_bytes() as usize)?;
+    pages.chunks(PAGE_BYTES).for_each(|page| xor(&mut expected, page));
+    for slot in SLOTS {
+        let past_seed = size_of::<u64>()..;
+        if scan.read(slot, PAGE_BYTES)?.get(past_seed.clone()) == expected.get(past_seed) {
+            return Ok(slot);
+        }
+    }
+    Ok(group.end())
+}
 
 /// Fills in the page sum and the parity page, which end `group` and are zero.
 pub fn protect(group: &mut [u8], previous_seed: u64) {
@@ -37,39 +75,53 @@ pub fn protect(group: &mut [u8], previous_seed: u64) {
 }
 
 /// The group at `offset`, if it was written next after `previous` and has at most one bad page.
-pub fn rebuild(segment: &Arc<Segment>, offset: u64, previous: &Group) -> io::Result<Option<Group>> {
+pub fn rebuild(
+    segment: &Arc<Segment>,
+    offset: u64,
+    previous: &Group,
+) -> io::Result<Option<Rebuilt>> {
     let (seed, previous_seed) = (segment.header.seed(offset), previous.seed());
     let mut scan = Scan::new(segment.clone(), offset)?;
-    let Some(header) = find_header(&mut scan, offset, seed, previous_seed)? else {
-        return Ok(None);
-    };
-    let length = header.disk_bytes() as usize + PAGE_BYTES;
-    let mut group = scan.read(offset, length)?.to_vec();
-    if group.len() < length {
-        return Ok(None);
+    let slots = SLOTS.into_iter().filter(|_| offset >= PAST_SLOTS);
+    // In this order, or a page of zeros where a slot would be could take the credit for a header.
+    for slot in [None].into_iter().chain(slots.map(Some)) {
+        let Some(header) = find_header(&mut scan, offset, slot, seed, previous_seed)? else {
+            continue;
+        };
+        let parity = slot.unwrap_or(offset + header.disk_bytes());
+        let mut pages = scan.read(offset, header.disk_bytes() as usize)?.to_vec();
+        pages.extend(scan.read(parity, PAGE_BYTES)?);
+        if pages.len() < header.disk_bytes() as usize + PAGE_BYTES {
+            continue;
+        }
+        mend(pages.as_chunks_mut().0, previous_seed);
+        let batches = header.batches(&pages[GROUP_HEADER_BYTES..][..header.body_bytes], seed);
+        if batches.is_some() {
+            let group = Group { segment: segment.clone(), offset, header, batches };
+            return Ok(Some(Rebuilt { group, parity }));
+        }
     }
-    mend(group.as_chunks_mut().0, previous_seed);
-    let batches = header.batches(&group[GROUP_HEADER_BYTES..][..header.body_bytes], seed);
-    Ok(batches.is_some().then(|| Group { segment: segment.clone(), offset, header, batches }))
+    Ok(None)
 }
 
 /// If the header itself is bad, so is the group's length, and each is tried in turn.
 fn find_header(
     scan: &mut Scan,
     offset: u64,
+    slot: Option<u64>,
     seed: u64,
     previous_seed: u64,
 ) -> io::Result<Option<GroupHeader>> {
     let mut header = GroupHeader::decode(scan.read(offset, GROUP_HEADER_BYTES)?, seed);
     let mut rebuilt = [0; GROUP_HEADER_BYTES];
     xor(&mut rebuilt, &previous_seed.to_le_bytes());
-    let mut next = offset + PAGE;
+    let mut others = slot.into_iter().chain((offset + PAGE..).step_by(PAGE_BYTES));
     while header.is_none()
+        && let Some(next) = others.next()
         && let start @ [_, ..] = scan.read(next, GROUP_HEADER_BYTES)?
     {
         xor(&mut rebuilt, start);
         header = GroupHeader::decode(&rebuilt, seed);
-        next += PAGE;
     }
     Ok(header)
 }

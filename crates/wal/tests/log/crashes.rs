@@ -198,5 +198,5 @@ fn many_batches_share_one_write_and_one_sync() {
     let before = disk.operations();
     batches(1..=100, 200).into_iter().for_each(|(no, batch)| wal.append(no, &[batch]));
     assert_eq!(wal.sync().unwrap(), BatchNo(100));
-    assert_eq!(disk.operations() - before, 2);
+    assert_eq!(disk.operations() - before, 3, "the group, its parity and the sync");
 }

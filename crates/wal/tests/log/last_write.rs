@@ -8,12 +8,15 @@ use super::*;
 
 const PAGE: u64 = PAGE_BYTES as u64;
 /// The smallest log that a node can have.
-const LEAST: Options = Options { segment_bytes: 32 * KIB, cap_bytes: 512 * KIB };
+const LEAST: Options = Options { segment_bytes: 64 * KIB, cap_bytes: 1024 * KIB };
+/// Its parity follows each group, as in the logs of earlier versions.
+const UNSLOTTED: Options = Options { segment_bytes: 32 * KIB, cap_bytes: 512 * KIB };
+const SLOTS: [u64; 2] = [PAGE, 2 * PAGE];
 
-/// A log of `count` synced batches, and the file and the pages that hold the last and its parity.
-fn log_of(count: u64, len: usize) -> (Arc<SimDisk>, String, Vec<u64>) {
+/// A log of `count` synced batches, and the file and the pages that hold the last, and the one behind.
+fn log_of(options: Options, count: u64, len: usize) -> (Arc<SimDisk>, String, Vec<u64>) {
     let disk = new_disk(count);
-    let (mut wal, _) = open(&disk, LEAST, 1).unwrap();
+    let (mut wal, _) = open(&disk, options, 1).unwrap();
     (0..count).for_each(|_| _ = write(&mut wal, len).unwrap());
     disk.power_loss();
     let (path, pages) = locate(&disk, count, len);
@@ -40,9 +43,14 @@ fn overwrite(disk: &SimDisk, path: &str, offset: u64, bytes: &[u8]) {
 }
 
 /// Each page of the last group in turn: wherever it lies, and whatever its size.
-fn with_one_bad_page(check: impl Fn(Arc<SimDisk>, Batches, &str)) {
-    for (count, len) in (1..=6).flat_map(|n| [100, 4052, 4060, 9000, 30_000].map(|len| (n, len))) {
-        let (healthy, path, pages) = log_of(count, len);
+fn with_one_bad_page(check: impl Fn(Arc<SimDisk>, Options, Batches, &str)) {
+    let sizes = (1..=6).flat_map(|n| [100, 4052, 4060, 9000, 30_000].map(|len| (n, len)));
+    for (options, (count, len)) in sizes.flat_map(|size| [(LEAST, size), (UNSLOTTED, size)]) {
+        let (healthy, path, mut pages) = log_of(options, count, len);
+        if options.segment_bytes == LEAST.segment_bytes {
+            pages.extend(SLOTS);
+        }
+        pages.retain(|&page| page < healthy.open(&path).unwrap().metadata().unwrap().len);
         for (page, harm) in pages.iter().flat_map(|&page| (0..5).map(move |harm| (page, harm))) {
             let disk = Arc::new(healthy.image());
             match harm {
@@ -51,17 +59,17 @@ fn with_one_bad_page(check: impl Fn(Arc<SimDisk>, Batches, &str)) {
                 _ => disk.flip_bit(&path, 8 * (page + [17, 40, PAGE - 1][harm - 2])),
             }
             let story = format!("{count} of {len} bytes, harm {harm} at {page}");
-            check(disk, batches(1..=count, len), &story);
+            check(disk, options, batches(1..=count, len), &story);
         }
     }
 }
 
 #[test]
 fn one_bad_page_in_the_last_write_loses_nothing() {
-    with_one_bad_page(|disk, all, story| {
+    with_one_bad_page(|disk, options, all, story| {
         assert_eq!(inspect(&*disk, |_, _| ()).unwrap().last.0, all.len() as u64, "{story}");
         for _ in 0..2 {
-            let (wal, replayed) = open(&disk, LEAST, 1).unwrap();
+            let (wal, replayed) = open(&disk, options, 1).unwrap();
             assert!(replayed == all, "{story}");
             assert!(wal.reader().read(BatchNo(1), usize::MAX).unwrap() == all, "{story}");
             disk.power_loss();
@@ -74,18 +82,60 @@ fn one_bad_page_in_the_last_write_loses_nothing() {
 
 #[test]
 fn nor_does_a_power_cut_at_any_step_of_its_repair() {
-    with_one_bad_page(|damaged, all, story| {
+    with_one_bad_page(|damaged, options, all, story| {
         for step in 0.. {
             let disk = Arc::new(damaged.image());
             disk.cut_power_after(step);
-            open(&disk, LEAST, 1).ok();
+            open(&disk, options, 1).ok();
             if disk.fault_pending() {
                 break;
             }
             disk.power_loss();
-            assert!(open(&disk, LEAST, 1).unwrap().1 == all, "{story}, step {step}");
+            assert!(open(&disk, options, 1).unwrap().1 == all, "{story}, step {step}");
         }
     });
+}
+
+#[test]
+fn nor_does_a_power_loss_during_the_next_write() {
+    for (count, len) in (1..=6).flat_map(|n| [100, 9000, 30_000].map(|len| (n, len))) {
+        for (seed, step) in (0..40).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+            let disk = new_disk(seed);
+            let (mut wal, _) = open(&disk, LEAST, 1).unwrap();
+            (0..count).for_each(|_| _ = write(&mut wal, len).unwrap());
+            let (path, pages) = locate(&disk, count, len);
+            disk.cut_power_after(step);
+            write(&mut wal, len).ok();
+            disk.power_loss();
+            disk.flip_bit(&path, 8 * (pages[0] + [17, 40][seed as usize % 2]));
+            match open(&disk, LEAST, 1) {
+                Ok((wal, _)) => assert!(wal.last().0 >= count, "{count} of {len}, seed {seed}"),
+                Err(error) => assert!(matches!(error, OpenError::Damaged(_))),
+            }
+        }
+    }
+}
+
+#[test]
+fn a_log_whose_groups_begin_where_the_slots_would_be_is_continued_without_them() {
+    let (disk, path, pages) = log_of(UNSLOTTED, 3, 100);
+    assert!(pages[0] > SLOTS[1]);
+    // As an earlier version would have made it: a segment's size is its header's fourth field.
+    let file = disk.open(&path).unwrap();
+    let mut header = [0; PAGE_BYTES];
+    file.read_at(0, &mut header).and_then(|()| file.set_len(LEAST.segment_bytes)).unwrap();
+    header[40..48].copy_from_slice(&LEAST.segment_bytes.to_le_bytes());
+    let checksum = xxhash_rust::xxh3::xxh3_64(&header[16..]);
+    header[8..16].copy_from_slice(&checksum.to_le_bytes());
+    overwrite(&disk, &path, 0, &header);
+
+    for count in 3..20 {
+        let (mut wal, replayed) = open(&disk, LEAST, 1).unwrap();
+        assert!(replayed == batches(1..=count, 100));
+        write(&mut wal, 100).unwrap();
+        let (path, pages) = locate(&disk, count + 1, 100);
+        disk.flip_bit(&path, 8 * (pages[0] + 40));
+    }
 }
 
 #[test]
@@ -124,7 +174,7 @@ fn a_torn_write_that_was_dropped_stays_dropped_though_a_later_one_supplies_a_pag
     (0..22).for_each(|_| _ = write(&mut wal, 100).unwrap());
     write(&mut wal, 30_000).unwrap();
     let (path, pages) = locate(&disk, 23, 30_000);
-    assert_eq!(pages[0], PAGE, "it begins a segment, so the recovery does not write over it");
+    assert_eq!(pages[0], 3 * PAGE, "it begins a segment, so the recovery does not write over it");
 
     let mut missing = [0; PAGE_BYTES];
     disk.open(&path).unwrap().read_at(pages[2], &mut missing).unwrap();
@@ -152,7 +202,7 @@ fn a_log_never_ends_before_its_checkpoint_though_a_torn_write_follows_a_bad_page
 #[test]
 #[known_issue("Damage to several pages of the last log write passes for a torn write")]
 fn several_bad_pages_in_the_last_write_are_mended_or_reported() {
-    let (disk, path, pages) = log_of(2, 9000);
+    let (disk, path, pages) = log_of(LEAST, 2, 9000);
     pages[1..].iter().for_each(|&at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));
     if let Ok((_, replayed)) = open(&disk, LEAST, 1) {
         assert!(replayed == batches(1..=2, 9000), "a synced batch was silently lost");
