@@ -12,14 +12,14 @@ Each had been written down as a limit.
 **The cost.** A cluster of one node takes a second longer to restart. While a neighbour is away, a node sends up to one more frame to each peer for each sync.
 The marks take 256 KiB of memory. Stamps keep their size, and only their owner reads the mark. A boot is now told from another by 32 bits, not 64.
 
-**What failed.** We also sent that frame after every sync, with no neighbour away. `so_is_one_whose_leader_had_not_yet_missed_the_third` then passed. But nothing waits for the
+**What failed.** We also sent that frame after every sync, with no neighbour away. The image was then convicted. But nothing waits for the
 frame, so the gap would remain whenever it is lost, and every write would pay a frame to each follower. Two stories of other matters failed with the new timing. We left it out.
 
 **What is left.**
 
 - The frame leaves with the reply, and not before it. If the leader dies between the two, or the third replica is up but has not received the entry, an image from
   just before still passes. The witness then knows what it would after an honest power loss in the middle of that sync. To close this, the reply would have to wait
-  until the witness had saved the stamp, which puts a second sync and a second round trip into every write.
+  until the witness had saved the stamp, which puts a second sync and a second round trip into every write. [Elections now defer to the witness](bug-last-moment-image-outvoted-a-write.md) instead.
 - A reverted machine that restarts, or makes 65,536 batches, before it meets a witness has forgotten its marks. It has then run
   [with no witness in reach](what-no-node-can-know.md).
 - A clone of a running machine has the original's boot id. It is convicted once a witness holds a stamp of the original from after the copy, and not before.

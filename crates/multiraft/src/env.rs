@@ -6,6 +6,7 @@ use std::time::Duration;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
 use flotilla_types::{BatchNo, Epoch, Moment, NodeId, ShardId, WallTime};
+use flotilla_witness::RollbackCheck;
 
 use crate::balance::{Reason, TransferBudget};
 use crate::entries::LogSpan;
@@ -26,6 +27,7 @@ pub struct Env<'a> {
     pub unpaused: Moment,
     pub wall: WallTime,
     pub peers: &'a Peers,
+    pub gate: &'a RollbackCheck,
     pub map: Option<&'a ClusterMap>,
     pub view: &'a Arc<dyn View>,
     pub log: LogSpan,
@@ -105,6 +107,11 @@ impl Env<'_> {
 
     pub fn is_up(&self, member: &Member) -> bool {
         self.health_of(member).is_some()
+    }
+
+    /// Whether the member's node is heard on a link, but is not up yet.
+    pub fn is_arriving(&self, member: &Member) -> bool {
+        self.gate.hears(member.id.node, member.life) && self.peers.up(member.id.node).is_none()
     }
 
     pub fn map_version(&self) -> u64 {

@@ -277,6 +277,7 @@ impl Host {
             unpaused: self.vitals.now.moment - self.vitals.paused_for,
             wall: self.vitals.now.wall,
             peers: &self.peers,
+            gate: &self.gate.check,
             map: self.map.as_deref(),
             view: &self.view,
             log: LogSpan {

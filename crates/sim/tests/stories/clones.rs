@@ -1,9 +1,10 @@
 //! A and C cannot reach each other, and B reaches both. An image of A's disk starts on C's side.
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
+use crate::disks::bounce;
 use crate::{ROOM, append, cast, tell};
 
 /// Tells the story for each choice of leader, and with B both in and out of the clone's reach.
@@ -24,12 +25,13 @@ fn tell_each_way(story: impl Fn(&mut Sim, [NodeId; 3], Fault)) {
 /// Breaks the connection too, or what is sent meanwhile would only be late.
 fn cut(sim: &mut Sim, x: NodeId, y: NodeId) -> Fault {
     let cut = sim.inject(Fault::partition(&[x], &[y]));
-    for reset in [Fault::Reset(x, y), Fault::Reset(y, x)] {
-        sim.inject(reset.clone());
-        sim.heal(&reset);
-    }
+    reset(sim, x, y);
     sim.run_for(secs(3));
     cut
+}
+
+fn reset(sim: &mut Sim, x: NodeId, y: NodeId) {
+    [Fault::Reset(x, y), Fault::Reset(y, x)].into_iter().for_each(|reset| bounce(sim, reset));
 }
 
 /// Both copies of A get calls. Only the original is known to be honest, so the run fails if it
@@ -168,19 +170,61 @@ fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_is_convicted() {
     });
 }
 
-#[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn so_is_one_whose_leader_had_not_yet_missed_the_third() {
-    tell(Shape::plain(3, 1), |sim| {
-        let [a, _, c] = cast(sim, ROOM);
-        sim.run_for(secs(2));
-        sim.inject(Fault::partition(&[a], &[c]));
+/// A has not yet missed C, so no stamp exposes its image: a power loss during its sync would have left
+/// the same bytes. A is put back to that, once `meanwhile` has been given A, B and C. Only B holds the write.
+fn the_last_write_outlasts_the_image(meanwhile: impl Fn(&mut Sim, [NodeId; 3])) {
+    for (seed, follower) in (0..20).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let mut nodes = cast(sim, ROOM);
+        nodes.swap(1, follower);
+        let [a, _, c] = nodes;
+        sim.run_for(secs(5));
+        let cut = sim.inject(Fault::partition(&[a], &[c]));
         sim.back_up(a);
         append(sim, ROOM, "on a and b");
-        sim.inject(Fault::Kill(a));
-        sim.inject(Fault::Clone(a, vec![c]));
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        reset(sim, a, c);
+        meanwhile(sim, nodes);
+        [cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(5));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
+}
+
+#[test]
+fn an_image_that_no_stamp_exposes_does_not_outvote_the_follower_that_holds_the_write() {
+    the_last_write_outlasts_the_image(|_, _| ());
+}
+
+#[test]
+fn nor_does_it_when_the_other_follower_restarts_with_it() {
+    the_last_write_outlasts_the_image(|sim, [_, _, c]| bounce(sim, Fault::Kill(c)));
+}
+
+#[test]
+fn nor_does_it_when_both_followers_do() {
+    the_last_write_outlasts_the_image(|sim, [_, b, c]| {
+        [b, c].into_iter().for_each(|node| bounce(sim, Fault::PowerLoss(node)));
+    });
+}
+
+#[test]
+fn nor_does_it_when_it_cannot_reach_the_one_that_holds_the_write() {
+    the_last_write_outlasts_the_image(|sim, [a, b, _]| {
+        _ = sim.inject(Fault::partition(&[a], &[b]))
+    });
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        sim.inject(Fault::partition(&[a], &[b]));
+        let stop = sim.inject(Fault::Kill(c));
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
         sim.run_for(secs(3));
-        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+        sim.heal(&stop);
     });
 }
 

@@ -12,7 +12,7 @@ enum Copied {
     AfterTheCut,
 }
 
-fn bounce(sim: &mut Sim, fault: Fault) {
+pub fn bounce(sim: &mut Sim, fault: Fault) {
     sim.inject(fault.clone());
     sim.heal(&fault);
 }

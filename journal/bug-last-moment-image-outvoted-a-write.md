@@ -1,0 +1,20 @@
+# An image from a leader's last moment outvoted the follower that held a write
+
+**How it showed.** In the simulator. A led, and acknowledged a write that had reached B and not C. Its machine was at once put back to just
+before, and started again. C won the election with A's vote, and overwrote the entry on B, which was up and in reach of both.
+
+**The cause.** A leader sends an entry before its own sync, and tells of the sync later. So B's stamp cannot convict the image: an honest power loss
+leaves the same bytes. We had tried only to convict it. But that is not needed, since B and C can elect a leader without A.
+
+**The fix.** For its first 2 s, a node's pre-vote counts only together with those of all the other voters that are heard and make progress. To a node that
+has just started, every peer is that new. A voter already ignored a newcomer's own requests, if it had known the third for longer.
+
+**The tests.** `clones::an_image_that_no_stamp_exposes_does_not_outvote_the_follower_that_holds_the_write`, and the four after it.
+
+**The cost.** After a restart of several nodes, the best log in reach wins, which can take another round of pre-votes. If a voter is heard but can
+neither grant a pre-vote nor win, an election that needs a newcomer waits up to 2 s. With the third replica dead nothing changes.
+
+**What failed.** Waiting only for voters that were up missed one whose link was a few milliseconds younger.
+
+**What is left.** If C has itself just started, and the image cannot reach B, C grants its request. And nobody waits for B beyond 2 s. Waiting for as long as B is heard
+would let a voter that is half alive stop a sound majority. To convict the image would take [a second sync in every write](what-no-node-can-know.md#the-last-write-before-a-power-loss).
