@@ -30,9 +30,22 @@ ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from
   now takes entries as far as the leap of terms that marks a rescue: `recover::a_copy_that_its_group_has_removed_takes_what_the_damaged_members_logged_since`,
   and `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read`.
 
-No format changed. `recover` takes 5 s longer for each round of lenders in which some entries do not follow on. Entries that the WAL has
+No format changed. Entries that the WAL has
 recycled are in no log, and cannot be borrowed.
 
-**Still open.** `recover` cannot tell a loan whose entries do not follow on from one that is only held up, and goes on after 5 s in both
-cases. A borrower that restarts forgets its loan, and one that is stopped or still knows a leader never begins it. No fix has been tried.
-`recover::so_does_a_loan_that_stands_still_for_a_while` and the three after it are expected to fail.
+**A loan that was only held up was taken for one that had ended.** `recover` watched the borrower's log, and went on once that had stood still
+for 5 s. So a link that was down, a borrower that restarted or awaited an upgrade, or one that had yet to miss its leader lost writes that a disk held,
+and the command said `Done`.
+
+Now only the lender's answer ends a loan: it has no more, or what it has does not follow on. The borrower reports that once all it took is synced.
+`recover` repeats the order if the borrower has forgotten it. It leaves a shard down whose loan is not over, rescues the rest, and fails, unless it was
+given `--abandon-later-entries`. A voter fences itself unless its leader is of a later term than the plan, which is the rescue's own rule.
+
+A failed read of the lender's tail, or an I/O error in its WAL, holds the loan up too, since either may pass. A batch that fails its checksum is passed over.
+It used to end the search of the WAL, though it might hold only another shard's entries.
+
+**Tests.** `recover::so_does_a_loan_that_stands_still_for_a_while` and the four after it. Two older stories relied on `recover` giving up by itself, and now give it the
+operator's word: `recover_gives_up_a_tail_that_cannot_be_read`, and `two_damaged_replicas_that_were_passed_over_never_act_as_the_old_group`.
+
+**Cost.** Two fields in a shard's report, one in the order, and a flag. A tail with a bad block takes a second run. A node of an earlier version never
+reports the end of a loan, so upgrade the borrower or give the flag. Entries that do not follow on no longer cost 5 s.

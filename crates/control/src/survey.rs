@@ -269,6 +269,8 @@ pub(crate) async fn own_shard_reports(
         gap_filled_to: report.gap_filled_to.unwrap_or(0),
         logged_from: report.logged_from,
         beyond_log: ids(&report.beyond_log),
+        lender: report.loan.map_or(0, |it| it.lender.0),
+        is_loan_over: report.loan.is_some_and(|it| it.is_over),
         last_term: report.last_term,
         last_index: report.last_index,
     });

@@ -40,8 +40,10 @@ pub struct Logged {
     pub after: LogIndex,
     /// Each with the index of its first entry, in the order of the WAL.
     pub runs: Vec<(LogIndex, Run)>,
-    /// The batch that follows the stretch, unless no more can be read.
+    /// The batch that follows the stretch, unless the WAL ends there.
     pub next: Option<BatchNo>,
+    /// That batch met an I/O error, which may pass.
+    pub is_blocked: bool,
 }
 
 /// Stored state that could not be read. The node carries on.
@@ -249,14 +251,22 @@ fn read_logged(
 ) -> Result<Logged, Malformed> {
     let (mut runs, mut found_bytes, mut read_bytes) = (Vec::new(), 0, 0);
     while found_bytes < chunk_bytes && read_bytes < SEARCH_BYTES {
-        let batches = match log.read(from, chunk_bytes) {
+        // The node may hold other shards' last copies, so it must not stop for any of these errors.
+        let batches = match log.read_any(from, chunk_bytes).or_else(|_| log.read_any(from, 1)) {
             Ok(batches) if !batches.is_empty() => batches,
-            Err(ReadError::Gone { oldest }) if oldest > from => {
+            Ok(_) => return Ok(Logged { after, runs, next: None, is_blocked: false }),
+            Err(ReadError::Gone { oldest }) => {
                 from = oldest;
                 continue;
             }
-            // The node may hold other shards' last copies, so it must not stop for this.
-            _ => return Ok(Logged { after, runs, next: None }),
+            // It may have held nothing of this shard.
+            Err(ReadError::Damaged(_)) => {
+                (from, read_bytes) = (from.next(), read_bytes + chunk_bytes);
+                continue;
+            }
+            Err(ReadError::Io(_)) => {
+                return Ok(Logged { after, runs, next: Some(from), is_blocked: true });
+            }
         };
         for (number, batch) in batches {
             for_each_record(&batch, |owner, _, record| {
@@ -271,7 +281,7 @@ fn read_logged(
             (from, read_bytes) = (number.next(), read_bytes + batch.len());
         }
     }
-    Ok(Logged { after, runs, next: Some(from) })
+    Ok(Logged { after, runs, next: Some(from), is_blocked: false })
 }
 
 impl FetchFor {

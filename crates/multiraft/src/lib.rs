@@ -66,7 +66,9 @@ pub use job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
 pub use membership::Membership;
 pub use pressure::{Pressure, Storage};
 pub use recovery::{Recovery, RecoveryError};
-pub use report::{CatchUpReport, Condition, Counters, PeerReport, Pledge, Report, ShardReport};
+pub use report::{
+    CatchUpReport, Condition, Counters, LoanReport, PeerReport, Pledge, Report, ShardReport,
+};
 pub use salvage::{SalvageError, salvage};
 pub use stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};
 pub use unsafe_recovery::{HighWater, Remains, Remnant, Survivor};

@@ -193,12 +193,21 @@ pub struct ShardReport {
     pub fenced: bool,
     /// The scrub has found its state to differ from the others'.
     pub diverged: bool,
+    pub loan: Option<LoanReport>,
     pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,
     pub applied: u64,
     /// Its state machine holds no buffers and no request ids in memory.
     pub is_idle: bool,
+}
+
+/// The last loan that a replica was told to take. A restart forgets it, and so does a replica that cannot go on with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LoanReport {
+    pub lender: NodeId,
+    /// The lender has no more that follows on, and what it gave is on the borrower's disk.
+    pub is_over: bool,
 }
 
 /// What a replica must still know after a crash, once the latest batch has been synced.

@@ -68,7 +68,7 @@ impl Sim {
         self.machines[node].data.engine.disk.mend_sectors();
     }
 
-    /// Spoils each batch in the WAL of `node`, which must be down, that holds `text`.
+    /// Spoils each batch in the WAL of `node` that holds `text`. If a start would need one, it must be down.
     pub fn damage_batch(&mut self, node: NodeId, text: &[u8]) {
         trace!(self, Story, "FAULT n{node} has a bad batch");
         let data = &mut self.machines[node].data;

@@ -26,6 +26,11 @@ pub struct Args {
     #[arg(long)]
     accept_data_loss: bool,
 
+    /// Also rescue a shard whose later entries another node holds, but has failed to hand over within
+    /// the timeout. The writes in them are lost
+    #[arg(long)]
+    abandon_later_entries: bool,
+
     /// Begin this epoch or a later one. If the nodes were restored from copies that are older than an
     /// earlier recovery, give one above the epoch that that one printed
     #[arg(long, default_value_t = 0, hide_default_value = true)]
@@ -42,7 +47,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         return Err(Failure::Usage(advice.into()).into());
     }
     let lost = args.lost.into_iter().map(NodeId).collect();
-    let recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
+    let mut recovery = Recovery::plan(&args.client.dialer(), &args.client.addr, lost).await?;
+    recovery.may_abandon_loans = args.abandon_later_entries;
     let epoch = match args.accept_data_loss {
         true => Some(recovery.carry_out(Epoch(args.epoch), args.client.timeout).await?),
         false => None,
@@ -136,6 +142,7 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
 
 /// What the operator may want to copy away first.
 fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
+    let proviso = if recovery.may_abandon_loans { " and can be fetched" } else { "" };
     for Rescue { shard, survivor, .. } in &recovery.rescues {
         if survivor.is_some_and(|it| it.diverged) {
             writeln!(
@@ -147,7 +154,7 @@ fn describe_doubts(recovery: &Recovery, text: &mut String) -> std::fmt::Result {
             writeln!(
                 text,
                 "shard {shard} has a later log on node {other}, which is damaged or lacks committed \
-                 entries: what only that one holds is kept if it follows on, and is otherwise lost"
+                 entries: what only that one holds is kept if it follows on{proviso}, and is otherwise lost"
             )?;
         } else if let Some(other) = survivor.and_then(|it| it.passed_over) {
             writeln!(

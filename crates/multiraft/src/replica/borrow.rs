@@ -3,22 +3,24 @@
 //! The lender is log-only or damaged, so no rescue could use them there, and it leads nobody, since
 //! its group has no majority. The borrower takes them by Raft's own rule, only where they follow on
 //! from an entry that it holds. It acknowledges none, and is quarantined or fenced until its rescue.
+//!
+//! Only the lender's answer ends a loan: it has no more, or none that follows on. Silence proves nothing.
 
 use std::time::Duration;
 
-use flotilla_types::Moment;
+use flotilla_types::{BatchNo, Moment};
 
 use super::Replica;
 use super::rescue::RESCUE_TERMS;
-use crate::Job;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::run::{Entry, Run};
 use crate::job::Logged;
 use crate::membership::ReplicaId;
-use crate::numbers::LogIndex;
+use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
+use crate::{Job, LoanReport};
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(500);
 /// While it applies or syncs what came last.
@@ -32,30 +34,44 @@ pub struct Loan {
     after: LogIndex,
     ask_at: Moment,
     ends_at: Moment,
+    is_over: bool,
 }
 
 impl Loan {
     fn new(lender: ReplicaId, after: LogIndex, now: Moment) -> Box<Loan> {
-        Box::new(Loan { lender, after, ask_at: now, ends_at: now + GIVE_UP_AFTER })
+        Box::new(Loan { lender, after, ask_at: now, ends_at: now + GIVE_UP_AFTER, is_over: false })
     }
 
     pub fn wake_at(&self) -> Moment {
-        self.ask_at
+        if self.is_over { Moment::NEVER } else { self.ask_at }
     }
 }
 
 impl Replica {
-    pub(super) fn borrow_from(&mut self, lender: ReplicaId, env: &Env, out: &mut Outbox) {
-        // A voter takes entries from its leader alone. One that has a leader may need no rescue after all.
-        if !self.is_quarantined() && self.consensus.leader().is_none() {
+    /// The rescue was planned when no replica was past term `planned_in`.
+    pub(super) fn borrow_from(
+        &mut self,
+        lender: ReplicaId,
+        planned_in: Term,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        // A voter takes entries from its leader alone. One that has a new leader may need no rescue after all.
+        if !self.is_quarantined() && !self.has_elected_since(planned_in) {
             self.fence(env, out);
         }
         self.loan = Some(Loan::new(lender, self.consensus.commit(), env.now));
     }
 
+    pub(super) fn loan_report(&self, synced: BatchNo) -> Option<LoanReport> {
+        let loan = self.loan.as_ref()?;
+        let is_over = loan.is_over && self.is_synced_by(synced);
+        Some(LoanReport { lender: loan.lender.node, is_over })
+    }
+
     #[inline]
     pub(super) fn continue_loan(&mut self, env: &Env, out: &mut Outbox) {
-        let Some(mut loan) = self.loan.take() else { return };
+        let Some(mut loan) = self.loan.take_if(|it| !it.is_over) else { return };
         if !self.is_quarantined() || self.stopped.is_some() || loan.ends_at <= env.now {
             return;
         }
@@ -77,6 +93,9 @@ impl Replica {
             return;
         }
         let entries = self.consensus.entries();
+        if after >= entries.last() {
+            return self.tell_lent(to, entries.last_id(), Run::default(), out);
+        }
         let before_cached = entries.first_cached().previous();
         let before_tail = self.log_only().map_or(before_cached, |it| it.base.index);
         let after =
@@ -126,6 +145,9 @@ impl Replica {
         if last != previous {
             return self.tell_lent(to, previous, own.into_iter().collect(), out);
         }
+        if found.is_blocked {
+            return;
+        }
         if found.next.is_none() {
             self.consensus.forget_marks_through(found.after.next());
         }
@@ -144,9 +166,16 @@ impl Replica {
 
     pub(super) fn on_lent(&mut self, message: Message, env: &Env, out: &mut Outbox) {
         let Body::Lent { previous, commit, entries } = message.body else { return };
-        let is_awaited =
-            |it: &mut Box<Loan>| it.lender == message.from && it.after <= previous.index;
-        let Some(loan) = self.loan.take_if(is_awaited) else { return };
+        let has_no_more = entries.as_slice().len() == 0;
+        let is_awaited = |it: &&mut Box<Loan>| {
+            it.lender == message.from && !it.is_over && (has_no_more || it.after <= previous.index)
+        };
+        let is_quarantined = self.is_quarantined();
+        let Some(loan) = self.loan.as_mut().filter(|it| is_quarantined && is_awaited(it)) else {
+            return;
+        };
+        // Unless these are taken.
+        loan.is_over = true;
         // Whatever was logged after an earlier rescue may rest on another state.
         let is_before_rescue = |entry: &Entry| entry.term < previous.term + RESCUE_TERMS;
         let entries: Run = entries.as_slice().iter().take_while(is_before_rescue).collect();
@@ -156,7 +185,7 @@ impl Replica {
         let last = self.consensus.last();
         let may_be_earlier = message.term >= last.term + RESCUE_TERMS / 2;
         let would_go_back = may_be_earlier && end < last && !self.consensus.holds(end);
-        if would_go_back || !self.consensus.holds(previous) || !self.is_quarantined() {
+        if would_go_back || !self.consensus.holds(previous) {
             return;
         }
         let term = message.term.max(self.consensus.term());
@@ -165,6 +194,6 @@ impl Replica {
         self.consensus.take_messages(self.replicated, |_, _| {});
         self.consensus.forget_leader();
         self.record_changes(env, out);
-        self.loan = Some(Loan::new(loan.lender, end.index, env.now));
+        self.loan = Some(Loan::new(message.from, end.index, env.now));
     }
 }

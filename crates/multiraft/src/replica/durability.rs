@@ -254,7 +254,11 @@ impl Replica {
 
     /// A rescue waits for this, so it must not be said of a fence that a crash could undo.
     pub(super) fn is_durably_fenced(&self, synced: BatchNo) -> bool {
-        self.fenced && self.disk.last_batch <= synced
+        self.fenced && self.is_synced_by(synced)
+    }
+
+    pub(super) fn is_synced_by(&self, synced: BatchNo) -> bool {
+        self.disk.last_batch <= synced
     }
 
     pub(super) fn has_synced_vote(&self, env: &Env) -> bool {

@@ -48,9 +48,7 @@ impl Replica {
         if !high_water.leaves_room() {
             return;
         }
-        let has_elected =
-            self.consensus.leader().is_some() && self.consensus.term() > Term(high_water.term);
-        if has_elected {
+        if self.has_elected_since(Term(high_water.term)) {
             return;
         }
         if self.lacks_state() {
@@ -72,6 +70,10 @@ impl Replica {
         self.scrub = None;
         self.set_fenced(false, env, out);
         self.track_leadership(env, out);
+    }
+
+    pub(super) fn has_elected_since(&self, term: Term) -> bool {
+        self.consensus.leader().is_some() && self.consensus.term() > term
     }
 
     /// Even if writes are being refused, since the fast path will not look at the epoch.

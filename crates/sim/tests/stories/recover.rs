@@ -204,7 +204,6 @@ fn an_undisturbed_loan_keeps_every_write() {
 }
 
 #[test]
-#[known_issue("Recovery goes on without entries that it has failed to borrow")]
 fn so_does_a_loan_that_stands_still_for_a_while() {
     recover_with_a_loan(|sim, lender, borrower| {
         sim.inject(Fault::partition(&[lender], &[borrower]));
@@ -212,7 +211,6 @@ fn so_does_a_loan_that_stands_still_for_a_while() {
 }
 
 #[test]
-#[known_issue("Recovery goes on without entries that it has failed to borrow")]
 fn so_does_a_loan_whose_borrower_restarts() {
     recover_with_a_loan(|sim, _, borrower| {
         sim.inject(Fault::Trap(borrower, Trap::PowerCut { operations: 0, everywhere: false }));
@@ -220,13 +218,34 @@ fn so_does_a_loan_whose_borrower_restarts() {
 }
 
 #[test]
-#[known_issue("Recovery goes on without entries that it has failed to borrow")]
 fn so_does_a_loan_to_a_copy_that_awaits_an_upgrade() {
     recover_with_a_loan(|sim, _, borrower| sim.stop_replica(borrower, ROOM, Malformed));
 }
 
+/// A checkpoint has covered that batch, so the lender's node carries on.
 #[test]
-#[known_issue("Recovery goes on without entries that it has failed to borrow")]
+fn so_does_a_loan_from_a_wal_with_a_bad_batch_of_another_shard() {
+    let mut shape = Shape::plain(3, 2).with_checkpoints_of(4 << 20);
+    shape.config.checkpoint_interval = secs(10);
+    each_seed(shape, |sim| {
+        let [lost, damaged, old] = fill(sim);
+        sim.allow_divergence(ShardId(1));
+        sim.back_up(old);
+        for (shard, text) in [(ROOM, "before"), (ShardId(1), "in the bad batch"), (ROOM, "after")] {
+            append(sim, shard, text);
+            sim.run_for(ms(200));
+        }
+        sim.run_for(secs(15));
+        sim.inject(Fault::Wipe(lost));
+        sim.inject(Fault::Restore(old, Restore::Blocks));
+        stop_for_damage(sim, damaged);
+        sim.damage_batch(damaged, b"in the bad batch");
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "before", "after"]);
+    });
+}
+
+#[test]
 fn so_does_a_loan_to_a_voter_that_has_yet_to_miss_its_leader() {
     each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
         let [a, b, c] = fill(sim);
@@ -429,7 +448,7 @@ fn two_damaged_replicas_that_were_passed_over_never_act_as_the_old_group() {
         sim.heal_all();
         sim.run_for(secs(10));
         sim.inject(sim.isolation(c));
-        assert!(sim.recover_shards() > 0);
+        assert!(sim.recover_shards_abandoning_loans() > 0);
 
         // First from the log, and then from a checkpoint.
         for _ in 0..2 {
