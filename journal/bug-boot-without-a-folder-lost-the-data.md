@@ -13,7 +13,7 @@ elsewhere, or a sound replica on every other voter. The second case is for peers
 emptied folder, which the node can mend by itself. A first version took any leader for evidence, but one may lead on for a moment after both its peers have gone.
 It also let a waiting node say that it had returned, which called off the rebuild of its other shards. And the data was still lost if an old
 copy stood in for the folder, as under a mount point, or if the stamp had gone with the log. A start that finds an old or foreign folder now waits
-too, unless the whole directory was restored by copy. And an engine with no log counts as incomplete once a tripwire has fired.
+too. And an engine with no log counts as incomplete once a tripwire has fired.
 
 A missing `wal/` was then still known only by the stamp, which is not synced. After a power cut early in a life, every node made a fresh log and
 carried on. Syncing the stamp once did not do, since a power cut can garble both its pages. Now `identity` says whether the life has made its log.
@@ -24,5 +24,9 @@ carried on. Syncing the stamp once did not do, since a power cut can garble both
 `recover` can use the rest. A log that ends before the directory's stamp for another reason, such as damage to several pages of its last write, waits in the same way.
 `identity` has one more byte, which may be absent, and is written once more in each life.
 
-**Still open.** An old folder at the first start after the whole directory was copied. The node then holds the same bytes as one restored from a copy
-that was taken file by file while it ran, and that one must start, or `recover` could not reach it. Each case has a test in `mishaps`.
+**The first start after a copy was an exception,** and lost the data as before if a folder was old just then. The node holds the same bytes as one restored from a copy
+that was taken file by file while it ran, and that one was to start unaided. No node can tell the two apart, so one of them must give way. Going on cannot be undone and waiting
+can, so now both wait: `mishaps::nor_does_one_with_an_old_log_just_after_every_directory_was_copied`.
+
+That costs a step when several nodes are restored from such copies: the operator must delete `identity` on each that waits, before `recover`.
+`copies_whose_folders_are_of_different_moments_are_recovered` now does so. One such node is still refilled unaided, and a copy of a stopped node or of a snapshot never waits.

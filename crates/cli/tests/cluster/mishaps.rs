@@ -135,12 +135,12 @@ async fn one_boot_of_every_node_with_an_old_copy_of_a_folder_loses_nothing() {
 }
 
 #[tokio::test]
-#[known_issue("An old folder in a directory that was just copied is taken for part of a restore")]
 async fn nor_does_one_with_an_old_log_just_after_every_directory_was_copied() {
     survives_a_boot_with_an_old("wal", "cp -a $n copy; rm -r $n; mv copy $n").await;
 }
 
 /// A copy of a running node takes its files one after another, so its folders need not fit together.
+/// Only the operator knows that no better ones exist.
 #[tokio::test]
 async fn copies_whose_folders_are_of_different_moments_are_recovered() {
     let mut cluster = Cluster::with_config("checkpoint_bytes = '256 KiB'").await;
@@ -163,6 +163,12 @@ async fn copies_whose_folders_are_of_different_moments_are_recovered() {
     let mix = "for f in node-0/wal node-1/state node-2/wal; do rm -r $f; mv old-$f $f; done";
     cluster.shell(mix).await;
     cluster.shell("for n in node-?; do cp -a $n copy; rm -r $n; mv copy $n; done").await;
+    cluster.restart_all();
+    for node in cluster.nodes() {
+        await_log(&cluster, node, "delete `identity`").await;
+    }
+    cluster.kill(cluster.nodes());
+    cluster.shell("rm node-?/identity").await;
     cluster.restart_all();
     for node in cluster.nodes() {
         eventually("it has a new life", async || has_new_life(&cluster, node)).await;
