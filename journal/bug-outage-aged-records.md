@@ -24,5 +24,8 @@ stalled disk then hangs, a node reviews its replicas when it has waited 4 s, 8 s
 **Cost.** Records and request ids expire later, by the length of each election and pause, and by up to that of each stall of a majority's disks.
 A node whose disk hangs makes a few more reviews.
 
-**What is left.** The time that it takes to notice an outage still counts, and a hung disk is noticed only once something is written to it. That is
-a known issue: `nor_does_time_in_which_nothing_is_written_to_the_hung_disks`. To close it, an idle node would have to sync now and then. We have not tried that.
+**Idle disks.** A hung disk was noticed only once something was written to it, so an idle shard that was down went on ageing. A node that has synced nothing for 5 s
+now syncs an empty batch, if the cluster has a rule or one of its logs was given an age of its own. See `nor_does_time_in_which_nothing_is_written_to_the_hung_disks`
+and `nor_does_it_count_against_a_logs_own_age`. Without maximum ages an idle node still syncs nothing.
+
+**What is left.** The seconds that it takes to notice an outage still count.

@@ -81,6 +81,8 @@ counters! {
     gap_bytes,
     /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.
     quarantined,
+    /// Replicas here in which some log was given a maximum age of its own.
+    with_own_ages,
     /// Log that a restart would replay, or state awaiting a checkpoint, whichever is more.
     unflushed_bytes,
     /// State that the next checkpoint will take.

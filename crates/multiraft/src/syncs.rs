@@ -14,8 +14,8 @@ pub struct Syncs {
     pub unsynced_bytes: usize,
     /// When each was issued, and its size.
     unsynced: VecDeque<(Moment, usize)>,
-    /// Since when the node has relied on its disk without syncing anything.
-    untested_since: Option<Moment>,
+    /// When a node that relies on its disk must have synced something.
+    test_at: Moment,
 }
 
 impl Syncs {
@@ -26,7 +26,7 @@ impl Syncs {
             synced: last,
             unsynced_bytes: 0,
             unsynced: VecDeque::new(),
-            untested_since: None,
+            test_at: Moment::NEVER,
         }
     }
 
@@ -34,15 +34,16 @@ impl Syncs {
         self.issued = self.issued.next();
         self.unsynced.push_back((awake, bytes));
         self.unsynced_bytes += bytes;
-        self.untested_since = None;
+        self.test_at = Moment::NEVER;
         self.issued
     }
 
-    pub fn is_test_due(&mut self, relied_on: bool, awake: Moment, patience: Duration) -> bool {
-        if relied_on && self.unsynced.is_empty() {
-            self.untested_since.get_or_insert(awake);
+    /// `patience` is for how long what the node does now may rely on an untested disk.
+    pub fn is_test_due(&mut self, awake: Moment, patience: Option<Duration>) -> bool {
+        if let Some(patience) = patience.filter(|_| self.unsynced.is_empty()) {
+            self.test_at = self.test_at.min(awake + patience);
         }
-        self.untested_since.is_some_and(|since| awake - since >= patience)
+        self.test_at <= awake
     }
 
     pub fn on_synced(&mut self, through: BatchNo) {

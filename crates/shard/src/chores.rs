@@ -22,6 +22,12 @@ impl Shard {
         &self.rules().list
     }
 
+    /// Whether any log was ever given a maximum age of its own.
+    #[inline]
+    pub fn has_own_ages(&self) -> bool {
+        self.header.own_ages() != Lifetimes::NONE
+    }
+
     /// The time by which the shard wants another command, if only a tick. Any command may change it.
     pub fn chores_due(&self) -> Option<ShardTime> {
         self.check_serving().ok()?;

@@ -39,7 +39,8 @@ impl Seat {
     pub fn recount_bytes(&mut self, gauges: &mut Counters) {
         let (buffered_bytes, cached_bytes) =
             (self.replica.buffered_bytes(), self.replica.cached_bytes());
-        let footprint = Footprint { buffered_bytes, cached_bytes, ..self.footprint };
+        let has_own_ages = self.replica.has_own_ages();
+        let footprint = Footprint { buffered_bytes, cached_bytes, has_own_ages, ..self.footprint };
         account(gauges, self.footprint, footprint);
         self.footprint = footprint;
     }
@@ -75,6 +76,7 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
     change(&mut gauges.gap_bytes, old.gap_bytes, new.gap_bytes);
     change(&mut gauges.quarantined, old.quarantined.into(), new.quarantined.into());
+    change(&mut gauges.with_own_ages, old.has_own_ages.into(), new.has_own_ages.into());
     change(&mut gauges.buffered_bytes, old.buffered_bytes, new.buffered_bytes);
     change(&mut gauges.cached_bytes, old.cached_bytes, new.cached_bytes);
     change(&mut gauges.ahead_id_bytes, old.ahead_id_bytes, new.ahead_id_bytes);

@@ -2,9 +2,8 @@
 
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Shape, Sim, WriteNo, ms, secs};
-use flotilla_types::{MaxAgeRule, Mutation, NodeId, ShardId};
+use flotilla_types::{MaxAgeRule, Mutation, NodeId, Query, ShardId};
 
 use crate::{ROOM, append, cast, each_seed};
 
@@ -103,9 +102,24 @@ fn hang_two_idle_disks(sim: &mut Sim, nodes: [NodeId; 3]) {
 }
 
 #[test]
-#[known_issue("Records age while hung disks go unnoticed")]
 fn nor_does_time_in_which_nothing_is_written_to_the_hung_disks() {
     outage_does_not_count(hang_two_idle_disks, false);
+}
+
+#[test]
+fn nor_does_it_count_against_a_logs_own_age() {
+    each_seed(Shape::plain(3, 2), |sim| {
+        let Query::Read { partition, log, .. } = sim.whole_log(ROOM) else { unreachable!() };
+        let set = Mutation::SetMaxAge { log, max_age: Some(secs(20)) };
+        let write = sim.new_write(partition, Vec::new(), vec![set]);
+        sim.call(write).unwrap();
+        append(sim, ROOM, "kept");
+        hang_two_idle_disks(sim, cast(sim, ROOM));
+        sim.run_for(secs(30));
+        sim.heal_all();
+        sim.run_for(secs(5));
+        assert_eq!(sim.read_log(ROOM), ["kept"]);
+    });
 }
 
 #[test]
