@@ -23,6 +23,7 @@ use crate::entries::LogSpan;
 use crate::format::record::{
     CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, Vote,
 };
+use crate::format::run::{Entry, EntryKind};
 use crate::format::sections;
 use crate::numbers::LogIndex;
 use crate::recovery::LaneReplay;
@@ -157,9 +158,20 @@ impl Salvage {
             Record::Entries { first, entries, .. } => {
                 // A committed entry is never replaced. And two neighbours of one term were made by
                 // one leader, so every log that holds the second holds the first, and all before it.
-                let term_before = image.entries.id_at(first.previous()).map(|it| it.term);
-                let is_proved = *first == image.commit.next()
-                    || entries.iter().next().is_some_and(|it| Some(it.term) == term_before);
+                let term_at = |index| image.entries.id_at(index).map(|it| it.term);
+                let term_before = term_at(first.previous());
+                // So it is if this entry opens the very next term, and the one before has the term of
+                // a committed entry: in the new leader's log, no other term can lie between those two.
+                let opens_next_term = |entry: Entry| {
+                    entry.kind == EntryKind::Command
+                        && entry.data.is_empty()
+                        && *first > image.commit
+                        && term_before == term_at(image.commit)
+                        && term_before.is_some_and(|term| term + 1 == entry.term)
+                };
+                let follows = |it: Entry| Some(it.term) == term_before || opens_next_term(it);
+                let is_proved =
+                    *first == image.commit.next() || entries.iter().next().is_some_and(follows);
                 self.unproved.remove(&shard);
                 is_proved
             }

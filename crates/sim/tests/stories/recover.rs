@@ -392,6 +392,21 @@ fn a_bad_batch_in_the_last_wal_costs_only_the_shards_that_wrote_to_it() {
     });
 }
 
+#[test]
+fn a_shard_that_changed_its_leader_after_a_bad_batch_of_another_loses_nothing() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
+        let [leader, last, _] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        append(sim, ShardId(1), "in the bad batch");
+        sim.run_for(ms(200));
+        sim.inject(Fault::Kill(leader));
+        append(sim, ROOM, "after");
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before", "after"]);
+    });
+}
+
 /// The bad batch replaced two entries with two others, so the next has the index that would follow.
 #[test]
 fn entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
