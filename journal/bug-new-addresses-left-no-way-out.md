@@ -11,3 +11,8 @@ restore. The message points there. Every other message that advises `init`, a re
 
 **Cost.** None. Seats still cannot be given new addresses, so the way out copies all the data, and the cluster is down meanwhile. That is a
 [known issue](../README.md#known-issues).
+
+**Why a node cannot take a new address unaided.** Clone every disk of a running cluster, as for a test, and start the clones at new addresses where they cannot reach the
+originals. They hold the same bytes, flags and silence from the old addresses as a cluster that has moved. If the second serves, so does the first, as the same cluster in the
+same epoch, and any client that reaches both is given two histories. Today the address is what refuses every such clone. So a move needs an operator's word,
+in a command that does not exist yet, and that must rewrite the map without the directory. We have not written it.
