@@ -29,4 +29,6 @@ that was taken file by file while it ran, and that one was to start unaided. No 
 can, so now both wait: `mishaps::nor_does_one_with_an_old_log_just_after_every_directory_was_copied`.
 
 That costs a step when several nodes are restored from such copies: the operator must delete `identity` on each that waits, before `recover`.
-`copies_whose_folders_are_of_different_moments_are_recovered` now does so. One such node is still refilled unaided, and a copy of a stopped node or of a snapshot never waits.
+`copies_whose_folders_are_of_different_moments_are_recovered` now does so. One such node is still refilled unaided, and a whole copy of a stopped node or of a snapshot never waits.
+`rsync` can mix two moments too, by skipping a file that was last written in the second of its copy. That made one run in fifteen of `disks::nor_does_a_disk_restored_by_rsync` wait
+in vain for a link. It now accepts a node that waits instead, and `nor_does_one_whose_restore_skipped_the_stamp` always has one. The fault `restore-all` deletes `identity` on such a node.

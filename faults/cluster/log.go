@@ -30,3 +30,9 @@ func (n *Node) NewSuspicion() string {
 	n.logRead = len(log)
 	return string(suspicion.Find(unread))
 }
+
+// WaitsForAFolder says whether the node has said, since it last started, that its folders do not fit together.
+func (n *Node) WaitsForAFolder() bool {
+	log, _ := os.ReadFile(n.logFile())
+	return bytes.LastIndex(log, []byte("so this node waits")) > bytes.LastIndex(log, []byte("INFO listening"))
+}

@@ -2,6 +2,8 @@ package nemesis
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -59,10 +61,28 @@ func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm) (r
 	return func() { t.must(node.RollBack(image)) }
 }
 
+// giveUpOnMissingFolders does as docs/disks.md says for a node whose restore has mixed two moments.
+// rsync does that, by skipping a file that was last written in the same second as its copy.
+func (t *turn) giveUpOnMissingFolders(harm history.Harm, done map[*cluster.Node]bool) {
+	for _, node := range t.Cluster.Members {
+		if !done[node] && node.WaitsForAFolder() {
+			done[node] = true
+			t.note(harm, "%v waits for a folder, so its identity is deleted", node)
+			node.Kill()
+			t.must(os.RemoveAll(filepath.Join(node.DataDir, "identity")))
+			t.startLeaving(harm, node)
+		}
+	}
+}
+
 // recoverShards runs `recover` once all the nodes are up, and again while any shard stays leaderless.
 func (t *turn) recoverShards(harm history.Harm) {
 	var ran time.Time
+	gaveUp := map[*cluster.Node]bool{}
 	t.await("recover to give every shard a leader", func() string {
+		if ran.IsZero() {
+			t.giveUpOnMissingFolders(harm, gaveUp)
+		}
 		status, err := t.status(t.victim.Addr)
 		if err != nil || slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return !n.Up }) {
 			return fmt.Sprintf("not all are up: %v (error: %v)", status, err)
