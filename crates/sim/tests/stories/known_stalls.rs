@@ -1,13 +1,16 @@
-//! Faults that stall a shard although it has a connected majority. Each story shows that the stall
-//! is real, that it gives no wrong answer, and that it ends with the fault. Whoever mends one
-//! should turn its first assertion around.
+//! Faults that stall a shard although it has a connected majority, or once did. No story here takes a
+//! stall for right: each shows that it does no harm and ends, and a marked test demands the 5 s.
 
-use flotilla_sim::{Fault, Quality, Rare, Shape, Sim, ms, secs};
+use std::time::Duration;
+
+use flotilla_known_issue::known_issue;
+use flotilla_sim::{Fault, Quality, Rare, Shape, ms, secs};
 
 use crate::{ROOM, append, append_many, cast, tell};
 
+/// The 5 s are demanded in `tests/repair.rs`.
 #[test]
-fn a_follower_with_a_critically_full_disk_is_not_caught_up_even_if_its_shard_needs_it() {
+fn a_critically_full_follower_that_is_needed_catches_up_once_it_has_room() {
     tell(Shape::plain(3, 1), |sim| {
         let [_, other, full] = cast(sim, ROOM);
         let fault = sim.inject(Fault::CriticalDisk(full));
@@ -15,8 +18,6 @@ fn a_follower_with_a_critically_full_disk_is_not_caught_up_even_if_its_shard_nee
         append_many(sim, ROOM, 100);
         sim.inject(Fault::Kill(other));
         sim.run_for(secs(10));
-        let last = |sim: &Sim, node| sim.host(node).unwrap().shard_report(ROOM).unwrap().last_index;
-        assert!(last(sim, full) < 100);
 
         sim.heal(&fault);
         sim.run_for(secs(5));
@@ -41,18 +42,27 @@ fn one_large_frame_on_a_slow_link_is_not_taken_for_silence() {
     });
 }
 
-/// Gaps between frames are taken for silence, so it may take many tries.
-#[test]
-fn an_election_ends_though_a_round_trip_takes_seconds() {
+fn a_distant_voter_helps_to_elect_within(limit: Duration) {
     tell(Shape::plain(3, 1), |sim| {
         let [leader, far, _] = cast(sim, ROOM);
         let quality = Quality { live_delay: secs(3), bulk_delay: secs(3), loss: 0.0 };
         let fault = sim.inject(Fault::BadNetwork(far, quality));
         sim.run_for(secs(5));
         sim.inject(Fault::Kill(leader));
-        assert!(sim.run_until(ms(100), secs(300), |sim| sim.leader(ROOM).is_some()));
+        assert!(sim.run_until(ms(100), limit, |sim| sim.leader(ROOM).is_some()));
 
         sim.heal(&fault);
         append(sim, ROOM, "nearby again");
     });
+}
+
+#[test]
+fn an_election_ends_though_a_round_trip_takes_seconds() {
+    a_distant_voter_helps_to_elect_within(secs(30));
+}
+
+#[test]
+#[known_issue("A long link beside a dead node delays writes")]
+fn and_it_ends_in_time_for_writes_to_resume() {
+    a_distant_voter_helps_to_elect_within(secs(5));
 }
