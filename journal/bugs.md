@@ -98,7 +98,7 @@
 
 | What | How it was found | Regression test |
 |---|---|---|
-| A replica that was rejoining strictly waited for ever for a voter that its group removed after the others had reported. It now asks its leader again at each ping | The simulator, seed 40969 | None yet |
+| A replica that was rejoining strictly waited for ever for a voter that its group removed after the others had reported. It now asks its leader again at each ping | The simulator, seed 40969 | `regressions::a_strict_rejoin_does_not_wait_for_a_voter_that_was_removed_after_the_leader_had_reported` |
 | A replica that applied a change of membership while leaderless never campaigned, because the visit had already decided that no quorum was in reach. A rescued directory hung | Real processes | `recover::a_lone_survivor_carries_on_and_reuses_no_position` |
 | A node still reading its log reported that it had no replicas, so `recover` chose to start the directory afresh beside its survivor | Real processes | The same test, which runs `recover` right after the survivor starts |
 | `status` called a group whole during the joint step from two voters to three. Killing an old voter then stalled it. The cause was inferred from one failure | Real processes | `recover::two_emptied_disks_are_refilled_from_the_third_only_on_an_operators_word` |
@@ -106,8 +106,8 @@
 | Racing inits founded a cluster only on a node that nobody named in `--join`, and the others waited for ever | Real processes, repeated | `founding::an_outbid_init_that_founded_only_a_node_that_nobody_names_is_finished_too` |
 | Strict rejoin, as designed, took its peers' reports one at a time, and both could miss a write that was committed between them | The model checker, before any code | `every_rule_is_needed` in `crates/witness/tests/model` |
 | With `strict_rejoin` on every node, the peer whose return convicted an old disk then waited for that disk for ever | The simulator | `disks::strict_rejoin_makes_a_rollback_safe_without_a_witness` |
-| One flipped bit in the kind of a manifest record made RocksDB spin for ever while opening, so the damage was never reported | Flipping bits at 500 places in each of the engine's files | `rocks_damage::a_manifest_record_that_looks_recycled_does_not_hang_the_open` |
-| A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `rocks_space::trimmed_records_give_their_space_back_from_behind_many_newer_ones` |
+| One flipped bit in the kind of a manifest record made RocksDB spin for ever while opening, so the damage was never reported | Flipping bits at 500 places in each of the engine's files | It went with RocksDB. For our own engine: `damage::no_page_that_is_flipped_stale_or_misplaced_gives_a_wrong_answer_or_an_older_checkpoint` |
+| A trim gave no space back when over 256 MiB of newer records lay before it, because RocksDB's optimised compaction stopped early | Trimming a 2.4 GB log | `space::trimmed_records_give_their_space_back_from_behind_many_newer_ones` |
 | Raft never ended the probing of a follower in an idle group, so it counted as under-replicated for ever and was never handed leadership | Simulator | `regressions::an_idle_shard_goes_home_to_a_node_that_missed_no_write` |
 | Raft dropped an append that began below the commit index. A catch-up that overlapped an earlier one never finished | Simulator, a story | `consensus::tests::an_append_that_overlaps_the_commit_index_still_adds_its_new_entries` |
 | A leader that had forgotten the terms of old entries scanned the log for a follower without end | Simulator | `regressions::a_follower_catches_up_when_its_leader_forgets_the_terms_that_it_is_scanning_for` |
@@ -143,7 +143,7 @@
 | When every voter rejoined strictly at once and a learner held one more entry, all waited for ever to match a log that no voter had | Simulator, three seeds in 100,000 | `rejoin::tests::a_voter_that_has_become_a_learner_does_not_set_the_floor` |
 | Raft counted a late pre-vote for one term toward the next, so a returning node deposed a healthy leader | Simulator, one seed in 100,000 | `consensus::tests::a_pre_vote_for_an_earlier_term_starts_no_election` |
 | A shard that moved to three new nodes was out of reach for 6 s, because each of them pointed clients at another until it had its snapshot | The `resize` drill | `regressions::a_shard_is_served_where_it_was_until_one_of_three_new_nodes_has_it` |
-| On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | `runs_that_pile_up_over_a_long_push_down_are_merged_without_waiting_for_it` covers the plan. The second thread is shown only by the same fill |
+| On a two-core node whose disk was half full, a push-down took the only thread for long merges. Newer runs climbed until level 0 could not be merged, and writes were refused for two minutes | Filling three machines at 40 MB/s ([docs/scale.md](../docs/scale.md)) | It went with the engine that had push-downs |
 | New routes made a client drop a leader that still served, and search among nodes that did not have the shard yet | The `resize` drill | `routing::a_leader_is_kept_while_its_shard_moves_away` |
 | A successor told to take over just after a change of membership had not applied it, so Raft ignored the request and the shard waited 500 ms | The `resize` drill | `regressions::a_successor_takes_over_at_once_just_after_a_change_of_membership`. The drill's worst second fell from 387 ms to 48 |
 | A small log overran its cap when a lagging follower was sent 200 KiB in one turn | Simulator, one seed in 100,000 | `regressions::all_that_a_follower_missed_fits_in_a_small_log_when_it_arrives_at_once` |
@@ -156,7 +156,7 @@
 | A watch that was given up while it waited out an election was still made by the winner, and fed for as long as that led | Review | `requests::a_watch_that_is_given_up_during_an_election_does_not_outlive_it` |
 | Health watches need no credentials and could take all the room for calls, so a stranger with a few connections shut every client out of a secured node | Review | `strangers::a_stranger_who_watches_health_leaves_room_for_clients` |
 | Connections and followers were outside the memory bound, and each follower kept a buffer as large as the largest record that it had carried | Review | `greedy::followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on`, `greedy::a_follower_keeps_nothing_of_a_large_record_that_it_has_carried`, `greedy::a_node_that_is_full_of_connections_still_takes_links_and_health_checks` |
-| Under overload with 4 KiB values, pages that the allocator kept took a node to 864 MiB of its 512 | Measuring | None but [the benchmark](../benchmarks/memory/run.sh) |
+| Under overload with 4 KiB values, pages that the allocator kept took a node to 864 MiB of its 512 | Measuring | `a_node_with_no_room_returns_free_pages_at_once_even_huge_ones`, and [the benchmark](../benchmarks/memory/run.sh) for the whole |
 | A follower that caught up on such batches applied them faster than checkpoints could take them: 638 MiB under a setting of 512 | Review | `greedy::a_returning_follower_applies_such_batches_no_faster_than_it_can_save_them` |
 | Idle connections with no credentials could take all the room for connections, or all the files to spare, and so shut new clients out of a secured node | Review | `strangers::strangers_who_stay_connected_neither_shut_clients_out_nor_push_them_out`, `strangers::strangers_connections_leave_files_for_a_client_to_connect` |
 | 8,000 calls at once, all refused for lack of credentials, left 6 MiB behind for as long as their connection lasted | Measuring | `strangers::bursts_of_strangers_calls_do_not_pile_up` |
@@ -222,11 +222,11 @@
 | A start trusted a root whose sync had failed. A power loss in the next commit could then leave an older checkpoint, or none | By reading, and a failure at every operation | `sweeps::a_failure_of_any_operation_and_a_power_loss_after_the_restart_lose_nothing` |
 | A purge ended with a deleted value still on disk, if the value and its deletion had been compacted apart meanwhile | By reading | `space::a_purge_is_not_done_by_compacting_a_value_and_its_deletion_apart` |
 | After a restart on a full disk the engine took holes for spare space, and could not even commit a drop | By reading | `space::a_drop_makes_room_on_a_full_disk_even_after_a_restart` |
-| The engine deleted a file that had been cut short while runs still named it, and then panicked | The engine's random histories with damage | None of its own. `model::with_damage_everywhere_every_read_is_right_or_names_its_keys` needed 84 seeds to meet it |
+| The engine deleted a file that had been cut short while runs still named it, and then panicked | The engine's random histories with damage | `a_file_that_was_cut_short_is_kept_while_an_extent_lies_beyond_its_end` |
 | A compaction changed the newest view in place. A snapshot that resumed after a pack missed the records that had since been joined into it, so a refilled replica or a backup silently lacked them | The differential test against RocksDB, once in 2,000 rounds | `runs::a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks` |
 | After a restart of its leader, or a change of leader, a follower that had been away for seconds was sent snapshots, though the WAL was far under its cap | An independent check, with real processes | The stories in `catch_up` |
 | A node that led a shard again took the answer to a message of its earlier term to mean that the follower's log was empty, and sent it a snapshot | By reading, after one needless snapshot in a fault run | `an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log` |
-| Scrubs held all the background threads on a slow drive, so a refill stood still for 30 s and took over a minute. With threads of their own the same refill took 32 s, not 80 | The fault runs, seed 8843701 of `old-blocks`, with 400 shards, small checkpoints and a second load | None |
+| Scrubs held all the background threads on a slow drive, so a refill stood still for 30 s and took over a minute. With threads of their own the same refill took 32 s, not 80 | The fault runs, seed 8843701 of `old-blocks`, with 400 shards, small checkpoints and a second load | None. The simulator has no pools of threads, and with real nodes it takes that load for minutes |
 | The Go client hung up on a node after 400 ms and never had a call forwarded, so a cut, a stutter or a large value stalled it without end | Reviews, and [the clients' faults](client-faults.md) | `cut-from-one`, `stutter`, `slow-link` |
 | On a slow link every client took a large call for silence and sent it again, so that it never arrived | The clients' faults | `large-batch`, `crawling-link` |
 | The Rust and Go clients could not use a node that held no replica of the shard, nor the address that they were given | A review, and the clients' faults | `port-forward`, `cut-from-most` |
@@ -236,7 +236,7 @@
 | The Rust client reported any call that expired during a search for the leader as a lost majority | Reading the code, after such errors with no fault | `routing::a_majority_is_said_to_be_missing_only_if_a_replica_says_so` |
 | Thousands of calls that woke together on one connection were polled in vain over and over, and its writes waited meanwhile | Reading the code | `thousands_of_calls_that_wake_together_are_each_polled_once_for_it` in `crates/http2` |
 | With one node dead, shards were given to a stalling node between two of its stalls, and each way cost four syncs | The fault `slow-applier` | The same |
-| A leader and a lagging follower kept each other ticking once a second, which at 40,000 shards turned a node's return into a lasting overload | Counting visits by the second, during a catch-up | None: it cost only time |
+| A leader and a lagging follower kept each other ticking once a second, which at 40,000 shards turned a node's return into a lasting overload | Counting visits by the second, during a catch-up | `regressions::a_leader_and_a_lagging_follower_do_not_keep_each_other_ticking` |
 | A busy shard that was large beside `log_cap` was sent snapshots for ever | A review of `d949b89` | `one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log` |
 | `recover` went on from a log-only voter's old state before a checkpoint had saved it. A power loss then left that replica without records that it had served and copied to the others | By reading | `log_only::a_rescue_does_not_go_on_from_an_old_state_that_a_power_loss_could_take_back` |
 | If a leader's disk was lost while it refilled two damaged followers, the shard was down for good: no restart ends being log-only, and `recover` saw nothing to do. A rescue would also have dropped a tail that followed on from the state | By reading | `log_only::a_rescue_keeps_the_tail_of_a_voter_that_skipped_nothing` |
@@ -255,7 +255,7 @@
 | Each replica in a bad block was stopped again by the checkpoint that refilled it, and stayed log-only for 10 s until a second snapshot | The log of a failed cluster test | `damage::one_bad_block_costs_only_its_own_shards_and_no_restart` |
 | A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same |
 | A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |
-| A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | None but random seeds: one in 3,000 |
-| **Open.** A second power loss while a node is behind stalls 40,000 shards for 5.5 to 7.1 s, as the survivor elects and rebases them all | The independent check at `9630443`, on three machines at 50,000 writes/s | None |
-| **Open.** After a power loss on all, with the log-only voter still away, 37 of 130 probed shards took up to 5.4 s. Nine more rounds did not repeat it | The same check | `faults run -seed 7607000 -duration 12m -round 100s -rate 3000 -shards 4000 -only erratic-node,erratic-link,erratic-pair,erratic-under-ballast,sluggish-majority,behind-and-erratic,behind-in-turn,behind-and-lost-disk,behind-and-moving,while-log-only,behind-and-unaided,log-only-beside-dead` |
-| **Open.** With one replica far behind and 460 ms added between the others, one shard had no leader for 5.8 s | The same check | `faults run -seed 7105000 -duration 12m -round 100s -rate 5000 -only erratic-node,erratic-link,sluggish-majority,behind-and-erratic`, round 7105005 |
+| A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | `progress::a_transfer_by_choice_does_not_wait_for_the_backlog_of_a_leader_with_slow_reads` |
+| **Open.** A second power loss while a node is behind stalls 40,000 shards for 5.5 to 7.1 s, as the survivor elects and rebases them all | The independent check at `9630443`, on three machines at 50,000 writes/s | None of its own. `pause-as-another-returns` in `make known-stalls` is the nearest, with a pause for the power loss |
+| **Open.** After a power loss on all, with the log-only voter still away, 37 of 130 probed shards took up to 5.4 s. Nine more rounds did not repeat it | The same check | `while-log-only`, at a small scale. At its own, where six later rounds passed too: `faults run -seed 7607000 -duration 12m -round 100s -rate 3000 -shards 4000 -only erratic-node,erratic-link,erratic-pair,erratic-under-ballast,sluggish-majority,behind-and-erratic,behind-in-turn,behind-and-lost-disk,behind-and-moving,while-log-only,behind-and-unaided,log-only-beside-dead` |
+| **Open.** With one replica far behind and 460 ms added between the others, one shard had no leader for 5.8 s | The same check | The marked `beside_dead::two_replicas_that_are_up_to_a_second_apart_resume`. [Split votes](bug-distant-survivors-split-the-vote.md) were probably the cause here. It showed in `faults run -seed 7105000 -duration 12m -round 100s -rate 5000 -only erratic-node,erratic-link,sluggish-majority,behind-and-erratic`, round 7105005 |

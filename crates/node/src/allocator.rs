@@ -91,13 +91,7 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
         while let Some(resident_bytes) = process::resident_bytes() {
             let row_bytes = rows.get().map_or(0, |rows| rows.stats().bytes);
             let headroom = budget.headroom(resident_bytes, row_bytes);
-            if headroom == 0 {
-                return_free_pages(0, SMALL_RANGE_KIB);
-                next_sweep = Instant::now() + CAUTION;
-            } else if Instant::now() >= next_sweep {
-                sweep(USES_HUGE_PAGES.load(Relaxed));
-                next_sweep = Instant::now() + SWEEP_INTERVAL;
-            }
+            tend_free_pages(headroom, &mut next_sweep);
             let room = budget.room_for_rows(resident_bytes.saturating_sub(row_bytes), pause);
             rows.get().inspect(|rows| rows.set_capacity(room as usize));
             let lasts = Duration::from_secs_f64(headroom as f64 / FASTEST_GROWTH_BYTES_PER_S);
@@ -105,6 +99,16 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
             std::thread::sleep(pause);
         }
     });
+}
+
+fn tend_free_pages(headroom: u64, next_sweep: &mut Instant) {
+    if headroom == 0 {
+        return_free_pages(0, SMALL_RANGE_KIB);
+        *next_sweep = Instant::now() + CAUTION;
+    } else if Instant::now() >= *next_sweep {
+        sweep(USES_HUGE_PAGES.load(Relaxed));
+        *next_sweep = Instant::now() + SWEEP_INTERVAL;
+    }
 }
 
 /// All but the rows aim to stay within three quarters of `memory`. The rows may fill the rest, since
@@ -160,8 +164,12 @@ mod tests {
 
     /// A surge takes 64 buffers, and every other one outlives it. Returns what share of those that
     /// were freed is still resident after a sweep, and so is taken from the rows.
-    #[expect(unsafe_code, reason = "the tests' own allocator is the system's")]
     fn resident_after_a_surge(uses_huge_pages: bool) -> f64 {
+        resident_after(uses_huge_pages, || sweep(uses_huge_pages))
+    }
+
+    #[expect(unsafe_code, reason = "the tests' own allocator is the system's")]
+    fn resident_after(uses_huge_pages: bool, tend: impl FnOnce()) -> f64 {
         const BYTES: usize = 1 << 20;
         static OPTIONS: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
         let _alone = OPTIONS.lock();
@@ -176,7 +184,7 @@ mod tests {
         let free = |&buffer| unsafe { mi_free(buffer) };
         let buffers = [(); 64].map(take);
         buffers.iter().step_by(2).for_each(free);
-        sweep(uses_huge_pages);
+        tend();
 
         let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
         let is_resident = |buffer: &&*mut std::ffi::c_void| {
@@ -202,6 +210,14 @@ mod tests {
     #[known_issue("A surge leaves a large node less room for rows")]
     fn what_a_surge_has_freed_goes_back_to_the_rows_with_huge_pages_too() {
         let share = resident_after_a_surge(true);
+        assert!(share < 0.25, "{share} is still resident");
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_node_with_no_room_returns_free_pages_at_once_even_huge_ones() {
+        let mut next_sweep = Instant::now() + SWEEP_INTERVAL;
+        let share = resident_after(true, || tend_free_pages(0, &mut next_sweep));
         assert!(share < 0.25, "{share} is still resident");
     }
 

@@ -113,3 +113,29 @@ impl Heap {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use flotilla_disk::{Disk, SimDisk};
+
+    use super::*;
+    use crate::Options;
+
+    /// It was made larger than the options now allow, so neither those nor its length say where it ends.
+    #[test]
+    fn a_file_that_was_cut_short_is_kept_while_an_extent_lies_beyond_its_end() {
+        let (disk, options) = (Arc::new(SimDisk::new(1)), Options::default());
+        let beyond = 2 * options.file_bytes.next_multiple_of(PAGE);
+        disk.create_dir("state").unwrap();
+        let open = || Heap::open(disk.clone(), "state", &options).unwrap();
+        let path = open().claim(beyond, PAGE).unwrap().heap.path(0);
+        disk.open(&path).unwrap().set_len(PAGE).unwrap();
+
+        let heap = open();
+        let _extent = heap.claim(beyond, PAGE).unwrap();
+        assert_eq!(heap.release_before(heap.advance_epoch()), Ok(PAGE));
+        assert!(heap.has_files() && disk.open(&path).is_ok());
+    }
+}

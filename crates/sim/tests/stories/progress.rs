@@ -147,6 +147,28 @@ fn a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_f
     });
 }
 
+/// The preferred node returns at each of many moments, so that the leader begins to hand the shard back by choice.
+#[test]
+fn a_transfer_by_choice_does_not_wait_for_the_backlog_of_a_leader_with_slow_reads() {
+    for moment in 0..20 {
+        let mut sim = Sim::new(Seed(moment), roomy(1));
+        let preferred = sim.leader(ROOM).unwrap();
+        (0..800).for_each(|key| increment(&mut sim, ROOM, key));
+        sim.run_for(secs(1));
+        let absence = sim.inject(Fault::Kill(preferred));
+        sim.run_for(secs(40));
+        let leader = sim.leader(ROOM).unwrap();
+        sim.heal(&absence);
+        sim.run_for(ms(1000 + 100 * moment));
+        sim.inject(Fault::SlowReads(leader, ms(950)));
+        (0..800).for_each(|key| increment(&mut sim, ROOM, key));
+        sim.run_for(ms(50));
+        let stall = longest_stall(&mut sim, secs(1), ms(50), 10);
+        assert!(stall < secs(4), "{stall:?} at moment {moment}");
+        sim.finish();
+    }
+}
+
 #[test]
 fn a_slow_followers_backlog_is_bounded_and_its_shard_resumes_though_it_is_needed() {
     for victim in [0, 2] {

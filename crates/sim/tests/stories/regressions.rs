@@ -2,10 +2,10 @@
 //!
 //! Where the bug was a race, the story is told once for each of many moments.
 
-use flotilla_sim::{Change, Fault, Rare, Seed, Shape, Sim, WriteNo, ms, secs};
-use flotilla_types::{Mutation, NodeId, Query};
+use flotilla_sim::{Change, Fault, Rare, Restore, Seed, Shape, Sim, WriteNo, ms, secs};
+use flotilla_types::{Mutation, NodeId, Query, ShardId};
 
-use crate::{ROOM, append, append_many, cast, tell};
+use crate::{ROOM, append, append_many, cast, leaders_on, tell};
 
 fn at_each_moment(moments: u64, shape: Shape, story: impl Fn(&mut Sim, u64)) {
     for moment in 0..moments {
@@ -441,4 +441,44 @@ fn two_nodes_with_different_maps_do_not_pass_a_leadership_back_and_forth() {
         sim.run_for(secs(3));
         assert!(term(sim) <= before + 3, "the term went from {before} to {}", term(sim));
     });
+}
+
+#[test]
+fn a_strict_rejoin_does_not_wait_for_a_voter_that_was_removed_after_the_leader_had_reported() {
+    tell(Shape::plain(4, 1), |sim| {
+        let [_, leaving, rejoining] = cast(sim, ROOM);
+        sim.back_up(rejoining);
+        sim.inject(Fault::partition(&[rejoining], &[leaving]));
+        let restore = sim.inject(Fault::Restore(rejoining, Restore::Files));
+        sim.heal(&restore);
+        sim.run_for(secs(3));
+        let report = |sim: &Sim| sim.host(rejoining).unwrap().shard_report(ROOM).unwrap();
+        assert!(report(sim).rejoining);
+
+        assert!(sim.change(Change::Leave(leaving)));
+        assert!(sim.run_until(ms(100), secs(30), |sim| !report(sim).rejoining));
+    });
+}
+
+#[test]
+fn a_leader_and_a_lagging_follower_do_not_keep_each_other_ticking() {
+    let mut shape = Shape::plain(3, 12).with_checkpoints_of(4 << 20);
+    // So little credit that most shards are sent nothing, and miss no acknowledgement.
+    shape.config.checkpoint_bytes = 16 << 10;
+    let sim = &mut Sim::new(Seed(0), shape);
+    let [leader, _, behind] = cast(sim, ROOM);
+    sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
+    let absence = sim.inject(Fault::Kill(behind));
+    sim.run_for(secs(3));
+    sim.map().clone().shards().for_each(|shard| append_many(sim, shard, 100));
+    sim.heal(&absence);
+    sim.run_for(secs(20));
+
+    let visits = |sim: &Sim| sim.host(leader).unwrap().counters().visits;
+    let (before, led) = (visits(sim), leaders_on(sim, leader) as u64);
+    sim.run_for(secs(30));
+    assert!(sim.host(behind).unwrap().shard_report(ShardId(11)).unwrap().last_index < 100);
+    let each = (visits(sim) - before) / led;
+    // A tick a second, and a few answers.
+    assert!(each < 50, "{each} visits to each leader in 30 s");
 }
