@@ -34,7 +34,7 @@ sim: tools
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
 
 # Plants known bugs in a copy of the tree, and fails unless the simulator or a named test catches each.
-planted: tools
+planted: tools target/venv/installed
 	faults/planted/run.sh
 
 # The Go and Python clients and the example, against real nodes.

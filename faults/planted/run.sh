@@ -4,7 +4,7 @@
 #
 #   Caught as: TEXT|TEXT      some seed fails with one of these in its verdict
 #   Within: COUNT             and it is one of the first COUNT, if that is fewer than SEEDS
-#   Caught by: PACKAGE TEST   that test fails
+#   Caught by: PACKAGE TEST   that test fails; the package may also be clients/go or clients/python
 #
 # Fails if a bug escapes, or if the copy fails with no bug in it.
 #
@@ -23,8 +23,10 @@ export CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false RUST_BACK
 
 "$patches/check.sh"
 mkdir -p "$copy"
-rm -rf "$copy/crates"
-cp -R .cargo Cargo.toml Cargo.lock crates "$copy"
+parts=(crates clients proto workloads deploy docs)
+rm -rf "${parts[@]/#/$copy/}"
+cp -R .cargo Cargo.toml Cargo.lock "${parts[@]}" "$copy"
+python=$PWD/target/venv/bin/python
 cd "$copy"
 
 build() {
@@ -37,8 +39,16 @@ simulate() {
 }
 
 run_test() {
-    build test --package "$1" --no-run
-    cargo test --release --package "$1" -- "$2" >run.log 2>&1
+    local -x FLOTILLA_BIN=$CARGO_TARGET_DIR/release/flotilla
+    case $1 in
+    clients/*) build build --package flotilla ;;
+    *) build test --package "$1" --no-run ;;
+    esac
+    case $1 in
+    clients/go) go -C "$1" test -count 1 -run "^$2\$" . ;;
+    clients/python) PYTHONPATH=$1 "$python" -B -m unittest discover "$1/tests" -k "$2" ;;
+    *) cargo test --release --package "$1" -- "$2" ;;
+    esac >run.log 2>&1
 }
 
 header() {
@@ -57,7 +67,7 @@ catch() {
     else
         read -r package test <<<"$(header "$1" 'Caught by')"
         run_test "$package" "$test" || true
-        grep -q "^test .*$test \.\.\. FAILED" run.log && echo "$package's test $test"
+        grep -qE "^test .*$test \.\.\. FAILED|^(--- )?FAIL: $test " run.log && echo "$package's test $test"
     fi
 }
 
