@@ -5,6 +5,7 @@
 [What these fixes cost](cost-of-the-fixes.md) is summed up apart. Those that are still open are the README's [known issues](../README.md#known-issues).
 
 - [A full disk beside a dead node stopped writes (narrowed)](bug-full-disk-beside-a-dead-node.md)
+- [A large, busy shard was never refilled](bug-busy-shard-was-never-refilled.md)
 - [A one-way cut held an election open](bug-one-way-cut-held-an-election-open.md)
 - [Calls that were forwarded to a slow leader had other shards refused](bug-forwarded-calls-filled-the-node.md)
 - [A slow leader that reaches one follower keeps leading (open)](bug-slow-leader-behind-a-cut-keeps-leading.md)

@@ -40,7 +40,7 @@ Now each end has a budget for its own clients. Strain also includes cores that a
 What makes a catch-up end is the **floor**. It used to be 1.5 times the average shard's growth, which is wrong for a hot shard, and says nothing of a snapshot.
 A scan's floor is now 1.5 times the WAL's growth, and the receiver's is the share of that which the scan finds. A snapshot's floor gets it there before a third of the WAL is written over.
 The floor overrules `catch_up_rate`. What remains is hardware: a shard that cannot be copied at full speed before the WAL wraps, which is some 80 GB at 64 MB/s (projected).
-Slowing that shard's writers would close this too, and was not built.
+Such a follower [now becomes log-only](bug-busy-shard-was-never-refilled.md).
 
 Weighed on paper, and not built: running the scan in the kernel's idle class, which cannot be left again without privilege, and so would not end at the full rate.
 

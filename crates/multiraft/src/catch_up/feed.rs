@@ -16,7 +16,7 @@ use super::read::{CatchUpRead, CatchUpReadDone};
 use super::scan::Change;
 use super::snapshots::{Needs, Snapshots};
 use super::stream::Stream;
-use super::{Need, Scanned, Source};
+use super::{Kind, Need, Notice, Scanned, Source};
 use crate::format::frame::{SnapshotHeader, Urgency, Want};
 use crate::format::lane_of;
 use crate::lane::Lane;
@@ -52,7 +52,7 @@ pub struct Surroundings {
 
 #[derive(Default)]
 struct Tasks {
-    by_shard: Map<ShardId, Task>,
+    by_shard: Map<(ShardId, Kind), Task>,
     /// How many of each urgency are fed from the log, and by snapshot.
     from_log: [usize; 3],
     by_snapshot: [usize; 3],
@@ -77,8 +77,11 @@ enum Stage {
 }
 
 impl Task {
-    fn is_from_log(&self) -> bool {
-        matches!(self.need.source, Source::Log { .. })
+    fn kind(&self) -> Kind {
+        match self.need.source {
+            Source::Log { .. } => Kind::Log,
+            Source::Snapshot(_) => Kind::Snapshot,
+        }
     }
 
     fn fail(&self, shard: ShardId, log_gone: bool, lanes: &mut [Lane]) {
@@ -88,21 +91,26 @@ impl Task {
 
 impl Tasks {
     fn insert(&mut self, shard: ShardId, task: Task) {
-        self.remove(shard);
+        self.remove(shard, task.kind());
         *self.count_of(&task) += 1;
         self.bytes += task.need.bytes;
-        self.by_shard.insert(shard, task);
+        self.by_shard.insert((shard, task.kind()), task);
     }
 
-    fn remove(&mut self, shard: ShardId) -> Option<Task> {
-        let task = self.by_shard.remove(&shard)?;
+    fn get(&self, shard: ShardId, kind: Kind) -> Option<Task> {
+        self.by_shard.get(&(shard, kind)).copied()
+    }
+
+    fn remove(&mut self, shard: ShardId, kind: Kind) -> Option<Task> {
+        let task = self.by_shard.remove(&(shard, kind))?;
         *self.count_of(&task) -= 1;
         self.bytes -= task.need.bytes;
         Some(task)
     }
 
     fn count_of(&mut self, task: &Task) -> &mut usize {
-        let counts = if task.is_from_log() { &mut self.from_log } else { &mut self.by_snapshot };
+        let counts =
+            if task.kind() == Kind::Log { &mut self.from_log } else { &mut self.by_snapshot };
         &mut counts[task.need.urgency as usize]
     }
 
@@ -118,8 +126,11 @@ impl Tasks {
         while let Some((since, shard)) =
             self.installing.pop_front_if(|it| it.0 + INSTALL_TIME <= now)
         {
-            if self.by_shard.get(&shard).is_some_and(|it| it.stage == Stage::Installing { since }) {
-                self.remove(shard).inspect(|task| task.fail(shard, false, lanes));
+            if self
+                .get(shard, Kind::Snapshot)
+                .is_some_and(|it| it.stage == Stage::Installing { since })
+            {
+                self.remove(shard, Kind::Snapshot).inspect(|task| task.fail(shard, false, lanes));
             }
         }
     }
@@ -179,39 +190,39 @@ impl Feed {
         self.snapshots.urgency().is_some_and(|it| Some(it) >= self.tasks.log_urgency())
     }
 
-    pub fn update(&mut self, shard: ShardId, to: ReplicaId, need: Option<Need>) {
-        let earlier = self.tasks.by_shard.get(&shard).copied();
-        let known = earlier.filter(|task| task.to == to);
-        let Some(mut need) = need else {
-            if known.is_some() && self.tasks.remove(shard).is_some_and(|it| it.is_from_log()) {
-                self.log.change(shard, Change::Leave);
+    pub fn update(&mut self, shard: ShardId, to: ReplicaId, notice: Notice) {
+        let known = |kind| self.tasks.get(shard, kind).filter(|task| task.to == to);
+        let mut task = match notice {
+            Notice::Stands(need) => Task { to, need, stage: Stage::Queued },
+            Notice::Ended(kind) => {
+                if known(kind).is_some() {
+                    self.tasks.remove(shard, kind);
+                    if kind == Kind::Log {
+                        self.log.change(shard, Change::Leave);
+                    }
+                }
+                return;
             }
-            return;
         };
-        let (urgency, stage) = (need.urgency, known.map_or(Stage::Queued, |task| task.stage));
+        let urgency = task.need.urgency;
         // We know better than the replica how far the sending has got.
-        match (need.source, known.filter(Task::is_from_log)) {
+        match (task.need.source, known(task.kind())) {
             (Source::Log { index, batch }, None) => {
                 self.log.change(shard, Change::Join { to, urgency, index, batch })
             }
-            (Source::Log { .. }, Some(task)) if task.need.urgency == urgency => {}
+            (Source::Log { .. }, Some(known)) if known.need.urgency == urgency => {}
             (Source::Log { .. }, Some(_)) => self.log.change(shard, Change::Urgency(urgency)),
-            (Source::Snapshot(slot), _) => {
-                if earlier.is_some_and(|task| task.is_from_log()) {
-                    self.log.change(shard, Change::Leave);
-                }
-                match known.filter(|_| stage != Stage::Queued) {
-                    Some(task) => need.bytes = task.need.bytes,
-                    None => self.snapshots.queue(shard, slot, urgency),
-                }
+            (Source::Snapshot(_), Some(known)) if known.stage != Stage::Queued => {
+                (task.need.bytes, task.stage) = (known.need.bytes, known.stage)
             }
+            (Source::Snapshot(slot), _) => self.snapshots.queue(shard, slot, urgency),
         }
-        self.tasks.insert(shard, Task { to, need, stage });
+        self.tasks.insert(shard, task);
     }
 
     /// The session has ended, and with it whatever was on its way.
     pub fn abandon(self, lanes: &mut [Lane]) {
-        self.tasks.by_shard.iter().for_each(|(&shard, task)| task.fail(shard, false, lanes));
+        self.tasks.by_shard.iter().for_each(|(&(shard, _), task)| task.fail(shard, false, lanes));
     }
 
     /// Sets the pace. Returns whether to tell the peer of our [want](Self::want): on every beat, and
@@ -293,7 +304,9 @@ impl Feed {
                 let mut outcome = self.log.on_step_done(done, now);
                 scanned.append(&mut outcome.scanned);
                 for shard in outcome.lost {
-                    self.tasks.remove(shard).inspect(|task| task.fail(shard, true, lanes));
+                    self.tasks
+                        .remove(shard, Kind::Log)
+                        .inspect(|task| task.fail(shard, true, lanes));
                     self.log.change(shard, Change::Leave);
                 }
                 0
@@ -321,24 +334,26 @@ impl Needs for SnapshotTasks<'_> {
         urgency: Urgency,
         batch: u64,
     ) -> Option<(SnapshotHeader, SnapshotReader)> {
-        let is_due = |task: &&mut Task| {
-            task.stage == Stage::Queued && !task.is_from_log() && task.need.urgency == urgency
-        };
-        let task = self.tasks.by_shard.get_mut(&shard).filter(is_due)?;
+        let is_due = |task: &&mut Task| task.stage == Stage::Queued && task.need.urgency == urgency;
+        let task = self.tasks.by_shard.get_mut(&(shard, Kind::Snapshot)).filter(is_due)?;
         let replica = self.lanes[lane_of(shard)].replica_mut(shard)?;
         replica.take_snapshot(task.to, self.view).inspect(|_| task.stage = Stage::InBatch(batch))
     }
 
     fn belongs_to(&self, shard: ShardId, batch: u64) -> bool {
-        self.tasks.by_shard.get(&shard).is_some_and(|task| task.stage == Stage::InBatch(batch))
+        self.tasks
+            .get(shard, Kind::Snapshot)
+            .is_some_and(|task| task.stage == Stage::InBatch(batch))
     }
 
     fn give_up(&mut self, shard: ShardId) {
-        self.tasks.remove(shard).inspect(|task| task.fail(shard, false, self.lanes));
+        self.tasks
+            .remove(shard, Kind::Snapshot)
+            .inspect(|task| task.fail(shard, false, self.lanes));
     }
 
     fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>) {
-        let mut task = self.tasks.by_shard[&shard];
+        let mut task = self.tasks.by_shard[&(shard, Kind::Snapshot)];
         task.need.bytes = bytes.unwrap_or(0);
         if bytes.is_none() {
             task.stage = Stage::Installing { since: self.now };

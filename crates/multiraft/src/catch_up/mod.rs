@@ -41,6 +41,20 @@ pub struct Need {
     pub bytes: u64,
 }
 
+/// A follower has one need of each kind at most. A log-only one may have both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Kind {
+    Log,
+    Snapshot,
+}
+
+/// What a leader says of a follower's need.
+#[derive(Clone, Copy, Debug)]
+pub enum Notice {
+    Stands(Need),
+    Ended(Kind),
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Source {
     /// The entries from `index` on, which lie at or after `batch`.

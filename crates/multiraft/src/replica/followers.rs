@@ -6,6 +6,7 @@
 use flotilla_types::Moment;
 
 use crate::StopReason;
+use crate::catch_up::Kind;
 use crate::entries::EntryId;
 use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
@@ -14,10 +15,15 @@ use crate::numbers::LogIndex;
 pub struct Followers {
     lags: Vec<(ReplicaId, Lag)>,
     stopped: Vec<(ReplicaId, StoppedFollower)>,
-    /// Each with the index at which its snapshot was captured. A follower never also lags.
+    /// Each with the index at which its snapshot was captured. Only then may a follower also lag.
     refills: Vec<(ReplicaId, Option<LogIndex>)>,
     /// Each takes the place of a refill.
     gap_feeds: Vec<(ReplicaId, GapFeed)>,
+    /// Those that have installed a snapshot, or were being sent one when the WAL lost what follows it,
+    /// and have not reached the cache since. Each with the base that it has been asked to skip to.
+    copied: Vec<(ReplicaId, Option<LogIndex>)>,
+    /// The learners that this leader has added or doubted. An earlier one may have rebased any other.
+    pub vetted: Vec<ReplicaId>,
     /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
     pub rebase_at: Option<Moment>,
 }
@@ -82,6 +88,10 @@ impl Lag {
         matches!(self, Lag::FromLog(_) | Lag::NearHead(_))
     }
 
+    pub fn kind(self) -> Kind {
+        if self.is_from_log() { Kind::Log } else { Kind::Snapshot }
+    }
+
     /// Whether the follower will soon need the newest entries, so that they are worth caching.
     pub fn is_ending(self) -> bool {
         matches!(self, Lag::NearHead(_) | Lag::FromSnapshot(_))
@@ -141,6 +151,19 @@ impl Followers {
         self.lags.extract_if(.., |(to, _)| *to == id).count() > 0
     }
 
+    pub fn copied(&self, id: ReplicaId) -> Option<Option<LogIndex>> {
+        self.copied.iter().find_map(|&(to, base)| (to == id).then_some(base))
+    }
+
+    pub fn set_copied(&mut self, id: ReplicaId, base: Option<LogIndex>) {
+        self.forget_copied(id);
+        self.copied.push((id, base));
+    }
+
+    pub fn forget_copied(&mut self, id: ReplicaId) {
+        self.copied.retain(|(to, _)| *to != id);
+    }
+
     /// Those that have something to come from catch-up.
     pub fn needs(&self) -> impl Iterator<Item = ReplicaId> {
         let refills = self.refills().map(|(id, _)| id);
@@ -173,10 +196,10 @@ impl Followers {
         self.refills.push((id, captured));
     }
 
-    /// Also ends the feed of its gap. Returns whether there was either.
-    pub fn end_refill(&mut self, id: ReplicaId) -> bool {
-        let refills = self.refills.extract_if(.., |(to, _)| *to == id).count();
-        refills + self.gap_feeds.extract_if(.., |(to, _)| *to == id).count() > 0
+    /// Also ends the feed of its gap. Returns which of the two there was.
+    pub fn end_refill(&mut self, id: ReplicaId) -> Option<Kind> {
+        let refill = self.refills.extract_if(.., |(to, _)| *to == id).map(|_| Kind::Snapshot);
+        refill.chain(self.gap_feeds.extract_if(.., |(to, _)| *to == id).map(|_| Kind::Log)).last()
     }
 
     pub fn stopped(&self, id: ReplicaId) -> Option<StoppedFollower> {

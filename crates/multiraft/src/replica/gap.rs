@@ -13,7 +13,7 @@ use super::Replica;
 use super::followers::{GapFeed, Lag, StoppedFollower};
 use super::leadership::Leadership;
 use crate::StopReason;
-use crate::catch_up::Need;
+use crate::catch_up::{Need, Notice};
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::LANES;
@@ -187,7 +187,11 @@ impl Replica {
         let need = self.need(Lag::FromLog(feed.sent), env);
         // A group whose leader is stopped serves nobody until then.
         let least = if self.stopped.is_some() { Urgency::Stalled } else { Urgency::AtRisk };
-        out.needs.push((self.shard, id, Some(Need { urgency: need.urgency.max(least), ..need })));
+        out.needs.push((
+            self.shard,
+            id,
+            Notice::Stands(Need { urgency: need.urgency.max(least), ..need }),
+        ));
     }
 
     /// As [`Self::repack`], for a follower whose gap is being filled.

@@ -12,7 +12,7 @@ use flotilla_shard::{SnapshotReader, View};
 use super::Replica;
 use super::followers::{Lag, LagStatus};
 use super::leadership::Leadership;
-use crate::catch_up::{Need, Source};
+use crate::catch_up::{Need, Notice, Source};
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::{SnapshotHeader, Urgency};
@@ -37,12 +37,20 @@ impl Replica {
     ) {
         let entries = self.consensus.entries();
         let (first_known, first_cached) = (entries.first_known(), entries.first_cached());
+        let matched = self.consensus.follower(id).matched;
         if let Some(lag) = lead.followers.lag(id) {
-            match lag.status(self.consensus.follower(id).matched, first_known, first_cached) {
-                LagStatus::Continues => return,
+            let has_skipped = lead.followers.copied(id).flatten().is_some_and(|it| it <= matched);
+            match lag.status(matched, first_known, first_cached) {
+                LagStatus::Continues if !has_skipped => return,
                 LagStatus::LogGone => return self.on_catch_up_failed(lead, id, true, env, out),
-                LagStatus::CaughtUp => self.end_lag(lead, id, out),
+                LagStatus::Continues | LagStatus::CaughtUp => self.end_lag(lead, id, out),
             }
+            if has_skipped || !lag.is_from_log() {
+                lead.followers.set_copied(id, None);
+            }
+        }
+        if matched.next() >= first_cached {
+            lead.followers.forget_copied(id);
         }
         let follower = self.consensus.follower(id);
         if follower.next >= first_cached || follower.paused {
@@ -82,19 +90,29 @@ impl Replica {
                 None => self.withhold_snapshot(id),
             };
         }
-        if lead.followers.refill(id).flatten().is_some() {
-            // Or a large snapshot might never end.
+        // A refill that has begun goes on, or a large one might never end. Nor can the log wait for it.
+        if lead.followers.refill(id).flatten().is_none() {
+            self.end_refill(lead, id, out);
+        } else if !lag.is_from_log() {
             return self.consensus.pause(id);
         }
-        self.end_refill(lead, id, out);
         self.consensus.suspend(id);
-        out.needs.push((self.shard, id, Some(self.need(lag, env))));
         lead.followers.set_lag(id, lag);
+        self.renew_lag(lead, id, lag, env, out);
+    }
+
+    fn renew_lag(&self, lead: &Leadership, id: ReplicaId, lag: Lag, env: &Env, out: &mut Outbox) {
+        let mut need = self.need(lag, env);
+        if lead.followers.refill(id).is_some() {
+            need.urgency = need.urgency.max(Urgency::AtRisk);
+        }
+        out.needs.push((self.shard, id, Notice::Stands(need)));
     }
 
     pub(super) fn end_lag(&mut self, lead: &mut Leadership, id: ReplicaId, out: &mut Outbox) {
-        if lead.followers.end_lag(id) {
-            out.needs.push((self.shard, id, None));
+        if let Some(lag) = lead.followers.lag(id) {
+            lead.followers.end_lag(id);
+            out.needs.push((self.shard, id, Notice::Ended(lag.kind())));
             self.consensus.resume(id);
         }
     }
@@ -131,7 +149,7 @@ impl Replica {
     /// whether any follower lags.
     pub(super) fn nudge_lagging(&self, lead: &Leadership, env: &Env, out: &mut Outbox) -> bool {
         for (id, lag) in lead.followers.lags() {
-            out.needs.push((self.shard, id, Some(self.need(lag, env))));
+            self.renew_lag(lead, id, lag, env, out);
             // The answer is a visit, which brings the next tick forward, so ask only with cause.
             let matched = self.consensus.follower(id).matched;
             if let Some(sent) = lag.sent().filter(|sent| matched < sent.index) {

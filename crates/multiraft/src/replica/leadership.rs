@@ -16,6 +16,7 @@ use super::requests::Proposal;
 use super::transfer::Transfer;
 use super::watches::Watches;
 use crate::balance::Reason;
+use crate::catch_up::{Kind, Notice};
 use crate::env::Env;
 use crate::format::message::Body;
 use crate::numbers::{LogIndex, Term};
@@ -136,7 +137,10 @@ impl Replica {
         // These are in our log, and the next leader may or may not commit them.
         lead.proposals.into_iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
         lead.watches.end_all(Error::NotLeader { leader: None }, out);
-        out.needs.extend(lead.followers.needs().map(|id| (self.shard, id, None)));
+        for id in lead.followers.needs() {
+            out.needs
+                .extend([Kind::Log, Kind::Snapshot].map(|it| (self.shard, id, Notice::Ended(it))));
+        }
         self.waiting.restart_clock(env.now);
         for ClientRead { ticket, query, deadline } in lead.reads.into_unanswered() {
             let (shard, operation) = (self.shard, Operation::Read(query));
@@ -200,6 +204,7 @@ impl Replica {
         }
 
         self.ask_if_removed(&mut lead.ask_if_removed_at, env, out);
+        self.rebase_the_outrun(lead, env, out);
         // Thousands of shards lag together, and a review brings their ticks forward if need be.
         if self.nudge_lagging(lead, env, out) | self.renew_refills(lead, env, out) | was_busy {
             lead.tick_by(env.now + env.routine_tick);

@@ -7,7 +7,7 @@ use super::Replica;
 use super::followers::{Lag, StoppedFollower};
 use super::leadership::Leadership;
 use crate::StopReason;
-use crate::catch_up::Need;
+use crate::catch_up::{Need, Notice};
 use crate::env::Env;
 use crate::format::frame::Urgency;
 use crate::format::message::{Body, Message};
@@ -46,8 +46,8 @@ impl Replica {
     }
 
     pub(super) fn end_refill(&self, lead: &mut Leadership, id: ReplicaId, out: &mut Outbox) {
-        if lead.followers.end_refill(id) {
-            out.needs.push((self.shard, id, None));
+        if let Some(kind) = lead.followers.end_refill(id) {
+            out.needs.push((self.shard, id, Notice::Ended(kind)));
         }
     }
 
@@ -62,7 +62,7 @@ impl Replica {
     fn renew_refill(&self, lead: &Leadership, id: ReplicaId, env: &Env, out: &mut Outbox) {
         let need = self.need(Lag::AwaitsSnapshot, env);
         let need = Need { urgency: need.urgency.max(Urgency::AtRisk), ..need };
-        out.needs.push((self.shard, id, Some(need)));
+        out.needs.push((self.shard, id, Notice::Stands(need)));
         // Any other is log-only already, and its answer would only bring the next tick forward.
         if lead.followers.stopped(id).is_some_and(|it| it.reason == StopReason::Damaged) {
             self.tell(id, Body::Refill, out);

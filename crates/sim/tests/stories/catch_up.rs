@@ -1,7 +1,6 @@
 //! A follower catches up from the WAL while that holds what it lacks, whoever leads and whoever restarted.
 
 use bytes::Bytes;
-use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
@@ -199,7 +198,11 @@ fn one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log() {
 }
 
 /// The link carries over twice what is written, and needs 20 s for the shard's 8 MB.
-fn refill_a_busy_shard(log_bytes: u64) {
+fn refill_a_busy_shard(
+    log_bytes: u64,
+    loss: fn(NodeId) -> Fault,
+    meanwhile: fn(&mut Sim, NodeId, u32),
+) {
     let mut shape = Shape::plain(3, 1).with_checkpoints_of(256 << 10);
     shape.log.cap_bytes = log_bytes;
     let sim = &mut Sim::new(Seed(1), shape);
@@ -212,13 +215,17 @@ fn refill_a_busy_shard(log_bytes: u64) {
         sim.call(write).unwrap();
         sim.run_for(ms(50));
     };
-    let loss = sim.inject(Fault::Wipe(emptied));
+    let loss = sim.inject(loss(emptied));
     (0..1000).for_each(|step| overwrite(sim, step));
     sim.inject(Fault::SlowLink(emptied, 400_000));
     sim.heal(&loss);
-    let applied = |sim: &Sim, node| Some(sim.host(node)?.shard_report(ROOM)?.applied);
+    // What a log-only replica has stored counts as applied.
+    let applied = |sim: &Sim, node| {
+        Some(sim.host(node)?.shard_report(ROOM).filter(|it| it.log_only.is_none())?.applied)
+    };
     let has_caught_up = (0..1500).any(|step| {
         overwrite(sim, step);
+        meanwhile(sim, emptied, step);
         applied(sim, emptied).is_some_and(|it| Some(it + 20) > applied(sim, cast(sim, ROOM)[0]))
     });
     let counters = sim.host(emptied).unwrap().counters();
@@ -229,11 +236,24 @@ fn refill_a_busy_shard(log_bytes: u64) {
 
 #[test]
 fn a_busy_shard_that_is_copied_before_the_log_wraps_is_refilled() {
-    refill_a_busy_shard(16 << 20);
+    refill_a_busy_shard(16 << 20, Fault::Wipe, |_, _, _| {});
 }
 
 #[test]
-#[known_issue("A large, busy shard may never be refilled")]
 fn a_busy_shard_that_cannot_be_copied_before_the_log_wraps_is_refilled() {
-    refill_a_busy_shard(2 << 20);
+    refill_a_busy_shard(2 << 20, Fault::Wipe, |_, _, _| {});
+}
+
+#[test]
+fn so_is_a_voter_that_has_been_away() {
+    refill_a_busy_shard(2 << 20, Fault::Kill, |_, _, _| {});
+}
+
+#[test]
+fn so_is_one_that_drops_entries_now_and_then_while_it_is_refilled() {
+    refill_a_busy_shard(2 << 20, Fault::Kill, |sim, node, step| match step % 100 {
+        90 => drop(sim.inject(Fault::CompactionDebt(node, 1.0))),
+        99 => sim.heal(&Fault::CompactionDebt(node, 1.0)),
+        _ => {}
+    });
 }
