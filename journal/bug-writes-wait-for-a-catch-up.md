@@ -12,6 +12,19 @@
 When that was lost before the gap had been filled, `recover` dropped writes that had been acknowledged since the rebase, in five runs of five. With no rebase they would not have been
 acknowledged, so the change was undone. `a_write_that_is_acknowledged_beside_a_lost_disk_outlasts_the_loss_of_another` keeps it so.
 
+## A catch-up that writes waited for was treated as background work
+
+A peer is sent one snapshot at a time. One that a shard's writes needed queued behind a large one that had begun, for as long as that took. After a second, which is time for a rebase,
+the large one is now given up. A need also became urgent only at its leader's next tick, up to a second late, and now does at once.
+The test is `a_snapshot_that_writes_wait_for_does_not_queue_behind_a_large_one`. The cost is that the large snapshot begins again.
+
+`catch_up_rate` still holds. Its default is beyond most links, and a lower one is the operator's word.
+
+## Nobody was rebased beside a congested third
+
+A rebase was put off while the follower's disk was slow and the third's was not twice as slow. But a congested third takes no entries, however quick its disk. It is no longer waited for on that account.
+The test is `writes_resume_though_the_third_is_congested_and_the_followers_disk_is_slow`. The cost is more rebases when slow disks and congestion come together.
+
 ## What still waits
 
 | When | Why |
@@ -20,5 +33,5 @@ acknowledged, so the change was undone. `a_write_that_is_acknowledged_beside_a_l
 | The absent replica is log-only, or has not said that it is complete | A second skip would leave entries on one disk. Both would have to keep their logs and fill gaps from any peer, which is not modelled. Not tried |
 | The absent replica's disk is known to be lost | A rebase would acknowledge writes that one more lost disk takes away, as above |
 | The voters are changing | The model shows that a rebase then loses data: `RebaseWhileMembersChange` |
-| The two are overloaded | A choice. Rebases would add to the load. A limit on that wait was not tried |
+| The two are overloaded | A congested leader or follower takes no entries, rebased or not. If one is about as slow as a third that still takes entries, the rebase's own two syncs cost as much as waiting |
 | Neither has the current state | A write's outcome needs the state, and the tail that must be applied first has no bound |

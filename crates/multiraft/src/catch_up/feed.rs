@@ -26,6 +26,8 @@ use crate::{Config, Map};
 
 /// A snapshot sent in full is normally installed by the receiver's next commit.
 const INSTALL_TIME: Duration = Duration::from_secs(10);
+/// How long writes wait behind another shard's snapshot, before that is given up. Time for a rebase.
+const QUEUING_TIME: Duration = Duration::from_secs(1);
 /// What a sender reads while nothing holds it back. The receiver's budget is the one to be set.
 const MOST_BYTES_PER_S: u64 = 1 << 30;
 
@@ -57,6 +59,9 @@ struct Tasks {
     from_log: [usize; 3],
     by_snapshot: [usize; 3],
     bytes: u64,
+    /// The snapshots that writes wait for, and that are still to be sent.
+    awaited: usize,
+    awaited_since: Option<Moment>,
     /// Oldest first. Most have ended since.
     installing: VecDeque<(Moment, ShardId)>,
 }
@@ -84,6 +89,12 @@ impl Task {
         }
     }
 
+    fn is_awaited_snapshot(&self) -> bool {
+        self.kind() == Kind::Snapshot
+            && self.need.urgency == Urgency::Stalled
+            && !matches!(self.stage, Stage::Installing { .. })
+    }
+
     fn fail(&self, shard: ShardId, log_gone: bool, lanes: &mut [Lane]) {
         lanes[lane_of(shard)].push(shard, Event::CatchUpFailed { to: self.to, log_gone });
     }
@@ -93,6 +104,7 @@ impl Tasks {
     fn insert(&mut self, shard: ShardId, task: Task) {
         self.remove(shard, task.kind());
         *self.count_of(&task) += 1;
+        self.awaited += usize::from(task.is_awaited_snapshot());
         self.bytes += task.need.bytes;
         self.by_shard.insert((shard, task.kind()), task);
     }
@@ -104,6 +116,7 @@ impl Tasks {
     fn remove(&mut self, shard: ShardId, kind: Kind) -> Option<Task> {
         let task = self.by_shard.remove(&(shard, kind))?;
         *self.count_of(&task) -= 1;
+        self.awaited -= usize::from(task.is_awaited_snapshot());
         self.bytes -= task.need.bytes;
         Some(task)
     }
@@ -238,6 +251,8 @@ impl Feed {
             return false;
         }
         self.tasks.fail_lost_snapshots(now, lanes);
+        self.tasks.awaited_since =
+            (self.tasks.awaited > 0).then(|| self.tasks.awaited_since.unwrap_or(now));
         self.announced = self.tasks.urgency();
         let is_stalled = self.announced == Some(Urgency::Stalled);
         let strain = if is_stalled { Strain::Irrelevant } else { node.strain };
@@ -344,6 +359,12 @@ impl Needs for SnapshotTasks<'_> {
         self.tasks
             .get(shard, Kind::Snapshot)
             .is_some_and(|task| task.stage == Stage::InBatch(batch))
+    }
+
+    fn is_in_the_way(&self, shard: ShardId) -> bool {
+        self.tasks.awaited > 0
+            && self.tasks.awaited_since.is_some_and(|since| since + QUEUING_TIME <= self.now)
+            && self.tasks.get(shard, Kind::Snapshot).is_some_and(|it| !it.is_awaited_snapshot())
     }
 
     fn give_up(&mut self, shard: ShardId) {

@@ -24,6 +24,8 @@ pub struct Followers {
     copied: Vec<(ReplicaId, Option<LogIndex>)>,
     /// The learners that this leader has added or doubted. An earlier one may have rebased any other.
     pub vetted: Vec<ReplicaId>,
+    /// Whether the group lacked a majority that keeps up, as its needs last said.
+    pub are_awaited: bool,
     /// Set while the group waits for a catch-up that a rebase would cut short. On the awake clock.
     pub rebase_at: Option<Moment>,
 }

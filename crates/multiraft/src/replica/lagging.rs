@@ -140,6 +140,16 @@ impl Replica {
         Need { source, urgency, bytes: missing * TYPICAL_ENTRY_BYTES }
     }
 
+    /// Once writes wait for a catch-up, or no longer do, its need must not wait for a tick to say so.
+    pub(super) fn revise_urgency(&self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let are_awaited = lead.followers.needs().next().is_some()
+            && !self.membership.has_quorum(|it| self.is_sound(it, env));
+        if std::mem::replace(&mut lead.followers.are_awaited, are_awaited) != are_awaited {
+            lead.followers.lags().for_each(|(id, lag)| self.renew_lag(lead, id, lag, env, out));
+            self.renew_refills(lead, env, out);
+        }
+    }
+
     pub(super) fn append_after(&self, previous: EntryId, entries: Run) -> Body {
         let (commit, replicated) = (self.consensus.commit(), self.replicated);
         Body::Append { previous, commit, replicated, entries }
