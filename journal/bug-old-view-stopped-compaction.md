@@ -23,3 +23,13 @@ Random histories check what excerpts show, in `an_excerpt_shows_its_checkpoint_o
 **Cost.** On a disk that is under pressure for space, a copy of one shard begins again each time that an eighth of the room has been rewritten
 under it. A backup gives up after ten such tries, and must then be run faster. A refill keeps trying, and
 may never end. The marked test is `a_slow_copy_on_a_tight_disk_ends_some_time`.
+
+## A copy on a tight disk
+
+An excerpt kept all of its shard, though its reader goes through it once, in order. It now lets go of what has been read before it is weighed. A read of what was let go of stops the node, since it would seem absent.
+By arithmetic, if keys are rewritten at random and as often as there are keys while the copy lasts, the most that it keeps falls from 63% of the shard to 20%.
+The tests are `an_excerpt_on_a_tight_disk_keeps_only_what_its_reader_has_yet_to_pass` in the engine, and `a_snapshot_lets_go_of_what_it_has_read` in `shard`. It costs nothing while there is room.
+
+The rest has no fix that spares writers. A copy must show one moment, since the entries that follow it hold guards and increments, which cannot be applied to a state that has some of them already.
+So each value that is overwritten before the copy has reached it is on the disk twice. A reader that is slow enough needs room for the whole shard again, and on a disk without it either the copy or the writers must give way.
+Writers giving way is the bug above.

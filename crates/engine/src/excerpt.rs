@@ -11,12 +11,14 @@ use crate::{Key, Snapshot};
 
 /// Some ranges of a snapshot, for a reader that may take long and can begin again.
 ///
-/// It keeps only those ranges from being freed. If that is still too much for a disk that is short
-/// of room, it is withdrawn.
+/// It keeps only those ranges from being freed. On a disk that is short of room it keeps only what its
+/// reader has yet to pass, and if that is still too much it is withdrawn.
 #[derive(Debug)]
 pub struct Excerpt {
     /// In order, and apart.
     ranges: Vec<Range<Key>>,
+    /// Where the part of each that is still wanted begins.
+    wanted_from: Mutex<Vec<Key>>,
     state: Mutex<State>,
 }
 
@@ -34,6 +36,34 @@ impl Excerpt {
         match &*self.state.lock() {
             State::Whole(snapshot) | State::Narrowed(snapshot) => Some(snapshot.clone()),
             State::Withdrawn => None,
+        }
+    }
+
+    /// Nothing before `key` will be read again, of the range that holds it or ends with it.
+    pub fn pass(&self, key: &[u8]) {
+        for (range, from) in self.ranges.iter().zip(&mut *self.wanted_from.lock()) {
+            if &from[..] < key && key <= &range.end[..] {
+                *from = key.into();
+            }
+        }
+    }
+
+    /// Whether any of `keys` may have been let go of, and would seem absent.
+    pub fn has_passed(&self, keys: Range<&[u8]>) -> bool {
+        let overlaps = |(range, from): (&Range<Key>, &Key)| {
+            keys.start.max(&range.start[..]) < keys.end.min(&from[..])
+        };
+        self.ranges.iter().zip(&*self.wanted_from.lock()).any(overlaps)
+    }
+
+    fn let_go_of_what_is_passed(&self) {
+        let wanted = self.wanted_from.lock().clone().into_iter().zip(&self.ranges);
+        let wanted = wanted.map(|(from, range)| from..range.end.clone());
+        let wanted: Vec<_> = wanted.filter(|range| !range.is_empty()).collect();
+        if let State::Narrowed(snapshot) = &mut *self.state.lock()
+            && wanted != self.ranges
+        {
+            *snapshot = snapshot.narrowed(&wanted);
         }
     }
 
@@ -62,7 +92,8 @@ impl Holders {
     pub fn add_excerpt(&self, snapshot: Arc<Snapshot>, ranges: &[Range<Key>]) -> Arc<Excerpt> {
         assert!(ranges.is_sorted_by(|a, b| a.end <= b.start), "the ranges are out of order");
         let state = Mutex::new(State::Whole(snapshot));
-        let excerpt = Arc::new(Excerpt { ranges: ranges.to_vec(), state });
+        let wanted_from = Mutex::new(ranges.iter().map(|range| range.start.clone()).collect());
+        let excerpt = Arc::new(Excerpt { ranges: ranges.to_vec(), wanted_from, state });
         add(&self.excerpts, &excerpt);
         excerpt
     }
@@ -79,6 +110,7 @@ impl Holders {
         let mut counted: HashSet<u64> = blobs(newest).map(|(id, _)| id).collect();
         let mut held_bytes = 0;
         for excerpt in living(&self.excerpts).iter().rev() {
+            excerpt.let_go_of_what_is_passed();
             let Some(snapshot) = excerpt.snapshot() else { continue };
             let mut own: Vec<_> = blobs(&snapshot.version).collect();
             own.retain(|(id, _)| counted.insert(*id));

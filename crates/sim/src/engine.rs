@@ -190,6 +190,10 @@ impl View for SimView {
         Some(Arc::new(SimView { real: self.real.excerpt(ranges)?, excerpted_at, ..self.clone() }))
     }
 
+    fn pass(&self, key: &[u8]) {
+        self.real.pass(key)
+    }
+
     fn approximate_bytes(&self, range: &Keys) -> u64 {
         self.real.approximate_bytes(range)
     }

@@ -161,6 +161,10 @@ impl View for Overlay {
         self.base.approximate_bytes(range)
     }
 
+    fn pass(&self, key: &[u8]) {
+        self.base.pass(key)
+    }
+
     fn copied_bytes(&self) -> usize {
         self.copied_bytes
     }

@@ -213,6 +213,10 @@ impl View for CachedView {
         self.view.excerpt(ranges)
     }
 
+    fn pass(&self, key: &[u8]) {
+        self.view.pass(key)
+    }
+
     fn copied_bytes(&self) -> usize {
         self.view.copied_bytes()
     }

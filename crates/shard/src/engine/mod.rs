@@ -133,6 +133,9 @@ pub trait View: Send + Sync + Debug {
         None
     }
 
+    /// For an excerpt: nothing before `key` will be read again, of the range that holds it or ends with it.
+    fn pass(&self, _key: &[u8]) {}
+
     /// The memory that it shares with no other view.
     fn copied_bytes(&self) -> usize {
         0

@@ -178,6 +178,8 @@ impl SnapshotReader {
                 }
                 Ok(going)
             })?;
+            // The sieve reads only marks, which lie apart.
+            view.pass(if going { &range.end } else { &self.next_key });
             if !going {
                 return Ok(());
             }

@@ -1,10 +1,16 @@
 //! Space comes back without any further write, and never from under a reader.
 
+use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant};
 
-use flotilla_shard::{Checkpoint, Engine, RunsEngine, Shard, Slot, load};
+use bytes::Bytes;
+use flotilla_shard::{
+    Checkpoint, Direction, Engine, EngineError, RunsEngine, Shard, Slot, View, Visitor, load,
+};
 use flotilla_types::{LogRange, Mutation};
+use smallvec::SmallVec;
 use tempfile::TempDir;
 
 use crate::replica::*;
@@ -44,6 +50,43 @@ fn shrinks_below(bytes: u64, replica: &mut Replica<RunsEngine>) {
 fn needs_less_than(bytes: u64, replica: &mut Replica<RunsEngine>) {
     await_engine(replica, |engine| engine.store().stats().used_bytes < bytes);
     shrinks_below(bytes + (bytes / 32).max(4 << 20), replica);
+}
+
+#[test]
+fn a_snapshot_lets_go_of_what_it_has_read() {
+    #[derive(Debug)]
+    struct Noting(Arc<dyn View>, Mutex<Vec<Vec<u8>>>);
+
+    impl View for Noting {
+        fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+            self.0.get(key)
+        }
+
+        fn scan(
+            &self,
+            range: &Range<SmallVec<[u8; 64]>>,
+            direction: Direction,
+            visit: &mut Visitor,
+        ) -> Result<(), EngineError> {
+            self.0.scan(range, direction, visit)
+        }
+
+        fn approximate_bytes(&self, range: &Range<SmallVec<[u8; 64]>>) -> u64 {
+            self.0.approximate_bytes(range)
+        }
+
+        fn pass(&self, key: &[u8]) {
+            self.1.lock().unwrap().push(key.into());
+        }
+    }
+
+    let mut replica = Replica::in_memory();
+    (0..100).for_each(|key| _ = replica.write(put(key, 4000)));
+    let view = Arc::new(Noting(replica.view.clone(), Mutex::default()));
+    let mut reader = replica.shard.snapshot(&(view.clone() as Arc<dyn View>));
+    while reader.next_chunk(40_000).unwrap().is_some() {}
+    let passed = view.1.lock().unwrap();
+    assert!(passed.len() >= 10 && passed.is_sorted());
 }
 
 #[test]

@@ -80,6 +80,7 @@ impl ExcerptView {
 
 impl View for ExcerptView {
     fn get(&self, key: &[u8]) -> Result<Option<Bytes>, EngineError> {
+        assert!(!self.0.has_passed(key..&keys::successor(key)), "it was let go of");
         self.view()?.get(key)
     }
 
@@ -89,7 +90,12 @@ impl View for ExcerptView {
         direction: Direction,
         visit: &mut Visitor,
     ) -> Result<(), EngineError> {
+        assert!(!self.0.has_passed(&range.start..&range.end), "it was let go of");
         self.view()?.scan(range, direction, visit)
+    }
+
+    fn pass(&self, key: &[u8]) {
+        self.0.pass(key)
     }
 
     fn approximate_bytes(&self, range: &Range<Key>) -> u64 {
