@@ -26,6 +26,7 @@ A node whose disk hangs makes a few more reviews.
 
 **Idle disks.** A hung disk was noticed only once something was written to it, so an idle shard that was down went on ageing. A node that has synced nothing for 5 s
 now syncs an empty batch, if the cluster has a rule or one of its logs was given an age of its own. See `nor_does_time_in_which_nothing_is_written_to_the_hung_disks`
-and `nor_does_it_count_against_a_logs_own_age`. Without maximum ages an idle node still syncs nothing.
+and `nor_does_it_count_against_a_logs_own_age`. On three idle nodes with a rule, that cost one of them 22 syncs and 2 checkpoints in a minute.
+Without maximum ages an idle node still syncs nothing.
 
 **What is left.** The seconds that it takes to notice an outage still count.
