@@ -107,6 +107,11 @@ impl Config {
         4 * self.max_unapplied_bytes()
     }
 
+    /// What may wait for reads on all of a node's followers, before each is held to an even share of it.
+    pub(crate) fn read_backlog_bytes(&self) -> usize {
+        self.stopped_backlog_bytes().max(self.checkpoint_bytes)
+    }
+
     /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.checkpoint_bytes / 8).min(256 << 10)

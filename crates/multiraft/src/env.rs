@@ -47,6 +47,8 @@ pub struct Env<'a> {
     pub stopped_backlog_full: bool,
     /// The memory that request ids take because they are ahead of the clock.
     pub ahead_id_bytes: usize,
+    /// While too much waits for reads on the whole node, what each follower may have of it.
+    pub read_backlog_share_bytes: Option<usize>,
     /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
     pub checkpoint_stride: usize,
     pub review_stride: usize,

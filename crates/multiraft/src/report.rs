@@ -77,6 +77,8 @@ counters! {
     /// Replicas that store their log while they are refilled. They do not count as `stopped`.
     log_only,
     stopped_bytes,
+    /// Entries that followers cannot apply until a read returns.
+    read_backlog_bytes,
     /// Skipped entries that have come, and wait to be applied.
     gap_bytes,
     /// Replicas here that an earlier life left or that are fenced, and that nothing has replaced yet.

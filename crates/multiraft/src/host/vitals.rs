@@ -24,6 +24,7 @@ pub struct Vitals {
     pub buffers_full: bool,
     pub stopped_backlog_full: bool,
     pub ahead_id_bytes: usize,
+    pub read_backlog_share_bytes: Option<usize>,
     pub ration: Ration,
     pub traffic: Traffic,
     pub even_share: f64,
@@ -52,6 +53,7 @@ impl Vitals {
             buffers_full: false,
             stopped_backlog_full: false,
             ahead_id_bytes: 0,
+            read_backlog_share_bytes: None,
             ration: Ration::new(now.moment),
             traffic: Traffic::default(),
             even_share: 0.0,
@@ -91,6 +93,9 @@ impl Host {
         self.vitals.stopped_backlog_full =
             total(|it| it.stopped_bytes) >= self.config.stopped_backlog_bytes();
         self.vitals.ahead_id_bytes = total(|it| it.ahead_id_bytes);
+        let most_bytes = self.config.read_backlog_bytes();
+        self.vitals.read_backlog_share_bytes = (total(|it| it.read_backlog_bytes) >= most_bytes)
+            .then(|| most_bytes / total(|it| it.replicas));
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
         self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);

@@ -40,7 +40,14 @@ impl Seat {
         let (buffered_bytes, cached_bytes) =
             (self.replica.buffered_bytes(), self.replica.cached_bytes());
         let has_own_ages = self.replica.has_own_ages();
-        let footprint = Footprint { buffered_bytes, cached_bytes, has_own_ages, ..self.footprint };
+        let read_backlog_bytes = self.replica.read_backlog_bytes();
+        let footprint = Footprint {
+            buffered_bytes,
+            cached_bytes,
+            has_own_ages,
+            read_backlog_bytes,
+            ..self.footprint
+        };
         account(gauges, self.footprint, footprint);
         self.footprint = footprint;
     }
@@ -74,6 +81,7 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.stopped, old.stopped.into(), new.stopped.into());
     change(&mut gauges.log_only, old.log_only.into(), new.log_only.into());
     change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
+    change(&mut gauges.read_backlog_bytes, old.read_backlog_bytes, new.read_backlog_bytes);
     change(&mut gauges.gap_bytes, old.gap_bytes, new.gap_bytes);
     change(&mut gauges.quarantined, old.quarantined.into(), new.quarantined.into());
     change(&mut gauges.with_own_ages, old.has_own_ages.into(), new.has_own_ages.into());

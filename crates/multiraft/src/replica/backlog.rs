@@ -1,6 +1,7 @@
 //! A follower whose reads are so slow that it applies less than it is sent.
 //!
-//! Beyond a bound it tells its leader to send no more, and so lags in the log and not in memory. If its
+//! Beyond a bound it tells its leader to send no more, and so lags in the log and not in memory. There is
+//! one bound for each shard, and a lower one while all the node's shards together hold too much. If its
 //! group then cannot commit without it, it is rebased like any follower that is far behind. If both
 //! followers are that slow, writers wait for the quicker.
 
@@ -34,7 +35,19 @@ impl Replica {
         self.consensus.commit() - self.consensus.entries().applied()
     }
 
-    /// Well beyond what a leader allows itself, so a follower that keeps up never is.
+    #[inline]
+    pub fn read_backlog_bytes(&self) -> usize {
+        let is_waiting = self.fetching && self.stopped.is_none() && !self.role.leads();
+        if is_waiting { self.consensus.entries().unapplied_bytes() } else { 0 }
+    }
+
+    /// It then drops what is on its way too, since one read may take long and every shard is sent some.
+    #[inline]
+    pub(super) fn is_over_its_share(&self, env: &Env) -> bool {
+        env.read_backlog_share_bytes.is_some_and(|share| self.read_backlog_bytes() > share)
+    }
+
+    /// Well beyond what a leader allows itself, so a follower on a node that keeps up never is.
     pub(super) fn is_backlog_full(&self, env: &Env) -> bool {
         let is_large =
             || self.consensus.entries().unapplied_bytes() > 2 * env.config.max_unapplied_bytes();
@@ -42,6 +55,7 @@ impl Replica {
             && self.stopped.is_none()
             && !self.role.leads()
             && (self.backlog() > 4 * MAX_UNAPPLIED || self.backlog() > 4 && is_large())
+            || self.is_over_its_share(env)
     }
 
     pub(super) fn tell_backlog_full(&mut self, leader: ReplicaId, env: &Env, out: &mut Outbox) {
@@ -54,6 +68,7 @@ impl Replica {
             gap_filled_to: None,
             logged_from: self.consensus.entries().first_logged(),
         };
+        self.has_said_full = true;
         self.tell_synced(leader, body, env, out);
     }
 

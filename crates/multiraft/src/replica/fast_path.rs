@@ -144,6 +144,7 @@ impl Replica {
         let is_routine = self.follows(sender, append.address)
             && self.consensus.last() == append.previous
             && self.stopped.as_ref().is_none_or(|it| it.stores_entries())
+            && !self.is_over_its_share(env)
             && (channel == Channel::Bulk || self.has_room_for_entries(env, out));
         if is_routine {
             self.replicated = append.replicated;

@@ -319,7 +319,6 @@ fn votes_that_wait_for_room_in_the_log_are_written_when_a_checkpoint_ends() {
 
 /// Each write must read a counter before it is applied. No shard's own backlog is large.
 #[test]
-#[known_issue("A follower with slow reads outgrows its memory")]
 fn a_follower_with_slow_reads_bounds_the_backlog_of_all_its_shards_together() {
     const CHECKPOINT_BYTES: u64 = 256 << 10;
     const VALUE_BYTES: u64 = 8 << 10;
