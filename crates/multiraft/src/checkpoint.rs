@@ -121,6 +121,8 @@ pub struct Checkpointer {
     new_log_bytes: usize,
     old_log_bytes: usize,
     last_batch_bytes: usize,
+    /// Those two lack the padding of these batches, which is known once they are synced.
+    unsynced_batches: usize,
     /// The most replicas that a lane has had to save for the latest checkpoint.
     lane_work: usize,
     /// When the oldest unsaved change was noticed.
@@ -156,6 +158,7 @@ impl Checkpointer {
             new_log_bytes: replayed_bytes,
             old_log_bytes: 0,
             last_batch_bytes: 0,
+            unsynced_batches: 0,
             lane_work: 0,
             changed_at: None,
             finished_at: Moment(0),
@@ -191,7 +194,18 @@ impl Checkpointer {
 
     pub fn on_batch(&mut self, payload_bytes: usize) {
         self.last_batch_bytes = flotilla_wal::footprint(payload_bytes) as usize;
-        self.new_log_bytes += self.last_batch_bytes;
+        self.new_log_bytes += payload_bytes;
+        self.unsynced_batches += 1;
+    }
+
+    /// Each sync takes whole pages, and on a slow disk hundreds of batches share one.
+    pub fn on_synced(&mut self, through: BatchNo, batches: usize, payload_bytes: usize) {
+        if batches > 0 {
+            self.unsynced_batches -= batches;
+            let is_old = through < self.began;
+            *(if is_old { &mut self.old_log_bytes } else { &mut self.new_log_bytes }) +=
+                flotilla_wal::shared_footprint(batches, payload_bytes) - payload_bytes;
+        }
     }
 
     /// Keeps pace with the log, so that a checkpoint adds a small and even share to each turn.
@@ -205,7 +219,9 @@ impl Checkpointer {
 
     /// How much log a restart would replay.
     pub fn replay_bytes(&self) -> usize {
-        self.new_log_bytes + self.old_log_bytes
+        // One sync is under way, and all later batches share the next.
+        let padding_bytes = self.unsynced_batches.min(2) * flotilla_wal::footprint(0);
+        self.new_log_bytes + self.old_log_bytes + padding_bytes
     }
 
     /// Call between turns, when replicas have recorded everything that they have done.

@@ -132,6 +132,11 @@ impl Recovery {
         self.error = self.sort_sections(number, &payload).err().or(self.error);
     }
 
+    /// The space that all those batches take in the log. Otherwise each counts as synced alone.
+    pub fn set_replayed_bytes(&mut self, bytes: u64) {
+        self.replayed_bytes = bytes as usize;
+    }
+
     fn sort_sections(&mut self, number: BatchNo, payload: &Bytes) -> Result<(), Malformed> {
         for (tag, section) in sections(payload)? {
             match tag {

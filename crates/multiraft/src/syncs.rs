@@ -46,11 +46,14 @@ impl Syncs {
         self.test_at <= awake
     }
 
-    pub fn on_synced(&mut self, through: BatchNo) {
+    /// Returns how many batches shared the sync, and their bytes.
+    pub fn on_synced(&mut self, through: BatchNo) -> (usize, usize) {
         assert!(through <= self.issued, "batch {through} was synced before it was issued");
         let synced = self.unsynced.drain(..through.0.saturating_sub(self.synced.0) as usize);
-        self.unsynced_bytes -= synced.map(|(_, bytes)| bytes).sum::<usize>();
+        let (batches, bytes) = (synced.len(), synced.map(|(_, bytes)| bytes).sum());
+        self.unsynced_bytes -= bytes;
         self.synced = self.synced.max(through);
+        (batches, bytes)
     }
 
     pub fn longest_wait(&self, awake: Moment) -> Duration {

@@ -304,6 +304,7 @@ impl Sim {
             opened => opened.expect("a healthy disk can be read"),
         };
         stamps.record(wal.last()).expect("no trap is set here");
+        recovery.set_replayed_bytes(wal.replayed_bytes());
         let host = recovery.finish(wal.last(), now, &OneCore);
         assert!(!matches!(host, Err(RecoveryError::Malformed(_))), "an undamaged log replays");
         Ok((host?, wal, engine, custody, stamps))

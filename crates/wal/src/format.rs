@@ -41,6 +41,11 @@ pub fn footprint(batch_bytes: usize) -> usize {
     group_bytes(LENGTH_BYTES + batch_bytes)
 }
 
+/// What so many batches take if they share a sync.
+pub fn shared_footprint(batches: usize, their_bytes: usize) -> usize {
+    group_bytes(batches * LENGTH_BYTES + their_bytes)
+}
+
 fn group_bytes(body_bytes: usize) -> usize {
     (GROUP_HEADER_BYTES + body_bytes + SUM_BYTES).next_multiple_of(PAGE_BYTES)
 }
