@@ -55,6 +55,11 @@ impl Config {
         wait < self.disk_stall_after / 2
     }
 
+    /// Whether a sync that has taken this long is more than a busy disk's.
+    pub(crate) fn is_slow_sync(&self, wait: Duration) -> bool {
+        wait >= self.disk_stall_after / 8
+    }
+
     /// Storage pressure goes from 0 to 1 as the room on the disk falls through this range.
     pub fn scarce_disk_bytes(&self) -> Range<u64> {
         self.disk_reserve_bytes..self.disk_reserve_bytes + 32 * self.checkpoint_bytes as u64

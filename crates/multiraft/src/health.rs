@@ -18,6 +18,9 @@ pub struct Health {
     pub congested: bool,
     /// It is being fed what it missed, or has much left to apply.
     pub catching_up: bool,
+    /// Its disk is slow and its checkpoints are late. The room that is left before it would be
+    /// congested is kept for groups that cannot commit without it.
+    pub keeps_room: bool,
 }
 
 impl Health {
@@ -40,6 +43,7 @@ impl Health {
             self.congested,
             self.catching_up,
             self.disk_very_low,
+            self.keeps_room,
         ])
     }
 
@@ -52,6 +56,7 @@ impl Health {
             congested,
             catching_up,
             disk_very_low,
+            keeps_room,
         ] = unpack(bits);
         Health {
             retiring,
@@ -61,6 +66,7 @@ impl Health {
             disk_critical,
             congested,
             catching_up,
+            keeps_room,
         }
     }
 }

@@ -12,6 +12,9 @@ pub struct Syncs {
     pub writable: BatchNo,
     pub synced: BatchNo,
     pub unsynced_bytes: usize,
+    /// The shorter wait of the last two syncs, so that one hiccup does not count.
+    pub usual_wait: Duration,
+    last_wait: Duration,
     /// When each was issued, and its size.
     unsynced: VecDeque<(Moment, usize)>,
     /// When a node that relies on its disk must have synced something.
@@ -25,6 +28,8 @@ impl Syncs {
             writable: last,
             synced: last,
             unsynced_bytes: 0,
+            usual_wait: Duration::ZERO,
+            last_wait: Duration::ZERO,
             unsynced: VecDeque::new(),
             test_at: Moment::NEVER,
         }
@@ -47,8 +52,10 @@ impl Syncs {
     }
 
     /// Returns how many batches shared the sync, and their bytes.
-    pub fn on_synced(&mut self, through: BatchNo) -> (usize, usize) {
+    pub fn on_synced(&mut self, through: BatchNo, awake: Moment) -> (usize, usize) {
         assert!(through <= self.issued, "batch {through} was synced before it was issued");
+        let wait = self.longest_wait(awake);
+        self.usual_wait = wait.min(std::mem::replace(&mut self.last_wait, wait));
         let synced = self.unsynced.drain(..through.0.saturating_sub(self.synced.0) as usize);
         let (batches, bytes) = (synced.len(), synced.map(|(_, bytes)| bytes).sum());
         self.unsynced_bytes -= bytes;

@@ -53,6 +53,8 @@ pub enum Fault {
     SlowCatchUp(NodeId, Duration),
     /// A read of the engine takes up to this long, while syncs are as quick as ever.
     SlowReads(NodeId, Duration),
+    /// A checkpoint takes this long, as on a drive where each of its writes waits behind a sync.
+    SlowCheckpoints(NodeId, Duration),
     /// A sync takes up to this long.
     SlowDisk(NodeId, Duration),
     HungDisk(NodeId),
@@ -159,6 +161,7 @@ impl Sim {
             Fault::SlowCatchUp(node, delay) => drop(self.network.slow_bulk.insert(node, delay)),
             // `resources.rs` looks for these among the faults in force.
             Fault::SlowReads(..)
+            | Fault::SlowCheckpoints(..)
             | Fault::FullDisk(_)
             | Fault::CriticalDisk(_)
             | Fault::CompactionDebt(..)
@@ -211,6 +214,7 @@ impl Sim {
             Fault::SlowCatchUp(node, _) => self.network.lift_bulk_delay(node, self.agenda.now()),
             Fault::NoSpace(node) => self.boot(node),
             Fault::SlowReads(..)
+            | Fault::SlowCheckpoints(..)
             | Fault::FullDisk(_)
             | Fault::CriticalDisk(_)
             | Fault::CompactionDebt(..) => {}

@@ -83,6 +83,13 @@ impl Sim {
         })
     }
 
+    pub(crate) fn slow_checkpoint_time(&self, node: NodeId) -> Option<Duration> {
+        self.faults.iter().find_map(|fault| match *fault {
+            Fault::SlowCheckpoints(it, time) if it == node => Some(time),
+            _ => None,
+        })
+    }
+
     /// Slow links, reads and catch-up can stall a shard though it has a majority. That is a known limit.
     pub(crate) fn may_stall_its_shards(&self, node: NodeId) -> bool {
         self.network.bandwidth.contains_key(&node)

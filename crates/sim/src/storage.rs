@@ -144,6 +144,7 @@ impl Sim {
             _ => slow_read.map_or((us(10), self.shape.job_time), |it| (it / 4, it)),
         };
         let delay = self.dice.span(shortest, machine.slow_disk.unwrap_or(longest));
+        let delay = self.slow_checkpoint_time(node).filter(|_| is_checkpoint).unwrap_or(delay);
         self.plan(node, delay, ProcessEvent::Job(job));
     }
 

@@ -75,13 +75,18 @@ struct ReceiveRate {
     bytes_per_s: f64,
 }
 
+/// What is granted arrives even once the node keeps its room, so a slow disk grants little at a time.
+fn max_credit_bytes(is_disk_slow: bool, config: &Config) -> u64 {
+    MAX_CREDIT_BYTES.min(config.checkpoint_bytes / if is_disk_slow { 8 } else { 1 }) as u64
+}
+
 impl Intake {
     pub fn new(me: Identity, config: &Config) -> Intake {
         Intake {
             me,
             budget: Budget::new(config.catch_up_bytes_per_s),
             max_staged_bytes: config.checkpoint_bytes / 2,
-            max_credit_bytes: MAX_CREDIT_BYTES.min(config.checkpoint_bytes) as u64,
+            max_credit_bytes: max_credit_bytes(false, config),
             senders: Map::default(),
             finished: Vec::new(),
             saving: Vec::new(),
@@ -250,6 +255,15 @@ impl Intake {
 
     pub fn is_active(&self) -> bool {
         self.wants().next().is_some()
+    }
+
+    /// Whether some group cannot commit until this node has caught up.
+    pub fn is_awaited(&self) -> bool {
+        self.wants().any(|it| it.urgency == Urgency::Stalled)
+    }
+
+    pub fn set_slow(&mut self, is_disk_slow: bool, config: &Config) {
+        self.max_credit_bytes = max_credit_bytes(is_disk_slow, config);
     }
 
     /// All wants together, while any of a snapshot is in memory.

@@ -57,7 +57,8 @@ impl Host {
             self.peers.up(node).is_none_or(|peer| {
                 let Health { catching_up, congested, disk_stalled, disk_critical, .. } =
                     peer.beat.health;
-                peer.beat.lacks_leaders || catching_up || congested || disk_stalled || disk_critical
+                let is_left_out = congested || disk_critical || peer.beat.health.keeps_room;
+                peer.beat.lacks_leaders || catching_up || disk_stalled || is_left_out
             })
         };
         self.vitals.lacks_leaders || self.is_feeding() || self.neighbours.iter().any(may_be_behind)

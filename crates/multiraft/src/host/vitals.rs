@@ -11,7 +11,7 @@ use super::capacity::CapacityMeter;
 use super::traffic::Traffic;
 use crate::checkpoint::Demand;
 use crate::health::Health;
-use crate::pressure::{Pressure, Storage};
+use crate::pressure::{Pressure, Storage, THROTTLED};
 use crate::ration::Ration;
 use crate::report::Counters;
 
@@ -127,6 +127,7 @@ impl Host {
             bytes < threshold + if was_below { threshold / 8 } else { 0 }
         };
         let (storage, reserve_bytes) = (self.vitals.storage, config.disk_reserve_bytes);
+        let pressure = self.vitals.pressure;
         Health {
             retiring: self.vitals.told_to_retire
                 || self.refill.is_retiring()
@@ -145,6 +146,8 @@ impl Host {
             congested: unflushed_bytes >= config.congested_bytes()
                 || self.vitals.pressure.compaction >= 1.0
                 || self.syncs.unsynced_bytes >= config.unsynced_bytes,
+            keeps_room: (pressure.checkpoints > 0.0 || pressure.compaction > THROTTLED)
+                && (was.keeps_room || config.is_slow_sync(self.syncs.usual_wait)),
             catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,
         }
     }

@@ -22,6 +22,7 @@ mod regressions;
 mod requests;
 mod resources;
 mod seeds;
+mod slow_disks;
 mod slow_nodes;
 mod sole_voter;
 mod stoppable;

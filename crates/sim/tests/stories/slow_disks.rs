@@ -1,0 +1,67 @@
+//! One disk is slow while the other two are well, and then a shard cannot do without it.
+
+use std::time::Duration;
+
+use flotilla_sim::{Fault, Seed, Shape, Sim, ms, secs};
+use flotilla_types::ShardId;
+
+use crate::{ROOM, cast};
+
+const CHECKPOINT_BYTES: usize = 1 << 20;
+const SHARDS: u32 = 3;
+
+fn cluster(seed: u64) -> Sim {
+    Sim::new(Seed(seed), Shape::plain(3, SHARDS).with_checkpoints_of(CHECKPOINT_BYTES))
+}
+
+/// Writes `bytes` to each shard in turn, one in each `gap`. Returns the longest that a shard took none.
+fn write_for(sim: &mut Sim, time: Duration, gap: Duration, bytes: usize) -> Duration {
+    let (began, mut longest) = (sim.now(), Duration::ZERO);
+    let mut shards: Vec<_> = (0..SHARDS).map(|_| (began, Vec::new())).collect();
+    for shard in (0..SHARDS).cycle().take(time.div_duration_f64(gap) as usize) {
+        let (served_at, writes) = &mut shards[shard as usize];
+        if writes.extract_if(.., |write| sim.is_acknowledged(*write)).count() > 0 {
+            *served_at = sim.now();
+        }
+        longest = longest.max(sim.now() - *served_at);
+        if let Some(leader) = sim.leader(ShardId(shard)) {
+            let write = sim.new_append(ShardId(shard), vec![7; bytes]);
+            sim.send_to(leader, write);
+            writes.push(write);
+        }
+        sim.run_for(gap);
+    }
+    longest
+}
+
+#[test]
+fn batches_that_share_a_slow_sync_count_only_for_what_it_writes() {
+    let mut sim = cluster(0);
+    let [.., slow] = cast(&sim, ROOM);
+    sim.inject(Fault::SlowDisk(slow, ms(400)));
+    sim.inject(Fault::SlowCheckpoints(slow, secs(10)));
+    write_for(&mut sim, secs(4), ms(5), 10);
+    let unflushed = |sim: &Sim| sim.host(slow).unwrap().counters().unflushed_bytes as usize;
+    assert!(unflushed(&sim) < CHECKPOINT_BYTES / 4, "{} bytes", unflushed(&sim));
+
+    let kill = sim.inject(Fault::Kill(slow));
+    sim.heal(&kill);
+    sim.run_for(secs(1));
+    assert!(unflushed(&sim) < CHECKPOINT_BYTES / 4, "{} bytes after a restart", unflushed(&sim));
+    sim.finish();
+}
+
+#[test]
+fn a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed() {
+    for (seed, sync) in [ms(400), secs(1)].into_iter().cycle().take(6).enumerate() {
+        let mut sim = cluster(seed as u64);
+        let [dead, _, slow] = cast(&sim, ROOM);
+        sim.inject(Fault::SlowDisk(slow, sync));
+        sim.inject(Fault::SlowCheckpoints(slow, secs(20)));
+        write_for(&mut sim, secs(8), ms(20), 10_000);
+        sim.inject(Fault::Kill(dead));
+        let stall = write_for(&mut sim, secs(20), ms(20), 1000);
+        assert!(stall <= secs(5), "a shard took no write for {stall:?} with syncs of {sync:?}");
+        sim.finish();
+    }
+}
