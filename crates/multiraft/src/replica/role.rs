@@ -40,6 +40,11 @@ impl Role {
         if let Role::Leader(lead) = self { Some(lead) } else { None }
     }
 
+    pub fn election(&self) -> Option<&Election> {
+        self.assert_not_lent();
+        if let Role::Candidate(election) = self { Some(election) } else { None }
+    }
+
     #[inline]
     fn assert_not_lent(&self) {
         assert!(!matches!(self, Role::Lent), "the role's state must be passed as an argument");
