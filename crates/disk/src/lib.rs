@@ -12,6 +12,7 @@ mod schedule;
 #[cfg(any(test, feature = "sim"))]
 mod sim;
 mod small_file;
+mod sync_turns;
 #[cfg(test)]
 mod tests;
 
@@ -30,6 +31,7 @@ pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};
 #[cfg(any(test, feature = "sim"))]
 pub use sim::{SimDisk, Stray};
 pub use small_file::{read_checked, write_atomic};
+pub use sync_turns::{SyncTurns, Syncer};
 
 /// The unit in which a torn write does harm.
 pub const PAGE_BYTES: usize = 4096;
@@ -63,6 +65,11 @@ pub trait Disk: Debug + Send + Sync {
     fn free_bytes(&self) -> io::Result<u64>;
     /// An unpredictable number to salt checksums with. A simulated disk draws it from its seed.
     fn salt(&self) -> u64;
+
+    /// `None` if its syncs never wait for one another.
+    fn sync_turns(&self) -> Option<&SyncTurns> {
+        None
+    }
 }
 
 /// An open file. It stays usable after it has been renamed or removed.

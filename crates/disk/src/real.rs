@@ -14,13 +14,16 @@ use rustix::fs::{fallocate, fcntl_getfl, fcntl_setfl, statx};
 use rustix::io::{Errno, pread, retry_on_intr};
 
 use crate::aligned::is_aligned;
-use crate::{AlignedBuf, Disk, File, Metadata, PAGE_BYTES, QueueDepth, check_direct_write};
+use crate::{
+    AlignedBuf, Disk, File, Metadata, PAGE_BYTES, QueueDepth, SyncTurns, check_direct_write,
+};
 
 #[derive(Clone, Debug)]
 pub struct RealDisk {
     root: PathBuf,
     writable: bool,
     depth: Arc<QueueDepth>,
+    turns: Arc<SyncTurns>,
 }
 
 impl RealDisk {
@@ -32,12 +35,17 @@ impl RealDisk {
         for parent in root.ancestors().skip(1).take(missing) {
             fs::File::open(parent).and_then(|dir| dir.sync_all()).map_err(naming(parent))?;
         }
-        Ok(RealDisk { root, writable: true, depth: Arc::default() })
+        Ok(RealDisk { root, writable: true, depth: Arc::default(), turns: Arc::default() })
     }
 
     /// For looking at a directory, even on a read-only mount. Files that it opens refuse writes.
     pub fn for_reading(root: impl AsRef<Path>) -> RealDisk {
-        RealDisk { root: root.as_ref().to_owned(), writable: false, depth: Arc::default() }
+        RealDisk {
+            root: root.as_ref().to_owned(),
+            writable: false,
+            depth: Arc::default(),
+            turns: Arc::default(),
+        }
     }
 
     pub fn root(&self) -> &Path {
@@ -62,16 +70,16 @@ fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
 impl Disk for RealDisk {
     fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let file = self.open_with(path, OpenOptions::new().create(true).truncate(true))?;
-        Ok(Arc::new(RealFile::buffered(file)))
+        Ok(Arc::new(RealFile::buffered(file, self)))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
-        Ok(Arc::new(RealFile::buffered(self.open_with(path, &mut OpenOptions::new())?)))
+        Ok(Arc::new(RealFile::buffered(self.open_with(path, &mut OpenOptions::new())?, self)))
     }
 
     fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let file = self.open_with(path, &mut OpenOptions::new())?;
-        Ok(Arc::new(RealFile::direct(file, self.depth.clone())))
+        Ok(Arc::new(RealFile::direct(file, self)))
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
@@ -100,7 +108,7 @@ impl Disk for RealDisk {
     }
 
     fn sync_dir(&self, dir: &str) -> io::Result<()> {
-        self.at(dir, |dir| fs::File::open(dir)?.sync_all())
+        self.turns.in_turn(|| self.at(dir, |dir| fs::File::open(dir)?.sync_all()))
     }
 
     fn free_bytes(&self) -> io::Result<u64> {
@@ -110,6 +118,10 @@ impl Disk for RealDisk {
 
     fn salt(&self) -> u64 {
         rand::random()
+    }
+
+    fn sync_turns(&self) -> Option<&SyncTurns> {
+        Some(&self.turns)
     }
 }
 
@@ -121,14 +133,15 @@ struct RealFile {
     sector_bytes: usize,
     /// Reads through the page cache say little about the disk.
     depth: Option<Arc<QueueDepth>>,
+    turns: Arc<SyncTurns>,
 }
 
 impl RealFile {
-    fn buffered(file: fs::File) -> RealFile {
-        RealFile { file, is_direct: false, sector_bytes: 1, depth: None }
+    fn buffered(file: fs::File, disk: &RealDisk) -> RealFile {
+        RealFile { file, is_direct: false, sector_bytes: 1, depth: None, turns: disk.turns.clone() }
     }
 
-    fn direct(file: fs::File, depth: Arc<QueueDepth>) -> RealFile {
+    fn direct(file: fs::File, disk: &RealDisk) -> RealFile {
         let sector_bytes = direct_sector_bytes(&file).filter(|_| {
             fcntl_getfl(&file).and_then(|flags| fcntl_setfl(&file, flags | OFlags::DIRECT)).is_ok()
         });
@@ -136,7 +149,8 @@ impl RealFile {
             file,
             is_direct: true,
             sector_bytes: sector_bytes.unwrap_or(1),
-            depth: sector_bytes.map(|_| depth),
+            depth: sector_bytes.map(|_| disk.depth.clone()),
+            turns: disk.turns.clone(),
         }
     }
 
@@ -194,7 +208,7 @@ impl File for RealFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.turns.in_turn(|| self.file.sync_data())
     }
 
     fn allocate(&self, range: Range<u64>) -> io::Result<()> {

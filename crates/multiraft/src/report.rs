@@ -135,6 +135,8 @@ pub struct Condition {
     pub snapshots: IoUrgency,
     pub disk_full: bool,
     pub disk_stalled: bool,
+    /// The neighbours that are down, or whose disk or link is slow. Commits may then wait for this node.
+    pub absent_peers: usize,
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
     pub damaged: bool,
     pub stoppable: StoppableVerdict,

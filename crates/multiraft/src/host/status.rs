@@ -13,6 +13,7 @@ use crate::catch_up::{Clients, IoUrgency};
 use crate::format::frame::Want;
 use crate::format::{LANES, lane_of};
 use crate::lane::Lane;
+use crate::peers::{Peer, Progress};
 use crate::refill::Refill;
 use crate::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 use crate::stoppable::RoundNo;
@@ -52,11 +53,24 @@ impl Host {
     pub fn condition(&self) -> Condition {
         let meter = &self.vitals.meter;
         let is_cut = meter.controller.capacity < Capacity::FULL;
+        let is_absent = |peer: &Option<&Peer>| {
+            peer.is_none_or(|it| {
+                it.progress == Progress::Stalled
+                    || it.beat.health.congested
+                    || it.beat.health.keeps_room
+            })
+        };
         Condition {
             pressure: self.vitals.pressure,
             snapshots: self.snapshot_urgency(),
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
+            absent_peers: self
+                .neighbours
+                .iter()
+                .map(|&it| self.peers.up(it))
+                .filter(is_absent)
+                .count(),
             damaged: self.refill != Refill::NotNeeded,
             stoppable: self.stoppable.verdict,
             capacity: meter.capacity(),

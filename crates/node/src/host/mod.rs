@@ -15,6 +15,7 @@ use std::io::ErrorKind;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use flotilla_disk::Disk;
 use flotilla_multiraft::admission::{Admission, Ledger};
 use flotilla_multiraft::{Host, Input, MalformedCommand, Output};
 use flotilla_types::{Moment, Now};
@@ -59,6 +60,7 @@ pub struct HostThread {
     pub admission: Arc<Admission>,
     pub metrics: Arc<Metrics>,
     pub chronicle: Chronicle,
+    pub disk: Arc<dyn Disk>,
     /// Called once the node is a full member of all its groups. It must not block.
     pub on_healed: Box<dyn Fn()>,
     /// Returns unless another node says that this one has been removed. It takes half a second at most.
@@ -185,6 +187,7 @@ impl HostThread {
         for (class, urgency) in status.condition.urgencies() {
             self.workers.scheduler.set_urgency(class, urgency);
         }
+        self.disk.sync_turns().inspect(|it| it.set_absent_peers(status.condition.absent_peers));
         self.chronicle.observe(began, &status, Refusals::so_far());
         self.handle.publish(status);
         callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));

@@ -7,7 +7,7 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flotilla_disk::{Disk, IoScheduler};
+use flotilla_disk::{Disk, IoScheduler, Syncer};
 use flotilla_multiraft::{Input, Release, Storage};
 use flotilla_shard::Engine;
 use flotilla_types::BatchNo;
@@ -76,6 +76,7 @@ impl Log {
 
 impl LogThread {
     fn run(mut self, orders: Receiver<Order>) {
+        Syncer::Log.take_this_thread();
         let mut measured = Instant::now();
         loop {
             match orders.recv_timeout(SPACE_INTERVAL) {

@@ -1,0 +1,145 @@
+//! Puts the WAL's syncs first on a slow disk that commits are waiting for.
+//!
+//! A drive flushes its whole cache, once at a time, so every other sync holds up the WAL's next by a
+//! flush or two. While the disk is slow and needed, other syncs therefore wait for a few of the WAL's
+//! and then go together. Each waits for a bounded time, so checkpoints end under any load.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use parking_lot::{Condvar, Mutex};
+
+const SLOW_SYNC: Duration = Duration::from_millis(100);
+/// A write waits for the WAL's sync that is under way, and then for its own.
+const LOG_SYNCS_PER_TURN: u32 = 2;
+/// The time in which writes must resume after a failure. Other syncs wait for that to pass.
+const FAILOVER_TIME: Duration = Duration::from_secs(5);
+/// The WAL is idle once it has not synced for this long.
+const IDLE_TIME: Duration = Duration::from_millis(100);
+/// An election has pauses.
+const IDLE_TIME_IN_FAILOVER: Duration = Duration::from_secs(1);
+
+/// Whose syncs a thread makes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Syncer {
+    Log,
+    /// It makes the WAL's segments.
+    LogKeeper,
+    Other,
+}
+
+thread_local! {
+    static SYNCER: Cell<Syncer> = const { Cell::new(Syncer::Other) };
+}
+
+impl Syncer {
+    pub fn take_this_thread(self) {
+        SYNCER.set(self);
+    }
+}
+
+#[derive(Debug)]
+pub struct SyncTurns {
+    began: Instant,
+    state: Mutex<State>,
+    changed: Condvar,
+}
+
+/// Times count from any fixed moment.
+#[derive(Debug, Default)]
+struct State {
+    absent_peers: usize,
+    failover_ends_at: Duration,
+    is_slow: bool,
+    is_log_syncing: bool,
+    log_awaits_keeper: bool,
+    log_synced_at: Duration,
+    /// Those of the WAL's syncs that have had the disk to themselves since the last turn.
+    log_syncs: u32,
+    other_syncs: usize,
+    /// How often those that waited have been let go.
+    turns: u64,
+}
+
+impl State {
+    fn set_absent_peers(&mut self, now: Duration, count: usize) {
+        if count > std::mem::replace(&mut self.absent_peers, count) {
+            self.failover_ends_at = now + FAILOVER_TIME;
+        }
+    }
+
+    fn may_sync(&self, syncer: Syncer, now: Duration, waited: Duration) -> bool {
+        if self.absent_peers == 0 || !self.is_slow {
+            return true;
+        }
+        if self.log_awaits_keeper {
+            return syncer == Syncer::LogKeeper;
+        }
+        // A peer that comes and goes must not keep them waiting.
+        let is_failover = now < self.failover_ends_at && waited < FAILOVER_TIME;
+        let idle_time = if is_failover { IDLE_TIME_IN_FAILOVER } else { IDLE_TIME };
+        let idle_since =
+            self.log_synced_at.max(self.failover_ends_at.saturating_sub(FAILOVER_TIME));
+        let is_log_idle = !self.is_log_syncing && idle_since + idle_time <= now;
+        is_log_idle || !is_failover && self.log_syncs >= LOG_SYNCS_PER_TURN
+    }
+}
+
+impl Default for SyncTurns {
+    fn default() -> SyncTurns {
+        SyncTurns { began: Instant::now(), state: Mutex::default(), changed: Condvar::new() }
+    }
+}
+
+impl SyncTurns {
+    /// While the WAL waits for a segment, its keeper has the disk to itself.
+    pub fn set_log_awaits_keeper(&self, awaits: bool) {
+        let mut state = self.state.lock();
+        (state.log_awaits_keeper, state.log_synced_at) = (awaits, self.began.elapsed());
+    }
+
+    /// How many neighbours cannot be counted on to commit. While there are none, nothing waits.
+    pub fn set_absent_peers(&self, count: usize) {
+        self.state.lock().set_absent_peers(self.began.elapsed(), count);
+    }
+
+    pub(crate) fn in_turn<T>(&self, sync: impl FnOnce() -> T) -> T {
+        if SYNCER.get() == Syncer::Log { self.for_log(sync) } else { self.for_other(sync) }
+    }
+
+    fn for_log<T>(&self, sync: impl FnOnce() -> T) -> T {
+        let began = self.began.elapsed();
+        let alone_in = {
+            let mut state = self.state.lock();
+            state.is_log_syncing = true;
+            (state.other_syncs == 0).then_some(state.turns)
+        };
+        let outcome = sync();
+        let (now, mut state) = (self.began.elapsed(), self.state.lock());
+        (state.is_log_syncing, state.log_synced_at) = (false, now);
+        state.is_slow = now - began >= SLOW_SYNC;
+        state.log_syncs = state.log_syncs.saturating_add((alone_in == Some(state.turns)).into());
+        self.changed.notify_all();
+        outcome
+    }
+
+    fn for_other<T>(&self, sync: impl FnOnce() -> T) -> T {
+        let (began, mut state) = (Instant::now(), self.state.lock());
+        let turns = state.turns;
+        while state.turns == turns {
+            if !state.may_sync(SYNCER.get(), self.began.elapsed(), began.elapsed()) {
+                self.changed.wait_for(&mut state, IDLE_TIME / 4);
+            } else if state.log_awaits_keeper {
+                break;
+            } else {
+                (state.turns, state.log_syncs) = (turns + 1, 0);
+                self.changed.notify_all();
+            }
+        }
+        state.other_syncs += 1;
+        drop(state);
+        let outcome = sync();
+        self.state.lock().other_syncs -= 1;
+        outcome
+    }
+}
