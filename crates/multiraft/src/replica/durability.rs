@@ -330,9 +330,12 @@ impl Replica {
                 answered.push(message.to);
             }
             let is_append = matches!(message, Message { body: Body::Append { .. }, .. });
-            // A pre-vote promises nothing.
-            let is_trial =
-                matches!(message.body, Body::Voted { ballot: Ballot::Trial, granted: true, .. });
+            // A pre-vote promises nothing, and nor does asking for one.
+            let is_trial = matches!(
+                message.body,
+                Body::Vote { ballot: Ballot::Trial, .. }
+                    | Body::Voted { ballot: Ballot::Trial, granted: true, .. }
+            );
             let may_go = all_synced || (is_append && vote_synced);
             let route = if may_go || is_trial { Route::Now } else { Route::AfterSync };
             out.send_with(route, self.shard, message, entries);
