@@ -143,3 +143,44 @@ impl SyncTurns {
         outcome
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const S: Duration = Duration::from_secs(1);
+
+    /// A peer went at 10 s, and the WAL syncs without a pause.
+    fn needed() -> State {
+        let mut state = State { is_slow: true, is_log_syncing: true, ..State::default() };
+        state.set_absent_peers(10 * S, 1);
+        state
+    }
+
+    #[test]
+    fn other_syncs_wait_only_for_a_slow_log_that_is_needed_and_never_for_long() {
+        let idle = || State { is_log_syncing: false, log_synced_at: 11 * S, ..needed() };
+        #[rustfmt::skip]
+        let table = [
+            // The time, how long it has waited, and whether it may go.
+            (State { absent_peers: 0, ..needed() }, 11 * S, 0, true),
+            (State { is_slow: false, ..needed() }, 11 * S, 0, true),
+            (State { log_syncs: 9, ..needed() }, 14 * S, 4, false),
+            (State { log_syncs: 2, ..needed() }, 14 * S, 5, true),
+            (State { log_syncs: 1, ..needed() }, 16 * S, 0, false),
+            (State { log_syncs: 2, ..needed() }, 16 * S, 0, true),
+            (idle(), 23 * S / 2, 0, false),
+            (idle(), 12 * S, 0, true),
+        ];
+        for (state, now, waited, may_go) in table {
+            assert_eq!(state.may_sync(Syncer::Other, now, waited * S), may_go, "{state:?}");
+        }
+    }
+
+    #[test]
+    fn a_log_that_waits_for_a_segment_leaves_the_disk_to_its_keeper() {
+        let state = State { log_awaits_keeper: true, is_log_syncing: false, ..needed() };
+        assert!(state.may_sync(Syncer::LogKeeper, 10 * S, Duration::ZERO));
+        assert!(!state.may_sync(Syncer::Other, 20 * S, Duration::ZERO));
+    }
+}

@@ -36,6 +36,11 @@ fn two_replicas_that_are_up_to_a_second_apart_resume() {
 }
 
 #[test]
+fn two_replicas_whose_syncs_take_up_to_a_second_resume() {
+    resumes_in_time(|sim, slow| _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, secs(1)))));
+}
+
+#[test]
 #[known_issue("A slow disk beside a dead node delays writes")]
 fn two_replicas_whose_syncs_take_up_to_two_seconds_resume() {
     resumes_in_time(|sim, slow| _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, secs(2)))));

@@ -65,3 +65,22 @@ fn a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed() {
         sim.finish();
     }
 }
+
+#[test]
+fn two_busy_slow_disks_resume_in_time_or_else_within_six_syncs() {
+    for sync in [secs(1), secs(2), secs(4)] {
+        let stall = |seed| {
+            let mut sim = cluster(seed);
+            let [dead, slow @ ..] = cast(&sim, ROOM);
+            _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, sync)));
+            write_for(&mut sim, secs(4), ms(50), 10);
+            sim.inject(Fault::Kill(dead));
+            let stall = write_for(&mut sim, 7 * sync, ms(50), 10);
+            sim.finish();
+            stall
+        };
+        let stalls: Vec<_> = (0..10).map(stall).collect();
+        let limit = if sync == secs(1) { secs(5) } else { 6 * sync };
+        assert!(stalls.iter().all(|&it| it <= limit), "{stalls:.1?} with syncs of {sync:?}");
+    }
+}

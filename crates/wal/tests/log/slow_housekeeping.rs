@@ -73,3 +73,32 @@ fn a_young_log_with_large_groups_does_not_need_a_new_segment_for_each() {
     disk.power_loss();
     assert!(open(&disk, ROOMY, 1).unwrap().1 == batches(1..=10, LEN));
 }
+
+#[test]
+fn a_disk_that_turns_slow_has_spares_in_stock() {
+    const SMALL: Options = Options { segment_bytes: 16 << 20, cap_bytes: 8 << 20 };
+    const LEN: usize = 100_000;
+    let disk = new_disk(0);
+    let gated = Arc::new(GatedDisk { disk: disk.clone(), gate: Mutex::default() });
+    let (mut wal, _) = open(&gated, SMALL, 1).unwrap();
+    wal.keep_house_in_background().unwrap();
+    wal.keep_house();
+    let began = std::time::Instant::now();
+    // The last of them may still be in the making.
+    while wal.disk_bytes() < 2 << 20 {
+        assert!(began.elapsed() < Duration::from_secs(20), "no spares are made ahead");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+
+    let gate = gated.gate.lock().unwrap();
+    let (done, written) = mpsc::channel();
+    std::thread::spawn(move || {
+        (0..8).for_each(|_| _ = write(&mut wal, LEN).unwrap());
+        done.send(wal).ok();
+    });
+    let wal = written.recv_timeout(Duration::from_secs(20)).expect("no write waits for a spare");
+    drop(gate);
+    drop(wal);
+    disk.power_loss();
+    assert!(open(&disk, SMALL, 1).unwrap().1 == batches(1..=8, LEN));
+}
