@@ -48,7 +48,8 @@ pub struct SyncTurns {
 /// Times count from any fixed moment.
 #[derive(Debug, Default)]
 struct State {
-    absent_peers: usize,
+    is_needed: bool,
+    lost_peers: usize,
     failover_ends_at: Duration,
     is_slow: bool,
     is_log_syncing: bool,
@@ -62,14 +63,15 @@ struct State {
 }
 
 impl State {
-    fn set_absent_peers(&mut self, now: Duration, count: usize) {
-        if count > std::mem::replace(&mut self.absent_peers, count) {
+    fn set_need(&mut self, now: Duration, is_needed: bool, lost_peers: usize) {
+        self.is_needed = is_needed;
+        if lost_peers > std::mem::replace(&mut self.lost_peers, lost_peers) {
             self.failover_ends_at = now + FAILOVER_TIME;
         }
     }
 
     fn may_sync(&self, syncer: Syncer, now: Duration, waited: Duration) -> bool {
-        if self.absent_peers == 0 || !self.is_slow {
+        if !self.is_needed || !self.is_slow {
             return true;
         }
         if self.log_awaits_keeper {
@@ -94,20 +96,20 @@ impl Default for SyncTurns {
 impl SyncTurns {
     /// While the WAL waits for a segment, its keeper has the disk to itself.
     pub fn set_log_awaits_keeper(&self, awaits: bool) {
-        let mut state = self.state.lock();
-        (state.log_awaits_keeper, state.log_synced_at) = (awaits, self.began.elapsed());
+        self.state.lock().log_awaits_keeper = awaits;
     }
 
-    /// How many neighbours cannot be counted on to commit. While there are none, nothing waits.
-    pub fn set_absent_peers(&self, count: usize) {
-        self.state.lock().set_absent_peers(self.began.elapsed(), count);
+    /// Unless commits may be waiting for this disk, nothing waits here. Each peer that is lost begins a failover.
+    pub fn set_need(&self, is_needed: bool, lost_peers: usize) {
+        self.state.lock().set_need(self.began.elapsed(), is_needed, lost_peers);
     }
 
     pub(crate) fn in_turn<T>(&self, sync: impl FnOnce() -> T) -> T {
-        if SYNCER.get() == Syncer::Log { self.for_log(sync) } else { self.for_other(sync) }
+        if SYNCER.get() == Syncer::Log { sync() } else { self.for_other(sync) }
     }
 
-    fn for_log<T>(&self, sync: impl FnOnce() -> T) -> T {
+    /// For all that the WAL does to make a group durable, since a write can wait for a flush too.
+    pub fn for_log<T>(&self, sync: impl FnOnce() -> T) -> T {
         let began = self.began.elapsed();
         let alone_in = {
             let mut state = self.state.lock();
@@ -153,7 +155,7 @@ mod tests {
     /// A peer went at 10 s, and the WAL syncs without a pause.
     fn needed() -> State {
         let mut state = State { is_slow: true, is_log_syncing: true, ..State::default() };
-        state.set_absent_peers(10 * S, 1);
+        state.set_need(10 * S, true, 1);
         state
     }
 
@@ -163,7 +165,7 @@ mod tests {
         #[rustfmt::skip]
         let table = [
             // The time, how long it has waited, and whether it may go.
-            (State { absent_peers: 0, ..needed() }, 11 * S, 0, true),
+            (State { is_needed: false, ..needed() }, 11 * S, 0, true),
             (State { is_slow: false, ..needed() }, 11 * S, 0, true),
             (State { log_syncs: 9, ..needed() }, 14 * S, 4, false),
             (State { log_syncs: 2, ..needed() }, 14 * S, 5, true),
@@ -179,7 +181,7 @@ mod tests {
 
     #[test]
     fn a_log_that_waits_for_a_segment_leaves_the_disk_to_its_keeper() {
-        let state = State { log_awaits_keeper: true, is_log_syncing: false, ..needed() };
+        let state = State { log_awaits_keeper: true, ..needed() };
         assert!(state.may_sync(Syncer::LogKeeper, 10 * S, Duration::ZERO));
         assert!(!state.may_sync(Syncer::Other, 20 * S, Duration::ZERO));
     }

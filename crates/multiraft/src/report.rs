@@ -135,8 +135,10 @@ pub struct Condition {
     pub snapshots: IoUrgency,
     pub disk_full: bool,
     pub disk_stalled: bool,
-    /// The neighbours that are down, or whose disk or link is slow. Commits may then wait for this node.
-    pub absent_peers: usize,
+    /// Some neighbour is lost, slow or takes no entries, so commits may wait for this node's disk.
+    pub is_needed: bool,
+    /// The neighbours that are down or stalled.
+    pub lost_peers: usize,
     /// The engine is damaged, and the node waits until it is stoppable to be refilled.
     pub damaged: bool,
     pub stoppable: StoppableVerdict,

@@ -53,24 +53,18 @@ impl Host {
     pub fn condition(&self) -> Condition {
         let meter = &self.vitals.meter;
         let is_cut = meter.controller.capacity < Capacity::FULL;
-        let is_absent = |peer: &Option<&Peer>| {
-            peer.is_none_or(|it| {
-                it.progress == Progress::Stalled
-                    || it.beat.health.congested
-                    || it.beat.health.keeps_room
-            })
+        let working = |&node| self.peers.up(node).filter(|it| it.progress != Progress::Stalled);
+        let is_quick = |Peer { beat, .. }: &Peer| {
+            let is_left_out = beat.health.congested || beat.health.keeps_room;
+            !(is_left_out || beat.health.disk_critical || self.config.is_slow_sync(beat.wait))
         };
         Condition {
             pressure: self.vitals.pressure,
             snapshots: self.snapshot_urgency(),
             disk_full: self.vitals.health.disk_low,
             disk_stalled: self.vitals.health.disk_stalled,
-            absent_peers: self
-                .neighbours
-                .iter()
-                .map(|&it| self.peers.up(it))
-                .filter(is_absent)
-                .count(),
+            is_needed: !self.neighbours.iter().all(|it| working(it).is_some_and(is_quick)),
+            lost_peers: self.neighbours.iter().filter(|it| working(it).is_none()).count(),
             damaged: self.refill != Refill::NotNeeded,
             stoppable: self.stoppable.verdict,
             capacity: meter.capacity(),

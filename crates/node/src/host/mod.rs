@@ -187,7 +187,9 @@ impl HostThread {
         for (class, urgency) in status.condition.urgencies() {
             self.workers.scheduler.set_urgency(class, urgency);
         }
-        self.disk.sync_turns().inspect(|it| it.set_absent_peers(status.condition.absent_peers));
+        if let Some(turns) = self.disk.sync_turns() {
+            turns.set_need(status.condition.is_needed, status.condition.lost_peers);
+        }
         self.chronicle.observe(began, &status, Refusals::so_far());
         self.handle.publish(status);
         callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));
