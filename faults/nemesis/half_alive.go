@@ -41,14 +41,16 @@ func lossyLink(t *turn) {
 	t.note(history.Harm{}, "ended")
 }
 
-// slowVoter makes every election depend on syncs of over a second. They must end all the same.
+// slowVoter makes every election and every write depend on syncs of over a second. The two nodes that
+// are left owe the 5 s. Even where a known issue excuses that, their elections must end.
 func slowVoter(t *turn) {
 	t.awaitWhole()
 	dead := t.others()[0]
-	t.note(doubtful(t.victim, dead), "%v takes 1.2 s to flush, and %v is killed", t.victim, dead)
+	t.note(history.Harm{}, "%v takes 1.2 s to flush", t.victim)
 	t.victim.Disk.SetHealth(disk.Health{FlushDelay: 1200 * time.Millisecond})
 	defer t.victim.Disk.SetHealth(disk.Health{})
-	dead.Kill()
+	t.kill(dead)
+	t.outlastPromise()
 	t.await("every shard to have a leader that has committed", func() string {
 		status, err := t.status(t.victim.Addr)
 		if err != nil || status.Leaderless > 0 {
