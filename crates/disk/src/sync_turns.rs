@@ -94,6 +94,11 @@ impl Default for SyncTurns {
 }
 
 impl SyncTurns {
+    /// Going by the WAL's last sync.
+    pub fn is_slow(&self) -> bool {
+        self.state.lock().is_slow
+    }
+
     /// While the WAL waits for a segment, its keeper has the disk to itself.
     pub fn set_log_awaits_keeper(&self, awaits: bool) {
         self.state.lock().log_awaits_keeper = awaits;

@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::Arc;
 
-use flotilla_disk::{Disk, File, PAGE_BYTES};
+use flotilla_disk::{Disk, File, PAGE_BYTES, SyncTurns};
 use flotilla_types::BatchNo;
 use parking_lot::Mutex;
 
@@ -19,6 +19,9 @@ pub const DRAFT: &str = "draft";
 
 /// Zeros are synced in steps, so that the writer's sync never queues behind more than this.
 const FILL_STEP_BYTES: u64 = 256 << 10;
+
+/// On a slow disk a sync takes as long whatever it writes, and small steps would take minutes.
+const SLOW_FILL_STEP_BYTES: u64 = 4 << 20;
 
 const LANDMARK_SPACING_BYTES: u64 = 64 << 10;
 
@@ -66,7 +69,8 @@ impl Segment {
     }
 
     /// Fills a new file with zeros, because a sync that has to allocate blocks takes twice as long.
-    /// Once it `is_awaited` by the writer, small steps would only make that wait longer.
+    /// Once it `is_awaited` by the writer, small steps would only make that wait longer, and on a
+    /// slow disk it is left shorter than `size`.
     pub fn create(
         disk: &dyn Disk,
         dir: &str,
@@ -77,8 +81,14 @@ impl Segment {
         let file = disk.create(&format!("{dir}/{DRAFT}"))?;
         let zeros = vec![0; FILL_STEP_BYTES.min(size) as usize];
         for offset in (0..size).step_by(zeros.len()) {
-            if offset > 0 && !is_awaited() {
-                file.sync()?;
+            let is_slow = disk.sync_turns().is_some_and(SyncTurns::is_slow);
+            let step = if is_slow { SLOW_FILL_STEP_BYTES } else { FILL_STEP_BYTES };
+            if offset > 0 && offset.is_multiple_of(step) {
+                if !is_awaited() {
+                    file.sync()?;
+                } else if is_slow {
+                    break;
+                }
             }
             file.write_at(offset, &zeros[..zeros.len().min((size - offset) as usize)])?;
         }
