@@ -12,5 +12,10 @@
 
 **Cost.** A slow successor whose other shards make it seem quick keeps the shard for up to 2 s.
 
-**What is left.** With real processes the same case still stalled one shard for 6.5 s, in one run of three. Both slow nodes gave their shards away for stalled reads, and three shards
-had no leader for seconds. Why is not known. Two stories with slow syncs and reads on two nodes did not show it.
+**What was left.** With real processes the same case still stalled one shard for 6.5 s, in one run of three, and three shards had no leader for seconds.
+Checkpoints and new segments made the log's syncs three or four times the flush, so both nodes stalled in turn and leaders moved. A successor could then be so long about its own vote
+that the leader carried on. Its request, when it came, deposed the leader and was refused by both voters, and all three waited seconds for that election to end.
+
+Now a voter that refuses a slow candidate for its shorter log does not wait, and a slow disk [puts the log first](bug-slow-disk-stopped-writes-when-needed.md) while a neighbour is slow too.
+Test: `slow_disks::two_slow_disks_and_no_other_fault_stall_no_shard`. Over 200 seeds its longest stall fell from 6.9 to 3.8 s.
+The cost is a second election if the third voter did vote for that candidate, and has not yet heard that it won.

@@ -12,4 +12,6 @@ Only a sole voter needs a durable log to begin a campaign: any other's requests 
 
 **Cost.** A few more reviews while a neighbour is stalled.
 
-**Still open.** A hang takes over 2 s to show, and the slow follower's syncs come on top: 4.5 to 7.4 s with syncs of up to 0.7 s.
+**What was left.** With syncs of up to 0.7 s a hung leader still cost 4.5 to 7.4 s. The hang took over 2 s to show, the slow follower's request for pre-votes waited for
+two of its syncs, and once it led it handed over, since it took the hung node for one that could commit. Now it acts [when the third voter asks](bug-slow-leader-behind-a-cut-keeps-leading.md),
+that request waits for no sync, and a stalled node does not count. Test: `followers_replace_a_hung_leader_in_time_though_the_disk_of_one_is_not_prompt`.

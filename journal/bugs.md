@@ -8,7 +8,10 @@
 - [A large, busy shard was never refilled](bug-busy-shard-was-never-refilled.md)
 - [A one-way cut held an election open](bug-one-way-cut-held-an-election-open.md)
 - [Calls that were forwarded to a slow leader had other shards refused](bug-forwarded-calls-filled-the-node.md)
-- [A slow leader that reaches one follower keeps leading (open)](bug-slow-leader-behind-a-cut-keeps-leading.md)
+- [A slow disk that had fallen behind stopped writes when it was needed](bug-slow-disk-stopped-writes-when-needed.md)
+- [A slow disk beside a dead node delays writes (narrowed)](bug-slow-disk-beside-a-dead-node.md)
+- [A follower with slow reads outgrew its memory](bug-slow-reads-outgrew-memory.md)
+- [A slow leader that reached one follower kept leading](bug-slow-leader-behind-a-cut-keeps-leading.md)
 - [The log outgrew its cap behind a slow checkpoint](bug-log-outgrew-its-cap.md)
 - [A link between nodes outlived its certificate](bug-link-outlived-its-certificate.md)
 - [A root that was cut short, and then a full disk, ended the node](bug-short-root-on-a-full-disk-ended-the-node.md)

@@ -1,0 +1,22 @@
+# A slow disk that had fallen behind stopped writes when it was needed
+
+**How it showed.** One node's flushes took 300 or 400 ms while the other two went on at full speed. When one of those was killed, every shard stopped for 5 to 21 s.
+
+**Causes, and their fixes.**
+
+1. *It was congested by then*, and took no entries until a checkpoint ended. A slow disk now [keeps room](../docs/leadership.md#a-follower-whose-syncs-are-slow): from one and a half checkpoints
+   it is sent nothing that the others can commit without it. It also grants catch-up in small amounts, since 111 MB of that once went into one sync of 16 s.
+2. *It counted a page of log for every batch*, though hundreds shared a sync. It now counts what each sync wrote, after a restart too.
+3. *Checkpoints, compactions and new segments synced as they pleased*, and each of the log's syncs waited behind theirs. While a neighbour is down or slow, they now take turns (`disk/sync_turns.rs`).
+4. *The log waited for new segments*, once for 8 s, since making one takes five flushes and there was one to spare. Up to 8 MiB of them are now kept in stock. A slow disk fills one in steps of 4 MiB,
+   and leaves it short if the log is waiting.
+
+**Tests.** The faults `slow-disk-beside-dead` and `long-slow-disk-beside-dead`. In `slow_disks`: `a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed` and
+`batches_that_share_a_slow_sync_count_only_for_what_it_writes`. Also `a_disk_that_turns_slow_has_spares_in_stock`, and the table in `sync_turns.rs`.
+
+**What failed.** With the first three alone, flushes of 0.8 s still stalled shards for 11.5 s. Taking the log for idle whenever it was not in a sync let others in while its write waited for the file system's journal.
+
+**Cost.** A slow follower is left behind sooner, and becomes log-only when it is needed. Its checkpoints then take longer, and so does saving the cluster map.
+Every log takes up to 8 MiB more, and one that is at its cap keeps that much less for neighbours, or a quarter less if it is small. Beats have one more flag, which earlier versions ignore.
+
+**What is left.** A sync that has begun cannot be put off, and on ext4 it can take four flushes. So flushes of a second still [break the 5 s](bug-slow-disk-beside-a-dead-node.md).

@@ -1,0 +1,13 @@
+# A follower with slow reads outgrew its memory
+
+**How it showed.** With 400 shards and reads of 300 ms, a node with `memory = "512 MiB"` took 1.4 GiB in a minute, and 14 times the others' disk space.
+
+**Cause.** What waited to be applied was bounded for each shard, at 4 MiB, and not for the node. Every checkpoint saved all of it again.
+
+**Fix.** The node sums what its followers hold while they wait for reads. From half a checkpoint on, each that holds more than an even share of that drops further
+entries and tells its leader so. It asks for more when a read ends and it is within its share, or the node has room. Shards that need no reads go on as before.
+
+**Test.** `resources::a_follower_with_slow_reads_bounds_the_backlog_of_all_its_shards_together`.
+
+**Cost.** Such a follower is left behind sooner. If a shard already needs it when the node fills up, writes wait until the shard is down to its share or the node has room.
+A replica may exceed its share by one append.
