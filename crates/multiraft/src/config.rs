@@ -114,7 +114,7 @@ impl Config {
 
     /// What may wait for reads on all of a node's followers, before each is held to an even share of it.
     pub(crate) fn read_backlog_bytes(&self) -> usize {
-        self.stopped_backlog_bytes().max(self.checkpoint_bytes)
+        self.stopped_backlog_bytes().max(self.checkpoint_bytes / 2)
     }
 
     /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.

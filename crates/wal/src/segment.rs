@@ -21,7 +21,9 @@ pub const DRAFT: &str = "draft";
 const FILL_STEP_BYTES: u64 = 256 << 10;
 
 /// On a slow disk a sync takes as long whatever it writes, and small steps would take minutes.
-const SLOW_FILL_STEP_BYTES: u64 = 4 << 20;
+const LEAST_SLOW_FILL_STEP_BYTES: u64 = 4 << 20;
+/// And the writer must not fill segments more quickly than they are made.
+const GROUPS_PER_SLOW_FILL_STEP: u64 = 4;
 
 const LANDMARK_SPACING_BYTES: u64 = 64 << 10;
 
@@ -76,13 +78,16 @@ impl Segment {
         dir: &str,
         sequence: u64,
         size: u64,
+        group_bytes: u64,
         is_awaited: impl Fn() -> bool,
     ) -> io::Result<Segment> {
         let file = disk.create(&format!("{dir}/{DRAFT}"))?;
         let zeros = vec![0; FILL_STEP_BYTES.min(size) as usize];
+        let slow_step = LEAST_SLOW_FILL_STEP_BYTES
+            .max((GROUPS_PER_SLOW_FILL_STEP * group_bytes).next_multiple_of(FILL_STEP_BYTES));
         for offset in (0..size).step_by(zeros.len()) {
             let is_slow = disk.sync_turns().is_some_and(SyncTurns::is_slow);
-            let step = if is_slow { SLOW_FILL_STEP_BYTES } else { FILL_STEP_BYTES };
+            let step = if is_slow { slow_step } else { FILL_STEP_BYTES };
             if offset > 0 && offset.is_multiple_of(step) {
                 if !is_awaited() {
                     file.sync()?;
