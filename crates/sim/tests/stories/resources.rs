@@ -1,6 +1,5 @@
 //! Nodes that are short of space or bandwidth, and values as large as they come.
 
-use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, Error, Limit, Mutation, ShardId, limits};
 
