@@ -61,6 +61,7 @@ pub struct Command {
     bytes: Vec<u8>,
     only_frees_space: bool,
     sets_max_age: bool,
+    cuts_logs: bool,
     counts_time: bool,
     /// What its operations take when each has a whole key.
     growth_bytes: u32,
@@ -79,10 +80,12 @@ impl Command {
         let growth_bytes = (further * (write.partition.len() + OPERATION_BYTES)) as u32;
         let sets_max_age =
             write.mutations.iter().any(|it| matches!(it, Mutation::SetMaxAge { .. }));
+        let cuts = |it: &Mutation| matches!(it, Mutation::Trim { .. } | Mutation::DropLog { .. });
         Command {
             bytes,
             only_frees_space: write.only_frees_space(),
             sets_max_age,
+            cuts_logs: write.mutations.iter().any(cuts),
             counts_time: true,
             growth_bytes,
             most_read_mib: most_read_mib(write),
@@ -103,6 +106,7 @@ impl Command {
             bytes,
             only_frees_space: true,
             sets_max_age: false,
+            cuts_logs: false,
             counts_time: epoch == Epoch(0),
             growth_bytes: 0,
             most_read_mib: 0,
@@ -137,6 +141,7 @@ impl Command {
             bytes,
             only_frees_space: false,
             sets_max_age: false,
+            cuts_logs: false,
             counts_time: false,
             growth_bytes: 0,
             most_read_mib: 0,
@@ -152,6 +157,7 @@ impl Command {
             bytes,
             only_frees_space: true,
             sets_max_age: false,
+            cuts_logs: false,
             counts_time: true,
             growth_bytes: 0,
             most_read_mib: 0,
@@ -193,6 +199,15 @@ impl Command {
     /// Of one log.
     pub fn sets_max_age(&self) -> bool {
         self.sets_max_age
+    }
+
+    /// Whether it trims or drops any, which leaves a mark for good.
+    pub fn cuts_logs(&self) -> bool {
+        self.cuts_logs
+    }
+
+    pub(crate) fn unstamped(&self) -> &[u8] {
+        &self.bytes
     }
 
     /// A step of a restore counts no time, since the shard then has the backup's maximum ages, which

@@ -85,7 +85,9 @@ impl Replica {
         mut send: impl FnMut(NodeId, &Append),
     ) -> Outcome {
         let has_room = self.role.leader().is_some_and(|lead| {
-            self.has_room_for_write(lead, env) && self.may_read_for(lead, &request)
+            self.has_room_for_write(lead, env)
+                && self.may_read_for(lead, &request)
+                && !self.must_vet(&request, env)
         });
         let voters = self.fast_path_voters().filter(|_| has_room);
         let Some(voters) = voters.filter(|_| self.waiting.is_empty()) else {

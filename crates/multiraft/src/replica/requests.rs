@@ -4,6 +4,7 @@
 //! an election ends, without polling.
 
 use std::collections::VecDeque;
+use std::task::Poll;
 use std::time::Duration;
 
 use flotilla_shard::Command;
@@ -20,12 +21,12 @@ use crate::membership::Member;
 use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 use crate::ration::Ration;
-use crate::{Operation, Request, Ticket};
+use crate::{Job, Operation, Request, Ticket};
 
 const PARK_TIME: Duration = Duration::from_secs(1);
-/// A write that has waited this long, and finds the shard's budget for reads spent, is refused. So none
-/// waits much longer behind such writes.
-const READ_BUDGET_PATIENCE: Duration = Duration::from_secs(1);
+/// A write that has waited this long for reads, its own or other writes', is refused. So none waits much
+/// longer behind it.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// Beyond either of these, one shard's further requests are refused as overloaded.
 const MAX_WAITING: usize = 4096;
 const MAX_WAITING_BYTES: usize = 8 << 20;
@@ -151,8 +152,22 @@ impl Replica {
             && index < last_allowed
             && let Some((next, since)) = self.waiting.queue.front()
         {
-            let is_due = self.may_read_for(lead, next) || *since + READ_BUDGET_PATIENCE <= env.now;
-            let Some(request) = self.waiting.pop_if(|_, _| is_due) else { break };
+            let is_overdue = *since + READ_PATIENCE <= env.now;
+            let verdict = match (self.may_read_for(lead, next), self.must_vet(next, env)) {
+                (true, false) => Poll::Ready(Ok(())),
+                (true, true) => self.vet_next(is_overdue, env, out),
+                (false, _) => Poll::Pending,
+            };
+            let verdict = match verdict {
+                Poll::Ready(verdict) => verdict,
+                Poll::Pending if is_overdue => Err(Error::Overloaded(Limit::Shard)),
+                Poll::Pending => break,
+            };
+            let request = self.waiting.pop_if(|_, _| true).expect("it has just been seen");
+            if let Err(error) = verdict {
+                out.fail(request.ticket, error);
+                continue;
+            }
             if let Some(command) = self.admit_write(lead, request, index.next(), wall, env, out) {
                 index = index.next();
                 backlog += command.len();
@@ -185,6 +200,40 @@ impl Replica {
         lead.read_budget.has_room(self.state.most_read_mib(command), applied)
     }
 
+    /// A trim's mark is never garbage. So once half of the reserve is spent, its log must exist.
+    #[inline]
+    pub(super) fn must_vet(&self, request: &Request, env: &Env) -> bool {
+        matches!(&request.operation, Operation::Write(command) if command.cuts_logs())
+            && self.shard != ShardId::DIRECTORY
+            && !self.has_disk_room(env)
+            && self.has_spent_half_of_reserve(env)
+    }
+
+    /// Looks for the logs that the first waiting write trims. The read takes its turn with those of
+    /// committed entries, and its end brings another visit.
+    #[cold]
+    fn vet_next(
+        &mut self,
+        is_overdue: bool,
+        env: &Env,
+        out: &mut Outbox,
+    ) -> Poll<Result<(), Error>> {
+        let next = self.waiting.queue.front().filter(|_| !self.fetching);
+        let Some((Request { operation: Operation::Write(command), .. }, _)) = next else {
+            return Poll::Pending;
+        };
+        match self.state.cuts_absent_log(command, env.view) {
+            Ok(false) => Poll::Ready(Ok(())),
+            Ok(true) => Poll::Ready(Err(self.judged_by_majority(Error::DiskFull, env))),
+            Err(_) if is_overdue => Poll::Pending,
+            Err(fetch) => {
+                self.fetching = true;
+                out.jobs.push(Job::fetch(self.shard, self.state.slot(), fetch));
+                Poll::Pending
+            }
+        }
+    }
+
     /// Refuses a write, or returns its command, which the caller must append at `index`.
     #[inline]
     pub(super) fn admit_write(
@@ -205,8 +254,6 @@ impl Replica {
         // The mark of a maximum age is never garbage.
         let needs_room = !command.only_frees_space() || (is_rationed && command.sets_max_age());
         let rationed_bytes = out.rationed_bytes + Ration::cost_of(&command);
-        let (read_mib, applied) =
-            (self.state.most_read_mib(&command), self.consensus.entries().applied());
         let error = if deadline <= env.now {
             Error::DeadlinePassed
         } else if env.backlogged {
@@ -215,8 +262,6 @@ impl Replica {
             self.judged_by_majority(Error::DiskFull, env)
         } else if is_rationed && rationed_bytes > env.ration_bytes {
             Error::Overloaded(Limit::Storage)
-        } else if !lead.read_budget.has_room(read_mib, applied) {
-            Error::Overloaded(Limit::Shard)
         } else if self.is_from_the_future(&command, wall, env) {
             self.judged_by_majority(Error::FutureRequestId, env)
         } else if env.ahead_id_bytes >= env.config.ahead_id_bytes && wall.is_far_ahead(&command) {
@@ -225,7 +270,8 @@ impl Replica {
             if is_rationed {
                 out.rationed_bytes = rationed_bytes;
             }
-            lead.read_budget.charge(read_mib, index, applied);
+            let applied = self.consensus.entries().applied();
+            lead.read_budget.charge(self.state.most_read_mib(&command), index, applied);
             out.counters.proposed_bytes += command.len() as u64;
             if lead.proposals.capacity() == 0 {
                 lead.proposals = out.spare_proposals.take();

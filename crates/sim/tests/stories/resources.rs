@@ -234,6 +234,31 @@ fn deletes_are_rationed_once_half_of_the_reserve_is_spent_and_a_small_one_still_
     });
 }
 
+#[test]
+fn cutting_logs_that_never_existed_cannot_spend_the_rest_of_the_reserve() {
+    tell(Shape::plain(3, 1), |sim| {
+        append_many(sim, ROOM, 100);
+        sim.leave_free(RESERVE_BYTES / 8 * 3);
+        sim.run_for(secs(5));
+        let [leader, ..] = cast(sim, ROOM);
+        let write = |sim: &mut Sim, it| sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![it]);
+        for number in 0..20 {
+            let log = bytes::Bytes::from(format!("{number:01000}"));
+            let trim = Mutation::Trim { log: log.clone(), before: 1 };
+            for cut in [trim, Mutation::DropLog { log }] {
+                let cut = write(sim, cut);
+                assert_eq!(sim.call(cut), Err(Error::DiskFull));
+            }
+        }
+        let trim = |before| write(sim, Mutation::Trim { log: "chat".into(), before });
+        let trims: Vec<_> = (1..=50).map(trim).collect();
+        trims.iter().for_each(|&trim| sim.send_to(leader, trim));
+        sim.run_for(secs(1));
+        assert!(trims.iter().all(|&trim| sim.is_acknowledged(trim)));
+        sim.leave_free(u64::MAX);
+    });
+}
+
 /// Each batch is short, and reads keys that no other has.
 #[test]
 fn a_flood_of_batches_that_read_much_holds_up_no_other_write() {
