@@ -9,9 +9,24 @@ and all of those went into a snapshot's first chunk. Every shard also had a copy
 **Fix.** The first chunk takes 128 of them, and the rest follow as ordinary entries, so a pile of any size can be backed up, restored and
 sent to a replica. A process keeps one copy of each list and of each removed rule's names. A removed rule then takes 24 bytes in a shard.
 
-**What is left.** The pile itself has no bound, and each shard stores it in full: up to 230 KB for one change. A limit in the directory was
+**What was left.** The pile itself had no bound, and each shard stores it in full: up to 230 KB for one change. One limit for the whole cluster was
 rejected on paper. Raising or removing a rule is what adds to the pile, and nothing but a shorter rule takes from it, so one user could
 then keep all others from saving their records, for good. Shards must first be able to fold old rules into the states of their logs.
 
 **Tests.** `a_shard_with_many_removed_rules_is_copied_and_restored_with_all_that_they_expired` and `shards_share_one_copy_of_their_rules`,
 in `shard`. **Cost.** Chunks have a new kind of entry, in format 4.
+
+## A limit for each user
+
+**Fix.** The node that takes a change works out, from one of its own shards, what the caller's rules would then take, past and present. Beyond
+32 KiB it refuses. The caller can still remove a rule or double its age, so nobody is kept from saving records, and other users are not
+charged. An admin has no limit, and so can make a change for a user who is over theirs. No shard's state or format changes.
+
+**Tests.** `a_users_removed_rules_are_limited_and_keep_nobody_else_from_setting_any` in the cluster's `security`,
+`past_rules_are_charged_to_the_user_whose_changes_left_them` in `shard`, and `over_its_limit_a_user_can_still_save_records` in `control`.
+
+**Cost.** A user who sets and removes a rule for each room is refused after about a thousand, unless a wider rule catches up with them.
+
+**What is left.** Admins, and everybody on an unsecured cluster. The check is also only as recent as that node's shard: changes that
+are sent together can pass it together, and a node with no replica does not make it. Folding old rules into the states of their logs
+would end the pile. That takes a new kind of command which walks every log of a shard, and so a new format, and was not tried.

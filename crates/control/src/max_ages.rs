@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1;
+use flotilla_types::limits::MAX_AGE_HISTORY_BYTES;
 use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardId};
 use tonic::Status;
 
@@ -31,6 +32,34 @@ pub(crate) fn amend(
     }
     list.rules.sort_by(|one, other| (&one.prefix, &one.log).cmp(&(&other.prefix, &other.log)));
     Ok(list)
+}
+
+/// Refuses a change that leaves its user's past rules over their limit. `bytes_with` gives their size
+/// under a list.
+///
+/// Nobody may be kept from saving records. So a rule can always be removed, and its age can be doubled,
+/// which can be done only so often.
+pub(crate) fn check_history(
+    list: &MaxAgeRules,
+    request: &v1::SetMaxAgesRequest,
+    bytes_with: impl Fn(&MaxAgeRules) -> usize,
+) -> Result<(), Status> {
+    let next = amend(list, v1::SetMaxAgesRequest { if_version: None, ..request.clone() })?;
+    let is_kept = |new: &MaxAgeRule| {
+        let is_doubled = |old: &MaxAgeRule| old.has_scope_of(new) && new.max_age / 2 >= old.max_age;
+        list.rules.iter().any(|old| old == new || is_doubled(old))
+    };
+    if next.rules.iter().all(is_kept) {
+        return Ok(());
+    }
+    let bytes = bytes_with(&next);
+    if bytes <= MAX_AGE_HISTORY_BYTES || bytes < bytes_with(list) {
+        return Ok(());
+    }
+    Err(Status::failed_precondition(format!(
+        "every shard would keep {bytes} bytes of this user's rules, over the limit of \
+         {MAX_AGE_HISTORY_BYTES}; remove a rule or double its age, give single logs their own, or ask an admin"
+    )))
 }
 
 /// The newest list that any node in reach has, and how far it has got.
@@ -85,6 +114,15 @@ mod tests {
         let rules: Vec<v1::MaxAgeRule> = list.rules.iter().cloned().map(Into::into).collect();
         assert_eq!(rules, request(None, &[("ab", 2), ("b", 4)]).rules);
         assert_eq!(amend(&list, request(Some(6), &[("b", 1)])).unwrap_err().code(), Code::Aborted);
+    }
+
+    #[test]
+    fn over_its_limit_a_user_can_still_save_records() {
+        let list = amend(&MaxAgeRules::default(), request(None, &[("a", 10), ("b", 10)])).unwrap();
+        let is_allowed =
+            |rules| check_history(&list, &request(None, rules), |_| usize::MAX).is_ok();
+        assert!(is_allowed(&[("a", 0), ("b", 20)]) && is_allowed(&[("a", 10)]));
+        assert!(!is_allowed(&[("a", 19)]) && !is_allowed(&[("a", 9)]) && !is_allowed(&[("c", 99)]));
     }
 
     #[test]

@@ -58,6 +58,7 @@ pub use api::{
 };
 pub use balance::{Capacity, LeaderChanges, Reason};
 pub use config::Config;
+pub use flotilla_shard::MaxAgeHistory;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use flotilla_types::{MaxAgeRules, ShardTime, limits};
 
-use crate::Shard;
 use crate::header::Header;
 use crate::lifetimes::{Lifetimes, PAUSE};
+use crate::{MaxAgeHistory, Shard};
 
 impl Shard {
     /// As of the last command.
@@ -26,6 +26,10 @@ impl Shard {
     #[inline]
     pub fn has_own_ages(&self) -> bool {
         self.header.own_ages() != Lifetimes::NONE
+    }
+
+    pub fn max_age_history(&self) -> MaxAgeHistory {
+        MaxAgeHistory(self.expiry())
     }
 
     /// The time by which the shard wants another command, if only a tick. Any command may change it.

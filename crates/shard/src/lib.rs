@@ -54,6 +54,7 @@ pub use engine::runs::{RunsEngine, RunsOptions};
 pub use engine::{Damage, Debt, Direction, Engine, EngineError, EngineStats, View, Visitor};
 pub use fetch::{Fetch, Fetched};
 pub use keys::{Slot, SlotRange, is_partition_key};
+pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;
 pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};

@@ -61,6 +61,34 @@ struct Scope<Name = Bytes> {
     log: Option<Name>,
 }
 
+/// A shard's rules at one moment, from which to tell what a change would cost it.
+#[derive(Clone, Debug)]
+pub struct MaxAgeHistory(pub(crate) Expiry);
+
+impl MaxAgeHistory {
+    /// What the shard would store for one user's past rules under `list`, and for their rules in it
+    /// once those are past too. `is_theirs` is asked about prefixes.
+    ///
+    /// Another's rule is theirs to pay for if it is kept with an exception of theirs that has gone.
+    pub fn bytes_with(&self, list: &MaxAgeRules, is_theirs: impl Fn(&[u8]) -> bool) -> usize {
+        let Expiry { now, max_ages } = &self.0;
+        let past = max_ages.as_deref().unwrap_or(MaxAges::none()).replaced(list.clone(), *now);
+        let present = MaxAges { lapsed: Vec::new(), ..past.clone() };
+        let present = present.replaced(MaxAgeRules::default(), ShardTime::NEVER);
+        let has_gone = |scope: &Scope| !list.rules.iter().any(|it| Scope::of(it) == scope.names());
+        let mut bytes = Vec::new();
+        for lapsed in past.lapsed.iter().chain(&present.lapsed) {
+            let Reach { scope, exceptions } = &*lapsed.reach;
+            if is_theirs(&scope.prefix)
+                || exceptions.iter().any(|it| is_theirs(&it.prefix) && has_gone(it))
+            {
+                lapsed.encode(&mut bytes);
+            }
+        }
+        bytes.len()
+    }
+}
+
 /// All that decides, besides a log's own state, which of its records have expired.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Expiry {

@@ -22,6 +22,8 @@ pub const PAGE_BYTES: usize = 1 << 20;
 pub const MAX_AGE_RULES: usize = 64;
 /// Of all their prefixes and names. Every shard keeps a copy.
 pub const MAX_AGE_RULE_BYTES: usize = 4 << 10;
+/// Of what every shard keeps of one user's rules once they are raised or removed.
+pub const MAX_AGE_HISTORY_BYTES: usize = 32 << 10;
 /// How far ahead of the servers' clocks a request id may be.
 pub const REQUEST_ID_LEAD: Duration = Duration::from_secs(60);
 

@@ -45,14 +45,22 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         &self,
         request: Request<v1::SetMaxAgesRequest>,
     ) -> Reply<v1::SetMaxAgesReply> {
-        self.admit(&request)?;
-        if let Some(pass) = request.extensions().get::<Arc<Pass>>() {
+        let map = self.admit(&request)?.map;
+        let pass = request.extensions().get::<Arc<Pass>>();
+        if let Some(pass) = pass {
             let mut prefixes = request.get_ref().rules.iter().map(|rule| &rule.prefix);
             prefixes.try_for_each(|it| pass.check(Role::Write, it)).map_err(status_from_error)?;
         }
         // So that a request which could never be granted takes no room in the controller's queue.
         if request.get_ref().encoded_len() > MAX_AGES_REQUEST_BYTES {
             return Err(Status::invalid_argument("there are too many rules, or they are too long"));
+        }
+        if let Some(pass) = pass.filter(|pass| !pass.covers_data(Role::Admin))
+            && let Some(history) = self.0.local.max_age_history().await
+        {
+            let is_theirs = |prefix: &[u8]| pass.check(Role::Write, prefix).is_ok();
+            let bytes_with = |list: &_| history.bytes_with(list, is_theirs);
+            max_ages::check_history(map.max_ages(), request.get_ref(), bytes_with)?;
         }
         let map_version = controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?;
         Ok(Response::new(v1::SetMaxAgesReply { map_version }))

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use flotilla_placement::{ClusterMap, NodeState};
-use flotilla_shard::{Read, RowCache, SnapshotReader};
+use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
 use flotilla_types::{NodeId, Query, ShardId};
 
 use super::Host;
@@ -116,6 +116,13 @@ impl Host {
 
     pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
         self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.report(self.syncs.synced))
+    }
+
+    /// Shards have much the same, so it takes the most recent of a few. `None` if it has no replica.
+    pub fn max_age_history(&self) -> Option<MaxAgeHistory> {
+        let few = self.lanes.iter().flat_map(|lane| lane.replicas().take(4));
+        let histories = few.map(|(_, replica)| replica.max_age_history());
+        histories.max_by_key(|&(version, _)| version).map(|(_, history)| history)
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {

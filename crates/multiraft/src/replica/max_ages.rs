@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::Command;
+use flotilla_shard::{Command, MaxAgeHistory};
 use flotilla_types::{MaxAgeRules, ShardId};
 
 use super::Replica;
@@ -21,6 +21,11 @@ const LONGEST_SPREAD: Duration = Duration::from_secs(5);
 const RULE_BYTES: usize = 8;
 
 impl Replica {
+    /// With the version of its list.
+    pub fn max_age_history(&self) -> (u64, MaxAgeHistory) {
+        (self.state.max_ages().version, self.state.max_age_history())
+    }
+
     /// The directory takes none: its log is the history of the map.
     pub(super) fn newer_max_ages<'a>(&self, env: &Env<'a>) -> Option<&'a MaxAgeRules> {
         let list = env.map?.max_ages();

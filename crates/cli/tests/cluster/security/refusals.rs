@@ -107,6 +107,32 @@ async fn maximum_ages_are_set_and_seen_only_within_a_users_prefixes() {
 }
 
 #[tokio::test]
+async fn a_users_removed_rules_are_limited_and_keep_nobody_else_from_setting_any() {
+    let secured = Secured::start().await;
+    let writer = secured.cluster.admin().with_dialer(secured.token(&secured.writer));
+    let rules = |change: u32, max_age_ms| {
+        (0..4).map(move |it| MaxAgeRule {
+            prefix: format!("chat/{change}-{it:0900}").into(),
+            log: None,
+            max_age: std::time::Duration::from_millis(max_age_ms),
+        })
+    };
+    let mut change = 1;
+    let refusal = loop {
+        let replacement = Vec::from_iter(rules(change - 1, 0).chain(rules(change, 1)));
+        match writer.set_max_ages(&replacement).await {
+            Ok(()) => change += 1,
+            Err(error) => break error.to_string(),
+        }
+        assert!(change < 15, "every shard keeps 3.6 KB for each change");
+    };
+    assert!(change > 5 && refusal.contains("this user's rules"), "{change}: {refusal}");
+
+    writer.set_max_ages(&Vec::from_iter(rules(change - 1, 0))).await.unwrap();
+    secured.cluster.run("max-age --prefix chat/ 1day").await.text();
+}
+
+#[tokio::test]
 async fn prefixes_hold_at_the_leader_through_a_forwarder_and_on_the_stream() {
     let secured = Secured::start().await;
     let writers =
