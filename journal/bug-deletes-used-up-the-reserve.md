@@ -25,6 +25,8 @@ room, such a mark is data like any other.
 **Tests.** The story `resources::cutting_logs_that_never_existed_cannot_spend_the_rest_of_the_reserve`, and
 `a_cut_of_a_log_that_never_existed_is_told_from_any_other` in `shard`.
 
+On three real nodes that were full, batches of such trims were refused from 20 s on, with over 400 MiB of the 1 GiB still free.
+
 **Cost.** Down there a trim waits for a read, one at a time in each shard, and is refused as `OVERLOADED` after 1 s in the queue.
 
 **Rejected on paper.** To leave the mark out would change what readers are told, and what an old log replays to. A fixed total would lock
