@@ -22,6 +22,7 @@ use prometheus_client::registry::Registry;
 
 use crate::front::Front;
 use crate::host::HostHandle;
+use crate::limits::handshakes::Handshakes;
 use crate::limits::provisional::ProvisionalPool;
 use crate::listener::Door;
 use crate::local::Local;
@@ -73,14 +74,23 @@ fn is_ours(host: &HeaderValue) -> bool {
 }
 
 /// Every connection here is provisional, since none needs to last.
-pub async fn serve(mut door: Door, router: Router, security: Option<Arc<Security>>) {
+pub async fn serve(
+    mut door: Door,
+    router: Router,
+    security: Option<Arc<Security>>,
+    handshakes: Arc<Handshakes>,
+) {
     let pool = Arc::new(ProvisionalPool::default());
     loop {
-        let (socket, _) = door.accept().await;
-        let (provisional, router, security) = (pool.add(0), router.clone(), security.clone());
+        let (socket, from) = door.accept().await;
+        let handshake = handshakes.begin(from.ip());
+        let (provisional, router, security) =
+            (pool.add(0, handshake.source), router.clone(), security.clone());
         let visit = async move {
             match security {
-                Some(security) => _ = security::serve_http(socket, router, security).await,
+                Some(security) => {
+                    _ = security::serve_http(socket, router, security, &handshake).await
+                }
                 None => {
                     let service = TowerToHyperService::new(router);
                     _ = server().serve_connection(TokioIo::new(socket), service).await;

@@ -24,11 +24,12 @@ use tonic::transport::server::Connected;
 use crate::connection::Connection;
 use crate::limits::buffers::{BufferBudget, ConnectionBuffers};
 use crate::limits::connections::ConnectionBudget;
+use crate::limits::handshakes::{Handshake, Handshakes};
 use crate::limits::slot::ConnectionSlot;
 use crate::link::{self, Connector, HandshakeError};
 use crate::metrics::Metrics;
 use crate::process;
-use crate::security::Caller;
+use crate::security::{self, Caller};
 
 /// How long a new connection may take to show what it is.
 pub const OPENING: Duration = Duration::from_secs(10);
@@ -77,6 +78,7 @@ pub struct Listener {
     pub admission: Arc<Admission>,
     pub buffers: Arc<BufferBudget>,
     pub connections: Arc<ConnectionBudget>,
+    pub handshakes: Arc<Handshakes>,
     pub metrics: Arc<Metrics>,
     /// Empty until the host runs. Other nodes are hung up on meanwhile, and dial again.
     pub connector: Arc<OnceLock<Arc<Connector>>>,
@@ -100,7 +102,7 @@ impl Listener {
             let thread = listener.threads.choose(&mut rand::rng()).expect("there is a thread");
             let (listener, stream) = (listener.clone(), stream.into_std());
             thread.spawn(async move {
-                let serve = async { listener.serve(TcpStream::from_std(stream?)?).await };
+                let serve = async { listener.serve(TcpStream::from_std(stream?)?, from).await };
                 if let Err(error) = serve.await {
                     tracing::debug!(%from, %error, "connection ended");
                 }
@@ -108,10 +110,11 @@ impl Listener {
         }
     }
 
-    async fn serve(&self, stream: TcpStream) -> Result<(), HandshakeError> {
+    async fn serve(&self, stream: TcpStream, from: SocketAddr) -> Result<(), HandshakeError> {
         stream.set_nodelay(true)?;
         let slot = Arc::new(ConnectionSlot::new(
             self.connections.clone(),
+            self.handshakes.begin(from.ip()),
             self.metrics.clone(),
             &self.closing,
         ));
@@ -130,7 +133,7 @@ impl Listener {
         slot: &Arc<ConnectionSlot>,
     ) -> io::Result<Option<Stream>> {
         let addresses = stream.connect_info();
-        match timeout(OPENING, self.sort(stream)).await?? {
+        match timeout(OPENING, self.sort(stream, &slot.handshake)).await?? {
             Arrival::Client(stream, caller) => {
                 let client = Connection {
                     routes: TowerToHyperService::new(self.routes.clone()),
@@ -148,7 +151,7 @@ impl Listener {
         }
     }
 
-    async fn sort(&self, socket: TcpStream) -> io::Result<Arrival> {
+    async fn sort(&self, socket: TcpStream, handshake: &Handshake) -> io::Result<Arrival> {
         let Some(security) = self.security.clone() else {
             let mut first = [0];
             socket.peek(&mut first).await?;
@@ -157,7 +160,10 @@ impl Listener {
                 false => Arrival::Client(Stream::Left(socket), None),
             });
         };
-        let (stream, peer) = security.accept(socket, Port::Main).await?;
+        let (stream, peer) = security::accept(&security, socket, Port::Main, handshake).await?;
+        if peer == Peer::Node {
+            handshake.vouch();
+        }
         match (is_link(&stream), peer) {
             (true, Peer::Node) => Ok(Arrival::Node(stream)),
             (true, _) => Err(io::Error::other("a link needs a node's certificate")),

@@ -15,7 +15,7 @@ use axum::Router;
 use axum::http::{Request, StatusCode, header};
 use axum::response::IntoResponse;
 use bytes::Bytes;
-use flotilla_security::{Need, Pass, Peer, Port, Security, SetupError, Stream, expiry};
+use flotilla_security::{Need, Pass, Peer, Port, Role, Security, SetupError, Stream, expiry};
 use flotilla_types::Error;
 use hyper::body::{Body, Frame, Incoming};
 use hyper::service::{Service, service_fn};
@@ -28,6 +28,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 
 use crate::failure::Failure;
+use crate::limits::handshakes::Handshake;
 use crate::listener::OPENING;
 
 /// Polling works wherever the files come from, even when a whole directory is swapped.
@@ -63,6 +64,19 @@ fn report(what: &str, outcome: Result<bool, SetupError>, last_error: &mut Option
         _ => {}
     }
     *last_error = outcome.err();
+}
+
+/// Plaintext is let through as such, so that it can check health and be told what it lacks.
+pub async fn accept(
+    security: &Security,
+    socket: TcpStream,
+    port: Port,
+    handshake: &Handshake,
+) -> io::Result<(Stream, Peer)> {
+    match Security::wants_tls(&socket).await? {
+        true => handshake.run(security.accept(socket, port)).await,
+        false => Ok((Stream::Left(socket), Peer::Plaintext)),
+    }
 }
 
 /// The other end of a connection to a secured node.
@@ -144,13 +158,20 @@ pub async fn serve_http(
     socket: TcpStream,
     router: Router,
     security: Arc<Security>,
+    handshake: &Handshake,
 ) -> io::Result<()> {
-    let (stream, peer) = timeout(OPENING, security.accept(socket, Port::Http)).await??;
+    let (stream, peer) =
+        timeout(OPENING, accept(&security, socket, Port::Http, handshake)).await??;
     let (caller, router) =
         (&Caller::new(security, peer, &stream), &TowerToHyperService::new(router));
     let service = service_fn(|mut request: Request<Incoming>| async move {
         match caller.admit(Need::of_http(request.method(), request.uri().path()), &mut request) {
-            Ok(_) => router.call(request).await,
+            Ok(pass) => {
+                if pass.is_some_and(|pass| pass.covers_data(Role::Read)) {
+                    handshake.vouch();
+                }
+                router.call(request).await
+            }
             Err(error) => Ok(refusal(&caller.peer, error)),
         }
     });

@@ -87,14 +87,15 @@ impl Security {
         self.dialer.clone()
     }
 
-    /// Plaintext is let through as such, so that it can check health and be told what it lacks.
-    /// The caller must limit the time that this takes.
-    pub async fn accept(&self, socket: TcpStream, port: Port) -> io::Result<(Stream, Peer)> {
+    /// Waits for the connection's first byte, and leaves it unread.
+    pub async fn wants_tls(socket: &TcpStream) -> io::Result<bool> {
         let mut first = [0];
         socket.peek(&mut first).await?;
-        if first != [HANDSHAKE_RECORD] {
-            return Ok((Stream::Left(socket), Peer::Plaintext));
-        }
+        Ok(first == [HANDSHAKE_RECORD])
+    }
+
+    /// The caller must limit the time and the CPU that this takes.
+    pub async fn accept(&self, socket: TcpStream, port: Port) -> io::Result<(Stream, Peer)> {
         let acceptor = self.acceptors.read()[port as usize].clone();
         let stream = acceptor.accept(socket).await?;
         let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);

@@ -1,16 +1,16 @@
 //! Someone with no credentials cannot shut clients out of a secured node, nor take its memory or files.
 
+use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_types::limits::VALUE_BYTES;
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tonic::Code;
 use tonic::metadata::MetadataValue;
 use tonic_health::pb::HealthCheckRequest;
@@ -200,18 +200,46 @@ async fn a_prober_that_keeps_its_channel_never_fails_a_health_check() {
     }
 }
 
-/// A stranger sends the same first message again and again, which costs it no arithmetic.
-#[tokio::test]
-#[known_issue("Nothing limits the CPU that handshakes take", sometimes)]
-async fn a_strangers_handshakes_take_a_small_share_of_a_core() {
-    let cluster = secured_victim("").await;
+async fn first_message_of_tls(cluster: &Cluster) -> Vec<u8> {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let socket = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
     let dialer = cluster.dialer();
     tokio::spawn(async move { dialer.open_link(socket).await });
     let mut hello = Vec::with_capacity(4096);
     listener.accept().await.unwrap().0.read_buf(&mut hello).await.unwrap();
+    hello
+}
 
+#[tokio::test]
+async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out() {
+    let cluster = secured_victim("memory = '128 MiB'").await;
+    let hello = first_message_of_tls(&cluster).await;
+    let tries = Cell::new(0);
+    let attack = async |_| loop {
+        tries.set(tries.get() + 1);
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        socket.set_zero_linger().unwrap();
+        if let Ok(mut socket) = socket.connect(cluster.addr(0).parse().unwrap()).await {
+            _ = socket.write_all(&hello).await;
+            _ = socket.read_u8().await;
+        }
+    };
+    let visit = async {
+        eventually("the flood has spent its allowance", async || tries.get() > 3000).await;
+        cluster.run("put lobby topic boats").await.text();
+    };
+    tokio::select! {
+        _ = join_all((0..300).map(attack)) => {}
+        () = visit => {}
+    }
+}
+
+/// A stranger sends the same first message again and again, which costs it no arithmetic.
+#[tokio::test]
+async fn a_strangers_handshakes_take_a_small_share_of_a_core() {
+    let cluster = secured_victim("").await;
+    let hello = first_message_of_tls(&cluster).await;
     let cpu_time = || {
         let stat = std::fs::read_to_string(format!("/proc/{}/stat", cluster.pid(0))).unwrap();
         let ticks = stat.split(' ').skip(13).take(2).map(|it| it.parse::<u64>().unwrap());

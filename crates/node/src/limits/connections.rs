@@ -9,6 +9,7 @@ use std::sync::Arc;
 use flotilla_multiraft::admission::{Budget, Load, Permit};
 use flotilla_types::Limit;
 
+use super::handshakes::Source;
 use super::provisional::{Provisional, ProvisionalPool};
 
 /// It may be hostile, so it is charged the most that we could make HTTP/2 hold for one.
@@ -66,8 +67,8 @@ impl ConnectionBudget {
         Ok(permit)
     }
 
-    pub fn accept(&self) -> Provisional {
-        self.provisional.add(self.provisional_room())
+    pub fn accept(&self, source: Source) -> Provisional {
+        self.provisional.add(self.provisional_room(), source)
     }
 
     fn provisional_room(&self) -> usize {

@@ -5,6 +5,7 @@
 
 pub mod buffers;
 pub mod connections;
+pub mod handshakes;
 pub mod provisional;
 pub mod read_limit;
 pub mod refusals;

@@ -1,30 +1,65 @@
 //! Connections that have no room of their own yet. Anyone can open them, so they must never keep
 //! others out.
 //!
-//! When there are too many the oldest is closed. However many linger, a new one that needs only a
-//! moment gets it.
+//! When there are too many, the address that has the most loses its oldest. However many linger, a
+//! new one that needs only a moment gets it, and a flood from one address pushes out no other.
 
-use std::collections::BTreeMap;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use super::handshakes::Source;
 use crate::process;
 
 /// So many may stay even on a node that is full.
 const LEAST_ROOM: usize = 128;
+/// So many connections from an address that is known count as one from a stranger's.
+const KNOWN_PER_STRANGER: usize = 16;
 
 #[derive(Default)]
 pub struct ProvisionalPool {
     arrivals: AtomicU64,
-    /// By their order of arrival.
-    open: Mutex<BTreeMap<u64, CancellationToken>>,
+    open: Mutex<Open>,
+}
+
+/// By their order of arrival.
+type Connections = BTreeMap<u64, CancellationToken>;
+
+#[derive(Default)]
+struct Open {
+    count: usize,
+    by_source: BTreeMap<Source, Connections>,
+    /// Each source's weight and oldest connection. The last is the next to go.
+    ranks: BTreeSet<(usize, Reverse<u64>, Source)>,
+}
+
+impl Open {
+    fn change<T>(&mut self, source: Source, change: impl FnOnce(&mut Connections) -> T) -> T {
+        let weight = if source.is_known { 1 } else { KNOWN_PER_STRANGER };
+        let rank =
+            |all: &Connections| Some((weight * all.len(), Reverse(*all.keys().next()?), source));
+        let mut connections = self.by_source.remove(&source).unwrap_or_default();
+        self.count -= connections.len();
+        if let Some(rank) = rank(&connections) {
+            self.ranks.remove(&rank);
+        }
+        let outcome = change(&mut connections);
+        self.count += connections.len();
+        if let Some(rank) = rank(&connections) {
+            self.ranks.insert(rank);
+            self.by_source.insert(source, connections);
+        }
+        outcome
+    }
 }
 
 pub struct Provisional {
     pool: Arc<ProvisionalPool>,
+    source: Source,
     arrival: u64,
     evicted: CancellationToken,
 }
@@ -32,21 +67,23 @@ pub struct Provisional {
 impl ProvisionalPool {
     /// `room` is how many there is memory for. One port's never take more than a quarter of the
     /// limit on open files.
-    pub fn add(self: &Arc<Self>, room: usize) -> Provisional {
+    pub fn add(self: &Arc<Self>, room: usize, source: Source) -> Provisional {
         let (arrival, evicted) = (self.arrivals.fetch_add(1, Relaxed), CancellationToken::new());
-        self.open.lock().insert(arrival, evicted.clone());
-        self.keep_newest(room.max(LEAST_ROOM).min(process::file_limit() / 4));
-        Provisional { pool: self.clone(), arrival, evicted }
+        self.open.lock().change(source, |all| all.insert(arrival, evicted.clone()));
+        self.keep_at_most(room.max(LEAST_ROOM).min(process::file_limit() / 4));
+        Provisional { pool: self.clone(), source, arrival, evicted }
     }
 
     pub fn shrink_to(&self, room: usize) {
-        self.keep_newest(room.max(LEAST_ROOM));
+        self.keep_at_most(room.max(LEAST_ROOM));
     }
 
-    fn keep_newest(&self, most: usize) {
+    fn keep_at_most(&self, most: usize) {
         let mut open = self.open.lock();
-        while open.len() > most {
-            open.pop_first().inspect(|(_, oldest)| oldest.cancel());
+        while open.count > most
+            && let Some(&(.., source)) = open.ranks.last()
+        {
+            open.change(source, Connections::pop_first).inspect(|(_, oldest)| oldest.cancel());
         }
     }
 }
@@ -63,7 +100,7 @@ impl Provisional {
 
     /// It is no longer provisional, and the pool cannot evict it.
     pub fn leave_pool(&self) {
-        self.pool.open.lock().remove(&self.arrival);
+        self.pool.open.lock().change(self.source, |all| all.remove(&self.arrival));
     }
 }
 
@@ -77,10 +114,25 @@ impl Drop for Provisional {
 mod tests {
     use super::*;
 
+    fn source(host: u16, is_known: bool) -> Source {
+        Source { address: [10, 0, (host >> 8) as u8, host as u8].into(), is_known }
+    }
+
+    #[test]
+    fn a_flood_pushes_out_no_other_address_and_one_from_many_none_that_is_known() {
+        let pool = Arc::new(ProvisionalPool::default());
+        let new = pool.add(0, source(0, false));
+        let known = [(); 3].map(|()| pool.add(0, source(1, true)));
+        let _flood = Vec::from_iter((0..1000).map(|_| pool.add(0, source(2, false))));
+        assert!(!new.evicted.is_cancelled());
+        let _flood = Vec::from_iter((3..1000).map(|host| pool.add(0, source(host, false))));
+        assert!(known.iter().all(|it| !it.evicted.is_cancelled()));
+    }
+
     #[test]
     fn only_the_oldest_of_those_that_are_still_provisional_are_evicted() {
         let pool = Arc::new(ProvisionalPool::default());
-        let all = Vec::from_iter((0..LEAST_ROOM + 4).map(|_| pool.add(1000)));
+        let all = Vec::from_iter((0..LEAST_ROOM + 4).map(|_| pool.add(1000, source(1, false))));
         all[0].leave_pool();
         pool.shrink_to(LEAST_ROOM + 1);
         let gone = (0..all.len()).filter(|&place| all[place].evicted.is_cancelled());

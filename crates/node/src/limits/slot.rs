@@ -12,6 +12,7 @@ use flotilla_types::{Error, Limit};
 use tokio_util::sync::CancellationToken;
 
 use super::connections::{Class, ConnectionBudget};
+use super::handshakes::Handshake;
 use super::provisional::Provisional;
 use super::refusals::refuse;
 use crate::metrics::Metrics;
@@ -29,6 +30,7 @@ const REFLECTION: &str = "/grpc.reflection.";
 
 pub struct ConnectionSlot {
     pub provisional: Provisional,
+    pub handshake: Handshake,
     /// Asks the client to finish its calls and go.
     pub closing: CancellationToken,
     unauthenticated_calls: AtomicUsize,
@@ -45,11 +47,13 @@ pub struct ConnectionSlot {
 impl ConnectionSlot {
     pub fn new(
         node: Arc<ConnectionBudget>,
+        handshake: Handshake,
         metrics: Arc<Metrics>,
         node_closing: &CancellationToken,
     ) -> ConnectionSlot {
         ConnectionSlot {
-            provisional: node.accept(),
+            provisional: node.accept(handshake.source),
+            handshake,
             closing: node_closing.child_token(),
             unauthenticated_calls: AtomicUsize::new(0),
             unauthenticated_bytes: AtomicUsize::new(0),
@@ -134,7 +138,9 @@ impl ConnectionSlot {
 
     /// For a connection that has shown credentials: finds it room of its own, if it has none yet.
     fn establish(&self) -> Result<(), Limit> {
-        self.has_credentials.store(true, Relaxed);
+        if !self.has_credentials.swap(true, Relaxed) {
+            self.handshake.vouch();
+        }
         if self.permit.get().is_none() {
             _ = self.permit.set(self.node.acquire(Class::CONNECTION)?);
             self.provisional.leave_pool();

@@ -30,6 +30,7 @@ use crate::front::{self, Front};
 use crate::host::HostHandle;
 use crate::limits::buffers::BufferBudget;
 use crate::limits::connections::ConnectionBudget;
+use crate::limits::handshakes::Handshakes;
 use crate::link::Connector;
 use crate::listener::Listener;
 use crate::local::{Local, Storage};
@@ -183,12 +184,14 @@ impl Node {
             self.config.tail_bytes(),
         ));
         let clients = TaskTracker::new();
+        let handshakes = Arc::new(Handshakes::default());
         let listener = Listener {
             threads,
             routes: control.add_services(front::services(front.clone())).prepare(),
             admission: self.admission.clone(),
             buffers: Arc::new(BufferBudget::new(self.config.buffer_bytes())),
             connections: self.connections.clone(),
+            handshakes: handshakes.clone(),
             metrics: self.metrics.clone(),
             connector: self.connector.clone(),
             closing: front.closing.clone(),
@@ -205,7 +208,7 @@ impl Node {
             );
             let router =
                 if doors.may_expose { router } else { http::for_loopback_names_only(router) };
-            tokio::spawn(http::serve(door, router, security));
+            tokio::spawn(http::serve(door, router, security, handshakes));
         }
         (front, clients)
     }

@@ -1,0 +1,233 @@
+//! Bounds the CPU that TLS handshakes take, since anyone can cause one by replaying a message.
+//!
+//! Each step of a handshake is charged what it took, and all is given back if credentials follow.
+//! So only strangers use up the allowance. While it is spent, addresses take turns, and one with too
+//! many waiting is hung up on. Addresses that have shown credentials have an allowance apart, so
+//! that peers and users do not queue behind strangers, however many addresses those have.
+
+use std::collections::{HashMap, HashSet};
+use std::future::poll_fn;
+use std::io;
+use std::net::{IpAddr, Ipv6Addr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::Poll;
+use std::time::Duration;
+
+use flotilla_types::Limit;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep_until};
+
+use super::refusals::refuse;
+use crate::process;
+
+/// Each allowance is one part in so many of a core.
+const PARTS_OF_A_CORE: u32 = 16;
+/// How much of it can be saved up: a few hundred handshakes.
+const SAVED: Duration = Duration::from_secs(1);
+/// No handshake is begun behind more, so that those under way end within a client's patience, and
+/// before the provisional pool overflows. An address may have no more waiting than there is room left.
+const MOST_WAITING: usize = 96;
+/// At least so many of the latest addresses are remembered, and at most twice that.
+const KNOWN_ADDRESSES: usize = 16 << 10;
+
+/// Where a connection comes from.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Source {
+    pub address: IpAddr,
+    /// Credentials had come from there before.
+    pub is_known: bool,
+}
+
+#[derive(Default)]
+pub struct Handshakes {
+    /// The newer, and the older.
+    known: Mutex<[HashSet<IpAddr>; 2]>,
+    /// For strangers, and for addresses that are known.
+    allowances: [Allowance; 2],
+}
+
+/// It is fair.
+type Queue = tokio::sync::Mutex<()>;
+
+#[derive(Default)]
+struct Allowance {
+    /// Only the first of each address is in it.
+    queue: Queue,
+    /// Those that have steps waiting, with how many.
+    by_address: Mutex<HashMap<IpAddr, (Arc<Queue>, usize)>>,
+    waiting: AtomicUsize,
+    /// When all that has been taken will have been earned.
+    repaid_at: Mutex<Option<Instant>>,
+}
+
+/// One connection's.
+pub struct Handshake {
+    node: Arc<Handshakes>,
+    pub source: Source,
+    charged: Mutex<Duration>,
+}
+
+impl Handshakes {
+    pub fn begin(self: &Arc<Self>, from: IpAddr) -> Handshake {
+        let address = match from.to_canonical() {
+            // One machine commonly has a whole /64.
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        };
+        let is_known = self.known.lock().iter().any(|known| known.contains(&address));
+        let source = Source { address, is_known };
+        Handshake { node: self.clone(), source, charged: Mutex::default() }
+    }
+}
+
+impl Allowance {
+    fn has_room_for(&self, address: IpAddr) -> bool {
+        let own = self.by_address.lock().get(&address).map_or(0, |(_, count)| *count);
+        own + self.waiting.load(Relaxed) < MOST_WAITING
+    }
+
+    /// Until when, if it is.
+    fn spent(&self) -> Option<Instant> {
+        self.repaid_at.lock().filter(|&at| at > Instant::now() + SAVED).map(|at| at - SAVED)
+    }
+
+    fn charge(&self, cpu: Duration) {
+        let (mut repaid_at, now) = (self.repaid_at.lock(), Instant::now());
+        *repaid_at = Some(repaid_at.map_or(now, |at| at.max(now)) + cpu * PARTS_OF_A_CORE);
+    }
+
+    fn give_back(&self, cpu: Duration) {
+        let mut repaid_at = self.repaid_at.lock();
+        *repaid_at = repaid_at.and_then(|at| at.checked_sub(cpu * PARTS_OF_A_CORE));
+    }
+}
+
+impl Handshake {
+    /// Every step waits for its turn, or many could be begun for nothing and then finished at once.
+    pub async fn run<T>(&self, steps: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        if !self.allowance().has_room_for(self.source.address) {
+            return Err(io::Error::other(refuse(Limit::Connections)));
+        }
+        let mut steps = pin!(steps);
+        loop {
+            self.take_turn().await;
+            let mut has_run = false;
+            // Ends with the outcome, or when the next step is due.
+            let step = poll_fn(|context| {
+                if std::mem::replace(&mut has_run, true) {
+                    return Poll::Ready(None);
+                }
+                let before = process::thread_cpu_time();
+                let outcome = steps.as_mut().poll(context);
+                let cpu = process::thread_cpu_time().saturating_sub(before);
+                self.allowance().charge(cpu);
+                *self.charged.lock() += cpu;
+                outcome.map(Some)
+            });
+            if let Some(outcome) = step.await {
+                return outcome;
+            }
+        }
+    }
+
+    /// The connection has shown credentials.
+    pub fn vouch(&self) {
+        self.allowance().give_back(std::mem::take(&mut self.charged.lock()));
+        let [newer, older] = &mut *self.node.known.lock();
+        if newer.insert(self.source.address) && newer.len() >= KNOWN_ADDRESSES {
+            *older = std::mem::take(newer);
+        }
+    }
+
+    fn allowance(&self) -> &Allowance {
+        &self.node.allowances[usize::from(self.source.is_known)]
+    }
+
+    async fn take_turn(&self) {
+        let allowance = self.allowance();
+        if allowance.spent().is_none() && allowance.queue.try_lock().is_ok() {
+            return;
+        }
+        let waiting = Waiting::new(allowance, self.source.address);
+        let _first_of_its_address = waiting.queue.lock().await;
+        let _first = allowance.queue.lock().await;
+        while let Some(until) = allowance.spent() {
+            sleep_until(until).await;
+        }
+    }
+}
+
+/// A place in an address's queue, which goes with the last of them.
+struct Waiting<'a> {
+    allowance: &'a Allowance,
+    address: IpAddr,
+    queue: Arc<Queue>,
+}
+
+impl Waiting<'_> {
+    fn new(allowance: &Allowance, address: IpAddr) -> Waiting<'_> {
+        let mut queues = allowance.by_address.lock();
+        let (queue, count) = queues.entry(address).or_default();
+        *count += 1;
+        allowance.waiting.fetch_add(1, Relaxed);
+        Waiting { allowance, address, queue: queue.clone() }
+    }
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.allowance.waiting.fetch_sub(1, Relaxed);
+        let mut queues = self.allowance.by_address.lock();
+        let (_, count) = queues.get_mut(&self.address).expect("this place is in it");
+        *count -= 1;
+        if *count == 0 {
+            queues.remove(&self.address);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use futures::stream::{FuturesUnordered, StreamExt};
+
+    use super::*;
+
+    /// Takes a millisecond of CPU.
+    async fn shake(handshake: &Handshake) -> io::Result<()> {
+        let work = async {
+            let end = process::thread_cpu_time() + Duration::from_millis(1);
+            while process::thread_cpu_time() < end {}
+            Ok(())
+        };
+        handshake.run(work).await
+    }
+
+    fn from(node: &Arc<Handshakes>, host: u8) -> Handshake {
+        node.begin([10, 0, 0, host].into())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn handshakes_that_lead_to_credentials_never_wait() {
+        let node = Arc::default();
+        for _ in 0..200 {
+            let handshake = from(&node, 1);
+            assert!(matches!(shake(&handshake).now_or_never(), Some(Ok(()))));
+            handshake.vouch();
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_is_refused_while_other_addresses_have_their_turn_and_known_ones_need_none() {
+        let node = Arc::default();
+        from(&node, 1).vouch();
+        from(&node, 2).allowance().charge(SAVED);
+        let visit = async |host| (host, shake(&from(&node, host)).await.is_ok());
+        let hosts = [2; MOST_WAITING / 2 + 1].into_iter().chain([3, 1]);
+        let outcomes: Vec<_> = FuturesUnordered::from_iter(hosts.map(visit)).collect().await;
+        assert_eq!(outcomes[..4], [(2, false), (1, true), (2, true), (3, true)]);
+        assert!(node.allowances[0].by_address.lock().is_empty());
+    }
+}
