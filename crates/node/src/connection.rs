@@ -99,7 +99,9 @@ impl Connection {
             Err(_) => true,
         };
         if !is_unauthenticated {
-            return Ok((pass?, self.slot.admit(request.uri().path())?));
+            let pass = pass?;
+            let permit = self.slot.admit(request.uri().path(), pass.as_ref())?;
+            return Ok((pass, permit));
         }
         self.slot.note_unauthenticated();
         // Its call can be kept open, and its headers would take more than it is charged.

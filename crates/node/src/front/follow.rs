@@ -98,7 +98,7 @@ impl Front {
     ) -> Result<Replies, Error> {
         let shard = membership.map.tokens().shard_of(&wanted.partition);
         let here = || self.follow_here(context, shard, wanted.clone());
-        let there = |hop| self.follow_there(hop, wanted.clone());
+        let there = |hop| self.follow_there(context, hop, wanted.clone());
         self.at_leader(&self.relay, context, membership, shard, here, there).await
     }
 
@@ -127,10 +127,11 @@ impl Front {
 
     async fn follow_there(
         &self,
+        context: &Context,
         mut hop: Hop,
         wanted: v1::FollowRequest,
     ) -> Result<Replies, Status> {
-        let permit = self.connections.acquire(Class::RELAY);
+        let permit = self.connections.acquire(Class::RELAY, context.pass.as_ref());
         let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
         let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
         let explain =

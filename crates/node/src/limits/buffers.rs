@@ -21,10 +21,10 @@ use flotilla_security::{Pass, Role};
 use flotilla_types::Limit;
 use hyper::body::{Body, Frame};
 use hyper::{HeaderMap, Response};
-use parking_lot::Mutex;
 use tokio::time::{Sleep, sleep};
 use tonic::Status;
 
+use super::by_pass::ByPass;
 use super::refusals::refuse;
 
 /// A call may have one message smaller than this in transit without its being counted.
@@ -37,7 +37,7 @@ const ARRIVAL_LIMIT: Duration = Duration::from_secs(60);
 /// A node's, with a share for each credential.
 pub struct BufferBudget {
     node: Buffers,
-    credentials: ByPass,
+    credentials: ByPass<Buffers>,
 }
 
 impl BufferBudget {
@@ -51,7 +51,7 @@ impl BufferBudget {
 pub struct ConnectionBuffers {
     budget: Arc<BufferBudget>,
     without_pass: Buffers,
-    by_pass: ByPass,
+    by_pass: ByPass<Buffers>,
 }
 
 impl ConnectionBuffers {
@@ -63,22 +63,6 @@ impl ConnectionBuffers {
         let Some(pass) = pass else { return self.without_pass.clone() };
         let BufferBudget { node, credentials } = &*self.budget;
         self.by_pass.get_or_make(pass, || credentials.get_or_make(pass, || node.share()).share())
-    }
-}
-
-#[derive(Default)]
-struct ByPass(Mutex<Vec<(Arc<Pass>, Buffers)>>);
-
-impl ByPass {
-    fn get_or_make(&self, pass: &Arc<Pass>, make: impl FnOnce() -> Buffers) -> Buffers {
-        let mut all = self.0.lock();
-        if let Some((_, buffers)) = all.iter().find(|(known, _)| Arc::ptr_eq(known, pass)) {
-            return buffers.clone();
-        }
-        all.retain(|(known, _)| !known.is_revoked());
-        let buffers = make();
-        all.push((pass.clone(), buffers.clone()));
-        buffers
     }
 }
 

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use flotilla_multiraft::admission::{Budget, Load, Permit};
+use flotilla_security::Pass;
 use flotilla_types::{Error, Limit};
 use tokio_util::sync::CancellationToken;
 
@@ -107,15 +108,17 @@ impl ConnectionSlot {
     }
 
     /// For a call whose credentials have been checked.
-    pub fn admit(&self, path: &str) -> Result<Permit, Error> {
+    pub fn admit(&self, path: &str, pass: Option<&Arc<Pass>>) -> Result<Permit, Error> {
         let is_for_data =
             path.starts_with("/flotilla.v1.Store/") || path.starts_with("/flotilla.v1.Backup/");
         let is_follow = path == "/flotilla.v1.Store/Follow";
-        let permit = match self.establish() {
+        let permit = match self.establish(pass) {
             Err(limit) if is_for_data => Err(limit),
-            _ if is_follow => self.node.acquire(Class::FOLLOWER),
-            _ if path.starts_with(REFLECTION) => self.node.acquire(Class::CALL.for_reflection()),
-            _ => self.acquire(Class::CALL),
+            _ if is_follow => self.node.acquire(Class::FOLLOWER, pass),
+            _ if path.starts_with(REFLECTION) => {
+                self.node.acquire(Class::CALL.for_reflection(), pass)
+            }
+            _ => self.acquire(Class::CALL, pass),
         };
         if is_follow && permit.is_err() {
             self.metrics.follows_refused.inc();
@@ -129,20 +132,20 @@ impl ConnectionSlot {
             true => Class::HEALTH_CHECK.for_reflection(),
             false => Class::HEALTH_CHECK,
         };
-        self.acquire(call).map_err(refuse)
+        self.acquire(call, None).map_err(refuse)
     }
 
-    fn acquire(&self, call: Class) -> Result<Permit, Limit> {
-        self.first_call.acquire(Load::requests(1)).or_else(|_| self.node.acquire(call))
+    fn acquire(&self, call: Class, pass: Option<&Arc<Pass>>) -> Result<Permit, Limit> {
+        self.first_call.acquire(Load::requests(1)).or_else(|_| self.node.acquire(call, pass))
     }
 
     /// For a connection that has shown credentials: finds it room of its own, if it has none yet.
-    fn establish(&self) -> Result<(), Limit> {
+    fn establish(&self, pass: Option<&Arc<Pass>>) -> Result<(), Limit> {
         if !self.has_credentials.swap(true, Relaxed) {
             self.handshake.vouch();
         }
         if self.permit.get().is_none() {
-            _ = self.permit.set(self.node.acquire(Class::CONNECTION)?);
+            _ = self.permit.set(self.node.acquire_connection(pass)?);
             self.provisional.leave_pool();
         }
         Ok(())

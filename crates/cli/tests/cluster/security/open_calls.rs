@@ -3,13 +3,13 @@
 use std::convert::Infallible;
 use std::fs;
 
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::change_nodes_request::Action;
 use flotilla_types::limits::VALUE_BYTES;
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::future::{join_all, poll_fn};
 use prost::Message;
+use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::task::JoinHandle;
 use tokio::time::timeout;
 use tonic::codegen::{Service, http};
@@ -232,7 +232,6 @@ async fn relayed_follows_that_a_reader_leaves_unread_leave_room_for_others() {
 }
 
 #[tokio::test]
-#[known_issue("One user can take all the room for connections")]
 async fn one_users_connections_leave_room_for_others() {
     let secured = Secured::with_config(CRAMPED).await;
     let (reader, mut stubs) = (secured.token(&secured.reader), Vec::new());
@@ -242,6 +241,30 @@ async fn one_users_connections_leave_room_for_others() {
             Ok(_) => stubs.push(stub),
             Err(_) => break,
         }
+    }
+    assert_node_serves(&secured).await;
+}
+
+#[tokio::test]
+async fn one_users_connections_leave_files_for_others() {
+    let secured = Secured::with_config("memory = '1 GiB'").await;
+    let files = Rlimit { current: Some(400), maximum: Some(400) };
+    prlimit(Some(secured.cluster.pid(0)), Resource::Nofile, files).unwrap();
+    let (reader, mut stubs) = (secured.token(&secured.reader), Vec::new());
+    for _ in 0..400 {
+        let mut stub = secured.stub(&reader, 0);
+        _ = stub.routes(v1::RoutesRequest::default()).await;
+        stubs.push(stub);
+    }
+    assert_node_serves(&secured).await;
+}
+
+#[tokio::test]
+async fn one_users_calls_leave_room_for_others() {
+    let secured = Secured::with_config(CRAMPED).await;
+    let (mut stub, mut streams) = (secured.stub(&secured.token(&secured.reader), 0), Vec::new());
+    while let Ok(stream) = stub.stream(futures::stream::pending()).await {
+        streams.push(stream);
     }
     assert_node_serves(&secured).await;
 }
