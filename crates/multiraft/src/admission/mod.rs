@@ -6,7 +6,7 @@
 //! arrives ─► (the node's)                               │
 //!                └──────── a read needs the disk ───────┴─► cold_reads, or large_reads
 //!
-//! is passed on to its leader ─► forwards, of which each connection and leader has a share
+//! is passed on to its leader ─► forwards, of which each leader has a share, and each connection a share of that
 //! ```
 //!
 //! The front end admits whole messages through a connection's [`Account`], on any thread. The host's
@@ -51,6 +51,9 @@ impl Operation {
     }
 }
 
+/// For the count of forwarded calls, and for their bytes.
+type SharesByLeader = Mutex<BTreeMap<NodeId, [Arc<Budget>; 2]>>;
+
 /// The budgets that a node's connections share.
 pub struct Admission {
     requests: Arc<Budget>,
@@ -58,6 +61,8 @@ pub struct Admission {
     reads: [Arc<Budget>; 2],
     /// Its limit is fixed: one that fell below what waits for a slow leader would refuse all the others.
     forwards: Arc<Budget>,
+    /// Each leader's shares of `forwards`, and of the bytes of `requests`.
+    by_leader: SharesByLeader,
     /// How each limit on requests begins.
     first_limit: QueueLimit,
     least_requests: usize,
@@ -75,6 +80,7 @@ impl Admission {
             requests: Budget::new(Limit::Requests, Load { requests, bytes }),
             reads: [Limit::ColdReads, Limit::LargeReads].map(for_reads),
             forwards: Budget::new(Limit::Copyset, Load::requests(forwards)),
+            by_leader: Mutex::default(),
             first_limit,
             least_requests,
         }
@@ -85,11 +91,11 @@ impl Admission {
         self.requests.used()
     }
 
-    pub fn open_account(&self) -> Arc<Account> {
+    pub fn open_account(self: &Arc<Self>) -> Arc<Account> {
         Arc::new(Account {
             requests: self.requests.share(HELD_PER_FREE),
             reads: self.reads.each_ref().map(|budget| budget.share(HELD_PER_FREE)),
-            forwards: self.forwards.share(HELD_PER_FREE),
+            node: self.clone(),
             forwards_by_leader: Mutex::default(),
             answer_bytes: Default::default(),
             large_streak: AtomicUsize::new(0),
@@ -101,9 +107,10 @@ impl Admission {
 pub struct Account {
     requests: Arc<Budget>,
     reads: [Arc<Budget>; 2],
-    forwards: Arc<Budget>,
-    /// Shares of `forwards`.
-    forwards_by_leader: Mutex<BTreeMap<NodeId, Arc<Budget>>>,
+    node: Arc<Admission>,
+    /// Shares of the leaders' shares. Were it the other way round, what a connection has waiting for a
+    /// silent leader would count against its calls to sound ones.
+    forwards_by_leader: SharesByLeader,
     /// The recent mean of what the disk has given its short reads, and its scans. 0 until it has.
     answer_bytes: [AtomicUsize; 2],
     /// How many of its reads in a row were large, and needed the disk.
@@ -128,10 +135,20 @@ impl Account {
     /// For a request that is passed on to `leader`. It waits for that node and not for this one, so
     /// only its memory is charged here.
     pub fn forward(&self, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Limit> {
-        let mut shares = self.forwards_by_leader.lock().expect("nothing panics under it");
-        let share = shares.entry(leader).or_insert_with(|| self.forwards.share(HELD_PER_FREE));
-        Ok([share.acquire(Load::requests(1))?, self.requests.acquire(Load::bytes(bytes))?])
+        let Admission { by_leader, forwards, requests, .. } = &*self.node;
+        let of_node = || share_for(leader, by_leader, || [forwards.clone(), requests.clone()]);
+        let [calls, memory] = share_for(leader, &self.forwards_by_leader, of_node);
+        Ok([calls.acquire(Load::requests(1))?, memory.acquire(Load::bytes(bytes))?])
     }
+}
+
+fn share_for(
+    leader: NodeId,
+    shares: &SharesByLeader,
+    wholes: impl FnOnce() -> [Arc<Budget>; 2],
+) -> [Arc<Budget>; 2] {
+    let mut shares = shares.lock().expect("nothing panics under it");
+    shares.entry(leader).or_insert_with(|| wholes().map(|it| it.share(HELD_PER_FREE))).clone()
 }
 
 /// Requests that were admitted together. The default is for those that are exempt.
@@ -173,20 +190,28 @@ impl Drop for Admitted {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_known_issue::known_issue;
-
     use super::*;
 
-    /// The second shrinks the share of the first to less than that holds already.
     #[test]
-    #[known_issue("Calls that are forwarded to a silent leader can still crowd out others")]
     fn calls_of_two_connections_to_a_silent_leader_leave_room_for_another() {
-        let admission = Admission::new(Load { requests: LEAST_REQUEST_LIMIT, bytes: 16 << 20 });
+        let admission =
+            Arc::new(Admission::new(Load { requests: LEAST_REQUEST_LIMIT, bytes: 16 << 20 }));
         let (silent, sound) = (NodeId(1), NodeId(2));
         let accounts = [(); 2].map(|()| admission.open_account());
         let calls = accounts.iter().flat_map(|it| std::iter::repeat_n(it, 3000));
         let _held: Vec<_> = calls.map(|it| it.forward(silent, OVERHEAD_BYTES)).collect();
         let refusals = accounts.each_ref().map(|it| it.forward(sound, OVERHEAD_BYTES).err());
         assert_eq!(refusals, [None; 2]);
+    }
+
+    #[test]
+    fn large_writes_to_a_silent_leader_leave_room_for_the_connections_other_calls() {
+        let admission =
+            Arc::new(Admission::new(Load { requests: LEAST_REQUEST_LIMIT, bytes: 64 << 20 }));
+        let (account, bytes) = (admission.open_account(), 1 << 20);
+        let _held = Vec::from_iter(std::iter::from_fn(|| account.forward(NodeId(1), bytes).ok()));
+        assert!(
+            account.forward(NodeId(2), bytes).is_ok() && account.admit(Load::one(bytes)).is_ok()
+        );
     }
 }
