@@ -86,7 +86,8 @@ type StoreClient interface {
 	SetMaxAge(ctx context.Context, in *SetMaxAgeRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
-	// node stops, when it finds no leader for 10 s, when it or the leader is overloaded, when a restore
+	// node stops, when it finds no leader within 4 s of the last reply,
+	// when it or the leader is overloaded, when a restore
 	// begins, or, if forwarding is off, when leadership moves.
 	// To resume, call again with `from` one past the last position received.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowReply], error)
@@ -266,7 +267,8 @@ type StoreServer interface {
 	SetMaxAge(context.Context, *SetMaxAgeRequest) (*WriteReply, error)
 	Batch(context.Context, *BatchRequest) (*WriteReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
-	// node stops, when it finds no leader for 10 s, when it or the leader is overloaded, when a restore
+	// node stops, when it finds no leader within 4 s of the last reply,
+	// when it or the leader is overloaded, when a restore
 	// begins, or, if forwarding is off, when leadership moves.
 	// To resume, call again with `from` one past the last position received.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[FollowReply]) error

@@ -187,6 +187,23 @@ async fn a_leader_that_no_majority_confirms_stops_telling_followers_that_they_ha
     panic!("the signs of life go on");
 }
 
+/// For all that it knows, the other two have a leader, and records are owed.
+#[tokio::test]
+async fn a_plain_follow_on_a_node_that_finds_no_leader_does_not_stay_silent() {
+    let mut cluster = Cluster::start().await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let mut stub = stub(&cluster, other).await;
+    let mut replies = stub.follow(follow_from(0)).await.unwrap().into_inner();
+    replies.message().await.unwrap();
+    cluster.kill([leader, 3 - leader - other]);
+
+    let open = async { while let Ok(Some(_)) = replies.message().await {} };
+    let new = async { stub.follow(follow_from(0)).await.unwrap_err() };
+    let promised = Duration::from_secs(5);
+    let (open, new) = tokio::join!(timeout(promised, open), timeout(promised, new));
+    assert_eq!((open.is_ok(), new.is_ok()), (true, true));
+}
+
 /// Had there been room in time, the follow would have gone on.
 #[tokio::test]
 async fn a_shard_that_has_no_room_for_another_read_does_not_end_its_follows_for_that() {

@@ -32,6 +32,8 @@ use crate::limits::refusals::refuse;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
+/// A stream that has had no leader ends this long after its last reply, since others may have one.
+const LONGEST_SEARCH: Duration = Duration::from_secs(4);
 /// Before asking again, after overload or the loss of a leader.
 const PAUSE: Duration = Duration::from_millis(50);
 /// Small enough to count as a short read, and to keep little for a client that stops reading.
@@ -78,9 +80,11 @@ impl Front {
             [&request.partition, &request.log].map(|name| Bytes::copy_from_slice(name));
         let wanted = v1::FollowRequest { partition, log, ..request };
 
-        let mut replies = self.follow_leader(context, membership, &wanted).await?;
+        let deadline = context.deadline.min(clock::moment() + LONGEST_SEARCH);
+        let context = Context { deadline, ..context.clone() };
+        let mut replies = self.follow_leader(&context, membership, &wanted).await?;
         if context.may_forward {
-            let state = Resuming { front: self.clone(), context: context.clone(), wanted, replies };
+            let state = Resuming { front: self.clone(), context, wanted, replies };
             replies = futures::stream::try_unfold(state, |mut state| async {
                 Ok(Some((state.next_reply().await?, state)))
             })
@@ -159,6 +163,7 @@ fn advance(wanted: &mut v1::FollowRequest, sent: &v1::FollowReply) {
 impl Resuming {
     async fn next_reply(&mut self) -> Result<v1::FollowReply, Status> {
         use Error::{Interrupted, NoQuorum, NotLeader};
+        self.context.deadline = clock::moment() + LONGEST_SEARCH;
         loop {
             match self.replies.try_next().await {
                 Ok(Some(reply)) => {
@@ -179,7 +184,9 @@ impl Resuming {
         // Gives up its permit before it asks for another.
         self.replies = futures::stream::empty().boxed();
         sleep(PAUSE).await;
-        self.context.deadline = clock::moment() + DEFAULT_TIMEOUT;
+        if clock::moment() >= self.context.deadline {
+            return Err(Error::DeadlinePassed);
+        }
         let membership = self.front.membership()?;
         self.replies = self.front.follow_leader(&self.context, &membership, &self.wanted).await?;
         Ok(())
