@@ -14,5 +14,7 @@ own read of a large value refused as `OVERLOADED`. So a node now gives a connect
 
 **Cost.** One connection that both follows and calls can hold as much of the buffers as two could.
 
-**What is left.** Each follower that stops reading can hold 4 MiB of the connection's window of 1 GiB, so more could stall the client's calls. Those beyond 240
-still have the other connection, which is a known issue. The cure is to end the stream of a follower that is not read, as a relay does. That was not tried.
+**Beyond 240.** Each follower that stops reading can hold 4 MiB of the connection's window of 1 GiB, so at first the rest kept the other connection. Now they are on the pinged one too,
+and a task reads each one's replies as they come. If 4 MiB are left unread it ends the stream, and the follower later starts again where it was. That costs those followers a task each, and one that
+is slower than its link a new stream for every 4 MiB. The tests are `a_thousand_followers_of_a_node_share_the_connection_that_is_pinged` and
+`follow::a_late_one_of_many_followers_misses_nothing_though_it_is_not_read_for_a_while`.

@@ -26,7 +26,7 @@ use crate::retry::backoff;
 /// Messages on their way to the socket. When it is full, calls wait in the link's outbox.
 const SEND_QUEUE: usize = 64;
 /// A stream is pinged more often than this. Redialling beats TCP's own backoff after an outage.
-pub const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(2);
 /// That silence is counted in steps, so that a pause of this process is not blamed on the node.
 const STEPS: u32 = 4;
 const MIN_REDIAL_PAUSE: Duration = Duration::from_millis(20);

@@ -4,6 +4,7 @@
 //! a new one starts from there, so nothing is missed or repeated. Only a reply on a stream shows that
 //! the log is being followed: if none can be had for the client's timeout, the caller is told.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,9 +12,11 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{FollowReply, FollowRequest};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_types::{Error, LogRange, Record};
-use futures::stream::{self, BoxStream, StreamExt};
-use tokio::sync::watch;
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
+use prost::Message;
+use tokio::sync::{Semaphore, mpsc, watch};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use tonic::{Status, Streaming};
 
 use crate::Client;
@@ -27,6 +30,12 @@ const DIRECT_ATTEMPTS: u32 = 8;
 /// Ends a stream. A leader sends a sign of life every second.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 const NO_LEADER: Error = Error::NotLeader { leader: None };
+/// As much as a stream's window.
+const UNREAD_BYTES: usize = 4 << 20;
+/// What a reply takes beyond its own.
+const OVERHEAD_BYTES: usize = 1 << 10;
+
+type Replies = BoxStream<'static, Result<FollowReply, Status>>;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Followed {
@@ -73,7 +82,7 @@ struct Subscription {
     /// `from` is one past everything that has been received.
     request: FollowRequest,
     /// With the signal that its node is lost.
-    stream: Option<(Streaming<FollowReply>, watch::Receiver<()>)>,
+    stream: Option<(Replies, watch::Receiver<()>)>,
     /// Streams opened since one last said anything.
     attempts: u32,
     /// Doubles whenever it runs out, since a large reply on a slow link looks like silence.
@@ -104,7 +113,7 @@ impl Subscription {
             // Boxed, so that a quiet subscription does not keep room for it.
             None => Box::pin(self.open()).await?,
         };
-        let reply = self.wait(stream.message(), &mut alive).await?.ok_or(NO_LEADER)?;
+        let reply = self.wait(stream.try_next(), &mut alive).await?.ok_or(NO_LEADER)?;
         if reply.records.is_empty() && !is_first {
             self.patience = SILENCE_LIMIT;
         }
@@ -112,7 +121,7 @@ impl Subscription {
         Ok(reply)
     }
 
-    async fn open(&mut self) -> Result<(Streaming<FollowReply>, watch::Receiver<()>), Error> {
+    async fn open(&mut self) -> Result<(Replies, watch::Receiver<()>), Error> {
         if self.attempts > 0 {
             sleep(backoff(self.attempts, MIN_PAUSE, MAX_PAUSE)).await;
         }
@@ -121,7 +130,7 @@ impl Subscription {
         // A read that succeeds has found the leader, with all the care that any call takes.
         let FollowRequest { partition, log, .. } = self.request.clone();
         self.client.read(partition.clone(), log, LogRange::From(u64::MAX), 1).await?;
-        let Attachment { channel, history, mut alive, may_forward } =
+        let Attachment { channel, has_window, history, mut alive, may_forward } =
             self.client.attach(partition).await.ok_or(NO_LEADER)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let mut request = history.request(self.request.clone());
@@ -129,8 +138,8 @@ impl Subscription {
         if !may_forward && self.attempts <= DIRECT_ATTEMPTS {
             request.metadata_mut().insert(metadata::NO_FORWARD, 1.into());
         }
-        let stream = self.wait(store.follow(request), &mut alive).await?;
-        Ok((stream.into_inner(), alive))
+        let stream = self.wait(store.follow(request), &mut alive).await?.into_inner();
+        Ok((if has_window { stream.boxed() } else { read_ahead(stream) }, alive))
     }
 
     fn accept(&mut self, reply: FollowReply) -> impl Iterator<Item = Followed> + use<> {
@@ -160,4 +169,24 @@ impl Subscription {
         let definite = |error: &Error| !error.is_outcome_unknown();
         answer.map_err(|status| error_from_status(&status).filter(definite).unwrap_or(NO_LEADER))
     }
+}
+
+/// The same replies, taken out of the connection's window as they come. They end early if too many
+/// are left unread, and the follower then starts again where it is.
+fn read_ahead(mut replies: Streaming<FollowReply>) -> Replies {
+    let (sender, mut queue) = mpsc::unbounded_channel();
+    let reader = AbortOnDropHandle::new(tokio::spawn(async move {
+        let room = Arc::new(Semaphore::new(UNREAD_BYTES));
+        while let Some(reply) = replies.next().await {
+            let bytes = OVERHEAD_BYTES + reply.as_ref().map_or(0, Message::encoded_len);
+            let bytes = bytes.min(UNREAD_BYTES) as u32;
+            let Ok(permit) = room.clone().try_acquire_many_owned(bytes) else { return };
+            _ = sender.send((reply, permit));
+        }
+    }));
+    let unread = stream::poll_fn(move |context| {
+        let _kept = &reader;
+        queue.poll_recv(context)
+    });
+    unread.map(|(reply, _permit)| reply).boxed()
 }

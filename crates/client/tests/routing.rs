@@ -348,7 +348,6 @@ async fn fifty_followers_of_a_node_share_the_connection_that_is_pinged() {
 }
 
 #[tokio::test]
-#[known_issue("Very many Rust followers wait on a lossy link")]
 async fn a_thousand_followers_of_a_node_share_the_connection_that_is_pinged() {
     assert_followers_share_the_connection_that_is_pinged(1000).await;
 }

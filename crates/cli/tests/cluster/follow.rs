@@ -168,6 +168,30 @@ async fn a_clients_followers_that_are_not_read_leave_room_for_its_calls() {
     client.get("lobby", "picture").await.unwrap().unwrap();
 }
 
+/// So many have no windows of their own on the connection.
+#[tokio::test]
+async fn a_late_one_of_many_followers_misses_nothing_though_it_is_not_read_for_a_while() {
+    let mut cluster = Cluster::stopped(1, ROOMY);
+    cluster.found(1, 1).await;
+    let client = cluster.client().await;
+    let first = client.append("lobby", "messages", "Ahoy").await.unwrap();
+    client.append("lobby", "quiet", "Ahoy").await.unwrap();
+    let mut others = Vec::from_iter((0..300).map(|_| client.follow("lobby", "quiet", 0)));
+    join_all(others.iter_mut().map(|it| it.next())).await;
+    let mut follower = client.follow("lobby", "messages", first);
+    follower.next().await.unwrap();
+
+    let mut positions = Vec::new();
+    for _ in 0..40 {
+        positions.push(client.append("lobby", "messages", vec![7; 300_000]).await.unwrap());
+    }
+    for position in positions {
+        assert!(
+            matches!(follower.next().await, Ok(Followed::Record(it)) if it.position == position)
+        );
+    }
+}
+
 /// For all that it knows, it has been deposed, as a node that is starved of CPU may be without noticing.
 #[tokio::test]
 async fn a_leader_that_no_majority_confirms_stops_telling_followers_that_they_have_everything() {

@@ -151,8 +151,7 @@ impl Nodes {
     pub fn attach(&mut self, shard: ShardId, now: Instant) -> Option<Attachment> {
         let (node, may_forward) =
             (self.leader(shard, now), self.has_replica_out_of_reach(shard, now));
-        let is_shared = !self.routes.is_advertised(node);
-        self.usable(node, now)?.attach(is_shared, may_forward)
+        self.usable(node, now)?.attach(may_forward)
     }
 
     pub fn link(&mut self, node: NodeId) -> Option<&mut Link> {
