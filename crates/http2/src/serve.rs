@@ -24,6 +24,11 @@ const CALLS_PER_ROUND: usize = 128;
 const TICK: Duration = Duration::from_secs(20);
 /// A client is pinged at this tick since it was last heard, and hung up on at the next.
 const PING_AT_TICK: u32 = 4;
+/// A client that has been sending for so long is shown that it is heard. On a slow link its pings wait
+/// behind its own data, and it would take us for lost.
+const SIGN_OF_LIFE_AFTER: Duration = Duration::from_millis(50);
+/// A shorter read may be only a ping, and must not hide that its call cannot answer.
+const SIGN_OF_LIFE_BYTES: usize = 256;
 
 /// Serves calls until the client leaves. Once `closing` is ready, it asks the client to, and returns
 /// when the calls that were begun have ended.
@@ -43,6 +48,7 @@ pub async fn serve(
         session,
         is_flushed: true,
         silent_ticks: 0,
+        unanswered_since: None,
         slot,
         tick: pin!(sleep(TICK)),
         closing: Some(pin!(closing)),
@@ -59,6 +65,8 @@ struct Connection<'a, T, S: Service, C> {
     /// TLS may hold back what it was given.
     is_flushed: bool,
     silent_ticks: u32,
+    /// The first read since anything was written.
+    unanswered_since: Option<Instant>,
     /// Wakes for `tick` and `closing`, so that a call pays for polling neither.
     slot: Arc<Slot>,
     tick: Pin<&'a mut Sleep>,
@@ -83,6 +91,10 @@ where
             }
             self.run_calls(context);
             let is_blocked = self.poll_write(context)?.is_pending();
+            let is_blocked = match read {
+                Poll::Ready(bytes) if !is_blocked => self.show_life(context, bytes)?.is_pending(),
+                _ => is_blocked,
+            };
             // TLS may have to wait for room to say goodbye, and the timer must still be heard.
             if !is_blocked
                 && self.session.is_finished()
@@ -135,6 +147,20 @@ where
         })
     }
 
+    /// After a read that has left nothing to write.
+    fn show_life(&mut self, context: &mut Context, read_bytes: usize) -> Poll<io::Result<()>> {
+        let now = Instant::now();
+        if now < *self.unanswered_since.get_or_insert(now) + SIGN_OF_LIFE_AFTER
+            || read_bytes < SIGN_OF_LIFE_BYTES
+        {
+            return Poll::Ready(Ok(()));
+        }
+        self.session.give_sign_of_life();
+        let written = self.poll_write(context);
+        self.unanswered_since = Some(now);
+        written
+    }
+
     fn poll_write(&mut self, context: &mut Context) -> Poll<io::Result<()>> {
         let (out, mut written) = (&mut self.session.out, 0);
         while let unsent @ [_, ..] = &out.bytes()[written..] {
@@ -146,7 +172,7 @@ where
         }
         if written > 0 {
             out.consume(written);
-            self.is_flushed = false;
+            (self.is_flushed, self.unanswered_since) = (false, None);
         }
         if !out.bytes().is_empty() {
             return Poll::Pending;

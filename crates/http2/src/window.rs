@@ -10,11 +10,13 @@ pub struct ReceiveWindow {
     open: u32,
     /// Read since the client was last told.
     released: u32,
+    /// Given before it was released.
+    advanced: u32,
 }
 
 impl ReceiveWindow {
     pub fn new(bytes: u32) -> ReceiveWindow {
-        ReceiveWindow { open: bytes, released: 0 }
+        ReceiveWindow { open: bytes, released: 0, advanced: 0 }
     }
 
     pub fn charge(&mut self, bytes: usize) -> Result<(), Violation> {
@@ -23,9 +25,19 @@ impl ReceiveWindow {
         Ok(())
     }
 
+    /// Tells the client of one byte ahead of time. No other frame is both harmless and needs no answer.
+    pub fn advance(&mut self, stream: u32, out: &mut Output) {
+        if self.advanced < DEFAULT_BYTES {
+            out.window_update(stream, 1);
+            (self.open, self.advanced) = (self.open + 1, self.advanced + 1);
+        }
+    }
+
     /// Tells the client seldom, but the sooner the less it has left.
     pub fn release(&mut self, bytes: usize, stream: u32, out: &mut Output) {
-        self.released += bytes as u32;
+        let repaid = self.advanced.min(bytes as u32);
+        self.advanced -= repaid;
+        self.released += bytes as u32 - repaid;
         if self.released > self.open / 2 {
             out.window_update(stream, self.released);
             self.open += std::mem::take(&mut self.released);

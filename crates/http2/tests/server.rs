@@ -183,6 +183,22 @@ async fn hear(frames: &[Vec<u8>]) -> Vec<u8> {
     heard
 }
 
+/// Its pings would wait behind the frame.
+#[tokio::test(start_paused = true)]
+async fn a_client_whose_frame_trickles_in_keeps_hearing_that_the_server_is_there() {
+    let ((mut socket, _server), mut heard) = (start(1 << 20), [0; 1000]);
+    let mut hears = async |bytes: &[u8]| {
+        socket.write_all(bytes).await.unwrap();
+        sleep(Duration::from_millis(100)).await;
+        timeout(Duration::ZERO, socket.read(&mut heard)).await.is_ok()
+    };
+    hears(&[OPENING, &begin(1, "/never")].concat()).await;
+    for piece in frame(0, 0, 1, &[0; 59_000]).chunks(1500) {
+        assert!(hears(piece).await);
+    }
+    assert!(!hears(&frame(0, 0, 1, &[0; 5])).await);
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_client_that_breaks_a_rule_is_told_which() {
     let (never, widest) = (begin(1, "/never"), 0x7fff_ffff_u32.to_be_bytes());
