@@ -67,6 +67,9 @@ func (k *call) isWrite() bool { return k.request.GetBatch() != nil }
 func (k *call) isLarge() bool { return k.size > largeBytes }
 func (k *call) isProbe() bool { return k.done == nil }
 
+// isMiddling reports whether enough such calls would crowd the stream.
+func (k *call) isMiddling() bool { return k.size > scoutBytes && !k.isLarge() }
+
 // patience is shorter for a probe, which stands for a call that has waited already.
 func (k *call) patience() time.Duration {
 	if k.isProbe() {

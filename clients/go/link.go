@@ -48,6 +48,8 @@ type link struct {
 	bulk   *bulk
 
 	outbox              []*call
+	crowd               []*call // Middling calls that found no room in the window.
+	window              window
 	pingIsDue           bool
 	inFlight, followers int
 	forwardingUntil     time.Time
@@ -85,7 +87,8 @@ func (l *link) isFailing() bool { return l.failed.After(l.served) }
 
 // isBehind reports whether the node is working through a queue, and has yet to come to a call.
 func (l *link) isBehind(k *call, now time.Time) bool {
-	return k.request.Tag > l.newestServed && l.isServing(now)
+	isInCrowd := k.place == queued && k.isMiddling() && l.isAnswering()
+	return isInCrowd || k.request.Tag > l.newestServed && l.isServing(now)
 }
 
 func (l *link) isServing(now time.Time) bool { return now.Sub(l.served) < patience }
@@ -110,7 +113,7 @@ func (l *link) hear(now time.Time) {
 // lose makes the link take no calls until the node is heard from.
 func (l *link) lose(cause error) {
 	isNews := l.lost == nil
-	l.lost, l.outbox = cause, nil
+	l.lost, l.outbox, l.crowd = cause, nil, nil
 	if isNews {
 		l.endAlive()
 		l.client.evacuate(l)
@@ -186,12 +189,16 @@ func (l *link) receive(ctx context.Context) error {
 				return
 			}
 			if l.store == nil {
-				l.store = store
+				l.store, l.window = store, newWindow()
 				go l.transmit(ctx, stream)
 			}
 			now := time.Now()
 			l.hear(now)
 			l.inFlight -= len(message.Replies)
+			if len(message.Replies) == 0 {
+				l.window.onAnswer(now)
+				signal(l.wake)
+			}
 			for _, reply := range message.Replies {
 				c.onReply(l, reply, now)
 			}
@@ -233,17 +240,25 @@ func (l *link) transmit(ctx context.Context, stream pb.Store_StreamClient) {
 func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
 	var calls []*pb.Call
 	deadline := now
-	for size := 0; size < messageBytes && len(l.outbox) > 0; {
-		k := l.outbox[0]
-		l.outbox[0], l.outbox = nil, l.outbox[1:]
+	l.pingIsDue = l.pingIsDue || l.window.wantsPing()
+	for size, pingsFirst := 0, l.window.wantsPing(); size < messageBytes && !pingsFirst; {
+		k := l.nextCall()
+		if k == nil {
+			break
+		}
 		switch {
 		case k.place != queued || k.link != l: // It finished, or moved, while it waited.
 		case k.isLarge():
 			l.sendLarge(k, now)
+		case k.isMiddling() && !l.window.hasRoom():
+			l.crowd = append(l.crowd, k)
 		case k.unansweredOn == l.store: // That copy will be answered, and another would only queue behind it.
 			k.place, k.due = sent, now.Add(k.patience())
 		default:
 			k.place, k.due, k.unansweredOn = sent, now.Add(k.patience()), l.store
+			if k.isMiddling() {
+				l.window.onSent(k.size, now)
+			}
 			if calls, size = append(calls, k.request), size+k.size; k.deadline.After(deadline) {
 				deadline = k.deadline
 			}
@@ -252,7 +267,21 @@ func (l *link) nextMessage(now time.Time) *pb.StreamRequest {
 	if len(calls) == 0 && !l.pingIsDue {
 		return nil
 	}
-	l.inFlight += len(calls)
-	l.pingIsDue = l.pingIsDue && len(calls) > 0
+	if l.inFlight += len(calls); len(calls) == 0 {
+		l.pingIsDue = false
+		l.window.onPing(now)
+	}
 	return &pb.StreamRequest{Calls: calls, TimeoutMs: uint32(min(max(deadline.Sub(now).Milliseconds(), 1), 1<<31))}
+}
+
+// nextCall takes the oldest that may be looked at, or returns nil.
+func (l *link) nextCall() (k *call) {
+	queue := &l.outbox
+	if len(l.crowd) > 0 && l.window.hasRoom() {
+		queue = &l.crowd
+	}
+	if len(*queue) > 0 {
+		k, (*queue)[0], *queue = (*queue)[0], nil, (*queue)[1:]
+	}
+	return k
 }

@@ -81,6 +81,11 @@ class Call:
     def is_large(self) -> bool:
         return self.size > LARGE_BYTES
 
+    @property
+    def is_middling(self) -> bool:
+        """Enough such calls would crowd the stream."""
+        return SCOUT_BYTES < self.size <= LARGE_BYTES
+
     def abandon_attempt(self) -> None:
         """Stops waiting for the present attempt. A small one may still succeed."""
         if self.place == SENT:

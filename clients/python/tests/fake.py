@@ -13,6 +13,7 @@ class FakeNode:
         self.commit, self.has_quorum, self.epoch = commit, True, 0
         self.replicas = [1, 0, 0]
         self.accepted = 0  # Calls.
+        self.sizes = []  # Of each.
 
     async def __aenter__(self):
         loop = asyncio.get_running_loop()
@@ -36,6 +37,7 @@ class FakeNode:
             error = pb.Error(outcome=pb.Error.NOT_APPLIED, reason=pb.Error.NO_QUORUM)
             return pb.Reply(tag=call.tag, error=error), 0
         self.accepted += 1
+        self.sizes.append(call.ByteSize())
         if call.HasField("read"):
             return pb.Reply(tag=call.tag, read=pb.ReadReply()), self.commit
         return pb.Reply(tag=call.tag, write=pb.WriteReply(version=call.tag)), self.commit

@@ -83,3 +83,9 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
             node.replicas = [7, 8, 9]
             async with flotilla.AsyncClient(node.addr) as client:
                 await client.append("room", "log", "hello")
+
+    async def test_a_small_call_does_not_wait_behind_a_crowd_of_larger_ones(self):
+        async with FakeNode() as node, flotilla.AsyncClient(node.addr) as client:
+            sizes = [8000] * 100 + [5]
+            await asyncio.gather(*(client.append("room", "log", bytes(size)) for size in sizes))
+            self.assertLess(node.sizes.index(min(node.sizes)), 50)

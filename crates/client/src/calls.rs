@@ -68,6 +68,11 @@ impl<T> Call<T> {
         self.encoded.len() <= SCOUT_BYTES
     }
 
+    /// Enough of them would crowd the stream.
+    pub fn is_middling(&self) -> bool {
+        !self.may_scout() && !self.is_large()
+    }
+
     pub fn is_probe(&self) -> bool {
         self.token.is_none()
     }

@@ -34,6 +34,7 @@ mod pipeline;
 mod retry;
 mod routes;
 mod unary;
+mod window;
 
 pub use client::Client;
 pub use flotilla_proto::{Request, Response};

@@ -42,6 +42,16 @@ async fn concurrent_calls_share_messages() {
 }
 
 #[tokio::test]
+async fn a_small_call_does_not_wait_behind_a_crowd_of_larger_ones() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    let sizes = [8000; 100].into_iter().chain([5]);
+    let positions = join_all(sizes.map(|size| client.append("room", "log", vec![0; size]))).await;
+    let positions = Vec::from_iter(positions.into_iter().map(Result::unwrap));
+    assert!(positions[100] < positions[99], "{positions:?}");
+}
+
+#[tokio::test]
 async fn a_write_whose_reply_is_lost_takes_effect_once() {
     let cluster = Cluster::start();
     cluster.state().script.push_back(Step::ApplyAndHangUp);

@@ -209,7 +209,7 @@ impl<T> Pipeline<T> {
 
     fn on_event(&mut self, event: Event, now: Instant) {
         match event {
-            Event::Opened(node, open) => self.nodes.on_opened(node, open),
+            Event::Opened(node, open) => self.nodes.on_opened(node, open, now),
             Event::Replies(node, StreamReply { replies, routes_version, .. }) => {
                 self.nodes.on_replies(node, replies.len(), routes_version, now);
                 self.on_replies(node, replies, now);

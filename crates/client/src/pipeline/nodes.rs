@@ -215,9 +215,9 @@ impl Nodes {
         silent
     }
 
-    pub fn on_opened(&mut self, node: NodeId, open: Open) {
+    pub fn on_opened(&mut self, node: NodeId, open: Open, now: Instant) {
         if let Some(link) = self.links.get_mut(&node) {
-            link.on_opened(open);
+            link.on_opened(open, now);
         }
     }
 
