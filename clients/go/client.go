@@ -141,8 +141,8 @@ func (c *Client) locked(step func()) {
 	step()
 }
 
-func (c *Client) after(pause time.Duration, step func()) {
-	time.AfterFunc(pause, func() { c.locked(step) })
+func (c *Client) after(pause time.Duration, step func()) *time.Timer {
+	return time.AfterFunc(pause, func() { c.locked(step) })
 }
 
 // dial makes a connection of its own each time, so that a new attempt never inherits a dead socket

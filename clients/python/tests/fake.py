@@ -27,9 +27,8 @@ class FakeNode:
 
     def routes(self):
         nodes, replicas = [pb.NodeAddress(id=1, addr=self.addr)], self.replicas
-        return pb.RoutesReply(
-            cluster_id=1, version=1, shard_count=1, equal_shards=1, nodes=nodes, replicas=replicas
-        )
+        shards = {"shard_count": len(replicas) // 3, "equal_shards": len(replicas) // 3}
+        return pb.RoutesReply(cluster_id=1, version=1, nodes=nodes, replicas=replicas, **shards)
 
     def answer(self, call):
         """Returns the reply, and how long it takes."""

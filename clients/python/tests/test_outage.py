@@ -89,3 +89,12 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
             sizes = [8000] * 100 + [5]
             await asyncio.gather(*(client.append("room", "log", bytes(size)) for size in sizes))
             self.assertLess(node.sizes.index(min(node.sizes)), 50)
+
+    async def test_writes_to_many_shards_resume_as_soon_as_a_long_outage_ends(self):
+        async with FakeNode() as node:
+            node.replicas, node.has_quorum = [1, 0, 0] * 400, False
+            async with flotilla.AsyncClient(node.addr) as client:
+                writes = asyncio.gather(*(client.append(str(it), "log", "hi") for it in range(400)))
+                await asyncio.sleep(3)
+                node.has_quorum = True
+                await asyncio.wait_for(writes, 0.7)

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed, Options};
-use flotilla_known_issue::known_issue;
 use flotilla_types::{Limit, Token};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
@@ -165,7 +164,6 @@ async fn steady_callers_resume_after_an_outage_that_outlasts_their_timeout() {
 }
 
 #[tokio::test]
-#[known_issue("A restart of every node uses most of the 5 s", sometimes)]
 async fn writes_to_many_shards_resume_as_soon_as_a_long_outage_ends() {
     let cluster = Cluster::start();
     cluster.state().replicas = [1, 2, 3].repeat(400);
