@@ -53,6 +53,7 @@ type call struct {
 	due                 time.Time          // Likewise: when it is next looked at.
 	stopUnary           context.CancelFunc // For an attempt that is not on a stream.
 	ignoredBy           *link              // The last that left it unanswered.
+	doubts              *link              // For a probe that asks whether this node has been deposed. It is dropped if it fails.
 	unansweredOn        pb.StoreClient     // The stream that has been given it and has yet to answer.
 	failures, redirects int
 	// An attempt may have been applied. Only the write's outcome ends the doubt.
@@ -164,8 +165,12 @@ func (c *Client) onReply(l *link, reply *pb.Reply, now time.Time) {
 	case failure == nil: // A success is good even from an attempt that we had given up on.
 		l.served, l.newestServed = now, max(l.newestServed, reply.Tag)
 		c.budget.earn(retriesPerSuccess)
-		c.finish(k, reply, nil)
+		if c.finish(k, reply, nil); k.doubts != nil {
+			c.leaders[k.shard] = l.addr
+		}
 		c.endSearch(k.shard, l.addr, now)
+	case k.doubts != nil:
+		c.onOpinion(k, failure)
 	// This can be an abandoned attempt's failure, in place of the present one's, only if the call is
 	// already in doubt. So a mix-up costs a retry, and never a false "not applied".
 	case k.place == sent && k.link == l:

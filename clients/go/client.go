@@ -84,7 +84,8 @@ type Client struct {
 	links    map[string]*link // By address.
 	calls    map[uint64]*call // By tag.
 	lastTag  uint64
-	searches map[int]*search // By shard.
+	searches map[int]*search   // By shard.
+	doubted  map[int]time.Time // The shards whose leader was lately doubted, and when.
 	// When a long search last succeeded, which gives the others hope.
 	recovered time.Time
 	budget    budget
@@ -108,6 +109,7 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 		links:       map[string]*link{},
 		calls:       map[uint64]*call{},
 		searches:    map[int]*search{},
+		doubted:     map[int]time.Time{},
 		budget:      retriesPerSecond,
 	}
 	// Seeds that lose the race may still be using the other client.

@@ -53,9 +53,6 @@ func (n *starvedNode) Stream(stream pb.Store_StreamServer) error {
 
 // The starved node has a hundred writes that it committed before it was deposed, and has yet to answer.
 func TestAWriteLeavesANodeThatAnswersOnlyOldCalls(t *testing.T) {
-	if knownIssue(t, "The Go client stays with a starved node", sometimes) {
-		return
-	}
 	successor, _ := startSlowNode(t, 0)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	check(t, err)

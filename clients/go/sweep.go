@@ -5,7 +5,10 @@ package flotilla
 import (
 	"context"
 	"fmt"
+	"maps"
 	"time"
+
+	"flotilla/clients/go/internal/pb"
 )
 
 const (
@@ -35,12 +38,15 @@ func (c *Client) watch() {
 // sweep returns when to sweep again.
 func (c *Client) sweep(now time.Time) time.Time {
 	next := c.endSearchesForSlowLeaders(now, now.Add(min(recheckPause, c.options.Timeout)))
+	maps.DeleteFunc(c.doubted, func(_ int, since time.Time) bool { return now.Sub(since) >= patience/2 })
 	for _, k := range c.calls {
 		due := k.deadline
 		if (k.place == sent || k.place == queued) && k.due.Before(due) {
 			due = k.due
 		}
 		switch {
+		case k.doubts != nil && !now.Before(due):
+			c.finish(k, nil, nil)
 		case !now.Before(k.deadline):
 			c.expire(k, context.DeadlineExceeded)
 		case !now.Before(due):
@@ -65,6 +71,7 @@ func (c *Client) recheck(k *call, now time.Time) {
 		k.abandonAttempt()
 		c.route(k)
 	case k.link.isBehind(k, now):
+		c.doubt(k, now)
 	case isScout || !stays && c.budget.spend():
 		k.abandonAttempt()
 		k.unansweredOn = nil
@@ -75,11 +82,41 @@ func (c *Client) recheck(k *call, now time.Time) {
 	}
 }
 
+// doubt asks another replica, since a node that works through old calls may have been deposed meanwhile,
+// and not know. If that leads to a new leader, the calls move when they are next looked at.
+func (c *Client) doubt(k *call, now time.Time) {
+	if _, lately := c.doubted[k.shard]; lately {
+		return
+	}
+	var others []*link
+	for _, addr := range c.routes.replicas(k.shard) {
+		if l := c.usable(addr); l != nil && l != k.link {
+			others = append(others, l)
+		}
+	}
+	if len(others) > 0 && c.budget.spend() {
+		probe := c.probeFor(k)
+		probe.doubts, c.doubted[k.shard] = k.link, now
+		pick(others).enqueue(probe)
+	}
+}
+
+// onOpinion has such a probe follow one hint, unless that names the node that it doubts.
+func (c *Client) onOpinion(probe *call, failure *pb.Error) {
+	probe.redirects++
+	hint := c.routes.addrs[failure.Leader]
+	if probe.redirects > 1 || hint == probe.doubts.addr || !c.send(probe, hint) {
+		c.finish(probe, nil, nil)
+	}
+}
+
 // evacuate takes back the calls that were given to a node that is now lost. A large one that is on its
 // way stays, as it may be the cause of the silence, and its probes will tell.
 func (c *Client) evacuate(l *link) {
 	for _, k := range c.calls {
-		if k.link == l && (k.place == queued || k.place == sent && !k.isLarge()) {
+		if k.link == l && k.doubts != nil {
+			c.finish(k, nil, nil)
+		} else if k.link == l && (k.place == queued || k.place == sent && !k.isLarge()) {
 			k.abandonAttempt()
 			c.hold(k, l.addr)
 		}

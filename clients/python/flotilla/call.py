@@ -56,6 +56,8 @@ class Call:
     due = 0.0  # Likewise: when it is next looked at.
     unary: asyncio.Task[pb.Reply] | None = None  # An attempt that is not on a stream.
     ignored_by: "Link | None" = None  # The last that left it unanswered.
+    # For a probe that asks whether this node has been deposed. It is dropped if it fails.
+    doubts: "Link | None" = None
     unanswered_on: object = None  # The stream that has been given it and has yet to answer.
     in_doubt = False  # An attempt may have been applied. Only the write's outcome ends the doubt.
     failure, failed_at = pb.Error(reason=pb.Error.UNSPECIFIED), ""  # The last, and its address.

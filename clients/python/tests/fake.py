@@ -11,7 +11,7 @@ from flotilla.v1 import store_pb2 as pb
 class FakeNode:
     def __init__(self, commit=0.0):
         self.commit, self.has_quorum, self.epoch = commit, True, 0
-        self.replicas = [1, 0, 0]
+        self.replicas, self.others = [1, 0, 0], []
         self.accepted = 0  # Calls.
         self.sizes = []  # Of each.
 
@@ -26,7 +26,8 @@ class FakeNode:
         self.server.close()
 
     def routes(self):
-        nodes, replicas = [pb.NodeAddress(id=1, addr=self.addr)], self.replicas
+        addrs, replicas = [node.addr for node in (self, *self.others)], self.replicas
+        nodes = [pb.NodeAddress(id=id, addr=addr) for id, addr in enumerate(addrs, 1)]
         shards = {"shard_count": len(replicas) // 3, "equal_shards": len(replicas) // 3}
         return pb.RoutesReply(cluster_id=1, version=1, nodes=nodes, replicas=replicas, **shards)
 

@@ -98,3 +98,14 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                 await asyncio.sleep(3)
                 node.has_quorum = True
                 await asyncio.wait_for(writes, 0.7)
+
+    async def test_a_write_leaves_a_node_that_answers_only_old_calls(self):
+        class Starved(FakeNode):
+            def answer(self, call):
+                return super().answer(call)[0], self.accepted / 2
+
+        async with Starved() as starved, FakeNode() as successor:
+            starved.replicas, starved.others = [1, 2, 0], [successor]
+            async with flotilla.AsyncClient(starved.addr) as client:
+                writes = asyncio.gather(*(client.append("room", "log", "hi") for _ in range(40)))
+                await asyncio.wait_for(writes, 5)

@@ -50,6 +50,8 @@ pub struct Call<T> {
     pub redirects: u8,
     /// The last node that left it unanswered, or 0.
     pub ignored_by: NodeId,
+    /// For a probe that asks whether this node has been deposed. It is dropped if it fails.
+    pub doubts: Option<NodeId>,
     /// The stream that has been given it and has yet to answer, or 0.
     pub unanswered_on: u32,
     /// The attempt under way, if it is not on a stream.

@@ -65,6 +65,25 @@ async fn a_call_that_a_live_node_sits_on_is_tried_again() {
     assert_eq!(append(&cluster.client(PATIENT).await).await, Ok(10));
 }
 
+/// As a node that is starved of CPU does, with what it committed before it was deposed.
+#[tokio::test]
+async fn a_write_leaves_a_node_that_answers_only_old_calls() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    let mut writes = Vec::new();
+    for count in 1..=40 {
+        let client = client.clone();
+        cluster.state().delay = HASTY / 2 * count;
+        writes.push(tokio::spawn(async move { append(&client).await }));
+        while cluster.state().log.len() < count as usize {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+    }
+    cluster.state().leader = 2;
+    cluster.state().delay = Duration::ZERO;
+    assert_eq!(timeout(5 * HASTY, writes.pop().unwrap()).await.unwrap().unwrap(), Ok(400));
+}
+
 #[tokio::test]
 async fn after_an_unknown_attempt_only_the_outcome_ends_the_doubt() {
     let guard_failed = Error::GuardFailed { guard: 0, version: None };

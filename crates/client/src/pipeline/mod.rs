@@ -58,6 +58,8 @@ pub struct Pipeline<T> {
     events: mpsc::Receiver<Event>,
     calls: Calls<T>,
     searches: HashMap<ShardId, Search>,
+    /// The shards whose leader was lately doubted, and when.
+    doubted: HashMap<ShardId, Instant>,
     /// When a long search last succeeded, which gives the others hope.
     recovered: Instant,
     budget: Budget,
@@ -95,6 +97,7 @@ impl<T> Pipeline<T> {
             events,
             calls: Calls::new(),
             searches: HashMap::default(),
+            doubted: HashMap::default(),
             recovered: now,
             budget: Budget::new(),
             timers: BinaryHeap::new(),
@@ -151,6 +154,7 @@ impl<T> Pipeline<T> {
             failures: 0,
             redirects: 0,
             ignored_by: NodeId(0),
+            doubts: None,
             unanswered_on: 0,
             unary: None,
             is_write,
@@ -248,15 +252,19 @@ impl<T> Pipeline<T> {
     fn on_reply(&mut self, node: NodeId, reply: v1::Reply, now: Instant) {
         let tag = Tag(reply.tag);
         let Some(call) = self.calls.get(tag) else { return };
-        let shard = call.shard;
+        let (shard, doubts) = (call.shard, call.doubts);
         call.unanswered_on = 0;
         match reply.result.map_or(Err(Error::Interrupted), Response::try_from) {
             // A success is good even from an attempt that we had given up on.
             Ok(response) => {
                 self.budget.on_success();
                 self.finish(tag, Ok(response));
+                if doubts.is_some() {
+                    self.nodes.set_leader(shard, node);
+                }
                 self.end_search(shard, node, now);
             }
+            Err(error) if doubts.is_some() => self.on_opinion(tag, error, now),
             // This can only be an abandoned attempt's error, in place of the present one's, if the
             // call is already in doubt. So a mix-up costs a retry, and never a false "not applied".
             Err(error) if matches!(call.place, Place::Sent(to, _) if to == node) => {

@@ -127,6 +127,14 @@ impl Nodes {
         None
     }
 
+    /// Any replica that is usable, other than `but`.
+    pub fn another_replica(&mut self, shard: ShardId, but: NodeId, now: Instant) -> Option<NodeId> {
+        let replicas = self.routes.replicas(shard).to_vec().into_iter();
+        replicas
+            .filter(|&node| node != but && self.usable(node, now).is_some())
+            .choose(&mut rand::rng())
+    }
+
     /// A node or seed that holds no replica of `shard` and could forward its calls, if that may help.
     fn gateway(&mut self, shard: ShardId, now: Instant) -> Option<NodeId> {
         if !self.has_replica_out_of_reach(shard, now) {

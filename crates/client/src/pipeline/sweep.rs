@@ -1,10 +1,10 @@
 //! Calls that have had no answer: when to wait, when to ask elsewhere, and when to give up.
 
-use flotilla_types::{Error, NodeId};
+use flotilla_types::{Error, NodeId, ShardId};
 use tokio::time::Instant;
 
 use super::Pipeline;
-use crate::calls::{Call, Place, Tag};
+use crate::calls::{Call, PATIENCE, Place, Tag};
 use crate::link::Link;
 use crate::unary::RECHECK;
 
@@ -19,6 +19,10 @@ impl<T> Pipeline<T> {
         };
         for tag in self.calls.select(there) {
             let Some(call) = self.calls.get(tag) else { continue };
+            if call.doubts.is_some() {
+                self.calls.remove(tag);
+                continue;
+            }
             call.abandon_attempt();
             self.hold(tag, node, now);
         }
@@ -37,10 +41,12 @@ impl<T> Pipeline<T> {
             due <= now
         });
         self.next_sweep = next_sweep;
+        self.doubted.retain(|_, since| now < *since + PATIENCE / 2);
 
         for tag in overdue {
             let Some(call) = self.calls.get(tag) else { continue };
             match call.place {
+                _ if call.doubts.is_some() => _ = self.calls.remove(tag),
                 Place::Sent(node, _) if now < call.deadline => self.recheck(tag, node, now),
                 _ => self.expire(tag, now),
             }
@@ -64,7 +70,7 @@ impl<T> Pipeline<T> {
             return self.route(tag, shard, now);
         }
         if self.nodes.link(node).is_some_and(|link| link.is_behind(tag, now)) {
-            return;
+            return self.doubt(tag, shard, node, now);
         }
         if is_scout || (!stays && self.budget.try_spend()) {
             call.abandon_attempt();
@@ -74,6 +80,31 @@ impl<T> Pipeline<T> {
         } else if stays && search.is_none() && (is_large || self.budget.try_spend()) {
             let probe = self.probe_for(tag, None);
             self.route(probe, shard, now);
+        }
+    }
+
+    /// A node that works through old calls may have been deposed meanwhile, and not know. So another
+    /// replica is asked. If that leads to a new leader, the calls move when they are next looked at.
+    fn doubt(&mut self, tag: Tag, shard: ShardId, node: NodeId, now: Instant) {
+        if !self.doubted.contains_key(&shard)
+            && let Some(other) = self.nodes.another_replica(shard, node, now)
+            && self.budget.try_spend()
+        {
+            self.doubted.insert(shard, now);
+            let probe = self.probe_for(tag, None);
+            self.calls.get(probe).expect("it is new").doubts = Some(node);
+            self.send(probe, other, now);
+        }
+    }
+
+    /// Such a probe follows one hint, unless that names the node that it doubts.
+    pub(super) fn on_opinion(&mut self, tag: Tag, error: Error, now: Instant) {
+        let Some(probe) = self.calls.get(tag) else { return };
+        probe.redirects += 1;
+        let may_follow = |leader| probe.redirects == 1 && probe.doubts != Some(leader);
+        match error {
+            Error::NotLeader { leader: Some(it) } if may_follow(it) && self.send(tag, it, now) => {}
+            _ => _ = self.calls.remove(tag),
         }
     }
 
