@@ -3,6 +3,7 @@ package flotilla_test
 import (
 	"context"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -74,4 +75,56 @@ func TestAWriteLeavesANodeThatAnswersOnlyOldCalls(t *testing.T) {
 	defer cancel()
 	_, err = client.Append(ctx, "room", "messages", nil)
 	check(t, err)
+}
+
+// A candidate keeps each call for a second, and then turns it away.
+type candidate struct {
+	starvedNode
+	waiting atomic.Int64
+}
+
+func (n *candidate) Stream(stream pb.Store_StreamServer) error {
+	var sending sync.Mutex
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		var replies []*pb.Reply
+		for _, call := range message.Calls {
+			replies = append(replies, &pb.Reply{Tag: call.Tag, Result: &pb.Reply_Error{Error: &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_NOT_LEADER}}})
+		}
+		n.waiting.Add(int64(len(replies)))
+		time.AfterFunc(time.Duration(min(len(replies), 1))*time.Second, func() {
+			sending.Lock()
+			defer sending.Unlock()
+			n.waiting.Add(-int64(len(replies)))
+			stream.Send(&pb.StreamReply{Replies: replies})
+		})
+	}
+}
+
+func TestAWriteWaitsAtEveryReplicaWhileAnElectionIsSlow(t *testing.T) {
+	var nodes [2]candidate
+	for i := range nodes {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		nodes[i].addr, nodes[1-i].successor = listener.Addr().String(), listener.Addr().String()
+		server := grpc.NewServer()
+		pb.RegisterStoreServer(server, &nodes[i])
+		go server.Serve(listener)
+		defer server.Stop()
+	}
+	client, err := flotilla.Connect(t.Context(), []string{nodes[0].addr}, flotilla.Options{})
+	check(t, err)
+	defer client.Close()
+	for range 10 {
+		go client.Append(t.Context(), "room", "messages", nil)
+	}
+	time.Sleep(1500 * time.Millisecond) // By then they have all been turned away, and are held.
+	for end := time.Now().Add(7 * time.Second); nodes[0].waiting.Load() == 0 || nodes[1].waiting.Load() == 0; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("only one has a write at a time")
+		}
+	}
 }

@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import time
 import unittest
 
 import flotilla
 from fake import FakeNode
+from flotilla.v1 import store_pb2 as pb
 
 
 @contextlib.asynccontextmanager
@@ -109,3 +111,22 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
             async with flotilla.AsyncClient(starved.addr) as client:
                 writes = asyncio.gather(*(client.append("room", "log", "hi") for _ in range(40)))
                 await asyncio.wait_for(writes, 5)
+
+    async def test_a_write_waits_at_every_replica_while_an_election_is_slow(self):
+        asked, together = {}, asyncio.Event()
+
+        class Candidate(FakeNode):
+            def answer(self, call):
+                asked[self] = now = time.monotonic()
+                if len(asked) == 2 and now < min(asked.values()) + 0.5:
+                    together.set()
+                error = pb.Error(outcome=pb.Error.NOT_APPLIED, reason=pb.Error.NOT_LEADER)
+                return pb.Reply(tag=call.tag, error=error), 1
+
+        async with Candidate() as first, Candidate() as second:
+            first.replicas, first.others = [1, 2, 0], [second]
+            async with flotilla.AsyncClient(first.addr) as client:
+                appends = (client.append("room", "log", "hello") for _ in range(10))
+                calls = asyncio.gather(*appends, return_exceptions=True)
+                await asyncio.wait_for(together.wait(), 8)
+        await calls

@@ -201,6 +201,32 @@ async fn writes_to_many_shards_resume_as_soon_as_a_long_outage_ends() {
 }
 
 #[tokio::test]
+async fn a_write_waits_at_every_replica_while_an_election_is_slow() {
+    let cluster = Cluster::start();
+    cluster.state().leader = 0;
+    let client = cluster.client(PATIENT).await;
+    let election = async {
+        while !cluster.state().calls.contains(&3) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        cluster.state().delay = HASTY;
+        tokio::time::sleep(HASTY / 2).await;
+        // A lone scout asks one replica in a second.
+        loop {
+            cluster.state().calls.clear();
+            tokio::time::sleep(HASTY / 2).await;
+            if [1, 2, 3].iter().all(|node| cluster.state().calls.contains(node)) {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        _ = append_many(&client, 10) => panic!("there is no leader"),
+        ended = timeout(PATIENT / 3, election) => ended.unwrap(),
+    }
+}
+
+#[tokio::test]
 async fn a_leader_that_only_the_client_cannot_reach_is_reached_through_a_follower() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;
