@@ -226,6 +226,11 @@ func (c *Client) redirect(k *call, l *link, hint string, now time.Time) {
 	switch {
 	case needsForwarding && l.isAnswering():
 		l.forward(k, now)
+		// A leader that answers is probably only slow, and other calls should not wait for this one.
+		if hintIsUseless && leader.isAnswering() && c.searches[k.shard] != nil {
+			c.endSearch(k.shard, l.addr, now)
+			c.leaders[k.shard] = hint
+		}
 	case k.redirects <= freeRedirects && c.send(k, hint):
 		c.leaders[k.shard] = hint
 	default:

@@ -128,3 +128,52 @@ func TestAWriteWaitsAtEveryReplicaWhileAnElectionIsSlow(t *testing.T) {
 		}
 	}
 }
+
+// A follower names node 1, and never answers what it is asked to forward.
+type follower struct {
+	starvedNode
+	asked chan struct{}
+}
+
+func (n *follower) Batch(ctx context.Context, _ *pb.BatchRequest) (*pb.WriteReply, error) {
+	n.asked <- struct{}{}
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func (n *follower) Stream(stream pb.Store_StreamServer) error {
+	for {
+		message, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		var replies []*pb.Reply
+		for _, call := range message.Calls {
+			replies = append(replies, &pb.Reply{Tag: call.Tag, Result: &pb.Reply_Error{Error: &pb.Error{Outcome: pb.Error_NOT_APPLIED, Reason: pb.Error_NOT_LEADER, Leader: 1}}})
+		}
+		stream.Send(&pb.StreamReply{Replies: replies})
+	}
+}
+
+func TestAWriteThatASlowLeaderKeepsHoldsUpNoLaterOne(t *testing.T) {
+	leader, _ := startSlowNode(t, time.Hour)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	other, server := &follower{starvedNode{addr: leader.addr, successor: listener.Addr().String()}, make(chan struct{}, 100)}, grpc.NewServer()
+	pb.RegisterStoreServer(server, other)
+	go server.Serve(listener)
+	defer server.Stop()
+	client, err := flotilla.Connect(t.Context(), []string{other.successor}, flotilla.Options{})
+	check(t, err)
+	defer client.Close()
+
+	go client.Append(t.Context(), "room", "messages", nil)
+	<-other.asked
+	before := leader.uncommitted.Load()
+	go client.Append(t.Context(), "room", "messages", nil)
+	for end := time.Now().Add(1500 * time.Millisecond); leader.uncommitted.Load() == before; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the later one is held")
+		}
+	}
+}

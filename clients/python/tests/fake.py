@@ -13,6 +13,7 @@ class FakeNode:
         self.commit, self.has_quorum, self.epoch = commit, True, 0
         self.replicas, self.others = [1, 0, 0], []
         self.accepted = 0  # Calls.
+        self.asked_to_forward = asyncio.Event()  # It never does.
         self.sizes = []  # Of each.
 
     async def __aenter__(self):
@@ -72,6 +73,8 @@ class Session(asyncio.Protocol):
         if self.headers[stream][":path"].endswith("/Routes"):
             self.send(stream, self.node.routes())
             return self.h2.send_headers(stream, [("grpc-status", "0")], end_stream=True)
+        if not self.headers[stream][":path"].endswith("/Stream"):
+            return self.node.asked_to_forward.set()
         calls = pb.StreamRequest.FromString(message).calls
         if not calls:
             self.send(stream, pb.StreamReply())

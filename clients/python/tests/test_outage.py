@@ -130,3 +130,18 @@ class OutageTest(unittest.IsolatedAsyncioTestCase):
                 calls = asyncio.gather(*appends, return_exceptions=True)
                 await asyncio.wait_for(together.wait(), 8)
         await calls
+
+    async def test_a_write_that_a_slow_leader_keeps_holds_up_no_later_one(self):
+        class Follower(FakeNode):
+            def answer(self, call):
+                error = pb.Error(outcome=pb.Error.NOT_APPLIED, reason=pb.Error.NOT_LEADER, leader=1)
+                return pb.Reply(tag=call.tag, error=error), 0
+
+        async with FakeNode(3600) as leader, Follower() as follower:
+            leader.replicas, leader.others = [1, 2, 0], [follower]
+            async with flotilla.AsyncClient(leader.addr) as client:
+                first = asyncio.gather(client.append("room", "log", "hi"), return_exceptions=True)
+                await asyncio.wait_for(follower.asked_to_forward.wait(), 10)
+                leader.commit = 0
+                await asyncio.wait_for(client.append("room", "log", "hi"), 1.5)
+        await first

@@ -227,6 +227,25 @@ async fn a_write_waits_at_every_replica_while_an_election_is_slow() {
 }
 
 #[tokio::test]
+async fn a_write_that_a_slow_leader_keeps_holds_up_no_later_one() {
+    let cluster = Cluster::start();
+    cluster.state().script.push_back(Step::Ignore);
+    cluster.state().delay_if_forwarded = PATIENT;
+    let client = cluster.client(PATIENT).await;
+    let later = async {
+        while cluster.state().forwarded == 0 {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        append(&client).await
+    };
+    tokio::select! {
+        biased;
+        position = later => assert_eq!(position, Ok(10)),
+        _ = append(&client) => panic!("the later one has waited"),
+    }
+}
+
+#[tokio::test]
 async fn a_leader_that_only_the_client_cannot_reach_is_reached_through_a_follower() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;

@@ -334,6 +334,15 @@ impl<T> Pipeline<T> {
         if needs_forwarding
             && self.nodes.usable(node, now).is_some_and(|link| link.forward(tag, call, now))
         {
+            // A leader that answers is probably only slow, and other calls should not wait for this one.
+            if let Some(leader) = hint
+                && self.searches.contains_key(&shard)
+                && self.nodes.link(leader).is_some_and(|it| it.is_answering())
+                && hint_is_useless
+            {
+                self.end_search(shard, node, now);
+                self.nodes.set_leader(shard, leader);
+            }
             return;
         }
         if let Some(leader) = hint

@@ -32,6 +32,8 @@ pub struct State {
     pub refusal: Option<Error>,
     /// How long each answer to a call takes.
     pub delay: Duration,
+    pub delay_if_forwarded: Duration,
+    pub forwarded: usize,
     /// What every node does with a follow, instead of serving it.
     pub on_follow: Option<Step>,
     /// Three for each shard.
@@ -222,6 +224,9 @@ store! {
 
     /// As if forwarded to the leader.
     async fn batch(&self, request: tonic::Request<v1::BatchRequest>) -> Reply<v1::WriteReply> {
+        let delay = self.cluster.state().delay_if_forwarded;
+        self.cluster.state().forwarded += 1;
+        tokio::time::sleep(delay).await;
         let call = v1::Call { tag: 0, request: Some(v1::call::Request::Batch(request.into_inner())) };
         match self.cluster.state().apply(Request::try_from(call).unwrap()) {
             v1::reply::Result::Write(reply) => Ok(tonic::Response::new(reply)),
