@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_types::limits::VALUE_BYTES;
@@ -210,15 +211,14 @@ async fn first_message_of_tls(cluster: &Cluster) -> Vec<u8> {
     hello
 }
 
-#[tokio::test]
-async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out() {
+async fn assert_a_client_gets_in_during_a_flood_from(address: [u8; 4], patience: &str) {
     let cluster = secured_victim("memory = '128 MiB'").await;
     let hello = first_message_of_tls(&cluster).await;
     let tries = Cell::new(0);
     let attack = async |_| loop {
         tries.set(tries.get() + 1);
         let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 2], 0).into()).unwrap();
+        socket.bind((address, 0).into()).unwrap();
         socket.set_zero_linger().unwrap();
         if let Ok(mut socket) = socket.connect(cluster.addr(0).parse().unwrap()).await {
             _ = socket.write_all(&hello).await;
@@ -227,12 +227,23 @@ async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out()
     };
     let visit = async {
         eventually("the flood has spent its allowance", async || tries.get() > 3000).await;
-        cluster.run("put lobby topic boats").await.text();
+        cluster.run(&format!("put lobby topic boats --timeout {patience}")).await.text();
     };
     tokio::select! {
         _ = join_all((0..300).map(attack)) => {}
         () = visit => {}
     }
+}
+
+#[tokio::test]
+async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out() {
+    assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 2], "10s").await;
+}
+
+#[tokio::test]
+#[known_issue("A flood of handshakes keeps out new connections that look like it", sometimes)]
+async fn nor_does_one_from_its_own_address() {
+    assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 1], "5s").await;
 }
 
 /// A stranger sends the same first message again and again, which costs it no arithmetic.

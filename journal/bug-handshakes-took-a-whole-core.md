@@ -1,0 +1,26 @@
+# A stranger's handshakes took a whole thread
+
+**How it showed.** Replaying the first message of TLS on eight connections kept a secured node's front thread busy.
+
+**Cause.** Each handshake ran as it came, and costs the node far more than whoever replays it.
+
+**Fix.** Each step is charged its CPU time, out of a sixteenth of a core, and gets it back if credentials follow. So honest clients hardly draw on it. When it is spent, addresses take turns,
+and those that have shown credentials have a second allowance. No handshake begins behind 96 that wait, or a crowd of honest ones would all time out half done, and never be paid back.
+Provisional connections now give way by address too, since those that wait would have pushed out everyone else's.
+
+One run of 4 s each, on a node of two cores, before and after:
+
+| Flood | The node's cores | Longest write of a connected client | Longest for a new client |
+|---|---|---|---|
+| 8 connections, from another address | 1.01, 0.16 | 29 ms, 15 ms | 53 ms, 18 ms |
+| 1,000, from another address | 1.00, 0.95 | 0.9 s, 0.2 s | 4.3 s, 0.5 s |
+| 1,000, from 1,000 addresses | 1.00, 0.95 | 0.7 s, 0.2 s | 8.4 s, 0.6 s |
+| 8, from the client's own address | 1.02, 0.14 | 22 ms, 5 ms | 49 ms, 0.8 s |
+| 1,000, from the client's own address | 1.00, 0.96 | 0.9 s, 0.2 s | 8.7 s, over 10 s |
+
+**Tests.** `strangers::a_strangers_handshakes_take_a_small_share_of_a_core`, `a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out`, and those in `limits`.
+
+**Cost.** A new client that shares a flood's address waits longer than before.
+
+**What is left.** That is a known issue: before its handshake, nothing but the address tells a client from the flood. And a thread can still be kept busy with accepting and hanging up, 17,000 times
+a second, though connected clients get their turns between those.
