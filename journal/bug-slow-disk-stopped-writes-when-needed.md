@@ -9,10 +9,10 @@
 2. *It counted a page of log for every batch*, though hundreds shared a sync. It now counts what each sync wrote, after a restart too.
 3. *Checkpoints, compactions and new segments synced as they pleased*, and each of the log's syncs waited behind theirs. While a neighbour is down or slow, they now take turns (`disk/sync_turns.rs`).
 4. *The log waited for new segments*, once for 8 s, since making one takes five flushes and there was one to spare. Up to 8 MiB of them are now kept in stock. A slow disk fills one in steps of 4 MiB or four groups,
-   and leaves it short if the log is waiting. Nor does the log wait while old segments that are too small are deleted, which once took 13 s.
+   and leaves it short if the log is waiting. It also makes the next spare before it deletes old segments, for which the log once waited 13 s.
 
 **Tests.** The faults `slow-disk-beside-dead` and `long-slow-disk-beside-dead`. In `slow_disks`: `a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed` and
-`batches_that_share_a_slow_sync_count_only_for_what_it_writes`. Also `a_disk_that_turns_slow_has_spares_in_stock`, and the table in `sync_turns.rs`.
+`batches_that_share_a_slow_sync_count_only_for_what_it_writes`. Also `a_disk_that_turns_slow_has_spares_in_stock`, and the tests in `sync_turns.rs` and `pool.rs`.
 
 **What failed.** With the first three alone, flushes of 0.8 s still stalled shards for 11.5 s. Taking the log for idle whenever it was not in a sync let others in while its write waited for the file system's journal.
 
