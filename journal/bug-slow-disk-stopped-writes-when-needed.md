@@ -14,6 +14,8 @@
 **Tests.** The faults `slow-disk-beside-dead` and `long-slow-disk-beside-dead`. In `slow_disks`: `a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed` and
 `batches_that_share_a_slow_sync_count_only_for_what_it_writes`. Also `a_disk_that_turns_slow_has_spares_in_stock`, and the tests in `sync_turns.rs` and `pool.rs`.
 
+**Measured.** With flushes of 400 ms the longest stall is now 1.6 to 2.4 s: with the suite's small log, and with checkpoints of 128 MiB after 80 s at 12,000 large writes a second.
+
 **What failed.** With the first three alone, flushes of 0.8 s still stalled shards for 11.5 s. Taking the log for idle whenever it was not in a sync let others in while its write waited for the file system's journal.
 
 **Cost.** A slow follower is left behind sooner, and becomes log-only when it is needed. Its checkpoints then take longer, and so does saving the cluster map.

@@ -8,6 +8,7 @@
 entries and tells its leader so. It asks for more when a read ends and it is within its share, or the node has room. Shards that need no reads go on as before.
 
 **Test.** `resources::a_follower_with_slow_reads_bounds_the_backlog_of_all_its_shards_together`.
+In the run above the node now takes 140 MiB, and less disk space than the others.
 
 **Cost.** Such a follower is left behind sooner. If a shard already needs it when the node fills up, writes wait until the shard is down to its share or the node has room.
 A replica may exceed its share by one append.
