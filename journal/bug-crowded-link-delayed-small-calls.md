@@ -13,4 +13,5 @@ Small calls then waited 1.4 to 2.8 s in four runs.
 
 **Tests.** `a_small_call_does_not_wait_behind_a_crowd_of_larger_ones` in each library, `window::tests`, `a_client_whose_frame_trickles_in_keeps_hearing_that_the_server_is_there`, and the scenario.
 
-**Cost.** A ping for each message with 16 KiB of such calls. After a lull, a burst of them takes a few round trips to get going. A crowd of calls under 2 KiB is still first come, first served.
+**Cost.** A ping for each message with 16 KiB of such calls. After a lull, a burst of them takes a few round trips to get going.
+On loopback, 2,000 writes/s of 8 KB took as long as before; the highest rate was not measured. A crowd of calls under 2 KiB is still first come, first served.
