@@ -156,7 +156,7 @@ fn a_voter_replays_what_it_stored_while_its_snapshot_was_on_the_way_through_any_
         let sim = &mut Sim::new(Seed(steps), Shape::plain(3, 1));
         let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
         sim.run_for(secs(2));
-        append_many(sim, ROOM, 200);
+        append_many(sim, ROOM, 500);
         sim.start_load();
         sim.heal(&slow);
         let is_replaying =
