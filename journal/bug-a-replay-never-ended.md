@@ -8,4 +8,16 @@
 
 **Test.** `a_voter_with_slow_reads_becomes_complete_under_a_light_load`.
 
-**Cost.** A node may keep back up to `checkpoint_bytes` in all, and writes that again with each checkpoint. The segments that were stored before the replay began still take a read each.
+**Cost.** A node may keep back up to `checkpoint_bytes` in all, and writes that again with each checkpoint.
+
+## Beside a busy disk
+
+With `memory = "128 MiB"`, a log of 32 MiB and 300 MB in 12 shards, 9 shards were still a replica short after 90 s of load, and gaining nothing. There were three causes.
+
+1. [The log outran each snapshot](bug-busy-shard-was-never-refilled.md). With that mended, all snapshots had come after 54 s.
+2. Seven replicas then replayed their tails more slowly than they were written to. Each read of a tail opens every run of the engine's that holds some of it, and loads a whole segment from each, to return one.
+   A replay now takes as many consecutive segments in a read as its share of memory allows. In the next run every replay ended under the load.
+   The test is `a_tail_is_replayed_in_far_fewer_reads_than_it_has_segments`. The cost is up to four times `checkpoint_bytes` of memory, while replicas of every lane replay at once, and about 4 MiB for one.
+3. Snapshots go at about 3 MB/s there. Two shards were still short after 90 s, so that is still a known issue. The sender reads each chunk from about a hundred runs, and the receiver stages only 2 MiB between commits. Neither was changed.
+
+Each figure is from one run, on a busy machine.

@@ -30,8 +30,15 @@ The test is `writes_resume_though_the_third_is_congested_and_the_followers_disk_
 | When | Why |
 |---|---|
 | The disk is new, emptied or restored, and the third node is away | No fix is safe. The lost disk and the absent node may have acknowledged a write, and the two that are left cannot tell that from a run in which they did not |
-| The absent replica is log-only, or has not said that it is complete | A second skip would leave entries on one disk. Both would have to keep their logs and fill gaps from any peer, which is not modelled. Not tried |
+| The absent replica is log-only, or has not said that it is complete | A second skip leaves entries on one disk, as the model shows: `LeaderIgnoresItsDoubts` and `FollowerIgnoresItsDoubts`. See below |
 | The absent replica's disk is known to be lost | A rebase would acknowledge writes that one more lost disk takes away, as above |
-| The voters are changing | The model shows that a rebase then loses data: `RebaseWhileMembersChange` |
+| The voters are changing | The model shows that a rebase then loses data: `RebaseWhileMembersChange`. The second copy of what is skipped may be on the voter that is leaving |
 | The two are overloaded | A congested leader or follower takes no entries, rebased or not. If one is about as slow as a third that still takes entries, the rebase's own two syncs cost as much as waiting |
 | Neither has the current state | A write's outcome needs the state, and the tail that must be applied first has no bound |
+
+When the absent replica is log-only, the wait is the time to send what the other lacks: 85 MB took 4.2 s at 200 Mbit/s. It grew when gaps came to be filled from the log, probably since one scan
+fills all gaps together, where snapshots had made some shards complete early.
+
+That case has a fix on paper, which was not built. What the second voter would skip is in the absent one's tail. So it could skip once a checkpoint had saved its state beyond that tail's base, if a gap could
+be filled from a peer's stored tail, and `recover` could join a state and two tails. All three are new ways to lose a write. A follower's stale doubt could also be ended by the leader, if that kept each peer's last
+`Complete` and passed it on. That is safe, but takes a new message, and so a new version of the link protocol.

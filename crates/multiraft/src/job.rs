@@ -15,7 +15,7 @@ use crate::catch_up::{CatchUpRead, CatchUpReadDone};
 use crate::entries::EntryId;
 use crate::format::log_only::decode_segment;
 use crate::format::record::{Record, for_each_record};
-use crate::format::run::Run;
+use crate::format::run::{Run, RunBuilder};
 use crate::membership::ReplicaId;
 use crate::numbers::LogIndex;
 use crate::replica::Digested;
@@ -88,6 +88,8 @@ enum Work {
         to: ReplicaId,
         replica: SlotRange,
         after: LogIndex,
+        /// It reads further segments until it has this much. With 0 it reads one.
+        wanted_bytes: usize,
         view: Arc<dyn View>,
     },
     /// The entries that follow `after`, from batch `from` of the WAL on.
@@ -141,9 +143,10 @@ impl Job {
         to: ReplicaId,
         replica: SlotRange,
         after: LogIndex,
+        wanted_bytes: usize,
         view: Arc<dyn View>,
     ) -> Job {
-        Job(Work::Tail { shard, to, replica, after, view })
+        Job(Work::Tail { shard, to, replica, after, wanted_bytes, view })
     }
 
     pub(crate) fn logged(
@@ -205,8 +208,8 @@ impl Job {
                 Ok(step) => (Finished::Reread(shard, slot, Some(step)), None),
                 Err(error) => (Finished::Reread(shard, slot, None), Some((Some(shard), error))),
             },
-            Work::Tail { shard, to, replica, after, view } => {
-                match read_tail(replica, after, &*view) {
+            Work::Tail { shard, to, replica, after, wanted_bytes, view } => {
+                match read_tail(replica, after, wanted_bytes, &*view) {
                     Ok(found) => (Finished::Tail(shard, to, found), None),
                     Err(error) => (Finished::FailedTail(shard, to), Some((Some(shard), error))),
                 }
@@ -236,8 +239,27 @@ impl Job {
 fn read_tail(
     replica: SlotRange,
     after: LogIndex,
+    wanted_bytes: usize,
     view: &dyn View,
 ) -> Result<Option<(EntryId, Run)>, EngineError> {
+    let mut joined: Option<(EntryId, RunBuilder)> = None;
+    if wanted_bytes > 0 {
+        // An error counts only once the next segment cannot be found by itself either.
+        _ = TailSegment::scan(replica, after.next().0, view, |segment| {
+            let last = after + joined.as_ref().map_or(0, |(_, run)| run.len() as u64);
+            let follows = segment.first_index == last.next().0;
+            let found = if follows { decode_segment(&segment, last)? } else { None };
+            let Some((previous, entries)) = found else { return Ok(false) };
+            match &mut joined {
+                Some((_, run)) => run.extend(entries.as_slice()),
+                None => joined = Some((previous, entries.as_slice().into())),
+            }
+            Ok(joined.as_ref().is_some_and(|(_, run)| run.byte_len() < wanted_bytes))
+        });
+    }
+    if let Some((previous, run)) = joined {
+        return Ok(Some((previous, run.finish())));
+    }
     let segment = TailSegment::find(replica, after.next().0, view)?;
     Ok(segment.map(|it| decode_segment(&it, after)).transpose()?.flatten())
 }

@@ -37,6 +37,20 @@ impl TailSegment {
         Ok(found)
     }
 
+    /// Visits those that begin at or after `index`, in order, while `visit` returns true. Waits for the disk.
+    pub fn scan(
+        replica: SlotRange,
+        index: u64,
+        view: &dyn View,
+        mut visit: impl FnMut(TailSegment) -> Result<bool, EngineError>,
+    ) -> Result<(), EngineError> {
+        let range = key(replica, index)..key(replica, u64::MAX);
+        view.scan(&range, Direction::Forward, &mut |key, value| {
+            let first_index = u64::from_be_bytes(keys::suffix(key)?);
+            visit(TailSegment { replica, first_index, bytes: Bytes::copy_from_slice(value) })
+        })
+    }
+
     pub(crate) fn key(&self) -> Key {
         key(self.replica, self.first_index)
     }

@@ -98,7 +98,7 @@ impl Replica {
         (can_go_on && is_free).then_some(stopped.replay.read_at)
     }
 
-    /// Applies about one segment. Changes of membership were obeyed when they committed.
+    /// Applies about a chunk. Changes of membership were obeyed when they committed.
     pub(super) fn replay_tail(&mut self, env: &Env, out: &mut Outbox) {
         if self.replay_at(env).is_none_or(|due| due > env.now) {
             return;
