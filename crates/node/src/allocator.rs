@@ -41,10 +41,9 @@ const ALLOCATIONS_PER_TIDYING: c_long = 1_000_000;
 const BORROWING_TIME: Duration = Duration::from_secs(256);
 /// With this many, a turn misses the TLB so often that huge pages are worth their price.
 const REPLICAS_FOR_HUGE_PAGES: usize = 16_000;
-const HUGE_PAGE_KIB: c_long = 2048;
-const SMALL_RANGE_KIB: c_long = 64;
+/// Returning part of a huge page splits it, but what is kept would be taken from the rows for good.
+const LEAST_RETURNED_KIB: c_long = 64;
 
-static USES_HUGE_PAGES: AtomicBool = AtomicBool::new(false);
 /// False if whoever started the process had turned them off.
 static HUGE_PAGES_POSTPONED: AtomicBool = AtomicBool::new(false);
 
@@ -66,7 +65,6 @@ pub fn postpone_huge_pages() {
 pub fn prepare_for(replicas: usize) {
     if replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed) {
         allow_huge_pages(true);
-        USES_HUGE_PAGES.store(true, Relaxed);
     }
 }
 
@@ -103,10 +101,10 @@ pub fn keep_within(memory_bytes: u64, rows: Arc<OnceLock<RowCache>>) {
 
 fn tend_free_pages(headroom: u64, next_sweep: &mut Instant) {
     if headroom == 0 {
-        return_free_pages(0, SMALL_RANGE_KIB);
+        return_free_pages(0);
         *next_sweep = Instant::now() + CAUTION;
     } else if Instant::now() >= *next_sweep {
-        sweep(USES_HUGE_PAGES.load(Relaxed));
+        return_free_pages(USUAL_DELAY_MS);
         *next_sweep = Instant::now() + SWEEP_INTERVAL;
     }
 }
@@ -136,19 +134,13 @@ impl Budget {
     }
 }
 
-fn sweep(uses_huge_pages: bool) {
-    // Returning part of a huge page splits it, and it seldom becomes whole again.
-    let least_kib = if uses_huge_pages { HUGE_PAGE_KIB } else { SMALL_RANGE_KIB };
-    return_free_pages(USUAL_DELAY_MS, least_kib);
-}
-
 /// Those that are free now go at once, and later ones after `delay_ms`.
 #[expect(unsafe_code, reason = "no library wraps these calls")]
-fn return_free_pages(delay_ms: c_long, least_kib: c_long) {
+fn return_free_pages(delay_ms: c_long) {
     // SAFETY: none takes a pointer, and the allocator reads both options afresh at each use.
     unsafe {
         mi_option_set(mi_option_purge_delay, delay_ms);
-        mi_option_set(mi_option_arena_purge_min_size, least_kib);
+        mi_option_set(mi_option_arena_purge_min_size, LEAST_RETURNED_KIB);
         mi_arenas_purge();
     }
 }
@@ -157,7 +149,6 @@ fn return_free_pages(delay_ms: c_long, least_kib: c_long) {
 mod tests {
     use std::os::unix::fs::FileExt;
 
-    use flotilla_known_issue::known_issue;
     use libmimalloc_sys::{mi_free, mi_malloc};
 
     use super::*;
@@ -165,7 +156,7 @@ mod tests {
     /// A surge takes 64 buffers, and every other one outlives it. Returns what share of those that
     /// were freed is still resident after a sweep, and so is taken from the rows.
     fn resident_after_a_surge(uses_huge_pages: bool) -> f64 {
-        resident_after(uses_huge_pages, || sweep(uses_huge_pages))
+        resident_after(uses_huge_pages, || tend_free_pages(u64::MAX, &mut Instant::now()))
     }
 
     #[expect(unsafe_code, reason = "the tests' own allocator is the system's")]
@@ -173,7 +164,9 @@ mod tests {
         const BYTES: usize = 1 << 20;
         static OPTIONS: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
         let _alone = OPTIONS.lock();
-        sweep(uses_huge_pages);
+        postpone_huge_pages();
+        prepare_for(if uses_huge_pages { REPLICAS_FOR_HUGE_PAGES } else { 0 });
+        return_free_pages(USUAL_DELAY_MS);
         // SAFETY: each buffer is written within its size, and freed once.
         let take = |_| unsafe {
             let buffer = std::ptr::NonNull::new(mi_malloc(BYTES)).unwrap();
@@ -195,6 +188,7 @@ mod tests {
         };
         let resident = buffers.iter().step_by(2).filter(is_resident).count();
         buffers.iter().skip(1).step_by(2).for_each(free);
+        allow_huge_pages(HUGE_PAGES_POSTPONED.load(Relaxed));
         resident as f64 / 32.0
     }
 
@@ -207,7 +201,6 @@ mod tests {
 
     #[test]
     #[cfg(target_os = "linux")]
-    #[known_issue("A surge leaves a large node less room for rows")]
     fn what_a_surge_has_freed_goes_back_to_the_rows_with_huge_pages_too() {
         let share = resident_after_a_surge(true);
         assert!(share < 0.25, "{share} is still resident");
