@@ -19,3 +19,6 @@ each. A node with under 1 GiB merges ids and records 24 runs at a time, not up t
 
 **Measured.** One partition of 1.5 GiB and 39 million keys raised the process's peak by 2 MiB. The node with 256 MiB peaked at 193 MiB, and
 at 198 with values of 1 MiB on one core. Those are resident sizes, with no cgroup.
+
+**Under a real limit.** In a cgroup of 292 MiB, from which the default `memory` of 256 MiB follows, a node took 5 GiB of records and then 40 million small keys
+without being killed. Its resident memory peaked at 189 MiB, and at 252 MiB with records of 1 MiB.

@@ -7,3 +7,5 @@
 **Fix.** Each lane stops applying once it has buffered a sixteenth of `checkpoint_bytes` in a turn. The rest waits for the next.
 
 **Test.** The story `resources::a_returning_node_does_not_apply_an_entry_of_every_shard_at_once`. **Cost.** Such a backlog takes more turns.
+
+**Under a real limit.** In a cgroup of 585 MiB, from which the default `memory` of 512 MiB follows, the returning node peaked at 404 MiB.
