@@ -23,7 +23,9 @@ const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// About the longest that a restarted or healed peer waits for the next attempt.
 const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// For one attempt to connect, and again for its handshake. An idle path can take seconds to wake.
-const PATIENCE: Duration = Duration::from_secs(4);
+pub const PATIENCE: Duration = Duration::from_secs(4);
+/// The longest round trip of a link.
+const LONGEST_PATIENCE: Duration = Duration::from_secs(30);
 
 /// A non-blocking socket whose next byte starts a frame.
 pub struct Established {
@@ -73,7 +75,8 @@ impl Connector {
         let is_removed =
             |node| (self.seat_of)(node).is_some_and(|seat| seat.state == NodeState::Removed);
         let began = Instant::now();
-        let answered = timeout(PATIENCE, handshake::answer(&mut stream, self.us, is_removed)).await;
+        let answer = handshake::answer(&mut stream, self.us, PATIENCE, is_removed);
+        let answered = timeout(LONGEST_PATIENCE, answer).await;
         let theirs = answered.map_err(io::Error::from)??;
         (self.deliver)(Established::new(stream, theirs, false, began)?);
         Ok(())
@@ -82,22 +85,29 @@ impl Connector {
     pub(super) fn dial(self: &Arc<Self>, to: NodeId, channel: Channel, session: u64) -> Dial {
         let connector = self.clone();
         let ours = Greeting { from: self.us, to, channel, session };
-        Dial::new(self.runtime.spawn(async move { connector.keep_trying(ours).await }))
+        Dial::new(self.runtime.spawn(async move {
+            let established = tokio::select! {
+                it = connector.keep_trying(ours) => it,
+                it = connector.keep_trying_patiently(ours) => it,
+            };
+            (connector.deliver)(established)
+        }))
     }
 
     /// Whether dialling our own address reaches another process that claims our seat.
     pub async fn finds_a_double(&self) -> bool {
         let ours = Greeting { from: self.us, to: self.us.node, channel: Channel::Live, session: 0 };
-        self.try_once(ours).await.is_ok_and(|found| found.theirs.from.process != self.us.process)
+        let tried = self.try_once(ours, PATIENCE, LONGEST_PAUSE).await;
+        tried.is_ok_and(|found| found.theirs.from.process != self.us.process)
     }
 
-    async fn keep_trying(&self, ours: Greeting) {
+    async fn keep_trying(&self, ours: Greeting) -> Established {
         let (mut pause, mut warned) = (FIRST_PAUSE, false);
         loop {
             // Pausing first, and at random, keeps two nodes from dialling each other in step.
             sleep(pause.mul_f64(rand::random_range(0.1..1.0))).await;
-            match self.try_once(ours).await {
-                Ok(established) => return (self.deliver)(established),
+            match self.try_once(ours, PATIENCE, LONGEST_PAUSE).await {
+                Ok(established) => return established,
                 // Invalid data is how TLS reports a certificate that either side distrusts.
                 Err(HandshakeError::Io(error)) if error.kind() != io::ErrorKind::InvalidData => {
                     tracing::debug!(peer = %ours.to, %error, "no link")
@@ -112,25 +122,45 @@ impl Connector {
         }
     }
 
-    async fn try_once(&self, ours: Greeting) -> Result<Established, HandshakeError> {
+    /// For a peer that is too far away for the other attempts. Those find one that has returned sooner.
+    async fn keep_trying_patiently(&self, ours: Greeting) -> Established {
+        loop {
+            sleep(PATIENCE).await;
+            if let Ok(established) = self.try_once(ours, LONGEST_PATIENCE, PATIENCE).await {
+                return established;
+            }
+        }
+    }
+
+    async fn try_once(
+        &self,
+        ours: Greeting,
+        patience: Duration,
+        stagger: Duration,
+    ) -> Result<Established, HandshakeError> {
         let seat = (self.seat_of)(ours.to).ok_or(io::Error::other("not in the map"))?;
-        let socket = self.connect(&seat.addr).await?;
-        let opened = timeout(PATIENCE, self.dialer.open_link(socket)).await;
+        let socket = self.connect(&seat.addr, patience, stagger).await?;
+        let opened = timeout(patience, self.dialer.open_link(socket)).await;
         let mut stream = opened.map_err(io::Error::from)??;
         let began = Instant::now();
-        let offered = timeout(PATIENCE, handshake::offer(&mut stream, ours)).await;
+        let offered = timeout(patience, handshake::offer(&mut stream, ours)).await;
         let theirs = offered.map_err(io::Error::from)??;
         Ok(Established::new(stream, theirs, true, began)?)
     }
 
     /// Overlaps attempts, since the kernel would wait a second or more before repeating a lost one.
-    async fn connect(&self, address: &str) -> io::Result<TcpStream> {
+    async fn connect(
+        &self,
+        address: &str,
+        patience: Duration,
+        stagger: Duration,
+    ) -> io::Result<TcpStream> {
         let targets: Vec<SocketAddr> = tokio::net::lookup_host(address).await?.collect();
         let mut attempts = FuturesUnordered::new();
         let mut refusals = 0;
         for &target in targets.iter().cycle() {
-            attempts.push(timeout(PATIENCE, self.dialer.connect_tcp(target)));
-            match timeout(LONGEST_PAUSE, attempts.next()).await {
+            attempts.push(timeout(patience, self.dialer.connect_tcp(target)));
+            match timeout(stagger, attempts.next()).await {
                 Ok(Some(Ok(Ok(stream)))) => return Ok(stream),
                 Ok(Some(Ok(Err(error)))) if refusals + 1 >= targets.len() => return Err(error),
                 Ok(Some(Ok(Err(_)))) => refusals += 1,

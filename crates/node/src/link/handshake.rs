@@ -13,11 +13,13 @@
 //! nodes, all of this and the frames that follow are inside TLS.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 use flotilla_multiraft::Channel;
 use flotilla_types::{ClusterId, Life, NodeId};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::time::timeout;
 
 /// Neither HTTP/2 nor TLS starts with its first byte, so one port can serve them all.
 pub const MAGIC: &[u8; 8] = b"FLOTILLA";
@@ -73,13 +75,14 @@ pub async fn offer(
     Ok(theirs)
 }
 
-/// The listener's side. Returns the dialler's greeting.
+/// The listener's side. Returns the dialler's greeting, which takes no round trip and must come within `patience`.
 pub async fn answer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     us: Member,
+    patience: Duration,
     is_removed: impl FnOnce(NodeId) -> bool,
 ) -> Result<Greeting, HandshakeError> {
-    let theirs = match Greeting::read(stream).await {
+    let theirs = match timeout(patience, Greeting::read(stream)).await.map_err(io::Error::from)? {
         Ok(theirs) => theirs,
         Err(error @ HandshakeError::Version(_)) => {
             send(stream, &prefix()).await?;
@@ -179,11 +182,14 @@ mod tests {
 
     async fn one_dials(listener: Member) -> (Outcome, Outcome) {
         let (mut near, mut far) = tokio::io::duplex(256);
-        tokio::join!(offer(&mut near, HELLO), answer(&mut far, listener, |_| false))
+        tokio::join!(offer(&mut near, HELLO), answer(&mut far, listener, Duration::MAX, |_| false))
     }
 
     async fn two_hears(bytes: &[u8]) -> Outcome {
-        answer(&mut tokio::io::join(bytes, Vec::new()), TWO, |node| node == NodeId(3)).await
+        answer(&mut tokio::io::join(bytes, Vec::new()), TWO, Duration::MAX, |node| {
+            node == NodeId(3)
+        })
+        .await
     }
 
     #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::fd::AsRawFd;
+use std::time::Duration;
 
 use libc::c_int;
 
@@ -13,4 +14,21 @@ pub fn set_low_water_mark(socket: &impl AsRawFd, bytes: usize) -> io::Result<()>
     // SAFETY: the socket is open, and `value` points to `size` bytes that outlive the call.
     let status = unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, value, size) };
     if status == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// What the kernel has measured of late.
+#[expect(unsafe_code, reason = "no library wraps this option")]
+pub fn round_trip(socket: &impl AsRawFd) -> io::Result<Duration> {
+    /// `struct tcp_info`, as far as `tcpi_rtt`.
+    type Info = [u32; 18];
+    let (level, option, mut info) = (libc::IPPROTO_TCP, libc::TCP_INFO, Info::default());
+    let (value, mut size) = ((&raw mut info).cast(), size_of::<Info>() as libc::socklen_t);
+    // SAFETY: the socket is open, and `value` points to `size` bytes that outlive the call.
+    let status = unsafe { libc::getsockopt(socket.as_raw_fd(), level, option, value, &mut size) };
+    let [.., micros] = info;
+    if status == 0 {
+        Ok(Duration::from_micros(micros.into()))
+    } else {
+        Err(io::Error::last_os_error())
+    }
 }
