@@ -29,3 +29,14 @@ The voter now checks that its vote is for that candidate in that term: `an_old_r
 
 **Still open.** Three round trips and the time to notice a death pass 5 s from about 700 ms each way in the simulator, and from about 500 ms with real nodes under load.
 At 1 s those took no write for 17 s, since the far one had fallen behind and TCP carries little at first. Two nodes that restart 550 ms apart need 9 s, with their handshakes. Doing without the pre-vote would save one, but a replica that is merely out of touch could then depose a sound leader.
+That was tried, where a near leader had hung up. The candidate's useless term delayed the follower that held a write, and an image from the leader's last moment then lost it in 7 runs of 40, where none had. It was undone.
+
+## What remains
+
+**Beyond a round trip of 2.1 s there is no fix.** Silence takes 0.75 s to notice. A survivor must then learn that the other has promised to refuse the old leader, or both could acknowledge writes, and that is one round trip.
+A write must then reach the other's disk and be acknowledged, which is a second. With the pre-vote, which has to stay, the limit is 1.4 s.
+
+**TCP adds to it.** Every ten seconds BBR lets a connection drain, which fits the holds of 1.4 to 1.8 s that traces showed at a round trip of 1 s. With Reno instead, writes resumed over a second sooner.
+
+**These can be mended.** A voter whose log is shorter still costs a probe's round trip. Each of two rivals can make way for the other. A rebase and every unacknowledged bulk frame
+are repeated each 500 ms, and at 1 s each way the copies kept a vote in the queue for 4.6 s.

@@ -1,0 +1,13 @@
+# Writes that resumed late, run again
+
+The runs that first showed each were repeated. No code was changed for them.
+
+| First seen | Run again | What it shows |
+|---|---|---|
+| 10.1 s with a busy leader at 1 Mbit/s | The whole drill `link-1-mbit` on idle cores, at `6e24730`: 1.9, 1.9 and 2.1 s at 200, 2,000 and 40,000 writes/s | [Its cause](leader-capacity.md#results) had been mended, and only this run was missing |
+| 7 and 11 s in a rolling restart on busy cores | The drill at 400 shards and 12,000 writes/s, twice, beside builds: 0.27 and 1.3 s, with no errors | Not repeated. The cause is still not known |
+| 5.4 s after a power loss on all, with a voter log-only | One round of `while-log-only` with 4,000 shards, on cores that builds kept overloaded: 6.1 s | One node took 3.3 s to recover, and had its peer after 4.7 s. That is the machine, and may not be the first cause |
+| Up to 7.1 s with 40,000 shards, when a node falls silent as another returns | Two cores a node at 50,000 writes/s, at `6e24730`: 4.3 s twice. Plain calls that were not retried waited up to 5.7 s | See below |
+
+In the last, silence took 0.8 s to notice, and the survivor then needed 2.6 s for 20,000 elections. A shard whose follower is behind also waits up to 2 s for its rebase.
+Together those can pass 5 s. Counting that wait from the silence would bound it, but would rebase more shards at the worst moment, and was not tried.
