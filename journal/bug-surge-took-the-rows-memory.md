@@ -11,3 +11,7 @@ Fewer rows meant more lookups, those filled the core, and buffers grew again.
 **The test.** `what_a_surge_has_freed_goes_back_to_the_rows_with_huge_pages_too`, in `crates/node`.
 
 **The cost.** Huge pages are split. Keeping them whole had [saved 1.2 µs a write](multi-append.md) on such nodes.
+
+**What is not shown.** That run, at 40,000 writes/s on one core a node, still refused 14,000 requests between 40 and 130 s after its surge, on a machine that was otherwise busy.
+An hour at 34,000 was stopped after 17 minutes, before its surge: other work shared its cores, refusals began after five minutes, and one node's rows fell to 48 MiB.
+So full cores still shrink the row cache. No hour with a surge has been run on idle cores.
