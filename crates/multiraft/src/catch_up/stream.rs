@@ -12,7 +12,10 @@ use flotilla_types::codec::Encode;
 
 use crate::format::frame::Grant;
 
+/// And twice the link's lag. Frames that are only slow would each queue behind their own copies, so it
+/// doubles for as long as none arrives.
 const RESEND_AFTER: Duration = Duration::from_millis(500);
+const MOST_DOUBLINGS: u32 = 2;
 
 #[derive(Default)]
 pub struct Stream {
@@ -25,6 +28,7 @@ pub struct Stream {
     /// Bounded by the grant.
     unacknowledged: VecDeque<Vec<Bytes>>,
     progress_at: Moment,
+    doublings: u32,
 }
 
 impl Stream {
@@ -32,7 +36,7 @@ impl Stream {
         let outstanding = self.sent_frames.saturating_sub(grant.received_frames) as usize;
         let acknowledged = self.unacknowledged.len().saturating_sub(outstanding);
         if self.unacknowledged.drain(..acknowledged).len() > 0 {
-            self.progress_at = now;
+            (self.progress_at, self.doublings) = (now, 0);
         }
         self.grant = Some(grant);
     }
@@ -55,10 +59,12 @@ impl Stream {
         }
     }
 
-    pub fn take_frames(&mut self, now: Moment, mut send: impl FnMut(Vec<Bytes>)) {
-        if self.unacknowledged.is_empty() || self.progress_at + RESEND_AFTER <= now {
-            self.unacknowledged.iter().cloned().for_each(&mut send);
+    pub fn take_frames(&mut self, now: Moment, lag: Duration, mut send: impl FnMut(Vec<Bytes>)) {
+        if self.unacknowledged.is_empty() {
             self.progress_at = now;
+        } else if self.progress_at + (RESEND_AFTER + 2 * lag) * (1 << self.doublings) <= now {
+            self.unacknowledged.iter().cloned().for_each(&mut send);
+            (self.progress_at, self.doublings) = (now, MOST_DOUBLINGS.min(self.doublings + 1));
         }
         let Some(grant) = self.grant else { return };
         let outgoing = std::mem::take(&mut self.outgoing);
@@ -72,5 +78,25 @@ impl Stream {
             self.unacknowledged.push_back(frame.clone());
             send(frame);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_frame_is_not_sent_again_before_it_can_have_been_acknowledged() {
+        let sent_at_ms = |lag| {
+            let (mut stream, mut sent) = (Stream::default(), Vec::new());
+            stream.on_grant(Grant::default(), Moment(0));
+            stream.push_frame(vec![7]);
+            for ms in (0..8000).step_by(100) {
+                stream.take_frames(Moment(ms * 1000), lag, |_| sent.push(ms));
+            }
+            sent
+        };
+        assert_eq!(sent_at_ms(Duration::ZERO), [0, 500, 1500, 3500, 5500, 7500]);
+        assert_eq!(sent_at_ms(Duration::from_secs(1)), [0, 2500, 7500]);
     }
 }
