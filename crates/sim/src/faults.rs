@@ -47,6 +47,8 @@ pub enum Fault {
     /// The first node's connection to the second breaks.
     Reset(NodeId, NodeId),
     BadNetwork(NodeId, Quality),
+    /// Frames between these two, and no others, take up to this long.
+    LongLink(NodeId, NodeId, Duration),
     /// Its link to each peer carries this many bytes a second, each way.
     SlowLink(NodeId, u64),
     /// The catch-up connections to and from it take up to this long, while live ones are as quick as ever.
@@ -155,6 +157,9 @@ impl Sim {
             Fault::BadNetwork(node, quality) => drop(self.network.degraded.insert(node, quality)),
             Fault::SlowDisk(node, sync_time) => self.machines[node].slow_disk = Some(sync_time),
             Fault::HungDisk(node) => self.machines[node].hung_disk = true,
+            Fault::LongLink(a, b, delay) => {
+                self.network.long_links.extend([((a, b), delay), ((b, a), delay)])
+            }
             Fault::SlowLink(node, bytes_per_s) => {
                 self.network.bandwidth.insert(node, bytes_per_s);
             }
@@ -209,6 +214,9 @@ impl Sim {
                 self.machines[node].hung_disk = false;
                 self.release_held(node);
                 self.boot(node);
+            }
+            Fault::LongLink(a, b, _) => {
+                self.network.long_links.retain(|&link, _| link != (a, b) && link != (b, a))
             }
             Fault::SlowLink(node, _) => self.network.lift_bandwidth_limit(node, self.agenda.now()),
             Fault::SlowCatchUp(node, _) => self.network.lift_bulk_delay(node, self.agenda.now()),

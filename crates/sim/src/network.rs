@@ -86,6 +86,8 @@ pub(crate) struct Network {
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// Nodes whose pipes, in and out, are worse than usual.
     pub degraded: BTreeMap<NodeId, Quality>,
+    /// Directions, as (from, to), with a longest delay of their own.
+    pub long_links: BTreeMap<(NodeId, NodeId), Duration>,
     /// Nodes whose links are limited, in bytes a second. Both channels share a link.
     pub bandwidth: BTreeMap<NodeId, u64>,
     /// Nodes whose Bulk pipes, in and out, have this delay.
@@ -103,6 +105,7 @@ impl Network {
             sessions: 0,
             cuts: Default::default(),
             degraded: Default::default(),
+            long_links: Default::default(),
             bandwidth: Default::default(),
             slow_bulk: Default::default(),
             busy_until: Default::default(),
@@ -137,6 +140,7 @@ impl Network {
         let slow_bulk = self.slow_bulk.get(&route.from).or(self.slow_bulk.get(&route.to));
         let longest =
             if route.bulk { *slow_bulk.unwrap_or(&quality.bulk_delay) } else { quality.live_delay };
+        let longest = *self.long_links.get(&(route.from, route.to)).unwrap_or(&longest);
         let earliest = pipe.back().map_or(now, |(due, _)| *due);
         let sent = self.transmit(now, route, &packet)?;
         let delay = dice.span(longest / 16, longest);

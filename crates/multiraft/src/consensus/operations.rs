@@ -38,6 +38,9 @@ impl Consensus {
         let inbound = translate::inbound(&message, self.commit).filter(|_| !is_unsound);
         self.with_raft(|raft| {
             if let Some(inbound) = inbound {
+                if let (Body::Appended { .. }, Some(index)) = (&message.body, agrees_through) {
+                    withdraw_probe(raft, from, index);
+                }
                 raft.step(inbound).expect("only proposals can be refused");
                 match &message.body {
                     Body::Append { previous, entries, .. } => {
@@ -99,6 +102,12 @@ impl Consensus {
     pub fn forget_leader(&mut self) {
         assert_ne!(self.standing, Standing::Leader, "a leader steps down, and says why");
         self.with_raft(|raft| raft.become_follower(raft.term, raft::INVALID_ID));
+    }
+
+    /// Undoes [`Self::forget_leader`]. `leader` must be the one that was followed in this term.
+    pub fn recall_leader(&mut self, leader: ReplicaId) {
+        assert!(matches!(self.standing, Standing::Follower | Standing::Sounding));
+        self.with_raft(|raft| raft.become_follower(raft.term, raft_id(leader)));
     }
 
     /// Moves on to `term`, if that is later, and grants nobody a vote in it that has none yet.
@@ -238,6 +247,15 @@ impl Consensus {
 
 fn progress(raft: &mut Raft<Storage>, id: ReplicaId) -> &mut raft::Progress {
     raft.mut_prs().get_mut(raft_id(id)).expect("Raft tracks every member")
+}
+
+/// A probe that is answered before it has left could only be rejected, and have everything sent twice.
+fn withdraw_probe(raft: &mut Raft<Storage>, id: ReplicaId, index: LogIndex) {
+    let is_answered =
+        |it: &raft::Progress| it.state == ProgressState::Probe && it.matched < index.0;
+    if raft.state == StateRole::Leader && raft.prs().get(raft_id(id)).is_some_and(is_answered) {
+        raft.msgs.retain(|it| it.to != raft_id(id) || it.msg_type != MessageType::MsgAppend);
+    }
 }
 
 /// Raft ends a probe only when the follower acknowledges something new, which in an idle group is

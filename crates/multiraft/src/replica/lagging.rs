@@ -171,9 +171,7 @@ impl Replica {
 
     pub(super) fn on_absent(&mut self, message: &Message, env: &Env, out: &mut Outbox) {
         let id = message.from;
-        if self.consensus.leader() == Some(id) {
-            return self.consensus.forget_leader();
-        }
+        self.stop_following(id);
         let is_reachable = self
             .membership
             .get(id)

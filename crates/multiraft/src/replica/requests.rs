@@ -16,6 +16,7 @@ use super::leadership::Leadership;
 use super::read_index::ClientRead;
 use super::time::WallBounds;
 use crate::balance::Reason;
+use crate::consensus::Standing;
 use crate::env::Env;
 use crate::membership::Member;
 use crate::numbers::LogIndex;
@@ -128,7 +129,9 @@ impl Replica {
             self.waiting.fail_all(Error::NotLeader { leader: Some(leader.node) }, out);
         } else if !self.reaches_quorum(env) {
             self.waiting.fail_all(Error::NoQuorum, out);
-        } else if env.trouble == Some(Reason::LinksStalled) {
+        } else if env.trouble == Some(Reason::LinksStalled)
+            && self.consensus.standing() != Standing::Candidate
+        {
             // It will hear of no election in time. Parked requests would fill the node, and clients
             // would take its refusals for a busy leader's.
             self.waiting.fail_all(Error::NotLeader { leader: None }, out);

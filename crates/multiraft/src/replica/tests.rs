@@ -5,6 +5,7 @@ use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, ShardId, WallTime};
 
 use super::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
+use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::LiveHeader;
 use crate::format::message::{Ballot, Body, Message};
@@ -78,13 +79,49 @@ fn an_outgoing_voter_and_the_leader_are_no_majority_of_a_joint_group() {
     assert!(!commits(leader_of(joint, &host.env()), Term(2), &host.env()));
 }
 
-/// Node 2 may lead by now, with other entries than it had when it asked. It would commit those.
+/// A log that ends in a later term may have replaced the end of ours.
 #[test]
-fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_granted() {
-    let (host, mut peers, far) = (empty_host(), Peers::default(), NodeId(2));
+fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
+    let (host, far) = (empty_host(), NodeId(2));
+    let peers = distant(far);
+    let env = &Env { peers: &peers, ..host.env() };
+    let acknowledged = |(term, index)| {
+        let out = &mut Outbox::default();
+        let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+        let [to, from] = [0, 1].map(|member| voter.membership.members[member].id);
+        let (commit, last) =
+            (voter.consensus.last(), EntryId { term: Term(term), index: LogIndex(index) });
+        let body = Body::Vote { ballot: Ballot::Election, last, commit };
+        voter.handle(
+            Event::Message(Message { from, to, term: Term(3), body }, Channel::Live),
+            env,
+            out,
+        );
+        (0..=5).map(LogIndex).find(|&index| {
+            let (body, mut expected) = (Body::Appended { index, commit: commit.index }, Vec::new());
+            voter.message(from, body).encode(ShardId(0), None, &mut expected);
+            out.messages
+                .get(&far)
+                .is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
+        })
+    };
+    let ours = Some(LogIndex::FIRST);
+    assert_eq!([(1, 1), (1, 5), (2, 1), (2, 5)].map(acknowledged), [ours, ours, None, None]);
+}
+
+fn distant(far: NodeId) -> Peers {
+    let mut peers = Peers::default();
     peers.on_link_up(far, Life(0), Moment(0));
     peers.on_beat(far, &LiveHeader { hears_you: true, ..Default::default() }, Moment(0), Moment(0));
     peers.judge_progress(Moment(0) + Config::default().suspect_after, &Config::default());
+    peers
+}
+
+/// Node 2 may lead by now, with other entries than it had when it asked. It would commit those.
+#[test]
+fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_granted() {
+    let (host, far) = (empty_host(), NodeId(2));
+    let peers = distant(far);
     let env = &Env { peers: &peers, ..host.env() };
     let is_acknowledged = |term| {
         let out = &mut Outbox::default();

@@ -29,6 +29,12 @@ fn two_sound_replicas_resume() {
 }
 
 #[test]
+fn two_replicas_with_a_round_trip_of_over_a_second_resume() {
+    let quality = Quality { live_delay: ms(700), bulk_delay: ms(700), loss: 0.0 };
+    resumes_in_time(|sim, [far, _]| drop(sim.inject(Fault::BadNetwork(far, quality))));
+}
+
+#[test]
 #[known_issue("A long link beside a dead node delays writes")]
 fn two_replicas_that_are_up_to_a_second_apart_resume() {
     let quality = Quality { live_delay: secs(1), bulk_delay: secs(1), loss: 0.0 };

@@ -215,6 +215,27 @@ fn nor_does_it_when_it_cannot_reach_the_one_that_holds_the_write() {
     });
 }
 
+/// C must not stand without a pre-vote, to save the round trip. B would take too long to replace it.
+#[test]
+fn nor_does_it_when_the_followers_are_far_apart() {
+    for seed in 0..40 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [a, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::LongLink(b, c, ms(500)));
+        sim.run_for(secs(5));
+        let cut = sim.inject(Fault::partition(&[a], &[c]));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        reset(sim, a, c);
+        sim.inject(Fault::partition(&[a], &[b]));
+        sim.run_for(ms(200));
+        [cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(8));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
+}
+
 #[test]
 #[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
