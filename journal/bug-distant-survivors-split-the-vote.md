@@ -27,16 +27,37 @@ The voter now checks that its vote is for that candidate in that term: `an_old_r
 
 **Cost.** The silent death of a peer that was lagging is noticed that much later. Prompt followers replace such a leader as soon as before, since its lag goes on growing. No format changed.
 
-**Still open.** Three round trips and the time to notice a death pass 5 s from about 700 ms each way in the simulator, and from about 500 ms with real nodes under load.
-At 1 s those took no write for 17 s, since the far one had fallen behind and TCP carries little at first. Two nodes that restart 550 ms apart need 9 s, with their handshakes. Doing without the pre-vote would save one, but a replica that is merely out of touch could then depose a sound leader.
-That was tried, where a near leader had hung up. The candidate's useless term delayed the follower that held a write, and an image from the leader's last moment then lost it in 7 runs of 40, where none had. It was undone.
+## More round trips than three
+
+Traces of real nodes and of the simulator showed five more waits. None changes a format.
+
+| The wait | Now | Test |
+|---|---|---|
+| Under load the voter's log is shorter, so the probe still took a round trip | Two logs that end in one term are both beginnings of that term's leader's. So a distant or slow voter acknowledges its own end with its vote, and the probe is withdrawn | `survivors_in_two_regions_resume_in_time_though_their_logs_differ`, `a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log` |
+| A silent leader was allowed twice its lag before the pre-vote began | The pre-vote runs meanwhile. If the leader is heard first, it is followed again | `survivors_in_three_regions_*`, `a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept` |
+| Each survivor made way for the other, because of a request from before the death | The one that wins a tie goes on as soon as the other's grant comes | `two_replicas_with_a_round_trip_of_over_a_second_resume` |
+| A rebase and its entries went again every 500 ms. At 1 s each way the copies kept a vote in the queue for 4.6 s | It is repeated twice the lag later | `a_rebase_over_a_long_link_is_not_repeated_until_its_copies_fill_the_link` |
+| So did every unacknowledged bulk frame: 3.5 MB in 5 s, for a catch-up of 0.5 MB | Likewise, and the wait doubles twice while none arrives | `a_frame_is_not_sent_again_before_it_can_have_been_acknowledged` |
+
+Also, a replica that votes for another gives up its own pre-vote, and a candidate keeps its parked requests though its one link is slow.
+
+**Cost.** A gap of a round trip more than `suspect_after`, at both followers, now deposes a distant leader. With delays drawn up to 1 s, ten minutes had 4 elections where they had 2.
+A bulk frame that really was lost is sent again after up to 2 s, where it was 0.5.
+
+**What failed.** Doing without the pre-vote, where a replica's near leader had hung up and only a distant voter was left. It saved most of a round trip: real nodes 460 ms apart resumed after 2.2 to 5.2 s in eight runs.
+But a pre-vote also keeps an image from the leader's last moment from outvoting the follower that holds the write. The candidate's useless term delayed that follower,
+and 7 runs of 40 lost the write, where none had. It was undone, and `clones::nor_does_it_when_the_followers_are_far_apart` stands guard.
+Forgetting a leader for good at each gap failed too: two followers' gaps then added up to an election.
 
 ## What remains
 
 **Beyond a round trip of 2.1 s there is no fix.** Silence takes 0.75 s to notice. A survivor must then learn that the other has promised to refuse the old leader, or both could acknowledge writes, and that is one round trip.
-A write must then reach the other's disk and be acknowledged, which is a second. With the pre-vote, which has to stay, the limit is 1.4 s.
+A write must then reach the other's disk and be acknowledged, which is a second. With the pre-vote, which has to stay, the limit is 1.4 s. A shorter `suspect_after` can raise the two only to 2.5 and 1.7 s.
 
-**TCP adds to it.** Every ten seconds BBR lets a connection drain, which fits the holds of 1.4 to 1.8 s that traces showed at a round trip of 1 s. With Reno instead, writes resumed over a second sooner.
+**TCP adds to it.** Every ten seconds BBR lets a connection drain, and then sends four packets for a round trip. In the traces that held a vote or the first entries for 1.4 to 1.8 s at a round trip of 1 s.
+With Reno instead, four runs at 460 and 500 ms each way resumed after 3.1 to 3.8 s. A link that suddenly carries more must also wait for its window to open. The node leaves the choice to the operator, since BBR copes far better with loss.
 
-**These can be mended.** A voter whose log is shorter still costs a probe's round trip. Each of two rivals can make way for the other. A rebase and every unacknowledged bulk frame
-are repeated each 500 ms, and at 1 s each way the copies kept a vote in the queue for 4.6 s.
+**Callers add to it.** The Go and Python clients took up to 2 s longer than the shard. A plain call that is sent to the distant node is forwarded over the same link.
+
+**A new link adds four round trips and a half.** Two are TCP's and the handshake's, and the rest the witnesses' check, which keeps an old disk from voting. Two nodes that restart 550 ms apart still need 9 s or more.
+At 2.5 s each way they had a leader only after a minute, as even their beats filled TCP's first window.
