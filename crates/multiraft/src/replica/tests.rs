@@ -109,6 +109,31 @@ fn a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log() {
     assert_eq!([(1, 1), (1, 5), (2, 1), (2, 5)].map(acknowledged), [ours, ours, None, None]);
 }
 
+#[test]
+fn a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept() {
+    let (host, [far, other], out) = (empty_host(), [2, 3].map(NodeId), &mut Outbox::default());
+    let (config, beat) = (Config::default(), LiveHeader { hears_you: true, ..Default::default() });
+    let mut peers = distant(far);
+    let env = &Env { peers: &peers, ..host.env() };
+    let mut follower = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| follower.membership.members[member].id);
+    let body = Body::Ping { commit: LogIndex::FIRST, replicated: LogIndex::ZERO };
+    let ping = Message { from, to, term: Term(2), body };
+    follower.handle(Event::Message(ping, Channel::Live), env, out);
+    peers.on_beat(far, &beat, Moment(0), Moment(0));
+    peers.on_link_up(other, Life(0), Moment(0));
+
+    let later = Moment(0) + config.suspect_after;
+    let leader_once_heard = |node| {
+        peers.on_beat(node, &beat, later, later);
+        peers.suspect(later, config.suspect_after, &[far, other]);
+        assert!(peers.up(far).is_some());
+        follower.advance(&Env { peers: &peers, ..host.env() }, out);
+        follower.consensus.leader()
+    };
+    assert_eq!([other, far].map(leader_once_heard), [None, Some(from)]);
+}
+
 fn distant(far: NodeId) -> Peers {
     let mut peers = Peers::default();
     peers.on_link_up(far, Life(0), Moment(0));
