@@ -112,8 +112,12 @@ impl Sim {
 
     /// Sends a write to one node, once. The client never hears the reply.
     pub fn send_to(&mut self, node: NodeId, write: WriteNo) {
+        self.send_with_timeout(node, write, secs(5));
+    }
+
+    pub fn send_with_timeout(&mut self, node: NodeId, write: WriteNo, timeout: Duration) {
         let (shard, ask) = (self.shard_of_write(write), Ask::Write(write));
-        self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout: secs(5) });
+        self.send_attempt(node, Attempt { asker: Asker::Nobody, shard, ask, timeout });
     }
 
     /// The same for a read. The answer, if there is one, is judged with all the others.
