@@ -54,10 +54,13 @@ Forgetting a leader for good at each gap failed too: two followers' gaps then ad
 **Beyond a round trip of 2.1 s there is no fix.** Silence takes 0.75 s to notice. A survivor must then learn that the other has promised to refuse the old leader, or both could acknowledge writes, and that is one round trip.
 A write must then reach the other's disk and be acknowledged, which is a second. With the pre-vote, which has to stay, the limit is 1.4 s. A shorter `suspect_after` can raise the two only to 2.5 and 1.7 s.
 
+**With real nodes under load the 5 s is still missed at a round trip of 1 s.** At 460 ms each way, ten runs that shared four cores seven at a time resumed after 4.3 to 5.2 s, and two were late. One at 500 ms took 8.2 s.
+At 1 s it took 9.9 s, where it was 16.6. With a replica that was far behind, 460 ms took 10.3 s.
+
 **TCP adds to it.** Every ten seconds BBR lets a connection drain, and then sends four packets for a round trip. In the traces that held a vote or the first entries for 1.4 to 1.8 s at a round trip of 1 s.
 With Reno instead, four runs at 460 and 500 ms each way resumed after 3.1 to 3.8 s. A link that suddenly carries more must also wait for its window to open. The node leaves the choice to the operator, since BBR copes far better with loss.
 
-**Callers add to it.** The Go and Python clients took up to 2 s longer than the shard. A plain call that is sent to the distant node is forwarded over the same link.
+**Callers add to it.** The Go and Python clients took up to 3.2 s longer than the shard. A plain call that is sent to the distant node is forwarded over the same link.
 
 **A new link adds four round trips and a half.** Two are TCP's and the handshake's, and the rest the witnesses' check, which keeps an old disk from voting. Two nodes that restart 550 ms apart still need 9 s or more.
 At 2.5 s each way they had a leader only after a minute, as even their beats filled TCP's first window.
