@@ -33,7 +33,7 @@ Traces of real nodes and of the simulator showed five more waits. None changes a
 
 | The wait | Now | Test |
 |---|---|---|
-| Under load the voter's log is shorter, so the probe still took a round trip | Two logs that end in one term are both beginnings of that term's leader's. So a distant or slow voter acknowledges its own end with its vote, and the probe is withdrawn | `survivors_in_two_regions_resume_in_time_though_their_logs_differ`, `a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log` |
+| Under load the voter's log is shorter, so the probe still took a round trip | Two logs that end in one term are both beginnings of that term's leader's. So a distant voter acknowledges its own end with its vote, and the probe is withdrawn | `survivors_in_two_regions_resume_in_time_though_their_logs_differ`, `a_vote_is_acknowledged_only_as_far_as_the_candidate_must_hold_our_log` |
 | A silent leader was allowed twice its lag before the pre-vote began | The pre-vote runs meanwhile. If the leader is heard first, it is followed again | `survivors_in_three_regions_*`, `a_distant_leader_that_is_heard_again_during_the_pre_vote_is_kept` |
 | Each survivor made way for the other, because of a request from before the death | The one that wins a tie goes on as soon as the other's grant comes | `two_replicas_with_a_round_trip_of_over_a_second_resume` |
 | A rebase and its entries went again every 500 ms. At 1 s each way the copies kept a vote in the queue for 4.6 s | It is repeated twice the lag later | `a_rebase_over_a_long_link_is_not_repeated_until_its_copies_fill_the_link` |
