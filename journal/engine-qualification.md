@@ -65,8 +65,8 @@ A fourth round, with values twice as large, reached 568 MiB, but its drives used
 
 ## Still open
 
-- A read that fails with `EIO` stops the node, as any I/O error does. It names no range, and a mirror is not tried. A compaction will meet it again
-  after a restart. Calling it damage would let a passing fault of the device record keys as lost.
+- A read that failed with `EIO` stopped the node then. It now [counts as damage](../docs/disks.md#damage-to-a-shards-data), and since it may pass, a compaction
+  tries for some minutes before it records keys as lost.
 - The two copies of a mirrored blob are now in different files, as the two roots are. But the file system decides where files lie, and may put two small ones side by side.
 - Two faults can give an older checkpoint: a lost write to one root, and then a tear of the other. Only the node's check against its WAL notices that.
 - A purge removes values. A deleted key's name can stay in the manifest, as the bound of a partition.

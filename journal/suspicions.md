@@ -8,8 +8,8 @@ Reviews of `d949b89` raised these from reading alone. Each was then tried, or tr
 | Python's `close()` between two attempts raises a plain `Error` for a write that is in doubt | Real, and fixed. A moment later it raised gRPC's `ValueError` | `test_a_write_in_doubt_stays_in_doubt_when_the_client_is_closed`, `test_a_call_that_races_with_closing_raises_our_own_error` |
 | The same in Go | Dismissed | `do` returns its doubt along with `ErrClosed`. `TestAWriteInDoubtStaysInDoubtWhenTheClientIsClosed` passed before any change |
 | The same in Rust | Dismissed, by reading | There is no `close`, and a call keeps its client alive. If the runtime stops, `Client::call` says "not applied" only of a request that never entered the queue, and `Interrupted` of any other |
-| The Go client always sends `flotilla-no-forward`, so it lacks the relay that the architecture describes | Real, and **not fixed** | `withHeaders` sets it on every call. Another review cut the client off from one node of three, and a third of the shards failed for all 20 s, in three runs of three. [Its README](../clients/go/README.md#limits) and the architecture now say so |
-| A critically full follower gets no catch-up, so if another replica then fails its shards take no writes, deletes included | Real, and **not fixed**. It costs time and no data: the shard resumes once the disk has room or the other replica returns | `writes_resume_though_the_disk_of_the_replica_that_is_behind_is_critically_full`, which is marked |
+| The Go client always sends `flotilla-no-forward`, so it lacks the relay that the architecture describes | Real, and [since fixed](client-routing.md) | `withHeaders` set it on every call. Another review cut the client off from one node of three, and a third of the shards failed for all 20 s, in three runs of three. The clients' scenario `cut-from-one` now shows that it has them forwarded |
+| A critically full follower gets no catch-up, so if another replica then fails its shards take no writes, deletes included | Real, and [still open](bug-full-disk-beside-a-dead-node.md). It costs time and no data: the shard resumes once the disk has room or the other replica returns | `writes_resume_though_the_disk_of_the_replica_that_is_behind_is_critically_full`, which is marked |
 | A peer is heard only at the end of a frame, so on a slow link one large frame looks like a failure | Real, and [since fixed](bug-large-write-deposed-every-leader.md). One write of 200 KB at 100 KB/s deposed a healthy leader | `known_stalls::one_large_frame_on_a_slow_link_is_not_taken_for_silence` |
 | A round trip of over a second keeps elections from ending, as a slow sync does | Real, and [partly fixed](bug-distant-survivors-split-the-vote.md). With delays of up to 3 s each way there was no leader in 30 s. Now there is one after 10 to 26 s | `known_stalls::an_election_ends_though_a_round_trip_takes_seconds`, and the marked story after it |
-| Reverting a virtual machine with its memory keeps the boot id, so none of the safeguards is sure to see it | Real, and **partly fixed**. A witness now convicts it, unless it syncs as many batches as it lost before its dead links break. Neither setting helps: see [disks.md](../docs/disks.md#virtual-machines) | `a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` failed before the fix. It copies the gate's memory; no real machine was reverted |
+| Reverting a virtual machine with its memory keeps the boot id, so none of the safeguards is sure to see it | Real, and **partly fixed**. A witness now convicts it, unless it restarts or writes 65,536 batches before it meets one. Neither setting helps: see [disks.md](../docs/disks.md#virtual-machines) | `a_machine_that_is_reverted_with_its_memory_cannot_count_its_way_past_a_stamp` failed before the fix. It copies the gate's memory; no real machine was reverted |
