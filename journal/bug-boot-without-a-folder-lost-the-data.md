@@ -32,3 +32,4 @@ That costs a step when several nodes are restored from such copies: the operator
 `copies_whose_folders_are_of_different_moments_are_recovered` now does so. One such node is still refilled unaided, and a whole copy of a stopped node or of a snapshot never waits.
 `rsync` can mix two moments too, by skipping a file that was last written in the second of its copy. That made one run in fifteen of `disks::nor_does_a_disk_restored_by_rsync` wait
 in vain for a link. It now accepts a node that waits instead, and `nor_does_one_whose_restore_skipped_the_stamp` always has one. The fault `restore-all` deletes `identity` on such a node.
+Both allow that only after a restore that can mix two moments. At first they allowed it after any, and would have missed a whole copy or an image that waits.

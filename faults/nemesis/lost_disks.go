@@ -5,6 +5,7 @@ package nemesis
 import (
 	"fmt"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"time"
 
@@ -144,11 +145,14 @@ func (t *turn) copyData(node *cluster.Node) (backup string) {
 	return backup
 }
 
-func (t *turn) restore(backup string, node *cluster.Node, harm history.Harm) {
+// restore says whether it may have mixed two moments. rsync does that, by skipping a file that was
+// last written in the same second as its copy.
+func (t *turn) restore(backup string, node *cluster.Node, harm history.Harm) (mayMix bool) {
 	script := oneOf(t, restores...)
 	t.note(harm, "restoring %v by %s", node, script)
 	t.must(node.DropOutsideStamp())
 	t.must(shell.Run("sh", "-c", script+` && sync -f "$2"`, "sh", backup, node.DataDir))
+	return strings.HasPrefix(script, "rsync")
 }
 
 func (t *turn) wipe(node *cluster.Node) {

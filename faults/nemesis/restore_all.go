@@ -32,9 +32,10 @@ func restoreAll(t *turn) {
 	resume := sync.OnceFunc(t.Load.Suspend())
 	defer resume()
 	var restores []func()
+	mayWait := map[*cluster.Node]bool{}
 	byBlocks, apart := t.coin(), oneOf(t, 10*time.Millisecond, 300*time.Millisecond, 3*time.Second)
 	for _, node := range shuffled(t.dice, members)[oneOf(t, 0, 0, 1):] {
-		restores = append(restores, t.snapshot(node, byBlocks, harm))
+		restores = append(restores, t.snapshot(node, byBlocks, harm, mayWait))
 		time.Sleep(t.between(0, apart))
 	}
 	others.Stop(0)
@@ -46,15 +47,15 @@ func restoreAll(t *turn) {
 		t.startLeaving(harm, node)
 		time.Sleep(t.between(0, oneOf(t, time.Millisecond, 2*time.Second)))
 	}
-	t.recoverShards(harm)
+	t.recoverShards(harm, mayWait)
 	resume()
 	t.excuseAll()
 }
 
-func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm) (restore func()) {
+func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm, mayWait map[*cluster.Node]bool) (restore func()) {
 	if !byBlocks {
 		backup := t.copyData(node)
-		return func() { t.restore(backup, node, harm) }
+		return func() { mayWait[node] = t.restore(backup, node, harm) }
 	}
 	image := node.Disk.AfterPowerCut()
 	t.note(harm, "took an image of %v", node)
@@ -62,11 +63,11 @@ func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm) (r
 }
 
 // giveUpOnMissingFolders does as docs/disks.md says for a node whose restore has mixed two moments.
-// rsync does that, by skipping a file that was last written in the same second as its copy.
-func (t *turn) giveUpOnMissingFolders(harm history.Harm, done map[*cluster.Node]bool) {
+// Any other must come up unaided.
+func (t *turn) giveUpOnMissingFolders(harm history.Harm, mayWait map[*cluster.Node]bool) {
 	for _, node := range t.Cluster.Members {
-		if !done[node] && node.WaitsForAFolder() {
-			done[node] = true
+		if mayWait[node] && node.WaitsForAFolder() {
+			mayWait[node] = false
 			t.note(harm, "%v waits for a folder, so its identity is deleted", node)
 			node.Kill()
 			t.must(os.RemoveAll(filepath.Join(node.DataDir, "identity")))
@@ -76,12 +77,11 @@ func (t *turn) giveUpOnMissingFolders(harm history.Harm, done map[*cluster.Node]
 }
 
 // recoverShards runs `recover` once all the nodes are up, and again while any shard stays leaderless.
-func (t *turn) recoverShards(harm history.Harm) {
+func (t *turn) recoverShards(harm history.Harm, mayWait map[*cluster.Node]bool) {
 	var ran time.Time
-	gaveUp := map[*cluster.Node]bool{}
 	t.await("recover to give every shard a leader", func() string {
 		if ran.IsZero() {
-			t.giveUpOnMissingFolders(harm, gaveUp)
+			t.giveUpOnMissingFolders(harm, mayWait)
 		}
 		status, err := t.status(t.victim.Addr)
 		if err != nil || slices.ContainsFunc(status.Nodes, func(n *api.NodeStatus) bool { return !n.Up }) {
