@@ -31,7 +31,7 @@ ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from
   and `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read`.
 
 No format changed. Entries that the WAL has
-recycled are in no log, and cannot be borrowed.
+recycled are in no log, and cannot be borrowed. That can also happen between two runs. A node keeps its WAL while a shard there has no leader, but only up to `log_cap`.
 
 **A loan that was only held up was taken for one that had ended.** `recover` watched the borrower's log, and went on once that had stood still
 for 5 s. So a link that was down, a borrower that restarted or awaited an upgrade, or one that had yet to miss its leader lost writes that a disk held,
