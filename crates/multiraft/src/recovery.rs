@@ -266,7 +266,7 @@ impl LaneReplay {
                 (image.commit, image.entries) = (base.index, Entries::new(base));
                 image.membership = *membership;
             }
-            Record::Entries { first, commit, entries } => {
+            Record::Entries { first, commit, entries, .. } => {
                 if first <= image.commit || first > image.entries.last().next() {
                     return Err(RecoveryError::Mismatch("a replica's entries do not follow on"));
                 }

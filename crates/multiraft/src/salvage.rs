@@ -23,7 +23,6 @@ use crate::entries::LogSpan;
 use crate::format::record::{
     CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, Vote,
 };
-use crate::format::run::{Entry, EntryKind};
 use crate::format::sections;
 use crate::numbers::LogIndex;
 use crate::recovery::LaneReplay;
@@ -155,23 +154,13 @@ impl Salvage {
         let Some(image) = image.filter(|_| self.unproved.contains(&shard)) else { return true };
         match record {
             Record::Vote(_) | Record::Doubts(_) | Record::Promoted(_) | Record::Fenced(_) => true,
-            Record::Entries { first, entries, .. } => {
-                // A committed entry is never replaced. And two neighbours of one term were made by
-                // one leader, so every log that holds the second holds the first, and all before it.
-                let term_at = |index| image.entries.id_at(index).map(|it| it.term);
-                let term_before = term_at(first.previous());
-                // So it is if this entry opens the very next term, and the one before has the term of
-                // a committed entry: in the new leader's log, no other term can lie between those two.
-                let opens_next_term = |entry: Entry| {
-                    entry.kind == EntryKind::Command
-                        && entry.data.is_empty()
-                        && *first > image.commit
-                        && term_before == term_at(image.commit)
-                        && term_before.is_some_and(|term| term + 1 == entry.term)
-                };
-                let follows = |it: Entry| Some(it.term) == term_before || opens_next_term(it);
-                let is_proved =
-                    *first == image.commit.next() || entries.iter().next().is_some_and(follows);
+            Record::Entries { first, entries, term_before, .. } => {
+                // A committed entry is never replaced. And two logs with an entry of the same index
+                // and term agree on all before it. A record names that term only if it begins another.
+                let term_before = term_before.or(entries.iter().next().map(|it| it.term));
+                let held = image.entries.id_at(first.previous());
+                let is_proved = *first == image.commit.next()
+                    || held.is_some_and(|it| Some(it.term) == term_before);
                 self.unproved.remove(&shard);
                 is_proved
             }

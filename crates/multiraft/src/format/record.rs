@@ -12,6 +12,11 @@
 //!   7 fenced     u8                            (1, or 0 once a rescue has chosen it after all)
 //!   8 promoted   index                         (its doubts allow for the entry that made it a voter)
 //!
+//! entries that begin a term take three records, which are read as one
+//!   1            the term of the entry before them, 1, 0
+//!   1 vote       the vote as it stands, for a reader that takes the first for a vote
+//!   2 entries
+//!
 //! saved    serial, as_of, then nothing for a removed replica, or image, [history, [doubts, [log-only], [fenced: 1]]]
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
@@ -37,6 +42,9 @@ use crate::numbers::{LogIndex, Term};
 pub const TESTIMONY: u8 = 0x80;
 pub const CHECKPOINTED: u8 = 0x81;
 pub const TESTIMONY_KEY: u64 = SavedNode::KEY + 1;
+
+/// In place of a candidate. No replica has the serial 0.
+const NAMES_TERM_BEFORE: ReplicaId = ReplicaId { node: NodeId(1), serial: 0 };
 
 /// A promise that must outlive a crash: the latest term seen, and who got the vote in it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -110,6 +118,8 @@ pub enum Record<'a> {
         first: LogIndex,
         commit: LogIndex,
         entries: Run<&'a [u8]>,
+        /// The term of the entry before `first`, if that is not the term of `first`. Older logs lack it.
+        term_before: Option<Term>,
     },
     Removed,
     Rebased(EntryId, Box<Membership>),
@@ -141,6 +151,14 @@ impl<'a> RecordWriter<'a> {
         first.encode(out);
         commit.encode(out);
         entries.encode(out);
+    }
+
+    /// The replica's entries must come next. `vote` is the one that it has last recorded.
+    pub fn term_before(self, term: Term, vote: Vote) {
+        let RecordWriter { out, shard, serial } = self;
+        term.encode(RecordWriter { out, shard, serial }.begin(1));
+        NAMES_TERM_BEFORE.encode(out);
+        RecordWriter { out, shard, serial }.vote(vote);
     }
 
     pub fn removed(self) {
@@ -182,14 +200,37 @@ impl<'a> RecordWriter<'a> {
 impl<'a> Record<'a> {
     /// Also gives the shard and the serial of the replica that wrote it.
     pub fn decode(input: &mut Decoder<'a>) -> Result<(ShardId, u32, Record<'a>), Malformed> {
+        let (shard, serial, record) = Record::decode_one(input)?;
+        let Record::Vote(Vote { term, candidate: Some(NAMES_TERM_BEFORE) }) = record else {
+            return Ok((shard, serial, record));
+        };
+        let (Record::Vote(_), mut next) =
+            (Record::decode_one(input)?.2, Record::decode_one(input)?)
+        else {
+            return Err(Malformed("a term is named without the vote"));
+        };
+        match &mut next.2 {
+            Record::Entries { term_before, .. } => *term_before = Some(term),
+            _ => return Err(Malformed("a term is named for no entries")),
+        }
+        Ok(next)
+    }
+
+    #[inline]
+    fn decode_one(input: &mut Decoder<'a>) -> Result<(ShardId, u32, Record<'a>), Malformed> {
         let (shard, serial) = (ShardId(input.varint32()?), input.varint32()?);
         let record = match input.byte()? {
             0 => Record::Start(Box::new(Image::decode(input)?)),
-            1 => Record::Vote(Vote::decode(input)?),
+            1 => {
+                let (term, id) = (Term::decode(input)?, ReplicaId::decode(input)?);
+                let is_named = id.serial != 0 || id == NAMES_TERM_BEFORE;
+                Record::Vote(Vote { term, candidate: is_named.then_some(id) })
+            }
             2 => Record::Entries {
                 first: LogIndex::decode(input)?,
                 commit: LogIndex::decode(input)?,
                 entries: Run::decode(input)?,
+                term_before: None,
             },
             3 => Record::Removed,
             4 => Record::Rebased(EntryId::decode(input)?, Box::new(Membership::decode(input)?)),
@@ -206,7 +247,8 @@ impl<'a> Record<'a> {
 impl Vote {
     fn encode(self, out: &mut Vec<u8>) {
         self.term.encode(out);
-        self.candidate.unwrap_or(ReplicaId { node: NodeId(0), serial: 0 }).encode(out);
+        let candidate = self.candidate.filter(|id| id.serial != 0);
+        candidate.unwrap_or(ReplicaId { node: NodeId(0), serial: 0 }).encode(out);
     }
 
     fn decode(input: &mut Decoder) -> Result<Vote, Malformed> {
@@ -370,7 +412,7 @@ pub fn describe_batch(payload: &Bytes) -> Result<Vec<String>, Malformed> {
             Record::Vote(Vote { term, candidate: Some(candidate) }) => {
                 format!("votes for node {} in term {term}", candidate.node)
             }
-            Record::Entries { first, commit, entries } => {
+            Record::Entries { first, commit, entries, .. } => {
                 let (count, bytes) = (entries.len(), entries.byte_len());
                 format!("{count} entries from {first}, {bytes} bytes, commit {commit}")
             }
@@ -418,6 +460,22 @@ mod tests {
             RecordWriter { out: &mut out, shard: ShardId(0), serial: 1 }.start(image);
             assert_eq!(Record::decode(&mut Decoder(&out)).is_ok(), commit == LogIndex(5));
         }
+    }
+
+    #[test]
+    fn a_reader_that_takes_the_term_before_for_a_vote_is_left_with_the_true_vote() {
+        let candidate = Some(ReplicaId { node: NodeId(1), serial: 3 });
+        let (vote, shard, index) = (Vote { term: Term(7), candidate }, ShardId(0), LogIndex(2));
+        let run = Run::from_iter([Entry { term: Term(7), kind: EntryKind::Command, data: &[] }]);
+        let out = &mut Vec::new();
+        RecordWriter { out, shard, serial: 1 }.term_before(Term(4), vote);
+        RecordWriter { out, shard, serial: 1 }.entries(index, index, run.as_slice());
+
+        let input = &mut Decoder(out);
+        let records = [(); 3].map(|_| Record::decode_one(input).unwrap().2);
+        assert!(matches!(records, [_, Record::Vote(it), Record::Entries { .. }] if it == vote));
+        let record = Record::decode(&mut Decoder(out)).unwrap().2;
+        assert!(matches!(record, Record::Entries { term_before: Some(Term(4)), .. }));
     }
 
     #[test]

@@ -307,6 +307,11 @@ impl Replica {
             self.disk.last_batch = batch;
         }
         if let Some(first) = self.consensus.take_new_entries(env.log) {
+            // So that a salvage can tell whether they follow on, if a batch before them is lost.
+            let term_at = |index| self.consensus.entries().id_at(index).map(|it| it.term);
+            if let Some(term) = term_at(first.previous()).filter(|&it| Some(it) != term_at(first)) {
+                self.records(out).term_before(term, vote);
+            }
             // The commit index goes with the entries. So a replica that holds one change of
             // membership never forgets that the change before it committed.
             let entries = self.consensus.entries().from(first);

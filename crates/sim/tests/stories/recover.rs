@@ -407,9 +407,40 @@ fn a_shard_that_changed_its_leader_after_a_bad_batch_of_another_loses_nothing() 
     });
 }
 
-/// The bad batch replaced two entries with two others, so the next has the index that would follow.
+#[test]
+fn nor_does_one_whose_first_election_after_it_failed() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
+        let [leader, last, third] = cast(sim, ROOM);
+        let term = |sim: &Sim, node| sim.host(node).unwrap().shard_report(ROOM).unwrap().term;
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        append(sim, ShardId(1), "in the bad batch");
+        sim.run_for(ms(200));
+        let first = term(sim, last);
+        sim.inject(Fault::Kill(leader));
+        let is_voting = |sim: &mut Sim| [last, third].iter().all(|&it| term(sim, it) > first);
+        assert!(sim.run_until(ms(1) / 20, secs(5), is_voting));
+        let absences = [last, third].map(|node| sim.inject(Fault::Kill(node)));
+        absences.iter().for_each(|fault| sim.heal(fault));
+        append(sim, ROOM, "after");
+        assert!(term(sim, last) > first + 1);
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before", "after"]);
+    });
+}
+
 #[test]
 fn entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
+    lose_a_batch_that_replaced_entries(|_| {});
+}
+
+#[test]
+fn nor_are_those_of_a_later_leader() {
+    lose_a_batch_that_replaced_entries(|sim| _ = sim.inject(Fault::Kill(cast(sim, ROOM)[0])));
+}
+
+/// The bad batch replaced two entries with two others, so the next has the index that would follow.
+fn lose_a_batch_that_replaced_entries(before_the_next: impl Fn(&mut Sim)) {
     each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
         let [deposed, ..] = cast(sim, ROOM);
         append(sim, ROOM, "before");
@@ -429,6 +460,7 @@ fn entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
         assert!(sim.run_until(ms(1), secs(5), has_it));
         assert_eq!(end(sim), replaced_to);
         sim.run_for(ms(20));
+        before_the_next(sim);
         append(sim, ROOM, "after");
         recover_from_a_damaged_wal(sim, deposed);
         assert_eq!(sim.read_log(ROOM), ["before", "replaced", "replaced"]);
