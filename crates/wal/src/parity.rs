@@ -49,21 +49,6 @@ pub fn has_slots(last: &Group) -> io::Result<bool> {
         && first.is_none_or(|first| first.offset >= PAST_SLOTS))
 }
 
-/// The offset of an intact group's parity.
-pub fn locate(group: &Group) -> io::Result<u64> {
-    let mut scan = Scan::new(group.segment.clone(), PAGE)?;
-    let mut expected = [0; PAGE_BYTES];
-    let pages = scan.read(group.offset, group.header.disk_bytes() as usize)?;
-    pages.chunks(PAGE_BYTES).for_each(|page| xor(&mut expected, page));
-    for slot in SLOTS {
-        let past_seed = size_of::<u64>()..;
-        if scan.read(slot, PAGE_BYTES)?.get(past_seed.clone()) == expected.get(past_seed) {
-            return Ok(slot);
-        }
-    }
-    Ok(group.end())
-}
-
 /// Fills in the page sum and the parity page, which end `group` and are zero.
 pub fn protect(group: &mut [u8], previous_seed: u64) {
     let [pages @ .., last, parity] = group.as_chunks_mut().0 else {

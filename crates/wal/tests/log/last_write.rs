@@ -12,6 +12,8 @@ const LEAST: Options = Options { segment_bytes: 64 * KIB, cap_bytes: 1024 * KIB 
 /// Its parity follows each group, as in the logs of earlier versions.
 const UNSLOTTED: Options = Options { segment_bytes: 32 * KIB, cap_bytes: 512 * KIB };
 const SLOTS: [u64; 2] = [PAGE, 2 * PAGE];
+/// Where a segment's header gives its size.
+const SIZE_FIELD: usize = 40;
 
 /// A log of `count` synced batches, and the file and the pages that hold the last, and the one behind.
 fn log_of(options: Options, count: u64, len: usize) -> (Arc<SimDisk>, String, Vec<u64>) {
@@ -30,8 +32,12 @@ fn locate(disk: &SimDisk, no: u64, len: usize) -> (String, Vec<u64>) {
         let file = disk.open(&path).unwrap();
         let mut bytes = vec![0; file.metadata().unwrap().len as usize];
         file.read_at(0, &mut bytes).unwrap();
-        let page = bytes.chunks(PAGE_BYTES).position(|page| page[36..].starts_with(&start))?;
-        Some((path, page as u64 * PAGE))
+        // The parity of a group of one page looks just like it.
+        let size = u64::from_le_bytes(*bytes[SIZE_FIELD..].first_chunk().unwrap());
+        let is_slot = |at: &u64| size >= LEAST.segment_bytes && SLOTS.contains(at);
+        let mut pages = (0..).step_by(PAGE_BYTES).zip(bytes.chunks(PAGE_BYTES));
+        let (at, _) = pages.find(|(at, page)| !is_slot(at) && page[36..].starts_with(&start))?;
+        Some((path, at))
     };
     let (path, offset) = disk.list("wal").unwrap().into_iter().find_map(find).unwrap();
     (path, (offset..=offset + footprint(len) as u64).step_by(PAGE_BYTES).collect())
@@ -117,14 +123,36 @@ fn nor_does_a_power_loss_during_the_next_write() {
 }
 
 #[test]
+fn nor_does_a_kill_during_the_next_write_and_a_power_loss_during_the_restart() {
+    for (seed, step) in (0..100).flat_map(|seed| (2..5).map(move |step| (seed, step))) {
+        let disk = new_disk(seed);
+        let (mut wal, _) = open(&disk, LEAST, 1).unwrap();
+        let count = 1 + seed % 2;
+        (0..count).for_each(|_| _ = write(&mut wal, 100).unwrap());
+        let (path, pages) = locate(&disk, count, 100);
+        // The group reaches the page cache, and nothing more happens.
+        disk.fail_after(1);
+        write(&mut wal, 100).unwrap_err();
+        disk.cut_power_after(step);
+        open(&disk, LEAST, 1).ok();
+        disk.power_loss();
+        disk.flip_bit(&path, 8 * (pages[0] + 40));
+        match open(&disk, LEAST, 1) {
+            Ok((wal, _)) => assert!(wal.last().0 >= count, "seed {seed}, step {step}"),
+            Err(error) => assert!(matches!(error, OpenError::Damaged(_))),
+        }
+    }
+}
+
+#[test]
 fn a_log_whose_groups_begin_where_the_slots_would_be_is_continued_without_them() {
     let (disk, path, pages) = log_of(UNSLOTTED, 3, 100);
     assert!(pages[0] > SLOTS[1]);
-    // As an earlier version would have made it: a segment's size is its header's fourth field.
+    // As an earlier version would have made it.
     let file = disk.open(&path).unwrap();
     let mut header = [0; PAGE_BYTES];
     file.read_at(0, &mut header).and_then(|()| file.set_len(LEAST.segment_bytes)).unwrap();
-    header[40..48].copy_from_slice(&LEAST.segment_bytes.to_le_bytes());
+    header[SIZE_FIELD..][..8].copy_from_slice(&LEAST.segment_bytes.to_le_bytes());
     let checksum = xxhash_rust::xxh3::xxh3_64(&header[16..]);
     header[8..16].copy_from_slice(&checksum.to_le_bytes());
     overwrite(&disk, &path, 0, &header);
