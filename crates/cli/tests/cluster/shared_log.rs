@@ -178,7 +178,9 @@ async fn inspect_prints_a_stopped_node_s_log_and_finds_damage_in_it() {
     let log = run(&format!("{inspect} --json")).await.json();
     let first_segment = dir.join(log["segments"][0]["path"].as_str().unwrap());
     let bytes = std::fs::read(&first_segment).unwrap();
-    let needle = bytes.windows(8).position(|window| window == b"a-needle").unwrap();
+    // An earlier copy may be in the parity of one of the last two groups.
+    let groups = 3 * 4096;
+    let needle = groups + bytes[groups..].windows(8).position(|it| it == b"a-needle").unwrap();
     let file = std::fs::OpenOptions::new().write(true).open(first_segment).unwrap();
     file.write_all_at(b"A", needle as u64).unwrap();
     run(&inspect).await.fails(1, "damaged");
