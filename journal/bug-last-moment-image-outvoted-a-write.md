@@ -12,9 +12,11 @@ has just started, every peer is that new. A voter already ignored a newcomer's o
 **The tests.** `clones::an_image_that_no_stamp_exposes_does_not_outvote_the_follower_that_holds_the_write`, and the four after it.
 
 **The cost.** After a restart of several nodes, the best log in reach wins, which can take another round of pre-votes. If a voter is heard but can
-neither grant a pre-vote nor win, an election that needs a newcomer waits up to 2 s. With the third replica dead nothing changes.
+neither grant a pre-vote nor win, an election that needs a newcomer waits up to 2 s. With the third replica dead nothing changes. Those 2 s come on top of the syncs of an election,
+so beside such a voter, two that return with syncs of up to 300 ms can take about 5 s, where they took 3.
 
-**What failed.** Waiting only for voters that were up missed one whose link was a few milliseconds younger.
+**What failed.** Waiting only for voters that were up missed one whose link was a few milliseconds younger. And at first the candidate did not ask again
+when the 2 s were over, but at its next try, up to 1.2 s later: `newcomers_wait_no_longer_than_two_seconds_for_a_voter_that_cannot_hear_them`.
 
 **What is left.** If C has itself just started, and the image cannot reach B, C grants its request. And nobody waits for B beyond 2 s. Waiting for as long as B is heard
 would let a voter that is half alive stop a sound majority. To convict the image would take [a second sync in every write](what-no-node-can-know.md#the-last-write-before-a-power-loss).

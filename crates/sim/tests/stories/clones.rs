@@ -237,6 +237,24 @@ fn nor_does_it_when_the_followers_are_far_apart() {
 }
 
 #[test]
+fn newcomers_wait_no_longer_than_two_seconds_for_a_voter_that_cannot_hear_them() {
+    for seed in 0..10 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [deaf, b, c] = cast(sim, ROOM);
+        sim.run_for(secs(3));
+        let cuts = [b, c].map(|node| sim.inject(sim.isolation(node)));
+        sim.run_for(secs(2));
+        sim.inject(Fault::one_way(&[b, c], &[deaf]));
+        cuts.iter().for_each(|cut| sim.heal(cut));
+        let is_met =
+            |sim: &Sim| sim.host(b).unwrap().peers().iter().any(|it| it.node == c && it.up);
+        (0..500).for_each(|_| sim.run_for(ms(if is_met(sim) { 0 } else { 10 })));
+        sim.run_for(ms(2250));
+        assert!(sim.leader(ROOM).is_some_and(|leader| leader != deaf), "seed {seed}");
+    }
+}
+
+#[test]
 #[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
