@@ -35,9 +35,10 @@ A volume whose stamp outside is missing is covered, since an honest node can los
 The runs differ only by what was made durable, somewhere, after that sync ended and before the acknowledgement. Whatever is written
 together with the batch may be torn in the first run as it is harmed in the second, so more parity only moves the limit. A mark that is written
 beside the batch on another disk may land first, and would accuse the honest disk. So it takes a second sync in a row, on B or on a witness, in
-every vote and every write. That is `stamp_dir`. An election and a write then take twice the syncs, and miss the 5 s on disks with which they meet it now.
+every vote and write that the third replica lacks, which after a failure is all of them. `stamp_dir` makes it always. An election and a write then take twice the syncs, and miss the 5 s on disks with which they meet it now.
 
-Without it the gap is as long as the stamp outside and the witnesses trail, which is about a tenth of a second.
+Without it the gap is as long as the stamp outside and the witnesses trail, which is about a tenth of a second. It is longer if the disk
+of that stamp is slow or cannot be written, and no witness is in reach.
 
 ## Lost nodes that return, and reach only each other
 
