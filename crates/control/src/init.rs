@@ -77,6 +77,8 @@ pub enum InitError {
     HoldsData(String),
     #[error("{0} and {1} have copies of one unused data directory; give one of them a new one")]
     Cloned(String, String),
+    #[error("two different nodes answer at {0} or advertise it; check each node's --advertise")]
+    SharedAddress(String),
     #[error("init was interrupted at {addr} ({reason}); run it again")]
     Interrupted { addr: String, reason: String },
     #[error(transparent)]
@@ -134,9 +136,13 @@ async fn discover(options: &InitOptions) -> Result<Nodes, InitError> {
     let deadline = Instant::now() + options.timeout;
     loop {
         let started = Instant::now();
-        let (nodes, unanswered) = probe_all(&options.dialer, &options.addrs).await;
+        let (nodes, shared, unanswered) = probe_all(&options.dialer, &options.addrs).await;
+        let has_member = nodes.values().any(|node| membership(node).is_some());
+        if let Some(addr) = shared.filter(|_| !has_member) {
+            return Err(InitError::SharedAddress(addr));
+        }
         let problem = match unanswered {
-            _ if nodes.values().any(|node| membership(node).is_some()) => return Ok(nodes),
+            _ if has_member => return Ok(nodes),
             Some(status) if is_refusal(&status) => {
                 return Err(InitError::Refused(status.message().into()));
             }
@@ -151,10 +157,12 @@ async fn discover(options: &InitOptions) -> Result<Nodes, InitError> {
     }
 }
 
-/// Returns the nodes that can be reached from `seeds`, and the failure of any that had to answer.
+/// Returns the nodes that can be reached from `seeds`, any address that two of them lay claim to,
+/// and the failure of any that had to answer.
 /// A node that once asked for a cluster, and that nobody names, may have gone for good.
-async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<Status>) {
+async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<String>, Option<Status>) {
     let (mut nodes, mut failures) = (Nodes::new(), BTreeMap::new());
+    let (mut lives, mut shared) = (BTreeMap::new(), None);
     let mut required: BTreeSet<_> = seeds.iter().cloned().collect();
     let (mut seen, mut next) = (required.clone(), seeds.to_vec());
     while !next.is_empty() {
@@ -168,7 +176,13 @@ async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<Status>)
         for (answer, addr) in probes.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await {
             match answer {
                 Ok(mut node) => {
-                    let advertised = node.node.get_or_insert_default().addr.clone();
+                    let wire::Newcomer { addr: advertised, life, .. } =
+                        node.node.get_or_insert_default().clone();
+                    for claimed in [addr, advertised.clone()] {
+                        if *lives.entry(claimed.clone()).or_insert(life) != life {
+                            shared = Some(claimed);
+                        }
+                    }
                     let named = node.join.iter().chain(&node.waiting);
                     next.extend(named.filter(|&addr| seen.insert(addr.clone())).cloned());
                     required.extend(std::mem::take(&mut node.join));
@@ -178,7 +192,7 @@ async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<Status>)
             }
         }
     }
-    (nodes, required.iter().find_map(|addr| failures.remove(addr)))
+    (nodes, shared, required.iter().find_map(|addr| failures.remove(addr)))
 }
 
 async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, InitError> {

@@ -50,6 +50,24 @@ async fn init_waits_for_every_join_address_and_finds_nodes_that_nobody_names() {
 }
 
 #[tokio::test]
+async fn init_refuses_nodes_that_advertise_each_other_s_addresses_until_that_is_put_right() {
+    let mut cluster = Cluster::stopped(3, "");
+    let init = format!("init --shards 8 --addr {} --timeout {PATIENCE:?}", cluster.addr(0));
+    for advertised in [[0, 0, 0], [0, 1, 1], [0, 2, 1]] {
+        for (node, other) in advertised.into_iter().enumerate() {
+            cluster.set_flags(node, &format!("--advertise {}", cluster.addr(other)));
+        }
+        cluster.restart_all();
+        run(&init).await.fails(1, "--advertise");
+        cluster.kill(cluster.nodes());
+    }
+    for node in cluster.nodes() {
+        cluster.set_flags(node, &format!("--advertise {}", cluster.addr(node)));
+    }
+    cluster.found(3, 8).await;
+}
+
+#[tokio::test]
 async fn a_node_that_cannot_join_logs_why() {
     let mut cluster = Cluster::with_one_seed(2, "");
     cluster.restart(1);
