@@ -119,7 +119,8 @@ impl Salvage {
             let mut input = Decoder(section);
             match tag {
                 TESTIMONY => self.testimony.merge(section)?,
-                CHECKPOINTED => self.is_engine_behind |= input.varint()? > self.node.number,
+                // These numbers only grow, so this one settles what a missing batch left open.
+                CHECKPOINTED => self.is_engine_behind = input.varint()? > self.node.number,
                 _ => {
                     while !input.is_empty() {
                         let (shard, serial, record) = Record::decode(&mut input)?;
@@ -164,9 +165,9 @@ impl Salvage {
                 self.unproved.remove(&shard);
                 is_proved
             }
-            Record::Start(_) | Record::Removed | Record::Rebased(..) | Record::Refilled(..) => {
-                false
-            }
+            // It rests on no earlier record.
+            Record::Start(_) => true,
+            Record::Removed | Record::Rebased(..) | Record::Refilled(..) => false,
         }
     }
 

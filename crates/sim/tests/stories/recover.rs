@@ -5,7 +5,7 @@ use std::time::Duration;
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason::{Damaged, Malformed};
 use flotilla_multiraft::{HighWater, Host, ShardReport};
-use flotilla_sim::{Change, Fault, Rare, Restore, Shape, Sim, Trap, ms, secs};
+use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Shape, Sim, Trap, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, append_many, cast, each_seed};
@@ -427,6 +427,41 @@ fn nor_does_one_whose_first_election_after_it_failed() {
         recover_from_a_damaged_wal(sim, last);
         assert_eq!(sim.read_log(ROOM), ["before", "after"]);
     });
+}
+
+#[test]
+fn nor_does_one_that_took_a_snapshot_after_it() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
+        let last = take_a_snapshot_after_a_bad_batch(sim);
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["old", "before", "after"]);
+    });
+}
+
+#[test]
+fn a_snapshot_past_a_bad_batch_is_not_taken_if_the_engine_lacks_it() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
+        let last = take_a_snapshot_after_a_bad_batch(sim);
+        sim.inject(Fault::LoseEngine(last, EngineLoss::Restored));
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["old"]);
+    });
+}
+
+/// Returns the node, which was backed up before both.
+fn take_a_snapshot_after_a_bad_batch(sim: &mut Sim) -> NodeId {
+    let [_, node, _] = fill(sim);
+    let is_fenced = |sim: &mut Sim| sim.host(node).unwrap().shard_report(ROOM).unwrap().fenced;
+    sim.back_up(node);
+    sim.inject(Fault::SlowCheckpoints(node, secs(5)));
+    assert!(sim.fence(ROOM, vec![node]));
+    append(sim, ROOM, "before");
+    sim.run_for(secs(3));
+    append(sim, ShardId(1), "in the bad batch");
+    assert!(is_fenced(sim) && sim.run_until(ms(10), secs(5), |sim| !is_fenced(sim)));
+    append(sim, ROOM, "after");
+    sim.run_for(ms(200));
+    node
 }
 
 #[test]
