@@ -7,8 +7,8 @@ use std::collections::VecDeque;
 use std::task::Poll;
 use std::time::Duration;
 
-use flotilla_shard::Command;
-use flotilla_types::{Error, Limit, Moment, ShardId};
+use flotilla_shard::{Command, FAR_AHEAD};
+use flotilla_types::{Error, Limit, Moment, ShardId, limits};
 use smallvec::SmallVec;
 
 use super::Replica;
@@ -265,9 +265,11 @@ impl Replica {
             self.judged_by_majority(Error::DiskFull, env)
         } else if is_rationed && rationed_bytes > env.ration_bytes {
             Error::Overloaded(Limit::Storage)
-        } else if self.is_from_the_future(&command, wall, env) {
+        } else if self.is_ahead_by(limits::REQUEST_ID_LEAD, &command, wall, env) {
             self.judged_by_majority(Error::FutureRequestId, env)
-        } else if env.ahead_id_bytes >= env.config.ahead_id_bytes && wall.is_far_ahead(&command) {
+        } else if env.ahead_id_bytes >= env.config.ahead_id_bytes
+            && self.is_ahead_by(FAR_AHEAD, &command, wall, env)
+        {
             Error::Overloaded(Limit::Storage)
         } else {
             if is_rationed {

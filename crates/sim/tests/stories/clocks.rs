@@ -189,3 +189,22 @@ fn an_id_that_only_one_clock_vouches_for_takes_effect_once() {
         }
     }
 }
+
+#[test]
+fn a_right_client_is_not_refused_for_the_memory_that_its_ids_take_while_two_clocks_are_behind() {
+    const SHARE: u64 = 16 << 10;
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(32 << 10);
+    shape.config.ahead_id_bytes = SHARE as usize;
+    for error_ms in [-10_000, -90_000] {
+        let mut sim = Sim::new(Seed(0), shape.clone());
+        let [leader, follower, _] = cast(&sim, ROOM);
+        mislead(&mut sim, &[leader, follower], false, error_ms);
+        sim.run_for(secs(1));
+        for _ in 0..3000 {
+            append(&mut sim, ROOM, "");
+            assert!(sim.host(leader).unwrap().counters().ahead_id_bytes < 3 * SHARE);
+        }
+        assert_eq!(sim.refusals(Limit::Storage), 0);
+        sim.finish();
+    }
+}
