@@ -19,11 +19,15 @@ in `shard`. **Cost.** Chunks have a new kind of entry, in format 4.
 ## A limit for each user
 
 **Fix.** The node that takes a change works out, from one of its own shards, what the caller's rules would then take, past and present. Beyond
-32 KiB it refuses. The caller can still remove a rule or double its age, so nobody is kept from saving records, and other users are not
-charged. An admin has no limit, and so can make a change for a user who is over theirs. No shard's state or format changes.
+32 KiB it refuses. The caller can still remove a rule, double its age or give single logs their own, and so can save records. Users with other
+prefixes are not charged, but one whose prefixes include the caller's is. An admin has no limit, and so can make a change for a user who is over theirs. No shard's state or format changes.
 
 **Tests.** `a_users_removed_rules_are_limited_and_keep_nobody_else_from_setting_any` in the cluster's `security`,
 `past_rules_are_charged_to_the_user_whose_changes_left_them` in `shard`, and `over_its_limit_a_user_can_still_save_records` in `control`.
+
+**A false refusal.** The check went by the node's own map, which can be a change behind. A caller that removed 40 rules through one node, and set
+40 through another, was told that there were too many, in three tries of eight. A node now fetches the map from the directory's nodes before it refuses.
+Test: `a_users_change_of_rules_is_not_refused_for_those_that_it_has_just_removed`.
 
 **Cost.** A user who sets and removes a rule for each room is refused after about a thousand, unless a wider rule catches up with them.
 

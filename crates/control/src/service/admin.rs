@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status};
 
 use super::Reply;
 use crate::wire::change::Kind;
-use crate::{Control, LocalNode, controller, max_ages, survey};
+use crate::{Control, LocalNode, controller, max_ages, spread, survey};
 
 /// Each call dials a shard's nodes, so a node answers at most 100 a second.
 const LOCATE_COST: Duration = Duration::from_millis(10);
@@ -45,7 +45,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         &self,
         request: Request<v1::SetMaxAgesRequest>,
     ) -> Reply<v1::SetMaxAgesReply> {
-        let map = self.admit(&request)?.map;
+        self.admit(&request)?;
         let pass = request.extensions().get::<Arc<Pass>>();
         if let Some(pass) = pass {
             let mut prefixes = request.get_ref().rules.iter().map(|rule| &rule.prefix);
@@ -60,7 +60,15 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         {
             let is_theirs = |prefix: &[u8]| pass.check(Role::Write, prefix).is_ok();
             let bytes_with = |list: &_| history.bytes_with(list, is_theirs);
-            max_ages::check_history(map.max_ages(), request.get_ref(), bytes_with)?;
+            let check = || {
+                let map = self.0.member().map;
+                max_ages::check_history(map.max_ages(), request.get_ref(), bytes_with)
+            };
+            // This node may have yet to hear of the user's last change.
+            if check().is_err() {
+                spread::fetch_latest(&self.0).await;
+                check()?;
+            }
         }
         let map_version = controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?;
         Ok(Response::new(v1::SetMaxAgesReply { map_version }))

@@ -3,6 +3,7 @@
 use flotilla_client::{Client, Options};
 use flotilla_control::AdminError;
 use flotilla_proto::DESCRIPTOR_SET;
+use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_security::NODE_NAME;
 use flotilla_types::{Error, MaxAgeRule};
 use prost::Message;
@@ -130,6 +131,34 @@ async fn a_users_removed_rules_are_limited_and_keep_nobody_else_from_setting_any
 
     writer.set_max_ages(&Vec::from_iter(rules(change - 1, 0))).await.unwrap();
     secured.cluster.run("max-age --prefix chat/ 1day").await.text();
+}
+
+/// Two changes' rules would be too many together, and each node has yet to hear of the last change.
+#[tokio::test]
+async fn a_users_change_of_rules_is_not_refused_for_those_that_it_has_just_removed() {
+    let secured = Secured::start().await;
+    let rules = |change: usize, days: u64| {
+        (0..40).map(move |it| MaxAgeRule {
+            prefix: format!("chat/{change}-{it:02}").into(),
+            log: None,
+            max_age: std::time::Duration::from_secs(days * 86_400),
+        })
+    };
+    let writer = secured.token(&secured.writer);
+    for change in 1..=9 {
+        let mut node = AdminClient::new(secured.channel(&writer, change % 3));
+        let rules = rules(change - 1, 0).chain(rules(change, 1)).map(Into::into).collect();
+        let request = v1::SetMaxAgesRequest { rules, if_version: None };
+        eventually("the change is made", async || {
+            let answer = node.set_max_ages(request.clone()).await;
+            assert!(
+                !matches!(&answer, Err(it) if it.code() == Code::FailedPrecondition),
+                "{answer:?}"
+            );
+            answer.is_ok()
+        })
+        .await;
+    }
 }
 
 #[tokio::test]
