@@ -28,6 +28,7 @@ room, such a mark is data like any other.
 On three real nodes that were full, batches of such trims were refused from 20 s on, with over 400 MiB of the 1 GiB still free.
 
 **Cost.** Down there a trim waits for a read, one at a time in each shard, and is refused as `OVERLOADED` after 1 s in the queue.
+In the simulator a shard then took about 200 trims a second with reads of up to 5 ms, and 20 with reads of up to 50 ms.
 
 **Rejected on paper.** To leave the mark out would change what readers are told, and what an old log replays to. A fixed total would lock
 out a large and honest clean-up. The engine's filters need no read, but are too often wrong. A drop of a whole partition is not checked,

@@ -21,4 +21,9 @@ clocks would have paid, with a read for each write.
 **Tests.** `many_ids_that_are_ahead_are_let_go_or_else_counted` in `shard`, and the story
 `clocks::a_fast_client_is_refused_once_its_ids_fill_their_share_of_memory_and_others_are_not`.
 
-**Cost.** With 2 GiB, a node's replicas take 40,000 to 75,000 writes/s from clients that are 55 s fast (projected), and refuse the rest.
+**Cost.** With 2 GiB, a node's replicas take 40,000 to 75,000 writes/s from clients that are 55 s fast (projected). Beyond that they refuse all such
+writes until a checkpoint has freed some, which takes up to 90 s if nothing else is written.
+
+**Right clients were refused too.** Ids were judged by the median clock, so while two clocks were behind, right clients filled the share. With those 90 s
+behind and a small share, writes stopped for 88 s. Now [one voter's clock](bug-wrong-clocks-stopped-writes.md) spares an id from this limit as well, and such
+ids are let go at twice the share. Test: `clocks::a_right_client_is_not_refused_for_the_memory_that_its_ids_take_while_two_clocks_are_behind`.

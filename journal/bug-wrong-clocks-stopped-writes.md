@@ -26,10 +26,10 @@ sees when a client is fast. The API promises to refuse that client, or anyone co
 **How it shows.** After all clocks step back by more than `request_id_window`, or have been ahead together for long, fresh ids are refused
 as `EXPIRED_REQUEST_ID` while dates that the shard has forgotten pass again. All clocks agree meanwhile.
 
-**No fix in the servers is safe.** Take two runs in which a shard applies writes dated *d*, a window passes, and the clocks go back to *d*.
-Until the step, both look like a cluster with right clocks, whose memory of ids must not grow for ever. So there are more sets of ids that
+**No fix in the servers is safe.** Take runs in which a shard applies the same puts, under different ids with the same dates, and then the clocks go back.
+Until the step, each looks like a cluster with right clocks, whose memory of ids must not grow for ever. So after long enough there are more sets of ids that
 it may have applied than states that it can be in, and two different sets, A and B, leave it in the same state. Let *x* be in A and
-not in B. After the step, *x* arrives: in one run as a retry that was held up on the way, and in the other as a fresh write. The shard, its
+not in B, and let the step be to its date. Then *x* arrives: in one run as a retry that was held up on the way, and in the other as a fresh write. The shard, its
 clocks and the request are the same in both, so it gives the same answer. To apply *x* runs a write twice in the first run. So it must refuse in both.
 
 | Option | Why not |
