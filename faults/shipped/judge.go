@@ -120,7 +120,8 @@ func (v *Verdict) checkFollower(r *room, log []answer, o outage) {
 		}
 		at, came := delivered[c.position]
 		if !came {
-			v.add(check.Resumes, "%s: the follower never got %s", r.name, c.label)
+			// The fault ended long ago, so this is more than a stall, and no mark excuses it.
+			v.add(check.Heals, "%s: the follower never got %s", r.name, c.label)
 			return
 		}
 		v.checkWait(r, "the follower", o.waited(c.ended, at))

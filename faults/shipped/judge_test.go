@@ -21,6 +21,7 @@ func TestTheJudgeSeesEachBrokenPromise(t *testing.T) {
 		"a false no":    {func(r *room, _ *[]answer, _ *outage) { r.calls[1].outcome = failed }, check.NotAppliedIsTrue},
 		"a stale read":  {func(r *room, _ *[]answer, _ *outage) { r.calls[2].answer = first }, check.Linearizable},
 		"a gap":         {func(r *room, _ *[]answer, _ *outage) { r.deliveries = r.deliveries[1:] }, check.FollowIsWhole},
+		"a lost end":    {func(r *room, _ *[]answer, _ *outage) { r.deliveries = r.deliveries[:1] }, check.Heals},
 		"a slow call":   {func(r *room, _ *[]answer, _ *outage) { r.calls[2].ended = at(9) }, check.Resumes},
 		"a slow follow": {func(r *room, _ *[]answer, _ *outage) { r.deliveries[1].at = at(9) }, check.Resumes},
 		"an outage":     {func(r *room, _ *[]answer, o *outage) { r.calls[2].ended, o.to = at(9), at(5) }, ""},
