@@ -41,7 +41,7 @@ func clients(ctx context.Context, args []string) error {
 		if obstacle := riggingObstacle(); obstacle != nil && os.Getenv("CI") == "true" {
 			return obstacle
 		} else if obstacle != nil {
-			fmt.Printf("SKIPPED, as they need root: the clients' scenarios\n%v\n", obstacle)
+			fmt.Printf("%s the clients' scenarios\n%v\n", skipNotice, obstacle)
 			return nil
 		}
 		status, err := sandbox.Rerun(ctx)

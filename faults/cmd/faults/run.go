@@ -51,7 +51,7 @@ func run(ctx context.Context, args []string) error {
 		return c.knownIssue.judge(c.run(ctx))
 	}
 	if obstacle := riggingObstacle(); obstacle != nil {
-		if err := c.skipRiggedFaults(obstacle); err != nil {
+		if err := c.skipRiggedFaults(obstacle); err != nil || len(c.faults) == 0 {
 			return err
 		}
 		return c.knownIssue.judge(c.run(ctx))
@@ -95,6 +95,8 @@ func parseCampaign(args []string) (*campaign, error) {
 	return c, errors.Join(errs[:]...)
 }
 
+const skipNotice = "SKIPPED, as they need root:"
+
 // riggingObstacle returns why networks, disks and clocks cannot be rigged here, or nil.
 func riggingObstacle() error {
 	obstacles := []error{sandbox.Available()}
@@ -118,10 +120,10 @@ func (c *campaign) skipRiggedFaults(obstacle error) error {
 		return nil
 	}
 	c.faults = slices.DeleteFunc(c.faults, nemesis.Fault.NeedsRoot)
-	if os.Getenv("CI") == "true" || len(c.faults) == 0 {
+	if os.Getenv("CI") == "true" {
 		return fmt.Errorf("cannot run %s: %w", faultNames(skipped), obstacle)
 	}
-	fmt.Printf("SKIPPED, as they need root: %s\n%v\n", faultNames(skipped), obstacle)
+	fmt.Printf("%s %s\n%v\n", skipNotice, faultNames(skipped), obstacle)
 	return nil
 }
 

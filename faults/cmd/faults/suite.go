@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -97,6 +98,7 @@ func sideBySide(ctx context.Context, runs []listedRun, limit time.Duration, argv
 	var running sync.WaitGroup
 	var mu sync.Mutex
 	var failed []string
+	var skipped int
 	began := time.Now()
 	fmt.Printf("%d runs on %d cores\n", len(runs), usable)
 	for _, run := range runs {
@@ -121,6 +123,8 @@ func sideBySide(ctx context.Context, runs []listedRun, limit time.Duration, argv
 			verdict := "ok"
 			if err != nil {
 				verdict, failed = fmt.Sprintf("FAILED (%v)", err), append(failed, run.line)
+			} else if bytes.Contains(output, []byte(skipNotice)) {
+				verdict, skipped = "skipped, in whole or in part,", skipped+1
 			}
 			fmt.Printf("\n=== %s in %v: faults %s\n%s", verdict, time.Since(started).Round(time.Second), run.line, output)
 			for _, core := range taken {
@@ -132,7 +136,10 @@ func sideBySide(ctx context.Context, runs []listedRun, limit time.Duration, argv
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	fmt.Printf("\n%d of %d runs passed in %v\n", len(runs)-len(failed), len(runs), time.Since(began).Round(time.Second))
+	fmt.Printf("\n%d of %d runs passed in %v\n", len(runs)-len(failed)-skipped, len(runs), time.Since(began).Round(time.Second))
+	if skipped > 0 {
+		fmt.Printf("%s %d more, in whole or in part\n", skipNotice, skipped)
+	}
 	for _, line := range failed {
 		fmt.Println("FAILED: faults", line)
 	}

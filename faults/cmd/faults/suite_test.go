@@ -81,3 +81,13 @@ func TestOneRunThatFailsOrHangsFailsTheSuite(t *testing.T) {
 		}
 	}
 }
+
+func TestARunThatCannotBeRiggedIsSkippedExceptInCI(t *testing.T) {
+	t.Setenv("PATH", "") // So that a tool is missing, even for root.
+	for ci, passes := range map[string]bool{"": true, "true": false} {
+		t.Setenv("CI", ci)
+		if err := run(t.Context(), []string{"-binary", "/bin/true", "-only", "flap"}); (err == nil) != passes {
+			t.Errorf("with CI=%q it gave %v", ci, err)
+		}
+	}
+}
