@@ -8,9 +8,14 @@ Fewer rows meant more lookups, those filled the core, and buffers grew again.
 
 **The fix.** Free ranges of 64 KiB go back to the kernel, on every node. The same run now keeps 291 and 332 MiB at rest, against 246 without huge pages.
 
-**The test.** `what_a_surge_has_freed_goes_back_to_the_rows_with_huge_pages_too`, in `crates/node`.
+That alone did not last. By default the kernel makes a split huge page whole again, eight every 10 s, and the allocator does not return twice what
+it believes is gone. A process that had returned half of each of 128 huge pages had all 128 MiB back after three and a half minutes. So a node now takes huge pages only while it starts.
 
-**The cost.** Huge pages are split. Keeping them whole had [saved 1.2 µs a write](multi-append.md) on such nodes.
+**The test.** `what_a_surge_has_freed_goes_back_to_the_rows_with_huge_pages_too`, in `crates/node`. It asks the kernel to make the pages whole at once.
+
+**The cost.** Huge pages are split. Keeping them whole had [saved 1.2 µs a write](multi-append.md) on such nodes. What is allocated after the start lies in small pages.
+On a newly founded node with 40,000 replicas that left 42 MiB in huge ones, where there had been 350. All together had [saved about 5% of the CPU](scale.md#stalls-at-checkpoints-were-huge-pages).
+At 20,000 writes/s, in two short runs each, the CPU was the same. The peak was not measured.
 
 **What is not shown.** That run, at 40,000 writes/s on one core a node, still refused 14,000 requests between 40 and 130 s after its surge, on a machine that was otherwise busy.
 An hour at 34,000 was stopped after 17 minutes, before its surge: other work shared its cores, refusals began after five minutes, and one node's rows fell to 48 MiB.

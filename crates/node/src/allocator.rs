@@ -61,10 +61,21 @@ pub fn postpone_huge_pages() {
     HUGE_PAGES_POSTPONED.store(allow_huge_pages(false), Relaxed);
 }
 
-/// Call it before making the replicas, so that they lie in huge pages if there are to be any.
-pub fn prepare_for(replicas: usize) {
-    if replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed) {
+/// Keep it while making the replicas, so that they lie in huge pages if there are to be any.
+pub fn prepare_for(replicas: usize) -> Option<HugePages> {
+    (replicas >= REPLICAS_FOR_HUGE_PAGES && HUGE_PAGES_POSTPONED.load(Relaxed)).then(|| {
         allow_huge_pages(true);
+        HugePages
+    })
+}
+
+/// They are allowed until this is dropped. For as long as they are, the kernel makes split ones whole
+/// again. What was returned of them is then resident, and the allocator never returns it twice.
+pub struct HugePages;
+
+impl Drop for HugePages {
+    fn drop(&mut self) {
+        allow_huge_pages(false);
     }
 }
 
@@ -165,7 +176,7 @@ mod tests {
         static OPTIONS: parking_lot::Mutex<()> = parking_lot::Mutex::new(());
         let _alone = OPTIONS.lock();
         postpone_huge_pages();
-        prepare_for(if uses_huge_pages { REPLICAS_FOR_HUGE_PAGES } else { 0 });
+        let huge_pages = prepare_for(if uses_huge_pages { REPLICAS_FOR_HUGE_PAGES } else { 0 });
         return_free_pages(USUAL_DELAY_MS);
         // SAFETY: each buffer is written within its size, and freed once.
         let take = |_| unsafe {
@@ -176,8 +187,16 @@ mod tests {
         // SAFETY: as above.
         let free = |&buffer| unsafe { mi_free(buffer) };
         let buffers = [(); 64].map(take);
+        drop(huge_pages);
         buffers.iter().step_by(2).for_each(free);
         tend();
+        // What the kernel would do by itself within minutes. It fails if huge pages are not allowed.
+        const MADV_COLLAPSE: std::ffi::c_int = 25;
+        for buffer in buffers.iter().step_by(2) {
+            let huge_page = buffer.map_addr(|addr| (addr + BYTES / 2) & !(2 * BYTES - 1));
+            // SAFETY: it changes no memory's contents.
+            unsafe { libc::madvise(huge_page, 2 * BYTES, MADV_COLLAPSE) };
+        }
 
         let pages = std::fs::File::open("/proc/self/pagemap").unwrap();
         let is_resident = |buffer: &&*mut std::ffi::c_void| {
