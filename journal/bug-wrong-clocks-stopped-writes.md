@@ -40,3 +40,8 @@ clocks and the request are the same in both, so it gives the same answer. To app
 | The refusal names a date that is free, and the client makes a new id with it | Safe after a first attempt only. It changes the protocol and every client, and does nothing for ids that callers make |
 
 The marked test is `fresh_ids_are_taken_after_every_clock_has_stepped_back`, in `shard`.
+
+## Clocks that stay ahead
+
+A shard believes a step forward of most of its voters' clocks once it has lasted an hour. A right client then looks like one whose clock is slow, and its ids
+are refused as expired. No fix has been tried. The marked test is `right_ids_are_taken_while_most_clocks_stay_ahead`, in `shard`.
