@@ -100,7 +100,8 @@ impl Connection {
         };
         if !is_unauthenticated {
             let pass = pass?;
-            let permit = self.slot.admit(request.uri().path(), pass.as_ref())?;
+            let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(request));
+            let permit = self.slot.admit(request.uri().path(), user.as_ref().or(pass.as_ref()))?;
             return Ok((pass, permit));
         }
         self.slot.note_unauthenticated();

@@ -107,14 +107,16 @@ impl AccessFile {
 /// What one credential allows, until a reload revokes it.
 #[derive(Debug)]
 pub struct Pass {
+    /// Empty for a node.
+    pub user: String,
     pub(crate) role: Role,
     prefixes: Vec<String>,
     revoked: AtomicBool,
 }
 
 impl Pass {
-    pub(crate) fn new(role: Role, prefixes: Vec<String>) -> Arc<Pass> {
-        Arc::new(Pass { role, prefixes, revoked: AtomicBool::new(false) })
+    pub(crate) fn new(user: &str, role: Role, prefixes: Vec<String>) -> Arc<Pass> {
+        Arc::new(Pass { user: user.into(), role, prefixes, revoked: AtomicBool::new(false) })
     }
 
     pub fn check(&self, role: Role, partition: &[u8]) -> Result<(), Error> {
@@ -162,13 +164,13 @@ impl Passes {
         let mut old = std::mem::take(&mut self.0);
         for (name, User { role, prefixes, token_sha256 }) in access.users {
             let tokens = token_sha256.into_iter().map(Credential::Token);
-            for credential in tokens.chain([Credential::Certificate { name }]) {
+            for credential in tokens.chain([Credential::Certificate { name: name.clone() }]) {
                 let unchanged = old.iter().position(|(known, pass)| {
                     *known == credential && pass.role == role && pass.prefixes == prefixes
                 });
                 self.0.push(match unchanged {
                     Some(index) => old.swap_remove(index),
-                    None => (credential, Pass::new(role, prefixes.clone())),
+                    None => (credential, Pass::new(&name, role, prefixes.clone())),
                 });
             }
         }
@@ -188,11 +190,14 @@ mod tests {
 
     #[test]
     fn a_pass_covers_its_prefixes_up_to_its_role() {
-        let pass = Pass::new(Role::Read, vec!["a/".into(), "b".into()]);
+        let pass = Pass::new("ann", Role::Read, vec!["a/".into(), "b".into()]);
         assert_eq!(pass.check(Role::Read, b"a/1").and(pass.check(Role::Read, b"b")), Ok(()));
         assert_eq!(pass.check(Role::Read, b"a"), Err(Error::Denied));
         assert_eq!(pass.check(Role::Write, b"a/1"), Err(Error::Denied));
-        assert_eq!(Pass::new(Role::Write, vec![]).check(Role::Read, b""), Err(Error::Denied));
+        assert_eq!(
+            Pass::new("ann", Role::Write, vec![]).check(Role::Read, b""),
+            Err(Error::Denied)
+        );
     }
 
     #[test]

@@ -46,7 +46,7 @@ impl Security {
             dialer: Dialer::new(client),
             acceptors: RwLock::new(acceptors),
             passes: RwLock::default(),
-            node_pass: Pass::new(Role::Node, vec![String::new()]),
+            node_pass: Pass::new("", Role::Node, vec![String::new()]),
             tls_files: Mutex::new(files),
             access_file: Mutex::default(),
         };
@@ -122,6 +122,11 @@ impl Security {
         };
         let pass = pass.ok_or(Error::Unauthenticated)?;
         if pass.role >= role { Ok(Some(pass)) } else { Err(Error::Denied) }
+    }
+
+    /// The pass of a user's certificate, which every user has.
+    pub fn pass_of(&self, user: &str) -> Option<Arc<Pass>> {
+        self.passes.read().find(&Credential::Certificate { name: user.into() })
     }
 }
 

@@ -268,3 +268,29 @@ async fn one_users_calls_leave_room_for_others() {
     }
     assert_node_serves(&secured).await;
 }
+
+#[tokio::test]
+async fn one_users_relayed_follows_leave_room_at_the_leader_for_anothers() {
+    let secured = Secured::with_config(CRAMPED).await;
+    let leader = secured.cluster.leader_of("chat/room").await;
+    let relays = [1, 2].map(|step| (leader + step) % 3);
+    let (reader, mut follows) = (secured.token(&secured.reader), Vec::new());
+    // With the leader half full, it runs out of room before the relays do.
+    let mut idle = Vec::new();
+    let mut stub = secured.stub(&new_user(&secured, "--role read --prefix chat/").await, leader);
+    for _ in 0..750 {
+        idle.push(stub.stream(futures::stream::pending()).await.unwrap());
+    }
+    for node in relays {
+        let mut stub = secured.stub(&reader, node);
+        while let Ok(replies) = stub.follow(follow("chat/room")).await {
+            follows.push(replies);
+        }
+    }
+
+    let mut writer = secured.stub(&secured.token(&secured.writer), relays[1]);
+    let mut others = Vec::new();
+    for _ in 0..50 {
+        others.push(writer.follow(follow("chat/room")).await.unwrap());
+    }
+}
