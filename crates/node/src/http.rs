@@ -84,8 +84,8 @@ pub async fn serve(
     loop {
         let (socket, from) = door.accept().await;
         let handshake = handshakes.begin(from.ip());
-        let (provisional, router, security) =
-            (pool.add(0, handshake.source), router.clone(), security.clone());
+        let provisional = pool.add(0, handshake.source, handshake.has_right_of_way);
+        let (router, security) = (router.clone(), security.clone());
         let visit = async move {
             match security {
                 Some(security) => {

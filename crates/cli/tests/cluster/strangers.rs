@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use flotilla_client::{Options, Routes};
 use flotilla_known_issue::known_issue;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
@@ -12,6 +13,7 @@ use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, prlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::time::sleep;
 use tonic::Code;
 use tonic::metadata::MetadataValue;
 use tonic_health::pb::HealthCheckRequest;
@@ -19,7 +21,7 @@ use tonic_health::pb::health_client::HealthClient;
 
 use crate::greedy::{MEMORY, assert_unharmed, endpoint, follow_from, get};
 use crate::harness::http2::{DATA, HEADERS, deliver, frame, headers, opening, try_deliver};
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, PATIENCE, eventually};
 
 const HEALTH_CHECK: &str = "/grpc.health.v1.Health/Check";
 
@@ -269,4 +271,48 @@ async fn a_strangers_handshakes_take_a_small_share_of_a_core() {
     join_all((0..8).map(attack)).await;
     let cores = (cpu_time() - before).div_duration_f64(began.elapsed());
     assert!(cores < 0.25, "they took {cores:.2} cores");
+}
+
+/// Passes connections on to `addr`, and takes `delay` over all that comes back.
+async fn long_link(addr: String, delay: Duration) -> String {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let listener = socket.listen(4096).unwrap();
+    let own = listener.local_addr().unwrap().to_string();
+    let carry = move |mut near: TcpStream, addr: String| async move {
+        let mut far = TcpStream::connect(addr).await?;
+        far.set_zero_linger()?;
+        near.set_zero_linger()?;
+        let ((mut requests, mut to_client), (mut replies, mut to_node)) =
+            (near.split(), far.split());
+        let back = async {
+            let mut bytes = Vec::with_capacity(4096);
+            while replies.read_buf(&mut bytes).await? > 0 {
+                sleep(delay).await;
+                to_client.write_all(&bytes).await?;
+                bytes.clear();
+            }
+            Ok(0)
+        };
+        tokio::select! {
+            ended = tokio::io::copy(&mut requests, &mut to_node) => ended,
+            ended = back => ended,
+        }
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(carry(near, addr.clone()));
+        }
+    });
+    own
+}
+
+/// Each asks again when it is hung up on, and used to push out one that was nearly done.
+#[tokio::test]
+async fn a_crowd_of_clients_that_connect_at_once_all_get_in() {
+    let cluster = secured_victim("memory = '128 MiB'").await;
+    let addrs = [long_link(cluster.addr(0).to_string(), Duration::from_millis(100)).await];
+    let options = Options { dialer: cluster.dialer(), timeout: PATIENCE / 3, ..Options::default() };
+    let outcomes = join_all((0..250).map(|_| Routes::discover(&addrs, &options))).await;
+    assert_eq!(outcomes.iter().filter(|it| it.is_err()).count(), 0);
 }

@@ -12,7 +12,7 @@ use flotilla_security::Pass;
 use flotilla_types::Limit;
 
 use super::by_pass::ByPass;
-use super::handshakes::Source;
+use super::handshakes::Handshake;
 use super::provisional::{Provisional, ProvisionalPool};
 use crate::process;
 
@@ -106,8 +106,8 @@ impl ConnectionBudget {
         Ok(permit)
     }
 
-    pub fn accept(&self, source: Source) -> Provisional {
-        self.provisional.add(self.provisional_room(), source)
+    pub fn accept(&self, handshake: &Handshake) -> Provisional {
+        self.provisional.add(self.provisional_room(), handshake.source, handshake.has_right_of_way)
     }
 
     fn provisional_room(&self) -> usize {

@@ -4,6 +4,10 @@
 //! So only strangers use up the allowance. While it is spent, addresses take turns, and one with too
 //! many waiting is hung up on. Addresses that have shown credentials have an allowance apart, so
 //! that peers and users do not queue behind strangers, however many addresses those have.
+//!
+//! An honest crowd can spend an allowance too, on handshakes that are then pushed out half done. So a few
+//! connections have *right of way*: they wait for no turn, and the provisional pool shelters them. It is
+//! granted only five times a second, and twice more for each connection that shows credentials.
 
 use std::collections::{HashMap, HashSet};
 use std::future::poll_fn;
@@ -29,6 +33,8 @@ const SAVED: Duration = Duration::from_secs(1);
 /// No handshake is begun behind more, so that those under way end within a client's patience, and
 /// before the provisional pool overflows. An address may have no more waiting than there is room left.
 const MOST_WAITING: usize = 96;
+const RIGHT_OF_WAY_EVERY: Duration = Duration::from_millis(200);
+const RIGHTS_OF_WAY_SAVED: u32 = 16;
 /// At least so many of the latest addresses are remembered, and at most twice that.
 const KNOWN_ADDRESSES: usize = 16 << 10;
 
@@ -60,12 +66,15 @@ struct Allowance {
     waiting: AtomicUsize,
     /// When all that has been taken will have been earned.
     repaid_at: Mutex<Option<Instant>>,
+    /// Likewise for rights of way.
+    rights_repaid_at: Mutex<Option<Instant>>,
 }
 
 /// One connection's.
 pub struct Handshake {
     node: Arc<Handshakes>,
     pub source: Source,
+    pub has_right_of_way: bool,
     charged: Mutex<Duration>,
 }
 
@@ -78,7 +87,8 @@ impl Handshakes {
         };
         let is_known = self.known.lock().iter().any(|known| known.contains(&address));
         let source = Source { address, is_known };
-        Handshake { node: self.clone(), source, charged: Mutex::default() }
+        let has_right_of_way = self.allowances[usize::from(is_known)].grant_right_of_way();
+        Handshake { node: self.clone(), source, has_right_of_way, charged: Mutex::default() }
     }
 }
 
@@ -86,6 +96,21 @@ impl Allowance {
     fn has_room_for(&self, address: IpAddr) -> bool {
         let own = self.by_address.lock().get(&address).map_or(0, |(_, count)| *count);
         own + self.waiting.load(Relaxed) < MOST_WAITING
+    }
+
+    fn grant_right_of_way(&self) -> bool {
+        let (mut repaid_at, now) = (self.rights_repaid_at.lock(), Instant::now());
+        let at = repaid_at.map_or(now, |at| at.max(now)) + RIGHT_OF_WAY_EVERY;
+        let is_granted = at <= now + RIGHT_OF_WAY_EVERY * RIGHTS_OF_WAY_SAVED;
+        if is_granted {
+            *repaid_at = Some(at);
+        }
+        is_granted
+    }
+
+    fn earn_rights_of_way(&self) {
+        let mut repaid_at = self.rights_repaid_at.lock();
+        *repaid_at = repaid_at.and_then(|at| at.checked_sub(2 * RIGHT_OF_WAY_EVERY));
     }
 
     /// Until when, if it is.
@@ -107,7 +132,7 @@ impl Allowance {
 impl Handshake {
     /// Every step waits for its turn, or many could be begun for nothing and then finished at once.
     pub async fn run<T>(&self, steps: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        if !self.allowance().has_room_for(self.source.address) {
+        if !self.has_right_of_way && !self.allowance().has_room_for(self.source.address) {
             return Err(io::Error::other(refuse(Limit::Connections)));
         }
         let mut steps = pin!(steps);
@@ -122,8 +147,11 @@ impl Handshake {
                 let before = process::thread_cpu_time();
                 let outcome = steps.as_mut().poll(context);
                 let cpu = process::thread_cpu_time().saturating_sub(before);
-                self.allowance().charge(cpu);
-                *self.charged.lock() += cpu;
+                // What does not wait must not run up a debt that keeps the others waiting for good.
+                if !self.has_right_of_way || self.allowance().spent().is_none() {
+                    self.allowance().charge(cpu);
+                    *self.charged.lock() += cpu;
+                }
                 outcome.map(Some)
             });
             if let Some(outcome) = step.await {
@@ -135,6 +163,7 @@ impl Handshake {
     /// The connection has shown credentials.
     pub fn vouch(&self) {
         self.allowance().give_back(std::mem::take(&mut self.charged.lock()));
+        self.allowance().earn_rights_of_way();
         let [newer, older] = &mut *self.node.known.lock();
         if newer.insert(self.source.address) && newer.len() >= KNOWN_ADDRESSES {
             *older = std::mem::take(newer);
@@ -147,7 +176,9 @@ impl Handshake {
 
     async fn take_turn(&self) {
         let allowance = self.allowance();
-        if allowance.spent().is_none() && allowance.queue.try_lock().is_ok() {
+        if self.has_right_of_way
+            || allowance.spent().is_none() && allowance.queue.try_lock().is_ok()
+        {
             return;
         }
         let waiting = Waiting::new(allowance, self.source.address);
@@ -206,7 +237,19 @@ mod tests {
     }
 
     fn from(node: &Arc<Handshakes>, host: u8) -> Handshake {
-        node.begin([10, 0, 0, host].into())
+        Handshake { has_right_of_way: false, ..node.begin([10, 0, 0, host].into()) }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rights_of_way_come_slowly_unless_credentials_follow() {
+        let node = Arc::<Handshakes>::default();
+        let begin = |_| node.begin([10, 0, 0, 1].into());
+        let granted = || (0..1000).map(begin).filter(|it| it.has_right_of_way).count();
+        assert_eq!([granted(), granted()], [RIGHTS_OF_WAY_SAVED as usize, 0]);
+        tokio::time::advance(Duration::from_secs(1)).await;
+        assert_eq!(granted(), 5);
+        from(&node, 2).vouch();
+        assert_eq!(granted(), 2);
     }
 
     #[tokio::test(start_paused = true)]

@@ -3,13 +3,17 @@
 //!
 //! When there are too many, the address that has the most loses its oldest. However many linger, a
 //! new one that needs only a moment gets it, and a flood from one address pushes out no other.
+//! But a crowd that keeps retrying would push out each of its own before it was done. So up to half of
+//! the room shelters those with [right of way](super::handshakes), for as long as a client waits.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::handshakes::Source;
@@ -19,6 +23,7 @@ use crate::process;
 const LEAST_ROOM: usize = 128;
 /// So many connections from an address that is known count as one from a stranger's.
 const KNOWN_PER_STRANGER: usize = 16;
+const SHELTERED_FOR: Duration = Duration::from_secs(3);
 
 #[derive(Default)]
 pub struct ProvisionalPool {
@@ -31,6 +36,8 @@ type Connections = BTreeMap<u64, CancellationToken>;
 
 #[derive(Default)]
 struct Open {
+    /// By their order of arrival, each with the end of its shelter. The other fields leave them out.
+    sheltered: BTreeMap<u64, (Instant, Source, CancellationToken)>,
     count: usize,
     by_source: BTreeMap<Source, Connections>,
     /// Each source's weight and oldest connection. The last is the next to go.
@@ -55,6 +62,27 @@ impl Open {
         }
         outcome
     }
+
+    fn keep_at_most(&mut self, most: usize) {
+        self.end_shelters(most / 2);
+        while self.count + self.sheltered.len() > most
+            && let Some(&(.., source)) = self.ranks.last()
+        {
+            self.change(source, Connections::pop_first).inspect(|(_, oldest)| oldest.cancel());
+        }
+    }
+
+    /// Those that have run out, and the newest of any beyond `most`.
+    fn end_shelters(&mut self, most: usize) {
+        let now = Instant::now();
+        while let Some((arrival, (_, source, evicted))) = match self.sheltered.first_key_value() {
+            Some((_, &(until, ..))) if until <= now => self.sheltered.pop_first(),
+            _ if self.sheltered.len() > most => self.sheltered.pop_last(),
+            _ => None,
+        } {
+            self.change(source, |all| all.insert(arrival, evicted));
+        }
+    }
 }
 
 pub struct Provisional {
@@ -67,24 +95,22 @@ pub struct Provisional {
 impl ProvisionalPool {
     /// `room` is how many there is memory for. One port's never take more than a quarter of the
     /// limit on open files.
-    pub fn add(self: &Arc<Self>, room: usize, source: Source) -> Provisional {
+    pub fn add(self: &Arc<Self>, room: usize, source: Source, is_sheltered: bool) -> Provisional {
         let (arrival, evicted) = (self.arrivals.fetch_add(1, Relaxed), CancellationToken::new());
-        self.open.lock().change(source, |all| all.insert(arrival, evicted.clone()));
-        self.keep_at_most(room.max(LEAST_ROOM).min(process::file_limit() / 4));
+        let most = room.max(LEAST_ROOM).min(process::file_limit() / 4);
+        let mut open = self.open.lock();
+        if is_sheltered {
+            open.sheltered
+                .insert(arrival, (Instant::now() + SHELTERED_FOR, source, evicted.clone()));
+        } else {
+            open.change(source, |all| all.insert(arrival, evicted.clone()));
+        }
+        open.keep_at_most(most);
         Provisional { pool: self.clone(), source, arrival, evicted }
     }
 
     pub fn shrink_to(&self, room: usize) {
-        self.keep_at_most(room.max(LEAST_ROOM));
-    }
-
-    fn keep_at_most(&self, most: usize) {
-        let mut open = self.open.lock();
-        while open.count > most
-            && let Some(&(.., source)) = open.ranks.last()
-        {
-            open.change(source, Connections::pop_first).inspect(|(_, oldest)| oldest.cancel());
-        }
+        self.open.lock().keep_at_most(room.max(LEAST_ROOM));
     }
 }
 
@@ -100,7 +126,10 @@ impl Provisional {
 
     /// It is no longer provisional, and the pool cannot evict it.
     pub fn leave_pool(&self) {
-        self.pool.open.lock().change(self.source, |all| all.remove(&self.arrival));
+        let mut open = self.pool.open.lock();
+        if open.sheltered.remove(&self.arrival).is_none() {
+            open.change(self.source, |all| all.remove(&self.arrival));
+        }
     }
 }
 
@@ -121,21 +150,34 @@ mod tests {
     #[test]
     fn a_flood_pushes_out_no_other_address_and_one_from_many_none_that_is_known() {
         let pool = Arc::new(ProvisionalPool::default());
-        let new = pool.add(0, source(0, false));
-        let known = [(); 3].map(|()| pool.add(0, source(1, true)));
-        let _flood = Vec::from_iter((0..1000).map(|_| pool.add(0, source(2, false))));
+        let new = pool.add(0, source(0, false), false);
+        let known = [(); 3].map(|()| pool.add(0, source(1, true), false));
+        let _flood = Vec::from_iter((0..1000).map(|_| pool.add(0, source(2, false), false)));
         assert!(!new.evicted.is_cancelled());
-        let _flood = Vec::from_iter((3..1000).map(|host| pool.add(0, source(host, false))));
+        let _flood = Vec::from_iter((3..1000).map(|host| pool.add(0, source(host, false), false)));
         assert!(known.iter().all(|it| !it.evicted.is_cancelled()));
     }
 
     #[test]
     fn only_the_oldest_of_those_that_are_still_provisional_are_evicted() {
         let pool = Arc::new(ProvisionalPool::default());
-        let all = Vec::from_iter((0..LEAST_ROOM + 4).map(|_| pool.add(1000, source(1, false))));
+        let all =
+            Vec::from_iter((0..LEAST_ROOM + 4).map(|_| pool.add(1000, source(1, false), false)));
         all[0].leave_pool();
         pool.shrink_to(LEAST_ROOM + 1);
         let gone = (0..all.len()).filter(|&place| all[place].evicted.is_cancelled());
         assert_eq!(Vec::from_iter(gone), [1, 2]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn half_of_the_room_is_a_shelter_but_not_for_long() {
+        let pool = Arc::new(ProvisionalPool::default());
+        let crowd = || Vec::from_iter((0..1000).map(|_| pool.add(0, source(1, false), true)));
+        let first = crowd();
+        let left = || Vec::from_iter((0..1000).filter(|&at| !first[at].evicted.is_cancelled()));
+        assert_eq!(left(), Vec::from_iter((0..LEAST_ROOM / 2).chain(1000 - LEAST_ROOM / 2..1000)));
+        tokio::time::advance(SHELTERED_FOR).await;
+        let _second = crowd();
+        assert!(left().is_empty());
     }
 }

@@ -53,7 +53,7 @@ impl ConnectionSlot {
         node_closing: &CancellationToken,
     ) -> ConnectionSlot {
         ConnectionSlot {
-            provisional: node.accept(handshake.source),
+            provisional: node.accept(&handshake),
             handshake,
             closing: node_closing.child_token(),
             unauthenticated_calls: AtomicUsize::new(0),

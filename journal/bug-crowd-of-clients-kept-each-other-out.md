@@ -1,0 +1,23 @@
+# A crowd of clients that connected at once kept each other out
+
+**How it showed.** 2,000 clients connected to a secured node at once, and all timed out. On busy cores, with 128 MiB and a round trip of 100 ms, 150 were enough.
+
+**Cause.** A client that is hung up on asks again, and each new connection pushed out the oldest provisional one, which was the nearest to done. The
+[limit on handshakes](bug-handshakes-took-a-whole-core.md) made that worse: one that was pushed out was never paid back, so the crowd spent the allowance, waited longer, and was pushed out more surely.
+
+**Fix.** Some connections have right of way. They wait for no turn, and half of the pool shelters them for 3 s. Strangers get five a second, and each connection that shows credentials earns two more,
+so an honest crowd soon has as many as the node can serve. Never pushing out young connections would have let idle ones keep everybody out.
+
+Each client connects and writes once. One run each, with the node and all clients on eight cores, and a timeout of 20 s:
+
+| Clients | Before the limit on handshakes | With it | With right of way too |
+|---|---|---|---|
+| 2,000, at 2 GiB | 456 got in | None got in | All, in 15 s |
+| 150, at 128 MiB and 100 ms | 0.7 s | 4.0 s | 1.4 s |
+
+**Tests.** `strangers::a_crowd_of_clients_that_connect_at_once_all_get_in`, where 243 of 250 were kept out before, and those in `limits`.
+
+**Cost.** A flood gets five more handshakes a second from each allowance, about a hundredth of a core.
+
+**What is left.** The 15 s are mostly arithmetic: the clients took 70 s of CPU and the node 35. Clients ask again every 100 or 200 ms however busy a node is, which wastes much of that.
+A flood takes the rights of way of whoever looks like it, so it leaves them no better off than before.
