@@ -29,6 +29,10 @@ prefixes are not charged, but one whose prefixes include the caller's is. An adm
 40 through another, was told that there were too many, in three tries of eight. A node now fetches the map from the directory's nodes before it refuses.
 Test: `a_users_change_of_rules_is_not_refused_for_those_that_it_has_just_removed`.
 
+**A way round it.** A user who was over the limit could remove a rule through one node, and set it again through another that still had it, and so saw no
+change. The pile grew by 86 KB a second. Beyond the limit, a change that sets anything is now submitted with the version of the list that it was checked
+against, and is checked again if that has moved on. After eight tries it is `ABORTED`. Test: `a_user_who_is_over_the_limit_cannot_set_a_rule_again_through_a_node_that_is_behind`.
+
 **Cost.** A user who sets and removes a rule for each room is refused after about a thousand, unless a wider rule catches up with them.
 
 **What is left.** Admins, and everybody on an unsecured cluster. The check is also only as recent as that node's shard: changes that

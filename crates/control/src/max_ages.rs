@@ -10,11 +10,15 @@ use flotilla_placement::ClusterMap;
 use flotilla_proto::v1;
 use flotilla_types::limits::MAX_AGE_HISTORY_BYTES;
 use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardId};
-use tonic::Status;
+use tonic::{Code, Status};
 
 use crate::control::Shared;
-use crate::spread;
 use crate::survey::{self, Survey};
+use crate::wire::change::Kind;
+use crate::{LocalNode, controller, spread};
+
+/// Of a change that others keep overtaking.
+const MOST_TRIES: u32 = 8;
 
 /// `list` with the changes that `request` asks for.
 pub(crate) fn amend(
@@ -34,27 +38,54 @@ pub(crate) fn amend(
     Ok(list)
 }
 
-/// Refuses a change that leaves its user's past rules over their limit. `bytes_with` gives their size
-/// under a list.
+/// Submits the change of a user whose rules are limited. `bytes_with` gives their size under a list.
+pub(crate) async fn submit_limited<L: LocalNode>(
+    node: &Shared<L>,
+    request: v1::SetMaxAgesRequest,
+    bytes_with: impl Fn(&MaxAgeRules) -> usize,
+) -> Result<u64, Status> {
+    let mut tries = 0;
+    loop {
+        tries += 1;
+        let checked = check_history(node.member().map.max_ages(), &request, &bytes_with);
+        // This node may have yet to hear of the user's last change.
+        if checked.is_ok() || tries > 1 {
+            let if_version = checked?;
+            let change = v1::SetMaxAgesRequest { if_version, ..request.clone() };
+            match controller::submit(node, Kind::MaxAges(change)).await {
+                Err(it) if it.code() == Code::Aborted && if_version != request.if_version => {
+                    if tries == MOST_TRIES {
+                        return Err(it);
+                    }
+                }
+                verdict => return verdict,
+            }
+        }
+        spread::fetch_latest(node).await;
+    }
+}
+
+/// Refuses a change that leaves its user's past rules over their limit. Otherwise returns the
+/// `if_version` to submit it with: beyond the limit, what is allowed depends on `list`.
 ///
 /// Nobody may be kept from saving records. So a rule can always be removed, and its age can be doubled,
 /// which can be done only so often.
-pub(crate) fn check_history(
+fn check_history(
     list: &MaxAgeRules,
     request: &v1::SetMaxAgesRequest,
     bytes_with: impl Fn(&MaxAgeRules) -> usize,
-) -> Result<(), Status> {
-    let next = amend(list, v1::SetMaxAgesRequest { if_version: None, ..request.clone() })?;
+) -> Result<Option<u64>, Status> {
+    let next = amend(list, request.clone())?;
+    let bytes = bytes_with(&next);
+    if bytes <= MAX_AGE_HISTORY_BYTES || request.rules.iter().all(|it| it.max_age_ms == 0) {
+        return Ok(request.if_version);
+    }
     let is_kept = |new: &MaxAgeRule| {
         let is_doubled = |old: &MaxAgeRule| old.has_scope_of(new) && new.max_age / 2 >= old.max_age;
         list.rules.iter().any(|old| old == new || is_doubled(old))
     };
-    if next.rules.iter().all(is_kept) {
-        return Ok(());
-    }
-    let bytes = bytes_with(&next);
-    if bytes <= MAX_AGE_HISTORY_BYTES || bytes < bytes_with(list) {
-        return Ok(());
+    if next.rules.iter().all(is_kept) || bytes < bytes_with(list) {
+        return Ok(Some(list.version));
     }
     Err(Status::failed_precondition(format!(
         "every shard would keep {bytes} bytes of this user's rules, over the limit of \
@@ -93,7 +124,6 @@ fn shards_behind(map: &ClusterMap, survey: &Survey) -> u32 {
 #[cfg(test)]
 mod tests {
     use flotilla_types::limits::MAX_AGE_RULES;
-    use tonic::Code;
 
     use super::*;
 

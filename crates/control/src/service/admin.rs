@@ -11,7 +11,7 @@ use tonic::{Request, Response, Status};
 
 use super::Reply;
 use crate::wire::change::Kind;
-use crate::{Control, LocalNode, controller, max_ages, spread, survey};
+use crate::{Control, LocalNode, controller, max_ages, survey};
 
 /// Each call dials a shard's nodes, so a node answers at most 100 a second.
 const LOCATE_COST: Duration = Duration::from_millis(10);
@@ -55,22 +55,15 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         if request.get_ref().encoded_len() > MAX_AGES_REQUEST_BYTES {
             return Err(Status::invalid_argument("there are too many rules, or they are too long"));
         }
-        if let Some(pass) = pass.filter(|pass| !pass.covers_data(Role::Admin))
+        let map_version = if let Some(pass) = pass.filter(|pass| !pass.covers_data(Role::Admin))
             && let Some(history) = self.0.local.max_age_history().await
         {
             let is_theirs = |prefix: &[u8]| pass.check(Role::Write, prefix).is_ok();
             let bytes_with = |list: &_| history.bytes_with(list, is_theirs);
-            let check = || {
-                let map = self.0.member().map;
-                max_ages::check_history(map.max_ages(), request.get_ref(), bytes_with)
-            };
-            // This node may have yet to hear of the user's last change.
-            if check().is_err() {
-                spread::fetch_latest(&self.0).await;
-                check()?;
-            }
-        }
-        let map_version = controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?;
+            max_ages::submit_limited(&self.0, request.get_ref().clone(), bytes_with).await?
+        } else {
+            controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?
+        };
         Ok(Response::new(v1::SetMaxAgesReply { map_version }))
     }
 

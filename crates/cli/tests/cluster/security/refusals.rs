@@ -162,6 +162,35 @@ async fn a_users_change_of_rules_is_not_refused_for_those_that_it_has_just_remov
 }
 
 #[tokio::test]
+async fn a_user_who_is_over_the_limit_cannot_set_a_rule_again_through_a_node_that_is_behind() {
+    let secured = Secured::start().await;
+    let narrow = |number: usize, days: u64| MaxAgeRule {
+        prefix: format!("chat/{number:0900}").into(),
+        log: None,
+        max_age: std::time::Duration::from_secs(days * 86_400),
+    };
+    let wide = |log: u32| MaxAgeRule {
+        prefix: "chat/".into(),
+        log: Some(log.to_string().into()),
+        ..narrow(0, 1)
+    };
+    let list = Vec::from_iter((0..4).map(|it| narrow(it, 1)).chain((0..40).map(wide)));
+    secured.cluster.admin().set_max_ages(&list).await.unwrap();
+
+    let writer = secured.token(&secured.writer);
+    let set = async |node: usize, rule: MaxAgeRule| {
+        let request = v1::SetMaxAgesRequest { rules: vec![rule.into()], if_version: None };
+        code(AdminClient::new(secured.channel(&writer, node % 3)).set_max_ages(request).await)
+    };
+    eventually("its age is doubled", async || set(0, narrow(3, 2)).await == Code::Ok).await;
+    for node in 0..3 {
+        eventually("it is removed", async || set(node, narrow(node, 0)).await == Code::Ok).await;
+        let again = tokio::join!(set(node + 1, narrow(node, 1)), set(node + 2, narrow(node, 1)));
+        assert!(again.0 != Code::Ok && again.1 != Code::Ok);
+    }
+}
+
+#[tokio::test]
 async fn prefixes_hold_at_the_leader_through_a_forwarder_and_on_the_stream() {
     let secured = Secured::start().await;
     let writers =
