@@ -365,3 +365,27 @@ fn a_follower_with_slow_reads_bounds_the_backlog_of_all_its_shards_together() {
     }
     sim.finish();
 }
+
+/// Its read ends before its sync, so its leader hears at once that it is full and that it has room.
+#[test]
+fn a_follower_that_dropped_part_of_its_catch_up_is_sent_it_again() {
+    let mut shape = Shape::plain(3, 1).with_checkpoints_of(32 << 10);
+    (shape.config.shard_backlog_bytes, shape.config.entry_cache_bytes) = (2 << 10, 0);
+    tell(shape, |sim| {
+        let [leader, _, slow] = cast(sim, ROOM);
+        let cut = sim.inject(sim.isolation(slow));
+        sim.run_for(secs(2));
+        let count = Mutation::Increment { key: "never read".into(), delta: 1 };
+        let put = Mutation::Put { key: "key".into(), value: vec![7; 9000].into() };
+        for mutation in [count].into_iter().chain(vec![put; 11]) {
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![mutation]);
+            sim.call(write).unwrap();
+        }
+        sim.inject(Fault::SlowReads(slow, ms(50)));
+        sim.inject(Fault::SlowDisk(slow, ms(400)));
+        sim.heal(&cut);
+        sim.run_for(secs(20));
+        let applied = |node| sim.host(node).unwrap().shard_report(ROOM).unwrap().applied;
+        assert_eq!(applied(slow), applied(leader));
+    });
+}
