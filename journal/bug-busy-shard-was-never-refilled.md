@@ -10,6 +10,9 @@ which loses data without any one of them: `DoubtedLearnerIsPromoted`, `Inherited
 
 That was not enough. A log-only follower that dropped a few entries was sent no more until its snapshot had ended, and by then the WAL had lost them. It is now fed from the WAL beside the snapshot.
 
+At first only a group of three voters rebased its learner, so a busy shard that `recover` had left with one copy kept just that one. Rule 8 does not depend on how many voters there are.
+The model now has worlds that grow from one voter and from two, and the test is `a_busy_shard_that_the_log_outruns_is_refilled_after_a_recovery_too`.
+
 **Not chosen.** Slowing the writers. The WAL is shared, so one narrow link would have slowed every shard of the node.
 Rebasing every follower that needs a snapshot. Most need only one, and a log-only voter that dies [can stall its shard](bug-writes-wait-for-a-catch-up.md).
 

@@ -1,12 +1,13 @@
 //! One group, and what must hold of it. A, B and C are its voters, and D may take A's place.
+//! In some worlds it begins with fewer, and D joins them.
 
 pub const NODES: usize = 4;
 pub const MAX_LOG: usize = 6;
 
 /// A set of nodes.
 pub type Nodes = u8;
-const OLD: Nodes = 0b0111;
-const NEW: Nodes = 0b1110;
+/// The voters before the change of members, and after it.
+pub type Halves = [Nodes; 2];
 
 pub fn each(nodes: Nodes) -> impl Iterator<Item = usize> + Clone {
     (0..NODES).filter(move |node| nodes >> node & 1 == 1)
@@ -35,13 +36,13 @@ impl Members {
         [Members::Old, Members::Joint, Members::New][changes]
     }
 
-    pub fn voters(self) -> Nodes {
-        [OLD, OLD | NEW, NEW][self as usize]
+    pub fn voters(self, [old, new]: Halves) -> Nodes {
+        [old, old | new, new][self as usize]
     }
 
-    pub fn is_quorum(self, nodes: Nodes) -> bool {
-        let has = |half: Nodes| (nodes & half).count_ones() >= 2;
-        (self == Members::New || has(OLD)) && (self == Members::Old || has(NEW))
+    pub fn is_quorum(self, [old, new]: Halves, nodes: Nodes) -> bool {
+        let has = |half: Nodes| 2 * (nodes & half).count_ones() > half.count_ones();
+        (self == Members::New || has(old)) && (self == Members::Old || has(new))
     }
 }
 
@@ -131,34 +132,35 @@ pub struct State {
 pub const RESTORED: usize = 1;
 
 impl State {
-    fn voters(&self) -> impl Iterator<Item = usize> + Clone {
+    fn voters(&self, [old, new]: Halves) -> impl Iterator<Item = usize> + Clone {
         let is_new = Members::after(&self.committed, self.commit) == Members::New;
-        each(if is_new { NEW } else { OLD })
+        each(if is_new { new } else { old })
     }
 
     /// Whether a log-only voter could get a state from either other disk, though it could read only
     /// the log there.
-    pub fn outlasts_a_bad_block(&self, logs_fill_gaps: bool) -> bool {
+    pub fn outlasts_a_bad_block(&self, halves: Halves, logs_fill_gaps: bool) -> bool {
         let can_be_filled = |node: usize| {
             let me = &self.disks[node];
-            let mut others = self.voters().filter(|&it| it != node).map(|it| &self.disks[it]);
+            let mut others = self.voters(halves).filter(|&it| it != node).map(|it| &self.disks[it]);
             logs_fill_gaps && others.all(|it| it.base <= me.saved && it.holds(&me.log, me.base))
         };
         self.lost.is_some()
-            || self.voters().all(|it| self.disks[it].is_complete() || can_be_filled(it))
+            || self.voters(halves).all(|it| self.disks[it].is_complete() || can_be_filled(it))
     }
 
-    pub fn broken(&self, has_couriers: bool) -> Option<&'static str> {
+    pub fn broken(&self, halves: Halves, has_couriers: bool) -> Option<&'static str> {
         if self.has_replaced {
             return Some("a committed entry was replaced");
         }
-        let voters = self.voters();
+        let voters = self.voters(halves);
         // A disk that was lost may have had what the restored one lacks, and the other way round.
         let disks =
             |node| [self.disks[node]].into_iter().chain(self.lost.filter(|_| node == RESTORED));
+        let copies = voters.clone().count().min(2);
         for index in 1..=self.commit {
             let has = |it: Replica| it.keeps(&self.committed, index);
-            if voters.clone().filter(|&node| disks(node).any(has)).count() < 2 {
+            if voters.clone().filter(|&node| disks(node).any(has)).count() < copies {
                 return Some("a committed entry is on fewer than two disks");
             }
         }

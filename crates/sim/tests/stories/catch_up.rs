@@ -197,6 +197,16 @@ fn one_snapshot_is_enough_for_a_busy_shard_that_is_larger_than_the_log() {
     });
 }
 
+/// 8 KB, to each of `keys` in turn.
+fn overwrite(sim: &mut Sim, step: u32, keys: u32) {
+    let noise = (1..=500u64).map(|it| format!("{:016x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
+    let value = Bytes::from(noise.collect::<String>());
+    let put = Mutation::Put { key: (step % keys).to_string().into(), value };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
+    sim.call(write).unwrap();
+    sim.run_for(ms(50));
+}
+
 /// The link carries over twice what is written, and needs 20 s for the shard's 8 MB.
 fn refill_a_busy_shard(
     log_bytes: u64,
@@ -207,16 +217,8 @@ fn refill_a_busy_shard(
     shape.log.cap_bytes = log_bytes;
     let sim = &mut Sim::new(Seed(1), shape);
     let [.., emptied] = cast(sim, ROOM);
-    let noise = (1..=500u64).map(|it| format!("{:016x}", it.wrapping_mul(0x9e37_79b9_7f4a_7c15)));
-    let value = Bytes::from(noise.collect::<String>());
-    let overwrite = |sim: &mut Sim, step: u32| {
-        let put = Mutation::Put { key: (step % 1000).to_string().into(), value: value.clone() };
-        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
-        sim.call(write).unwrap();
-        sim.run_for(ms(50));
-    };
     let loss = sim.inject(loss(emptied));
-    (0..1000).for_each(|step| overwrite(sim, step));
+    (0..1000).for_each(|step| overwrite(sim, step, 1000));
     sim.inject(Fault::SlowLink(emptied, 400_000));
     sim.heal(&loss);
     // What a log-only replica has stored counts as applied.
@@ -224,7 +226,7 @@ fn refill_a_busy_shard(
         Some(sim.host(node)?.shard_report(ROOM).filter(|it| it.log_only.is_none())?.applied)
     };
     let has_caught_up = (0..1500).any(|step| {
-        overwrite(sim, step);
+        overwrite(sim, step, 1000);
         meanwhile(sim, emptied, step);
         applied(sim, emptied).is_some_and(|it| Some(it + 20) > applied(sim, cast(sim, ROOM)[0]))
     });
@@ -256,4 +258,26 @@ fn so_is_one_that_drops_entries_now_and_then_while_it_is_refilled() {
         99 => sim.heal(&Fault::CompactionDebt(node, 1.0)),
         _ => {}
     });
+}
+
+/// Until then it has one copy, and then two.
+#[test]
+fn a_busy_shard_that_the_log_outruns_is_refilled_after_a_recovery_too() {
+    let sim = &mut Sim::new(Seed(1), Shape::plain(3, 1));
+    let [_, lost @ ..] = cast(sim, ROOM);
+    (0..250).for_each(|step| overwrite(sim, step, 250));
+    for node in lost {
+        let loss = sim.inject(Fault::Wipe(node));
+        sim.inject(Fault::SlowLink(node, 400_000));
+        sim.heal(&loss);
+    }
+    sim.run_for(secs(5));
+    assert!(sim.recover_shards() > 0);
+    let is_whole = (0..1000).any(|step| {
+        overwrite(sim, step, 250);
+        sim.replicas(ROOM).filter(|(_, it)| it.voters.len() == 3 && it.stopped.is_none()).count()
+            == 3
+    });
+    assert!(is_whole, "{:?}", sim.replicas(ROOM).map(|(_, it)| it.voters).collect::<Vec<_>>());
+    sim.finish();
 }
