@@ -18,6 +18,10 @@ A peer is sent one snapshot at a time. One that a shard's writes needed queued b
 the large one is now given up. A need also became urgent only at its leader's next tick, up to a second late, and now does at once.
 The test is `a_snapshot_that_writes_wait_for_does_not_queue_behind_a_large_one`. The cost is that the large snapshot begins again.
 
+At first two large snapshots could displace each other for ever. Each counted as awaited while its shard's other follower was congested for a moment, and a node that needed 4 MB had neither shard after 20 MB.
+Now a learner's snapshot is never awaited, and the second doubles each time that it has passed in vain, until some snapshot has been sent in full. So after such stalls a real one can queue for longer.
+The tests are `a_learners_snapshot_displaces_no_other` and `two_snapshots_do_not_displace_each_other_for_ever`.
+
 `catch_up_rate` still holds. Its default is beyond most links, and a lower one is the operator's word.
 
 ## Nobody was rebased beside a congested third

@@ -28,6 +28,7 @@ use crate::{Config, Map};
 const INSTALL_TIME: Duration = Duration::from_secs(10);
 /// How long writes wait behind another shard's snapshot, before that is given up. Time for a rebase.
 const QUEUING_TIME: Duration = Duration::from_secs(1);
+const MOST_VAIN_WAITS: u8 = 16;
 /// What a sender reads while nothing holds it back. The receiver's budget is the one to be set.
 const MOST_BYTES_PER_S: u64 = 1 << 30;
 
@@ -62,6 +63,11 @@ struct Tasks {
     /// The snapshots that writes wait for, and that are still to be sent.
     awaited: usize,
     awaited_since: Option<Moment>,
+    /// Whether a snapshot has been given up for them since then.
+    has_displaced: bool,
+    /// The earlier waits for which one has, since any was last sent in full. Each doubles the queuing
+    /// time, or stalls that come and go would have snapshots displace each other for ever.
+    vain_waits: u8,
     /// Oldest first. Most have ended since.
     installing: VecDeque<(Moment, ShardId)>,
 }
@@ -133,6 +139,13 @@ impl Tasks {
 
     fn urgency(&self) -> Option<Urgency> {
         self.log_urgency().max(most_urgent(self.by_snapshot))
+    }
+
+    fn note_waiting(&mut self, now: Moment) {
+        self.awaited_since = (self.awaited > 0).then(|| self.awaited_since.unwrap_or(now));
+        if self.awaited == 0 && std::mem::take(&mut self.has_displaced) {
+            self.vain_waits = MOST_VAIN_WAITS.min(self.vain_waits + 1);
+        }
     }
 
     fn fail_lost_snapshots(&mut self, now: Moment, lanes: &mut [Lane]) {
@@ -251,8 +264,7 @@ impl Feed {
             return false;
         }
         self.tasks.fail_lost_snapshots(now, lanes);
-        self.tasks.awaited_since =
-            (self.tasks.awaited > 0).then(|| self.tasks.awaited_since.unwrap_or(now));
+        self.tasks.note_waiting(now);
         self.announced = self.tasks.urgency();
         let is_stalled = self.announced == Some(Urgency::Stalled);
         let strain = if is_stalled { Strain::Irrelevant } else { node.strain };
@@ -361,10 +373,16 @@ impl Needs for SnapshotTasks<'_> {
             .is_some_and(|task| task.stage == Stage::InBatch(batch))
     }
 
-    fn is_in_the_way(&self, shard: ShardId) -> bool {
-        self.tasks.awaited > 0
-            && self.tasks.awaited_since.is_some_and(|since| since + QUEUING_TIME <= self.now)
-            && self.tasks.get(shard, Kind::Snapshot).is_some_and(|it| !it.is_awaited_snapshot())
+    fn displace(&mut self, shard: ShardId) -> bool {
+        let queuing_time = QUEUING_TIME * (1 << self.tasks.vain_waits);
+        let is_in_the_way = self.tasks.awaited > 0
+            && self.tasks.awaited_since.is_some_and(|since| since + queuing_time <= self.now)
+            && self.tasks.get(shard, Kind::Snapshot).is_some_and(|it| !it.is_awaited_snapshot());
+        if is_in_the_way {
+            self.tasks.has_displaced = true;
+            self.give_up(shard);
+        }
+        is_in_the_way
     }
 
     fn give_up(&mut self, shard: ShardId) {
@@ -379,6 +397,7 @@ impl Needs for SnapshotTasks<'_> {
         if bytes.is_none() {
             task.stage = Stage::Installing { since: self.now };
             self.tasks.installing.push_back((self.now, shard));
+            (self.tasks.has_displaced, self.tasks.vain_waits) = (false, 0);
         }
         self.tasks.insert(shard, task);
     }

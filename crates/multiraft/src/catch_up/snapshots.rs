@@ -104,8 +104,8 @@ pub trait Needs {
     /// `None` once all of it has been sent.
     fn set_bytes_left(&mut self, shard: ShardId, bytes: Option<u64>);
 
-    /// Whether writes wait for another snapshot, and not for this one.
-    fn is_in_the_way(&self, shard: ShardId) -> bool;
+    /// Gives it up if writes wait for another snapshot, and not for this one. Returns whether it did.
+    fn displace(&mut self, shard: ShardId) -> bool;
 
     /// The replica then files its need afresh.
     fn give_up(&mut self, shard: ShardId);
@@ -229,9 +229,7 @@ impl Snapshots {
                 }
             }
             unread.retain(|it| needs.belongs_to(it.header.shard, *number));
-            while let Some(it) = unread.pop_front_if(|it| needs.is_in_the_way(it.header.shard)) {
-                needs.give_up(it.header.shard);
-            }
+            while unread.pop_front_if(|it| needs.displace(it.header.shard)).is_some() {}
             if let Some(Outgoing { header, read_bytes, estimated_bytes, .. }) = unread.front() {
                 if let Some(estimate) = estimated_bytes {
                     needs.set_bytes_left(header.shard, Some(estimate.saturating_sub(*read_bytes)));

@@ -184,7 +184,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let Some(feed) = lead.followers.gap_feed(id) else { return };
-        let need = self.need(Lag::FromLog(feed.sent), env);
+        let need = self.need(id, Lag::FromLog(feed.sent), env);
         // A group whose leader is stopped serves nobody until then.
         let least = if self.stopped.is_some() { Urgency::Stalled } else { Urgency::AtRisk };
         out.needs.push((

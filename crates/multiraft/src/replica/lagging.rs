@@ -19,7 +19,7 @@ use crate::format::frame::{SnapshotHeader, Urgency};
 use crate::format::message::{Body, Message};
 use crate::format::multi_append::Append;
 use crate::format::run::Run;
-use crate::membership::ReplicaId;
+use crate::membership::{Member, ReplicaId};
 use crate::numbers::LogIndex;
 use crate::outbox::Outbox;
 
@@ -102,7 +102,7 @@ impl Replica {
     }
 
     fn renew_lag(&self, lead: &Leadership, id: ReplicaId, lag: Lag, env: &Env, out: &mut Outbox) {
-        let mut need = self.need(lag, env);
+        let mut need = self.need(id, lag, env);
         if lead.followers.refill(id).is_some() {
             need.urgency = need.urgency.max(Urgency::AtRisk);
         }
@@ -117,9 +117,11 @@ impl Replica {
         }
     }
 
-    pub(super) fn need(&self, lag: Lag, env: &Env) -> Need {
+    pub(super) fn need(&self, id: ReplicaId, lag: Lag, env: &Env) -> Need {
         let is_sound = |member: &_| self.is_sound(member, env);
-        let urgency = if !self.membership.has_quorum(is_sound) {
+        // No write waits for a learner.
+        let votes = self.membership.get(id).is_some_and(Member::votes);
+        let urgency = if votes && !self.membership.has_quorum(is_sound) {
             Urgency::Stalled
         } else if !self.membership.voters().all(is_sound) {
             Urgency::AtRisk

@@ -60,7 +60,7 @@ impl Replica {
     }
 
     fn renew_refill(&self, lead: &Leadership, id: ReplicaId, env: &Env, out: &mut Outbox) {
-        let need = self.need(Lag::AwaitsSnapshot, env);
+        let need = self.need(id, Lag::AwaitsSnapshot, env);
         let need = Need { urgency: need.urgency.max(Urgency::AtRisk), ..need };
         out.needs.push((self.shard, id, Notice::Stands(need)));
         // Any other is log-only already, and its answer would only bring the next tick forward.
