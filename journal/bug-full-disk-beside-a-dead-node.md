@@ -17,3 +17,4 @@ If both disks are below the reserve, the shard was full before the third node di
 
 **Measured.** With one node dead and half of the reserve left on another, the longest wait fell from over 16 s to 0.4 s. In another run puts took that disk down to its last quarter.
 Half of the keys were then deleted, and puts were taken again 4 s later.
+Appends at 80 MB/s stopped with 203 MiB left of a reserve of 1 GiB, and no node exited. A maximum age then freed the disk within 16 s.
