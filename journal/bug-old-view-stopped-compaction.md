@@ -30,6 +30,9 @@ An excerpt kept all of its shard, though its reader goes through it once, in ord
 By arithmetic, if keys are rewritten at random and as often as there are keys while the copy lasts, the most that it keeps falls from 63% of the shard to 20%.
 The tests are `an_excerpt_on_a_tight_disk_keeps_only_what_its_reader_has_yet_to_pass` in the engine, and `a_snapshot_lets_go_of_what_it_has_read` in `shard`. It costs nothing while there is room.
 
-The rest has no fix that spares writers. A copy must show one moment, since the entries that follow it hold guards and increments, which cannot be applied to a state that has some of them already.
+The rest has no fix that spares writers while a copy is read in order and shows one moment of the whole shard. It shows one moment since the entries that follow it hold guards and increments, which cannot be applied to a state that has some of them already.
 So each value that is overwritten before the copy has reached it is on the disk twice. A reader that is slow enough needs room for the whole shard again, and on a disk without it either the copy or the writers must give way.
 Writers giving way is the bug above.
+
+That is no proof that nothing would do. An old value could be sent out of its turn, before it is freed, or each part of a shard could be copied as of a moment of its own, with the later entries' effects in place of their commands.
+Either needs a link that keeps up with the writes, as a refill does anyway, and a new format of snapshots and backups. Neither was built.
