@@ -29,12 +29,12 @@ pub struct History {
     pub is_harmed: bool,
 }
 
-fn floor_of(contents: &Contents) -> u8 {
+pub fn floor_of(contents: &Contents) -> u8 {
     contents.get(FLOOR).map_or(0, |floor| floor[0])
 }
 
 /// The entries of `found` that are not garbage in `all`.
-fn live<'a>(
+pub fn live<'a>(
     found: impl IntoIterator<Item = (&'a Vec<u8>, &'a Vec<u8>)>,
     all: &Contents,
 ) -> Vec<(&'a Vec<u8>, &'a Vec<u8>)> {

@@ -4,6 +4,7 @@ mod model;
 mod rig;
 mod space;
 mod sweeps;
+mod threads;
 mod workload;
 
 #[global_allocator]
