@@ -264,6 +264,29 @@ impl Cluster {
         self.processes[node] = None;
     }
 
+    /// Fails if the node has exited by itself, unless the cluster has removed it.
+    pub fn is_running(&mut self, node: usize) -> bool {
+        let Some(process) = &mut self.processes[node] else { return false };
+        if process.try_wait().unwrap().is_some() {
+            assert!(self.was_removed(node), "node {node} exited");
+            self.processes[node] = None;
+        }
+        self.processes[node].is_some()
+    }
+
+    pub fn was_removed(&self, node: usize) -> bool {
+        self.log_text(node).contains("has been removed from its cluster")
+    }
+
+    /// `kill -9`, for a node that may be down, or about to exit as removed.
+    pub fn switch_off(&mut self, node: usize) {
+        if self.is_running(node) {
+            let mut process = self.processes[node].take().unwrap();
+            _ = process.kill();
+            _ = process.wait();
+        }
+    }
+
     pub async fn status(&self) -> ClusterStatus {
         self.admin().status().await.unwrap()
     }

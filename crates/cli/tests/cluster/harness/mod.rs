@@ -29,6 +29,13 @@ pub async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
     }
 }
 
+/// The first `count` seeds, or those that `SEED_RANGE=first..end` names.
+pub fn seeds(count: u64) -> impl Iterator<Item = u64> {
+    let seeds = std::env::var("SEED_RANGE").unwrap_or(format!("0..{count}"));
+    let (first, end) = seeds.split_once("..").expect("a range");
+    (first.parse().unwrap()..end.parse().unwrap()).inspect(|seed| println!("seed {seed}"))
+}
+
 /// `line` is split at spaces.
 pub fn flotilla(line: &str) -> Command {
     let mut command = Command::new(BINARY);
