@@ -42,8 +42,8 @@ type Cluster struct {
 	machines []*Node
 }
 
-// Start starts the members and founds the cluster. The caller must Close it, even after an error.
-func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
+// New makes the machines, and starts nothing. The caller must Close it, even after an error.
+func New(options Options, recorder *history.Recorder) (*Cluster, error) {
 	c := &Cluster{options: options, recorder: recorder}
 	// Outside a sandbox, this keeps runs that share a machine apart.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
@@ -60,12 +60,28 @@ func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
 	c.Members, c.Spare = slices.Clone(c.machines[:options.Nodes]), c.machines[options.Nodes]
 	for _, node := range c.Members {
 		node.Join = Addrs(c.Members)
+	}
+	return c, nil
+}
+
+// Start is New and Found.
+func Start(options Options, recorder *history.Recorder) (*Cluster, error) {
+	c, err := New(options, recorder)
+	if err != nil {
+		return c, err
+	}
+	return c, c.Found()
+}
+
+// Found starts the members and runs `init`.
+func (c *Cluster) Found() error {
+	for _, node := range c.Members {
 		if err := node.Start(); err != nil {
-			return c, err
+			return err
 		}
 	}
-	_, err := c.Command("init", "--timeout", "60s", "--shards", strconv.Itoa(options.Shards), "--nodes", strconv.Itoa(options.Nodes))
-	return c, err
+	_, err := c.Command("init", "--timeout", "60s", "--shards", strconv.Itoa(c.options.Shards), "--nodes", strconv.Itoa(c.options.Nodes))
+	return err
 }
 
 func (c *Cluster) newNode(name, ip string) (*Node, error) {

@@ -45,6 +45,8 @@ type Device struct {
 	health  Health
 	platter Image
 	cache   map[int64]block
+	// If set, it is called before each flush that has something to make safe.
+	beforeFlush func()
 }
 
 func newDevice() *Device {
@@ -65,6 +67,10 @@ func (d *Device) SetHealth(health Health) {
 func (d *Device) AfterPowerCut() Image {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	return d.afterPowerCut()
+}
+
+func (d *Device) afterPowerCut() Image {
 	image := maps.Clone(d.platter)
 	survival := []float64{0, 0.5, 0.9}[rand.IntN(3)]
 	for number, data := range d.cache {
@@ -119,6 +125,11 @@ func (d *Device) write(from []byte, offset int64) syscall.Errno {
 func (d *Device) flush() syscall.Errno {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	if notify := d.beforeFlush; notify != nil && len(d.cache) > 0 {
+		d.mu.Unlock()
+		notify()
+		d.mu.Lock()
+	}
 	if delay := d.health.FlushDelay; delay > 0 {
 		d.mu.Unlock()
 		time.Sleep(delay)

@@ -15,6 +15,7 @@ const usage = `usage: faults COMMAND [flags]
   run      start clusters on this machine, attack them under load, and check the records
   clients  run the same faults against every shipped client, and judge each
   suite    make the runs of those two that a file lists, side by side
+  cuts     cut the power at each step of init and of recover
   observe  load a cluster that is already running, and check the record
   flood    flood a running cluster with large reads, and judge nothing
   check    check a saved record again
@@ -26,7 +27,7 @@ Exit status: 0 passed, 1 a promise was broken or a check undecided, 2 the run it
 var errNotPassed = errors.New("not passed")
 
 func main() {
-	commands := map[string]func(context.Context, []string) error{"run": run, "clients": clients, "suite": suite, "observe": observe, "flood": flood, "check": recheck}
+	commands := map[string]func(context.Context, []string) error{"run": run, "clients": clients, "suite": suite, "cuts": cuts, "observe": observe, "flood": flood, "check": recheck}
 	if len(os.Args) < 2 || commands[os.Args[1]] == nil {
 		fmt.Fprint(os.Stderr, usage)
 		os.Exit(2)
