@@ -8,7 +8,7 @@ DURATION := 1h
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -78,6 +78,12 @@ known-stalls: build faults-tool
 	$(run) -nodes 3 -shards 40000 -memory '2 GiB' -bulky -rooms 256 -rate 50000 -only pause-as-another-returns -known-issue "A large node that has just returned is slow to stand in"
 	$(run) -nodes 30 -shards 4000 -rate 15000 -only kill-all,power-loss-all -known-issue "A restart of every node uses most of the 5 s"
 	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "Writes have resumed late for no known reason"
+
+# What no other check draws, and `make test` cannot afford: see docs/testing.md. The last needs root.
+long-checks: build faults-tool
+	cargo test $(CARGO_FLAGS) --package flotilla-engine --test engine -- --ignored threads::
+	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 little_memory:: tired_operator::
+	target/release/faults cuts
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.
 faults: build faults-tool
