@@ -14,10 +14,12 @@ Each client connects and writes once. One run each, with the node and all client
 |---|---|---|---|
 | 2,000, at 2 GiB | 456 got in | None got in | All, in 15 s |
 | 150, at 128 MiB and 100 ms | 0.7 s | 4.0 s | 1.4 s |
+| 500 that are connected to three nodes, which all restart | 3.9 s | 3.3 s | 2.7 s |
+| 1,000 likewise, on four cores, within 25 s | 483 wrote | 17 wrote | All, in 16 s |
 
 **Tests.** `strangers::a_crowd_of_clients_that_connect_at_once_all_get_in`, where 243 of 250 were kept out before, and those in `limits`.
 
 **Cost.** A flood gets five more handshakes a second from each allowance, about a hundredth of a core.
 
-**What is left.** The 15 s are mostly arithmetic: the clients took 70 s of CPU and the node 35. Clients ask again every 100 or 200 ms however busy a node is, which wastes much of that.
+**What is left.** A large crowd still takes over 5 s, which is a known issue. The 15 s are mostly arithmetic: the clients took 70 s of CPU and the node 35. Clients ask again every 100 or 200 ms however busy a node is, which wastes much of that.
 A flood takes the rights of way of whoever looks like it, so it leaves them no better off than before.

@@ -307,12 +307,22 @@ async fn long_link(addr: String, delay: Duration) -> String {
     own
 }
 
+async fn assert_a_crowd_gets_in(clients: usize, round_trip: Duration, timeout: Duration) {
+    let cluster = secured_victim("memory = '128 MiB'").await;
+    let addrs = [long_link(cluster.addr(0).to_string(), round_trip).await];
+    let options = Options { dialer: cluster.dialer(), timeout, ..Options::default() };
+    let outcomes = join_all((0..clients).map(|_| Routes::discover(&addrs, &options))).await;
+    assert_eq!(outcomes.iter().filter(|it| it.is_err()).count(), 0);
+}
+
 /// Each asks again when it is hung up on, and used to push out one that was nearly done.
 #[tokio::test]
 async fn a_crowd_of_clients_that_connect_at_once_all_get_in() {
-    let cluster = secured_victim("memory = '128 MiB'").await;
-    let addrs = [long_link(cluster.addr(0).to_string(), Duration::from_millis(100)).await];
-    let options = Options { dialer: cluster.dialer(), timeout: PATIENCE / 3, ..Options::default() };
-    let outcomes = join_all((0..250).map(|_| Routes::discover(&addrs, &options))).await;
-    assert_eq!(outcomes.iter().filter(|it| it.is_err()).count(), 0);
+    assert_a_crowd_gets_in(250, Duration::from_millis(100), PATIENCE / 3).await;
+}
+
+#[tokio::test]
+#[known_issue("A large crowd of clients takes over 5 s to connect", sometimes)]
+async fn a_larger_crowd_gets_in_within_five_seconds() {
+    assert_a_crowd_gets_in(500, Duration::from_millis(400), Duration::from_secs(5)).await;
 }
