@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
@@ -291,19 +292,36 @@ async fn followers_beyond_a_nodes_memory_are_told_to_retry_and_other_calls_go_on
     eventually("there is room again", follow).await;
 }
 
-#[tokio::test]
-async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks() {
-    let mut cluster = Cluster::with_config("memory = '128 MiB'").await;
+/// Returns the connections.
+async fn fill_with_connections(cluster: &Cluster, node: usize) -> Vec<StoreClient<Channel>> {
     let mut stubs = Vec::new();
     let refusal = loop {
         assert!(stubs.len() < 900, "no connection is ever refused");
-        let mut stub = stub(endpoint(&cluster, 0)).await;
+        let mut stub = stub(endpoint(cluster, node)).await;
         match stub.routes(v1::RoutesRequest::default()).await {
             Ok(_) => stubs.push(stub),
             Err(status) => break status,
         }
     };
     assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
+    stubs
+}
+
+/// It passes if a busy machine happens to move the leader.
+#[tokio::test]
+#[known_issue("A leader that is full of connections keeps new clients out", sometimes)]
+async fn writes_resume_for_a_new_client_though_the_leader_is_full_of_idle_connections() {
+    let mut cluster = Cluster::with_config("memory = '128 MiB'").await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let _idle = fill_with_connections(&cluster, leader).await;
+    cluster.kill([other]);
+    cluster.run("put lobby topic boats --timeout 5s").await.text();
+}
+
+#[tokio::test]
+async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks() {
+    let mut cluster = Cluster::with_config("memory = '128 MiB'").await;
+    let _stubs = fill_with_connections(&cluster, 0).await;
     let mut lingering = Vec::new();
     for addr in [cluster.addr(0), cluster.http(0)].iter().cycle().take(300) {
         lingering.push(TcpStream::connect(addr).await.unwrap());
