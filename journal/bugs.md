@@ -106,6 +106,7 @@
 - [A leader with slow reads kept a stalled shard if its other shards read too](bug-slow-reads-kept-a-stalled-shard.md)
 - [Leadership was passed round among equally slow nodes](bug-leadership-passed-round-slow-nodes.md)
 - [Two survivors that were far apart split the vote, and took each other for dead](bug-distant-survivors-split-the-vote.md)
+- [A search for stalls, and the four that it mended](stall-search.md)
 - [Writes that resumed late, run again](late-resumptions.md)
 - [A voter waited for an election that it had itself refused](bug-voter-waited-for-an-election-that-it-had-refused.md)
 - [A node that kept crashing spoiled every election of two slow ones](bug-crashing-node-spoiled-elections.md)

@@ -19,6 +19,7 @@ use crate::balance::Reason;
 use crate::catch_up::{Kind, Notice};
 use crate::env::Env;
 use crate::format::message::Body;
+use crate::membership::ReplicaId;
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::{Operation, Request};
@@ -46,6 +47,10 @@ pub struct Leadership {
     pub transfer: Option<Transfer>,
     /// A transfer that failed is not tried again before this.
     pub next_transfer_at: Moment,
+    /// Whom that transfer was to.
+    pub failed_successor: Option<ReplicaId>,
+    /// When it first read for an entry. Those that it inherits may have had to commit first.
+    pub first_fetch_at: Option<Moment>,
     /// The members may differ from what the map asks for.
     pub misplaced: bool,
     /// What it proposes from now on is of this epoch, or a later one.
@@ -81,6 +86,8 @@ impl Leadership {
             followers: Followers::default(),
             transfer: None,
             next_transfer_at: now,
+            failed_successor: None,
+            first_fetch_at: None,
             misplaced: true,
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,

@@ -52,6 +52,16 @@ fn two_replicas_whose_syncs_take_up_to_two_seconds_resume() {
     resumes_in_time(|sim, slow| _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, secs(2)))));
 }
 
+/// Either alone leaves time to spare.
+#[test]
+#[known_issue("Delays add up beside a node that is dead or keeps crashing")]
+fn two_replicas_with_both_slow_disks_and_a_long_link_resume() {
+    resumes_in_time(|sim, [b, c]| {
+        _ = [b, c].map(|node| sim.inject(Fault::SlowDisk(node, secs(1))));
+        sim.inject(Fault::LongLink(b, c, ms(700)));
+    });
+}
+
 #[test]
 fn two_replicas_resume_though_one_has_only_its_reserve_left() {
     resumes_in_time(|sim, [full, _]| drop(sim.inject(Fault::FullDisk(full))));
