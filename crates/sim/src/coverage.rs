@@ -79,6 +79,7 @@ rare_paths! {
     Scrubbed: "a shard's replicas were compared",
     ScrubMismatch: "a scrub found replicas that differ",
     PromiseChecked: "a shard with a failed replica took a write within 5 s",
+    OrdealChecked: "writes were timed while faults came and went",
     ReturnChecked: "a node returned without causing an election",
 }
 

@@ -69,10 +69,6 @@ impl State {
         self.is_damaged || !self.spoiled.lock().unwrap().is_empty()
     }
 
-    pub fn is_slot_spoiled(&self, slot: Slot) -> bool {
-        self.is_damaged || self.spoiled.lock().unwrap().contains_key(&slot)
-    }
-
     /// With other sizes each time.
     pub fn open(&self, shape: &Shape) -> Result<SimEngine, EngineError> {
         let mut dice = Dice::new(Seed(self.disk.salt()));

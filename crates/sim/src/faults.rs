@@ -1,7 +1,7 @@
 //! Everything that can go wrong, and how it is put right.
 //!
 //! To add a fault: add a variant, say what [`Sim::inject`] and [`Sim::heal`] do with it, and give it a
-//! strike in `scenario.rs`. If it can make a node useless, teach `Sim::is_healthy` about it.
+//! strike in `scenario.rs`. If it can make a node useless, teach `Sim::is_working` about it.
 
 use std::time::Duration;
 

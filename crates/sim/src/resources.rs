@@ -89,11 +89,4 @@ impl Sim {
             _ => None,
         })
     }
-
-    /// Slow links, reads and catch-up can stall a shard though it has a majority. That is a known limit.
-    pub(crate) fn may_stall_its_shards(&self, node: NodeId) -> bool {
-        self.network.bandwidth.contains_key(&node)
-            || self.slow_read_time(node).is_some()
-            || self.network.slow_bulk.contains_key(&node)
-    }
 }

@@ -18,6 +18,9 @@ const PROMISE: Duration = secs(5);
 const FIRST_PROBE: Duration = secs(3);
 /// The share of its frames that a leader may lose, and still be held to the promise.
 const SLIGHT_LOSS: f64 = 0.02;
+/// A node whose disk and links are better than this is held to the promise, even where it is needed.
+const MILD_DELAY: Duration = ms(300);
+const MILD_BYTES_PER_S: u64 = 256 << 10;
 const SETTLE_LIMIT: Duration = secs(60);
 const FAST_PATH_TRIES: usize = 5;
 const QUIET_SPELL: Duration = secs(2);
@@ -37,15 +40,8 @@ impl Sim {
                 promised.iter().map(|shard| (*shard, self.new_probe(*shard))).collect();
             let began = self.now();
             let limit = (since + PROMISE - began).max(PROMISE - FIRST_PROBE);
-            // A probe takes a few round trips, which through a distant leader is seconds.
-            let delays = promised.iter().map(|&shard| {
-                (shard, self.leader_links(shard).map(|it| it.live_delay).max().unwrap_or_default())
-            });
-            let limits: BTreeMap<_, _> =
-                delays.map(|(shard, delay)| (shard, limit.max(8 * delay))).collect();
-            self.run_until(ms(100), limits.values().copied().fold(limit, Duration::max), |sim| {
-                let is_late = |shard: &ShardId| sim.now() - began >= limits[shard] + ms(100);
-                waiting.retain(|shard, probe| is_late(shard) || !sim.is_acknowledged(*probe));
+            self.run_until(ms(100), limit, |sim| {
+                waiting.retain(|_, probe| !sim.is_acknowledged(*probe));
                 for (&shard, &probe) in &waiting {
                     if let Some(leader) = sim.leader(shard) {
                         sim.send_to(leader, probe);
@@ -121,14 +117,29 @@ impl Sim {
     }
 
     pub(crate) fn is_healthy(&self, node: NodeId) -> bool {
-        self.is_working(node) && !self.machines[node].data.engine.is_spoiled()
+        let machine = &self.machines[node];
+        self.is_working(node)
+            && !machine.data.engine.is_spoiled()
+            && machine.slow_disk.is_none()
+            && self.slow_read_time(node).is_none()
+            && !self.network.bandwidth.contains_key(&node)
+            && !self.network.slow_bulk.contains_key(&node)
+            && !self.network.degraded.contains_key(&node)
     }
 
-    /// Damage to another shard's data is no excuse.
-    fn is_healthy_for(&self, node: NodeId, shard: ShardId) -> bool {
-        let replica = self.host(node).and_then(|host| host.shard_report(shard));
-        let engine = &self.machines[node].data.engine;
-        self.is_working(node) && !replica.is_some_and(|it| engine.is_slot_spoiled(it.slot))
+    /// Whether `node` counts toward a majority. Neither damaged data nor mild slowness is an excuse.
+    fn is_fit(&self, node: NodeId) -> bool {
+        let (network, quality) = (&self.network, self.network.degraded.get(&node));
+        let delays = [
+            self.machines[node].slow_disk,
+            self.slow_read_time(node),
+            network.slow_bulk.get(&node).copied(),
+            quality.map(|it| it.live_delay.max(it.bulk_delay)),
+        ];
+        self.is_working(node)
+            && delays.into_iter().flatten().all(|it| it < MILD_DELAY)
+            && quality.is_none_or(|it| it.loss == 0.0)
+            && network.bandwidth.get(&node).is_none_or(|&it| it >= MILD_BYTES_PER_S)
     }
 
     fn is_working(&self, node: NodeId) -> bool {
@@ -138,11 +149,8 @@ impl Sim {
                 || machine.rebuilding
                 || machine.data.suspected
                 || machine.hung_disk)
-            && machine.slow_disk.is_none()
-            && !self.may_stall_its_shards(node)
             && self.free_bytes(node) > 0
             && !self.is_in_debt(node)
-            && !self.network.degraded.contains_key(&node)
     }
 
     /// Every node that may be a voter of `shard`, as far as anyone knows.
@@ -151,23 +159,26 @@ impl Sim {
         self.replicas(shard).flat_map(|(_, report)| report.voters).chain(planned.copied()).collect()
     }
 
-    /// Whether all members but one are healthy and connected, which is a majority in any membership.
+    /// Whether some fit and connected members are a majority of each membership that may be in force.
     fn has_majority(&self, shard: ShardId) -> bool {
         let members = self.members(shard);
-        let works_without = |spare: Option<NodeId>| {
-            let rest = || members.iter().copied().filter(move |node| Some(*node) != spare);
-            rest().all(|a| {
-                self.is_healthy_for(a, shard) && rest().all(|b| self.network.connects(a, b))
-            })
-        };
+        let planned = [self.map.replicas(shard), self.map.previous_replicas(shard)].map(Vec::from);
+        let reported = self.replicas(shard).map(|(_, report)| report.voters);
+        let memberships: Vec<_> = reported.chain(planned).filter(|it| !it.is_empty()).collect();
         let reserve = self.shape.config.disk_reserve_bytes;
-        let has_room = members.iter().all(|node| self.free_bytes(*node) >= reserve);
-        let can_spare_one = self.shape.nodes >= 3;
-        has_room
-            && !self.are_behind(members.iter().copied())
+        let can_serve = |node: &NodeId| self.is_fit(*node) && self.free_bytes(*node) >= reserve;
+        let fit: Vec<_> = members.iter().copied().filter(can_serve).collect();
+        let is_majority = |chosen: u32| {
+            let nodes = || (0..fit.len()).filter(move |it| chosen >> it & 1 == 1).map(|it| fit[it]);
+            let carries = |voters: &Vec<NodeId>| {
+                2 * nodes().filter(|it| voters.contains(it)).count() > voters.len()
+            };
+            memberships.iter().all(carries)
+                && nodes().all(|a| nodes().all(|b| self.network.connects(a, b)))
+        };
+        !self.are_behind(members.iter().copied())
             && !self.has_lossy_leader(shard)
-            && (works_without(None)
-                || can_spare_one && members.iter().any(|node| works_without(Some(*node))))
+            && (0..1 << fit.len()).any(is_majority)
     }
 
     /// A node that loses frames at random has neither failed nor is it connected. While it leads, or
