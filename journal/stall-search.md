@@ -32,6 +32,6 @@ At 700 ms, and before these fixes, 64 of 1,500 did.
 At 280 ms, one of over 1,200 did. A leader hung after it had been cut off from one follower, which then needed a rebase, and the hung node's later term
 deposed its successor once. None of these was mended. So the seeds draw no more than 150 ms.
 
-A leader whose checkpoints take 1.4 s under heavy load is backlogged nearly always, but never for the 2 s that make it hand over. A write that is
-retried can miss each short opening. Counting the backlog across its breaks would mend that, but would also move leaders about in a cluster that is
+A leader whose checkpoints take 1.4 s under heavy load is backlogged nearly always, but seldom for the 2 s that make it hand over. A write that is
+retried can miss each short opening, and waited 5.2 s in one run of 20. Counting the backlog across its breaks would mend that, but would also move leaders about in a cluster that is
 overloaded everywhere. That needs runs under real load, and was not tried. The seeds draw only checkpoints of 4 s and more.
