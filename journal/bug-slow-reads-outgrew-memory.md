@@ -4,7 +4,7 @@
 
 **Cause.** What waited to be applied was bounded for each shard, at 4 MiB, and not for the node. Every checkpoint saved all of it again.
 
-**Fix.** The node sums what its followers hold while they wait for reads. From half a checkpoint on, each that holds more than an even share of that drops further
+**Fix.** The node sums what its followers hold while they wait for reads. From half a checkpoint on, each that holds more than an even share of that drops new
 entries and tells its leader so. It asks for more when a read ends and it is within its share, or the node has room. Shards that need no reads go on as before.
 
 **Test.** `resources::a_follower_with_slow_reads_bounds_the_backlog_of_all_its_shards_together`.
@@ -13,6 +13,8 @@ In the run above the node now takes 140 MiB, and less disk space than the others
 **What the fix broke.** A follower that dropped part of a catch-up could say that it was full, and that it had room again, in one frame. Its leader then never saw it full,
 went on sending past the hole, and ignored the refusals, so the follower stayed behind for good. A simulator seed found it. The leader now ends the catch-up as soon as it
 hears the first, and begins again from what was acknowledged: `resources::a_follower_that_dropped_part_of_its_catch_up_is_sent_it_again`.
+That word can be lost, though, so the follower now drops nothing of a catch-up either:
+`slow_disks::a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads`.
 
 **Cost.** Such a follower is left behind sooner. If a shard already needs it when the node fills up, writes wait until the shard is down to its share or the node has room.
-A replica may exceed its share by one append.
+A replica may exceed its share by one append, or by what is on its way of a catch-up.

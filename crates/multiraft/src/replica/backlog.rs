@@ -41,7 +41,7 @@ impl Replica {
         if is_waiting { self.consensus.entries().unapplied_bytes() } else { 0 }
     }
 
-    /// It then drops what is on its way too, since one read may take long and every shard is sent some.
+    /// It then drops new entries that are on their way too, since one read may take long and every shard is sent some.
     #[inline]
     pub(super) fn is_over_its_share(&self, env: &Env) -> bool {
         env.read_backlog_share_bytes.is_some_and(|share| self.read_backlog_bytes() > share)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_sim::{Fault, Seed, Shape, Sim, ms, secs};
-use flotilla_types::ShardId;
+use flotilla_types::{Mutation, ShardId};
 
 use crate::{ROOM, cast};
 
@@ -105,5 +105,28 @@ fn two_slow_disks_and_no_other_fault_stall_no_shard() {
         _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, ms(700))));
         let stall = write_for(&mut sim, secs(9), ms(50), 10);
         assert!(stall <= secs(5), "{stall:?} with seed {seed}");
+    }
+}
+
+/// Its leader ignores refusals during a catch-up, so what a follower drops of one is never sent again.
+#[test]
+fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads() {
+    for seed in 0..20 {
+        let mut shape = Shape::plain(3, SHARDS).with_checkpoints_of(64 << 10);
+        (shape.config.shard_backlog_bytes, shape.config.entry_cache_bytes) = (2048, 0);
+        let mut sim = Sim::new(Seed(seed), shape);
+        let [.., slow] = cast(&sim, ROOM);
+        let kill = sim.inject(Fault::Kill(slow));
+        for key in 0..60 {
+            let count = Mutation::Increment { key: key.to_string().into(), delta: 1 };
+            let put = Mutation::Put { key: "key".into(), value: vec![7; 1000].into() };
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![count, put]);
+            sim.call(write).expect("the write is acknowledged");
+        }
+        sim.heal(&kill);
+        sim.inject(Fault::SlowReads(slow, ms(20)));
+        sim.inject(Fault::SlowDisk(slow, secs(2)));
+        sim.run_for(secs(10));
+        sim.finish();
     }
 }
