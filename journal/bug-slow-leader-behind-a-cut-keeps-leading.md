@@ -7,8 +7,13 @@ follower. Writes were committed every second or two, each after a wait for room 
 It cannot tell a cut from a death. The follower can, but it replaced a leader only once that had waited 2 s for its disk, so as not to race a handover.
 
 **Fix.** The follower gives up on a leader whose disk is not prompt when the third voter asks for a pre-vote. A node that returns asks for them too, for all its shards,
-so the third must have been up for 2 s, and be prompt itself. The follower's own disk does not count, since that leader waits for it as well.
+so the third must have been up for 2 s, and its syncs must be quick. So must the follower's own, unless the leader's disk is stalled and has waited half as long again.
 
 **Test.** `followers_replace_a_leader_with_a_slow_disk_that_reaches_only_one_of_them`, whose write waited up to 7 s.
+
+**What failed.** Asking only that the third be prompt. With syncs of 400 to 600 ms on all three, each shard then held an election every few seconds for as long as the cut lasted, and stalled for up to 6.8 s.
+Test: `slow_disks::slow_disks_on_both_sides_of_a_cut_do_not_depose_each_other_in_turn`. Demanding that the follower's own syncs be quick left a hung leader in place for too long.
+
+**What is left.** If the leader's and the follower's syncs both take up to 1 s, the election can cost more than it gains: 3 of 120 tellings stalled for 5 to 6 s.
 
 **Cost.** While a leader is cut off from one follower, a single sync of half a second can cost an election for each shard that they share.

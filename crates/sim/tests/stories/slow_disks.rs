@@ -108,6 +108,35 @@ fn two_slow_disks_and_no_other_fault_stall_no_shard() {
     }
 }
 
+/// How many elections all shards together hold in 30 s of writes, over ten tellings, and the longest stall.
+fn elections_among(syncs: [u64; 3], is_cut: bool) -> (u64, Duration) {
+    let (mut elections, mut longest) = (0, Duration::ZERO);
+    for seed in 0..10 {
+        let mut sim = cluster(seed);
+        let nodes = cast(&sim, ROOM);
+        for (node, sync) in nodes.into_iter().zip(syncs) {
+            sim.inject(Fault::SlowDisk(node, ms(sync)));
+        }
+        if is_cut {
+            sim.inject(Fault::partition(&nodes[..1], &nodes[2..]));
+        }
+        let terms = |sim: &Sim| -> u64 {
+            let term = |shard| sim.replicas(shard).map(|(_, it)| it.term).max().unwrap();
+            sim.map().shards().map(term).sum()
+        };
+        let before = terms(&sim);
+        longest = longest.max(write_for(&mut sim, secs(30), ms(50), 10));
+        elections += terms(&sim) - before;
+    }
+    (elections, longest)
+}
+
+#[test]
+fn slow_disks_on_both_sides_of_a_cut_do_not_depose_each_other_in_turn() {
+    let (elections, stall) = elections_among([600, 600, 400], true);
+    assert!(elections <= 30 && stall <= secs(5), "{elections} elections, {stall:?}");
+}
+
 /// Its leader ignores refusals during a catch-up, so what a follower drops of one is never sent again.
 #[test]
 fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads() {
