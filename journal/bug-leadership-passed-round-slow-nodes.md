@@ -19,3 +19,6 @@ that the leader carried on. Its request, when it came, deposed the leader and wa
 Now a voter that refuses a slow candidate for its shorter log does not wait, and a slow disk [puts the log first](bug-slow-disk-stopped-writes-when-needed.md) while a neighbour is slow too.
 Test: `slow_disks::two_slow_disks_and_no_other_fault_stall_no_shard`. Over 200 seeds its longest stall fell from 6.9 to 3.8 s.
 The cost is a second election if the third voter did vote for that candidate, and has not yet heard that it won.
+
+**Three slow disks.** With syncs of up to 700 ms on all three, a leader that stalled handed over to whichever seemed prompt between two syncs, and that did the same: an election every 4 s in each shard.
+Such a successor must now have been prompt for 2 s, or wait an eighth as long. Test: `slow_disks::three_disks_that_stall_in_turn_do_not_pass_leadership_round`. One telling of 30 still stalls for 5.2 s.

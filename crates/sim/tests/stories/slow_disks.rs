@@ -137,6 +137,12 @@ fn slow_disks_on_both_sides_of_a_cut_do_not_depose_each_other_in_turn() {
     assert!(elections <= 30 && stall <= secs(5), "{elections} elections, {stall:?}");
 }
 
+#[test]
+fn three_disks_that_stall_in_turn_do_not_pass_leadership_round() {
+    let (elections, _) = elections_among([700; 3], false);
+    assert!(elections <= 30, "{elections} elections");
+}
+
 /// Its leader ignores refusals during a catch-up, so what a follower drops of one is never sent again.
 #[test]
 fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads() {
