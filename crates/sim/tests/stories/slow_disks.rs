@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_sim::{Fault, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Quality, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, ShardId};
 
 use crate::{ROOM, cast};
@@ -141,6 +141,33 @@ fn slow_disks_on_both_sides_of_a_cut_do_not_depose_each_other_in_turn() {
 fn three_disks_that_stall_in_turn_do_not_pass_leadership_round() {
     let (elections, _) = elections_among([700; 3], false);
     assert!(elections <= 30, "{elections} elections");
+}
+
+#[test]
+fn a_slow_disk_is_not_spared_while_the_other_follower_is_behind_a_stalled_link() {
+    let tell = |seed| {
+        let mut sim = cluster(seed);
+        let [_, far, slow] = cast(&sim, ROOM);
+        sim.inject(Fault::SlowDisk(slow, ms(300)));
+        sim.inject(Fault::CompactionDebt(slow, 0.6));
+        write_for(&mut sim, secs(4), ms(50), 1000);
+        let quality = Quality { live_delay: secs(2), bulk_delay: secs(2), loss: 0.0 };
+        sim.inject(Fault::BadNetwork(far, quality));
+        write_for(&mut sim, secs(8), ms(100), 10);
+        let probe = |shard| {
+            let write = sim.new_append(ShardId(shard), "probe");
+            sim.send_to(sim.leader(ShardId(shard)).unwrap(), write);
+            write
+        };
+        let writes: Vec<_> = (0..SHARDS).map(probe).collect();
+        let began = sim.now();
+        while !writes.iter().all(|&it| sim.is_acknowledged(it)) && sim.now() - began < secs(10) {
+            write_for(&mut sim, ms(300), ms(100), 10);
+        }
+        sim.now() - began
+    };
+    let waits: Vec<_> = (0..20).map(tell).collect();
+    assert!(waits.iter().all(|&it| it <= secs(2)), "writes waited for {waits:.1?}");
 }
 
 /// Its leader ignores refusals during a catch-up, so what a follower drops of one is never sent again.
