@@ -19,6 +19,7 @@
 **What failed.** With the first three alone, flushes of 0.8 s still stalled shards for 11.5 s. Taking the log for idle whenever it was not in a sync let others in while its write waited for the file system's journal.
 
 A follower was also spared while the other was behind a stalled link, and writes took that link's round trip: `a_slow_disk_is_not_spared_while_the_other_follower_is_behind_a_stalled_link`.
+And a checkpoint waited out the first 5 s of a failover even on a node that refused writes until it ended. No run showed that: `a_checkpoint_that_writes_wait_for_does_not_wait_out_the_failover`.
 
 **Cost.** A slow follower is left behind sooner, and becomes log-only when it is needed. Its checkpoints then take longer, and so does saving the cluster map.
 Every log takes up to 8 MiB more, and one that is at its cap keeps that much less for neighbours, or a quarter less if it is small. Beats have one more flag, which earlier versions ignore.

@@ -51,6 +51,7 @@ struct State {
     is_needed: bool,
     lost_peers: usize,
     failover_ends_at: Duration,
+    is_backlogged: bool,
     is_slow: bool,
     is_log_syncing: bool,
     log_awaits_keeper: bool,
@@ -78,7 +79,8 @@ impl State {
             return syncer == Syncer::LogKeeper;
         }
         // A peer that comes and goes must not keep them waiting.
-        let is_failover = now < self.failover_ends_at && waited < FAILOVER_TIME;
+        let is_failover =
+            now < self.failover_ends_at && waited < FAILOVER_TIME && !self.is_backlogged;
         let idle_time = if is_failover { IDLE_TIME_IN_FAILOVER } else { IDLE_TIME };
         let idle_since =
             self.log_synced_at.max(self.failover_ends_at.saturating_sub(FAILOVER_TIME));
@@ -107,6 +109,11 @@ impl SyncTurns {
     /// Unless commits may be waiting for this disk, nothing waits here. Each peer that is lost begins a failover.
     pub fn set_need(&self, is_needed: bool, lost_peers: usize) {
         self.state.lock().set_need(self.began.elapsed(), is_needed, lost_peers);
+    }
+
+    /// While writes are refused until a checkpoint or a compaction ends, a failover waits for that too.
+    pub fn set_backlogged(&self, is_backlogged: bool) {
+        self.state.lock().is_backlogged = is_backlogged;
     }
 
     pub(crate) fn in_turn<T>(&self, sync: impl FnOnce() -> T) -> T {
@@ -182,6 +189,16 @@ mod tests {
         for (state, now, waited, may_go) in table {
             assert_eq!(state.may_sync(Syncer::Other, now, waited * S), may_go, "{state:?}");
         }
+    }
+
+    /// Such a node tests its disk twice a second, so its log is never idle for as long as an election pauses.
+    #[test]
+    fn a_checkpoint_that_writes_wait_for_does_not_wait_out_the_failover() {
+        let backlogged = || State { is_backlogged: true, ..needed() };
+        let idle = State { is_log_syncing: false, log_synced_at: 11 * S, ..backlogged() };
+        assert!(idle.may_sync(Syncer::Other, 11 * S + S / 4, Duration::ZERO));
+        let busy = State { log_syncs: 2, ..backlogged() };
+        assert!(busy.may_sync(Syncer::Other, 11 * S, Duration::ZERO));
     }
 
     #[test]

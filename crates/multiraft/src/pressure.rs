@@ -64,7 +64,7 @@ impl Pressure {
     }
 
     /// The parts that pass with time alone.
-    pub(crate) fn backlog(self) -> f64 {
+    pub fn backlog(self) -> f64 {
         self.checkpoints.max(self.compaction)
     }
 

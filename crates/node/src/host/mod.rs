@@ -189,6 +189,7 @@ impl HostThread {
         }
         if let Some(turns) = self.disk.sync_turns() {
             turns.set_need(status.condition.is_needed, status.condition.lost_peers);
+            turns.set_backlogged(status.condition.pressure.backlog() >= 1.0);
         }
         self.chronicle.observe(began, &status, Refusals::so_far());
         self.handle.publish(status);
