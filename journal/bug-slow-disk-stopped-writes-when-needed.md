@@ -12,7 +12,8 @@
    and leaves it short if the log is waiting. It also makes the next spare before it deletes old segments, for which the log once waited 13 s.
 
 **Tests.** The faults `slow-disk-beside-dead` and `long-slow-disk-beside-dead`. In `slow_disks`: `a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed` and
-`batches_that_share_a_slow_sync_count_only_for_what_it_writes`. Also `a_disk_that_turns_slow_has_spares_in_stock`, and the tests in `sync_turns.rs` and `pool.rs`.
+`batches_that_share_a_slow_sync_count_only_for_what_it_writes`. Also `a_disk_that_turns_slow_has_spares_in_stock`, and the tests in `sync_turns.rs`, `pool.rs` and `segment.rs`.
+For catch-up: `a_catch_up_leaves_a_slow_disk_the_room_that_it_keeps` and `a_slow_disk_takes_little_catch_up_into_one_sync`.
 
 **Measured.** With flushes of 400 ms the longest stall is now 1.6 to 2.4 s: with the suite's small log, and with checkpoints of 128 MiB after 80 s at 12,000 large writes a second.
 

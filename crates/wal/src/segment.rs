@@ -139,3 +139,72 @@ impl Segment {
         landmarks[..landmarks.partition_point(|(first, _)| *first <= batch)].last().copied()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use flotilla_disk::SimDisk;
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct SlowDisk(SimDisk, SyncTurns);
+
+    impl Disk for SlowDisk {
+        fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(path)
+        }
+        fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open(path)
+        }
+        fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open_direct(path)
+        }
+        fn create_dir(&self, path: &str) -> io::Result<()> {
+            self.0.create_dir(path)
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, path: &str) -> io::Result<()> {
+            self.0.remove(path)
+        }
+        fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+            self.0.list(dir)
+        }
+        fn sync_dir(&self, dir: &str) -> io::Result<()> {
+            self.0.sync_dir(dir)
+        }
+        fn free_bytes(&self) -> io::Result<u64> {
+            self.0.free_bytes()
+        }
+        fn salt(&self) -> u64 {
+            self.0.salt()
+        }
+        fn sync_turns(&self) -> Option<&SyncTurns> {
+            Some(&self.1)
+        }
+    }
+
+    #[test]
+    fn a_slow_disk_fills_a_segment_in_few_syncs_and_leaves_an_awaited_one_short() {
+        const MIB: u64 = 1 << 20;
+        let disk = SlowDisk(SimDisk::new(0), SyncTurns::default());
+        disk.create_dir(DIRECTORY).unwrap();
+        let create = |sequence, group_bytes, is_awaited| {
+            let before = disk.0.operations();
+            let made =
+                Segment::create(&disk, DIRECTORY, sequence, 16 * MIB, group_bytes, || is_awaited);
+            (made.unwrap().header.size, disk.0.operations() - before)
+        };
+        let (size, without_steps) = create(1, 0, true);
+        assert_eq!(size, 16 * MIB);
+        assert_eq!(create(2, 0, false), (16 * MIB, without_steps + 63));
+
+        disk.1.for_log(|| std::thread::sleep(Duration::from_millis(110)));
+        assert_eq!(create(3, 0, false), (16 * MIB, without_steps + 3));
+        assert_eq!(create(4, 0, true).0, 4 * MIB);
+        assert_eq!(create(5, 2 * MIB, true).0, 8 * MIB);
+    }
+}

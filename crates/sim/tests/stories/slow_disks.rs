@@ -89,10 +89,13 @@ fn a_busy_disk_whose_syncs_take_up_to_a_second_resumes_in_time() {
 
 #[test]
 fn two_busy_slow_disks_resume_within_six_syncs() {
-    for sync in [secs(1), secs(2)] {
-        let stall = longest_stall_beside_dead(30, 2, sync);
+    for (seeds, sync) in [(30, secs(1)), (30, secs(2)), (10, secs(4))] {
+        let stall = longest_stall_beside_dead(seeds, 2, sync);
         assert!(stall <= 6 * sync, "{stall:?} with syncs of {sync:?}");
     }
+    // And most often in time.
+    let stall = longest_stall_beside_dead(10, 2, secs(1));
+    assert!(stall <= secs(5), "{stall:?}");
 }
 
 /// Leaders move as the two stall in turn. Now and then a successor is so long about its vote that
@@ -168,6 +171,46 @@ fn a_slow_disk_is_not_spared_while_the_other_follower_is_behind_a_stalled_link()
     };
     let waits: Vec<_> = (0..20).map(tell).collect();
     assert!(waits.iter().all(|&it| it <= secs(2)), "writes waited for {waits:.1?}");
+}
+
+/// The most that a node has unflushed while it catches up on `bytes`, if its disk is slow by the time that it may.
+fn unflushed_in_catch_up(checkpoint_bytes: usize, bytes: usize, then_hangs: bool) -> usize {
+    let mut shape = Shape::plain(3, SHARDS).with_checkpoints_of(checkpoint_bytes);
+    shape.config.catch_up_bytes_per_s = None;
+    let mut sim = Sim::new(Seed(0), shape);
+    let [.., slow] = cast(&sim, ROOM);
+    sim.inject(Fault::SlowDisk(slow, ms(800)));
+    sim.inject(Fault::SlowCheckpoints(slow, secs(60)));
+    write_for(&mut sim, secs(4), ms(50), 10);
+    let cut = sim.inject(sim.isolation(slow));
+    write_for(&mut sim, secs(2), ms(50), 10);
+    write_for(&mut sim, secs(4), ms(10), bytes / 400);
+    sim.heal(&cut);
+    let unflushed = |sim: &Sim| sim.host(slow).unwrap().counters().unflushed_bytes as usize;
+    let mut most = 0;
+    for _ in 0..500 {
+        sim.run_for(ms(10));
+        most = most.max(unflushed(&sim));
+        if then_hangs && most > 1 << 20 {
+            sim.inject(Fault::HungDisk(slow));
+            sim.run_for(secs(5));
+            return unflushed(&sim);
+        }
+    }
+    most
+}
+
+#[test]
+fn a_catch_up_leaves_a_slow_disk_the_room_that_it_keeps() {
+    let most = unflushed_in_catch_up(CHECKPOINT_BYTES, 4 * CHECKPOINT_BYTES, false);
+    assert!((CHECKPOINT_BYTES..2 * CHECKPOINT_BYTES).contains(&most), "{most} bytes");
+}
+
+/// A vote would wait behind all of it.
+#[test]
+fn a_slow_disk_takes_little_catch_up_into_one_sync() {
+    let most = unflushed_in_catch_up(64 << 20, 48 << 20, true);
+    assert!((1 << 20..16 << 20).contains(&most), "{most} bytes");
 }
 
 /// Its leader ignores refusals during a catch-up, so what a follower drops of one is never sent again.

@@ -102,3 +102,28 @@ fn a_disk_that_turns_slow_has_spares_in_stock() {
     disk.power_loss();
     assert!(open(&disk, SMALL, 1).unwrap().1 == batches(1..=8, LEN));
 }
+
+#[test]
+fn a_log_with_spares_in_stock_keeps_its_cap_and_survives_power_loss() {
+    const SMALL: Options = Options { segment_bytes: 16 << 20, cap_bytes: 1 << 20 };
+    for seed in 0..100 {
+        let disk = new_disk(seed);
+        let len = [300, 9000, 60_000, 120_000][seed as usize % 4];
+        // With the one being written, these take up to half of the cap.
+        let kept = (500_000 / flotilla_wal::footprint(len) as u64).min(20) - 1;
+        let (mut wal, _) = open(&disk, SMALL, 1).unwrap();
+        wal.keep_house_in_background().unwrap();
+        disk.cut_power_after(5 * seed);
+        let (mut last, mut needed) = (0, 1);
+        while write(&mut wal, len).is_ok() {
+            last += 1;
+            assert!(wal.disk_bytes() <= SMALL.cap_bytes, "{} bytes", wal.disk_bytes());
+            needed = (last + 1u64).saturating_sub(kept).max(1);
+            wal.release(BatchNo(needed), BatchNo(1));
+        }
+        drop(wal);
+        disk.power_loss();
+        let replayed = open(&disk, SMALL, needed).unwrap().1;
+        assert!(replayed.starts_with(&batches(needed..=last, len)), "seed {seed}");
+    }
+}
