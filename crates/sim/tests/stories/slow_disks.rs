@@ -213,7 +213,7 @@ fn a_slow_disk_takes_little_catch_up_into_one_sync() {
     assert!((1 << 20..16 << 20).contains(&most), "{most} bytes");
 }
 
-/// Its leader ignores refusals during a catch-up, so what a follower drops of one is never sent again.
+/// Its leader ignores refusals during a catch-up, and may not hear that the follower is full.
 #[test]
 fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads() {
     for seed in 0..20 {
@@ -231,6 +231,8 @@ fn a_catch_up_ends_though_the_follower_is_over_its_share_of_what_waits_for_reads
         sim.heal(&kill);
         sim.inject(Fault::SlowReads(slow, ms(20)));
         sim.inject(Fault::SlowDisk(slow, secs(2)));
+        let quality = Quality { live_delay: ms(1), bulk_delay: ms(1), loss: 0.3 };
+        sim.inject(Fault::BadNetwork(slow, quality));
         sim.run_for(secs(10));
         sim.finish();
     }
