@@ -13,8 +13,11 @@
 **Tests.** In `slow_disks`: `a_busy_disk_whose_syncs_take_up_to_a_second_resumes_in_time` and `two_busy_slow_disks_resume_within_six_syncs`.
 Over 200 seeds with syncs of up to 1 s, the longest stall is 3.9 s with one slow disk and 5.4 s with two. With up to 2 s it is 7.5 and 11.4 s.
 
-With real processes, flushes of 0.8 s cost 2.0 to 3.2 s (once 7.5 s, after 80 s at 8,000 large writes a second on busy cores), and flushes of 1.2 s cost 3.7 to 7.1 s. Every 5 s ext4 commits its journal, which makes one of the log's syncs three flushes.
+With real processes, flushes of 0.8 s cost 2.0 to 3.2 s (once 7.5 s, after 80 s at 8,000 large writes a second on busy cores), and flushes of 1.2 s cost 3.7 to 12.1 s at 2,000 writes/s (over 5 s in seven runs of nine), and 4.7 to 7.2 s under a light load. Every 5 s ext4 commits its journal, which makes one of the log's syncs three flushes.
 The fault `slow-voter` had called both nodes doubtful, and passed with a stall of 29 s. It now demands the 5 s, and is marked as sometimes failing.
+
+**What failed.** In most of the long runs, the slow node's reads waited behind its flushes, so it handed its shards to the other survivor for `reads_stalled`, which cost four more syncs.
+Blaming its reads only once they had waited for three syncs kept the shards there, but they still stalled for up to 7.8 s, so that was not kept.
 
 **Cost.** A voter that alone cannot reach a candidate may spoil that one's election.
 
