@@ -21,5 +21,10 @@ Each client connects and writes once. One run each, with the node and all client
 
 **Cost.** A flood gets five more handshakes a second from each allowance, about a hundredth of a core.
 
+**A way round the limit on CPU.** A handshake with right of way never waited, however much it took. A stranger who sent its first message a byte at a time took 0.57 of a core.
+A right of way now covers 12.5 ms, and the excess of a single step is charged to later grants. The same stranger takes 0.20 over six seconds, with what was saved up.
+So at worst, rights of way cost another sixteenth of a core for each allowance, and 25 ms for each connection that shows credentials. Each HTTP request with credentials earned two as well, and now only the first does.
+Tests: `a_handshake_that_is_drawn_out_loses_its_right_of_way` and its neighbours in `limits::handshakes`.
+
 **What is left.** A large crowd still takes over 5 s, which is a known issue. The 15 s are mostly arithmetic: the clients took 70 s of CPU and the node 35. Clients ask again every 100 or 200 ms however busy a node is, which wastes much of that.
 A flood takes the rights of way of whoever looks like it, so it leaves them no better off than before.

@@ -8,6 +8,7 @@
 //! An honest crowd can spend an allowance too, on handshakes that are then pushed out half done. So a few
 //! connections have *right of way*: they wait for no turn, and the provisional pool shelters them. It is
 //! granted only five times a second, and twice more for each connection that shows credentials.
+//! Each covers only so much CPU, since a stranger can draw a handshake out.
 
 use std::collections::{HashMap, HashSet};
 use std::future::poll_fn;
@@ -15,7 +16,7 @@ use std::io;
 use std::net::{IpAddr, Ipv6Addr};
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -35,6 +36,8 @@ const SAVED: Duration = Duration::from_secs(1);
 const MOST_WAITING: usize = 96;
 const RIGHT_OF_WAY_EVERY: Duration = Duration::from_millis(200);
 const RIGHTS_OF_WAY_SAVED: u32 = 16;
+/// What one covers: several handshakes' worth.
+const RIGHT_OF_WAY_CPU: Duration = RIGHT_OF_WAY_EVERY.checked_div(PARTS_OF_A_CORE).unwrap();
 /// At least so many of the latest addresses are remembered, and at most twice that.
 const KNOWN_ADDRESSES: usize = 16 << 10;
 
@@ -76,6 +79,7 @@ pub struct Handshake {
     pub source: Source,
     pub has_right_of_way: bool,
     charged: Mutex<Duration>,
+    is_vouched_for: AtomicBool,
 }
 
 impl Handshakes {
@@ -88,7 +92,8 @@ impl Handshakes {
         let is_known = self.known.lock().iter().any(|known| known.contains(&address));
         let source = Source { address, is_known };
         let has_right_of_way = self.allowances[usize::from(is_known)].grant_right_of_way();
-        Handshake { node: self.clone(), source, has_right_of_way, charged: Mutex::default() }
+        let (charged, is_vouched_for) = Default::default();
+        Handshake { node: self.clone(), source, has_right_of_way, charged, is_vouched_for }
     }
 }
 
@@ -106,6 +111,12 @@ impl Allowance {
             *repaid_at = Some(at);
         }
         is_granted
+    }
+
+    /// For the CPU that a step took beyond what its right of way covered.
+    fn forfeit_rights_of_way(&self, cpu: Duration) {
+        let (mut repaid_at, now) = (self.rights_repaid_at.lock(), Instant::now());
+        *repaid_at = Some(repaid_at.map_or(now, |at| at.max(now)) + cpu * PARTS_OF_A_CORE);
     }
 
     fn earn_rights_of_way(&self) {
@@ -132,12 +143,16 @@ impl Allowance {
 impl Handshake {
     /// Every step waits for its turn, or many could be begun for nothing and then finished at once.
     pub async fn run<T>(&self, steps: impl Future<Output = io::Result<T>>) -> io::Result<T> {
-        if !self.has_right_of_way && !self.allowance().has_room_for(self.source.address) {
-            return Err(io::Error::other(refuse(Limit::Connections)));
-        }
-        let mut steps = pin!(steps);
+        let mut covered = if self.has_right_of_way { RIGHT_OF_WAY_CPU } else { Duration::ZERO };
+        let (mut steps, mut takes_turns) = (pin!(steps), false);
         loop {
-            self.take_turn().await;
+            if covered.is_zero() {
+                if !takes_turns && !self.allowance().has_room_for(self.source.address) {
+                    return Err(io::Error::other(refuse(Limit::Connections)));
+                }
+                takes_turns = true;
+                self.take_turn().await;
+            }
             let mut has_run = false;
             // Ends with the outcome, or when the next step is due.
             let step = poll_fn(|context| {
@@ -148,10 +163,14 @@ impl Handshake {
                 let outcome = steps.as_mut().poll(context);
                 let cpu = process::thread_cpu_time().saturating_sub(before);
                 // What does not wait must not run up a debt that keeps the others waiting for good.
-                if !self.has_right_of_way || self.allowance().spent().is_none() {
+                if takes_turns || self.allowance().spent().is_none() {
                     self.allowance().charge(cpu);
                     *self.charged.lock() += cpu;
                 }
+                if !takes_turns && cpu > covered {
+                    self.allowance().forfeit_rights_of_way(cpu - covered);
+                }
+                covered = covered.saturating_sub(cpu);
                 outcome.map(Some)
             });
             if let Some(outcome) = step.await {
@@ -163,7 +182,9 @@ impl Handshake {
     /// The connection has shown credentials.
     pub fn vouch(&self) {
         self.allowance().give_back(std::mem::take(&mut self.charged.lock()));
-        self.allowance().earn_rights_of_way();
+        if !self.is_vouched_for.swap(true, Relaxed) {
+            self.allowance().earn_rights_of_way();
+        }
         let [newer, older] = &mut *self.node.known.lock();
         if newer.insert(self.source.address) && newer.len() >= KNOWN_ADDRESSES {
             *older = std::mem::take(newer);
@@ -176,9 +197,7 @@ impl Handshake {
 
     async fn take_turn(&self) {
         let allowance = self.allowance();
-        if self.has_right_of_way
-            || allowance.spent().is_none() && allowance.queue.try_lock().is_ok()
-        {
+        if allowance.spent().is_none() && allowance.queue.try_lock().is_ok() {
             return;
         }
         let waiting = Waiting::new(allowance, self.source.address);
@@ -226,11 +245,15 @@ mod tests {
 
     use super::*;
 
+    fn burn(cpu: Duration) {
+        let end = process::thread_cpu_time() + cpu;
+        while process::thread_cpu_time() < end {}
+    }
+
     /// Takes a millisecond of CPU.
     async fn shake(handshake: &Handshake) -> io::Result<()> {
         let work = async {
-            let end = process::thread_cpu_time() + Duration::from_millis(1);
-            while process::thread_cpu_time() < end {}
+            burn(Duration::from_millis(1));
             Ok(())
         };
         handshake.run(work).await
@@ -250,6 +273,44 @@ mod tests {
         assert_eq!(granted(), 5);
         from(&node, 2).vouch();
         assert_eq!(granted(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_earns_rights_of_way_once_however_many_requests_it_makes() {
+        let node = Arc::<Handshakes>::default();
+        let begin = |_| node.begin([10, 0, 0, 1].into());
+        let granted = || (0..1000).map(begin).filter(|it| it.has_right_of_way).count();
+        let user = from(&node, 2);
+        granted();
+        (0..5).for_each(|_| user.vouch());
+        assert_eq!(granted(), 2);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_handshake_that_is_drawn_out_loses_its_right_of_way() {
+        let handshake = Arc::<Handshakes>::default().begin([10, 0, 0, 1].into());
+        handshake.allowance().charge(SAVED);
+        let mut steps = 0;
+        let work = poll_fn(|context| {
+            burn(Duration::from_millis(1));
+            steps += 1;
+            context.waker().wake_by_ref();
+            if steps < 100 { Poll::Pending } else { Poll::Ready(Ok(())) }
+        });
+        assert!(tokio::time::timeout(SAVED, handshake.run(work)).await.is_err());
+        assert!((1..=13).contains(&steps), "{steps}");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn one_costly_step_takes_as_many_rights_of_way_as_it_is_worth() {
+        let node = Arc::<Handshakes>::default();
+        let begin = |_| node.begin([10, 0, 0, 1].into());
+        let work = async {
+            burn(Duration::from_millis(100));
+            Ok(())
+        };
+        begin(0).run(work).await.unwrap();
+        assert!((0..1000).map(begin).filter(|it| it.has_right_of_way).count() <= 8);
     }
 
     #[tokio::test(start_paused = true)]
