@@ -93,6 +93,7 @@
 - [A node that outlived its neighbours reported an outage, and `recover` then forked the cluster](bug-left-behind-node-led-recover-to-fork.md)
 - [`init` accepted nodes that advertised one address](bug-init-accepted-a-shared-address.md)
 - [A slip in a setting crashed the node at its first write](bug-a-setting-crashed-the-node.md)
+- [A very long duration crashed a command](bug-a-long-duration-crashed-a-command.md)
 - [`init` founded a new cluster on top of old data](bug-init-founded-over-old-data.md)
 - [`recover --lost` gave up nodes that were only frozen, and they answered when they thawed](bug-recover-gave-up-frozen-nodes.md)
 - [A dead node that returned could stay dead for good](bug-returned-node-stayed-dead.md)

@@ -4,8 +4,12 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use flotilla_client::{Client, Dialer, Options, Routes};
+use humantime::DurationError;
 
 use crate::credentials::Credentials;
+
+/// As good as for ever, and can still be added to any reading of the clock.
+const LONGEST_WAIT: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 #[derive(Clone, Debug, clap::Args)]
 #[command(about = None, long_about = None, next_help_heading = "Client options")]
@@ -16,7 +20,7 @@ pub struct ClientOptions {
     pub addr: Vec<String>,
 
     /// How long to keep retrying
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = parse_wait)]
     pub timeout: Duration,
 
     /// Print the result as JSON
@@ -57,6 +61,20 @@ impl ClientOptions {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
         Ok(writeln!(std::io::stdout(), "{line}")?)
     }
+}
+
+pub fn parse_duration(text: &str) -> Result<Duration, DurationError> {
+    // The parser panics if its terms add up to just 2^64 s, so they are first added here.
+    let is_one_term = |a: &u8, b: &u8| !a.is_ascii_alphabetic() || b.is_ascii_alphabetic();
+    (text.as_bytes().chunk_by(is_one_term))
+        .filter_map(|term| humantime::parse_duration(str::from_utf8(term).ok()?).ok())
+        .try_fold(Duration::ZERO, Duration::checked_add)
+        .ok_or(DurationError::NumberOverflow)?;
+    humantime::parse_duration(text)
+}
+
+pub fn parse_wait(text: &str) -> Result<Duration, DurationError> {
+    Ok(parse_duration(text)?.min(LONGEST_WAIT))
 }
 
 /// Refuses at once what would otherwise be dialled, in vain, until the timeout.

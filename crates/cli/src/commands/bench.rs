@@ -9,11 +9,11 @@ use bytesize::ByteSize;
 use flotilla_bench::{Bench, Report, Sample, Settings, Slice, Workload, find_rate, html};
 use flotilla_client::Options;
 use flotilla_types::NodeId;
-use humantime::parse_duration;
 use serde::{Deserialize, Serialize};
 
 use crate::ClientOptions;
 use crate::exit::Failure;
+use crate::options::parse_wait;
 
 const DEFAULT_DURATION: Duration = Duration::from_secs(20);
 const LONGEST_RUN: Duration = Duration::from_secs(24 * 60 * 60);
@@ -35,10 +35,10 @@ pub struct Args {
     #[arg(long)]
     find_rate: bool,
     /// Of the run, or of each step of a search [default: 20s, or the workload's phases]
-    #[arg(long, value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_wait)]
     duration: Option<Duration>,
     /// Load that comes first and is not measured
-    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = parse_wait)]
     warmup: Duration,
     /// Load only the rooms that the I-th of N shares of the nodes lead
     #[arg(long, value_name = "I/N")]
@@ -79,10 +79,10 @@ pub struct Args {
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..))]
     threads: Option<u8>,
     /// The least time between two messages from a thread to a busy node
-    #[arg(long, default_value = "0s", value_parser = parse_duration)]
+    #[arg(long, default_value = "0s", value_parser = parse_wait)]
     linger: Duration,
     /// Probe a shard that has had no write for this long [default: by the number of shards]
-    #[arg(long, value_parser = parse_duration)]
+    #[arg(long, value_parser = parse_wait)]
     probe_interval: Option<Duration>,
     #[command(flatten)]
     options: ClientOptions,

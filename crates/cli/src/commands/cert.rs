@@ -5,9 +5,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail};
 use flotilla_security::{ACCESS_FILE, AccessFile, Authority, Role, User, client_files};
-use humantime::parse_duration;
 
 use crate::exit::Failure;
+use crate::options::parse_duration;
 
 pub const EXAMPLE: &str = "\
 Example:

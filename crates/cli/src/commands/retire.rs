@@ -15,6 +15,7 @@ use serde_json::json;
 
 use crate::ClientOptions;
 use crate::exit::Failure;
+use crate::options::parse_wait;
 
 const LOOK_EVERY: Duration = Duration::from_millis(300);
 
@@ -29,7 +30,7 @@ pub struct Args {
     no_wait: bool,
 
     /// Stop waiting after this long without progress; the change itself goes on
-    #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10m", value_parser = parse_wait)]
     patience: Duration,
 
     #[command(flatten)]

@@ -12,7 +12,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::Code;
 
-use crate::harness::{Cluster, Load, PATIENCE, eventually};
+use crate::harness::{Cluster, Load, PATIENCE, eventually, run};
 
 fn fresh_id() -> Bytes {
     RequestId::generate().0.to_vec().into()
@@ -180,4 +180,27 @@ async fn an_unknown_configuration_key_is_refused_by_name() {
         "{outcome:?}"
     );
     assert!(!cluster.data_dir(0).exists());
+}
+
+#[tokio::test]
+async fn no_duration_is_long_enough_to_crash_a_command() {
+    let (mut cluster, certs) = (Cluster::stopped(1, ""), tempfile::tempdir().unwrap());
+    cluster.restart_all();
+    let commands = [
+        "init --shards 1 --timeout",
+        "put lobby topic boats --timeout",
+        "status --timeout",
+        "resume 1 --patience",
+        "max-age lobby messages",
+        "max-age --prefix lobby",
+        "batch lobby max-age messages",
+    ];
+    let cert = format!("cert ca --dir {} --lifetime", certs.path().display());
+    let (longest, too_long) = ("18446744073709551615s", "18446744073709551615s1000ms");
+    for command in commands {
+        cluster.run(&format!("{command} {longest}")).await.text();
+        cluster.run(&format!("{command} {too_long}")).await.fails(2, "too large");
+    }
+    run(&format!("{cert} {longest}")).await.text();
+    run(&format!("{cert} {too_long}")).await.fails(2, "too large");
 }

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use flotilla_types::{Condition, Guard, Mutation};
 use serde_json::json;
 
+use super::max_age::parse_age;
 use super::raw;
 use super::writes::{Target, print, set_max_age};
 use crate::ClientOptions;
@@ -64,7 +65,8 @@ fn parse(words: Vec<Bytes>) -> Result<(Vec<Guard>, Vec<Mutation>), String> {
             "append" => mutations.push(Mutation::Append { log: next()?, record: next()? }),
             "trim" => mutations.push(Mutation::Trim { log: next()?, before: number(next()?)? }),
             "max-age" => {
-                mutations.push(set_max_age(next()?, *number::<humantime::Duration>(next()?)?))
+                let (log, age) = (next()?, parse_age(&next()?));
+                mutations.push(set_max_age(log, age.map_err(|failure| failure.to_string())?))
             }
             _ => return Err(format!("`{step}` is not a step; see `flotilla batch --help`")),
         }

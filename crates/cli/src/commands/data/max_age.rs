@@ -10,6 +10,7 @@ use super::raw;
 use super::writes::{Target, print, set_max_age};
 use crate::ClientOptions;
 use crate::exit::Failure;
+use crate::options::parse_duration;
 
 const USAGE: &str = "flotilla max-age [OPTIONS] PARTITION LOG AGE\n       \
                      flotilla max-age [OPTIONS] --prefix P [LOG] [AGE]";
@@ -52,9 +53,9 @@ impl MaxAge {
     }
 }
 
-fn parse_age(word: &[u8]) -> Result<Duration, Failure> {
+pub fn parse_age(word: &[u8]) -> Result<Duration, Failure> {
     let word = String::from_utf8_lossy(word);
-    humantime::parse_duration(&word)
+    parse_duration(&word)
         .map_err(|error| Failure::Usage(format!("`{word}` is not an age: {error}")))
 }
 
