@@ -30,4 +30,9 @@ At first recovery, too, wrote its parity to a slot. But a node that was killed m
 last synced one. A power loss during the restart could garble it: `nor_does_a_kill_during_the_next_write_and_a_power_loss_during_the_restart`.
 So recovery leaves the slots alone until its seal is synced.
 
+It then put that parity behind its copy of the last group, and that was wrong too. A power loss could keep the parity and neither group. The next recovery
+sealed the log where the lost group had been, and the parity fitted whatever came next. So a dropped batch returned, in 2 of 60,000 random histories,
+and with one flipped bit it took the place of a synced one: `what_a_restart_has_dropped_does_not_take_the_place_of_a_later_write`. Recovery now writes
+no parity at all. It needs none, since its seal vouches for the copy before anything is acknowledged.
+
 **What is left.** Two bad pages. An honest power loss can leave [those very bytes](what-no-node-can-know.md#the-last-write-before-a-power-loss).

@@ -144,6 +144,27 @@ fn nor_does_a_kill_during_the_next_write_and_a_power_loss_during_the_restart() {
     }
 }
 
+/// The restart writes the unsynced group again, and the power loss may keep nothing of either but parity.
+#[test]
+fn what_a_restart_has_dropped_does_not_take_the_place_of_a_later_write() {
+    for (seed, options) in (0..1000).flat_map(|seed| [(seed, LEAST), (seed, UNSLOTTED)]) {
+        let disk = new_disk(seed);
+        let (mut wal, _) = open(&disk, options, 1).unwrap();
+        wal.append(BatchNo(1), &[payload(99, 100)]);
+        disk.fail_after(1);
+        wal.sync().unwrap_err();
+        disk.cut_power_after(3);
+        assert!(open(&disk, options, 1).is_err());
+        disk.power_loss();
+        let (mut wal, mut all) = open(&disk, options, 1).unwrap();
+        let no = write(&mut wal, 100).unwrap();
+        all.extend(batches([no.0], 100));
+        let (path, pages) = locate(&disk, no.0, 100);
+        disk.flip_bit(&path, 8 * (pages[0] + 17));
+        assert!(open(&disk, options, 1).unwrap().1 == all, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_log_whose_groups_begin_where_the_slots_would_be_is_continued_without_them() {
     let (disk, path, pages) = log_of(UNSLOTTED, 3, 100);
