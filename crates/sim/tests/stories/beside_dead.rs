@@ -13,14 +13,33 @@ fn resumes_in_time(harm: impl Fn(&mut Sim, [NodeId; 2])) {
         harm(sim, followers);
         sim.run_for(secs(10));
         sim.inject(Fault::Kill(leader));
-        let (write, began) = (sim.new_append(ROOM, "probe"), sim.now());
-        while !sim.is_acknowledged(write) {
-            assert!(sim.now() - began < secs(5), "no write was taken in 5 s");
-            sim.leader(ROOM).into_iter().for_each(|leader| sim.send_to(leader, write));
-            sim.run_for(ms(50));
-        }
+        write_in_time(sim);
         sim.finish();
     });
+}
+
+fn write_in_time(sim: &mut Sim) {
+    let (write, began) = (sim.new_append(ROOM, "probe"), sim.now());
+    while !sim.is_acknowledged(write) {
+        assert!(sim.now() - began < secs(5), "no write was taken in 5 s");
+        sim.leader(ROOM).into_iter().for_each(|leader| sim.send_to(leader, write));
+        sim.run_for(ms(50));
+    }
+}
+
+/// Two replicas with slow disks were cut off, and return once `harm` has been done to the third.
+fn return_in_time(harm: impl Fn(NodeId, [NodeId; 2]) -> Fault) {
+    for seed in 0..100 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1).with_checkpoints_of(4 << 20));
+        let [third, slow @ ..] = cast(sim, ROOM);
+        _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, ms(700))));
+        sim.run_for(secs(3));
+        let cuts = slow.map(|node| sim.inject(sim.isolation(node)));
+        sim.run_for(secs(2));
+        sim.inject(harm(third, slow));
+        cuts.iter().for_each(|cut| sim.heal(cut));
+        write_in_time(sim);
+    }
 }
 
 #[test]
@@ -60,6 +79,24 @@ fn two_replicas_with_both_slow_disks_and_a_long_link_resume() {
         _ = [b, c].map(|node| sim.inject(Fault::SlowDisk(node, secs(1))));
         sim.inject(Fault::LongLink(b, c, ms(700)));
     });
+}
+
+#[test]
+fn two_slow_replicas_that_return_resume() {
+    return_in_time(|third, _| Fault::Kill(third));
+}
+
+#[test]
+#[known_issue("Slow disks beside a voter that is half alive delay writes")]
+fn two_slow_replicas_resume_beside_a_voter_that_cannot_hear_them() {
+    return_in_time(|third, slow| Fault::one_way(&slow, &[third]));
+}
+
+#[test]
+#[known_issue("Slow disks beside a voter that is half alive delay writes")]
+fn two_slow_replicas_resume_beside_a_voter_that_loses_frames() {
+    let quality = Quality { live_delay: ms(5), bulk_delay: ms(5), loss: 0.3 };
+    return_in_time(|third, _| Fault::BadNetwork(third, quality));
 }
 
 #[test]

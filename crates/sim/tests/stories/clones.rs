@@ -215,6 +215,22 @@ fn nor_does_it_when_it_cannot_reach_the_one_that_holds_the_write() {
     });
 }
 
+/// Until B hears again, nothing tells it from a voter that never will.
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf() {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        let cut = sim.inject(sim.isolation(c));
+        sim.run_for(ms(1500));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        sim.run_for(ms(10));
+        let deafness = sim.inject(Fault::one_way(&[a, c], &[b]));
+        [cut, Fault::partition(&[a], &[c])].iter().for_each(|cut| sim.heal(cut));
+        sim.run_for(ms(1300));
+        sim.heal(&deafness);
+    });
+}
+
 /// C must not stand without a pre-vote, to save the round trip. B would take too long to replace it.
 #[test]
 fn nor_does_it_when_the_followers_are_far_apart() {
