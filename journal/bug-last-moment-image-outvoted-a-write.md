@@ -31,6 +31,7 @@ This is open. Two replicas whose syncs take up to 700 ms return, after a kill or
 | Cannot hear them | 8 | 5.8 s | 0 | 4.6 s |
 | Loses 30% of its frames | 31 | 12.5 s | 21 | 9.1 s |
 
+After later changes to elections and handovers, the last two rows were 10 runs and 5.5 s, and 26 runs and 9.4 s.
 With syncs of up to 300 ms and the lossy third, none took over 4 s. Sound replicas beside a third with syncs of up to 3 s once took 5.8 s, but in 7,000 later runs at most 4.3 s, with or without the wait.
 
 The lossy voter stalls them even without the wait. Its disk is the quickest, so it gets their votes or is handed the shard. If a request or a vote is then lost,
