@@ -101,11 +101,13 @@ impl WalModel {
             assert!(report.quarantined, "a replica of shard {shard} passed into a new life");
             let (serial, term) = (report.serial, report.last_term);
             let unknown = Entry { term, data: Default::default(), voters: None };
+            let member = |node| report.membership.members.iter().find(|it| it.id.node == node);
+            let vote = pledge.voted_for.map(|node| member(node).map_or(serial, |it| it.id.serial));
             let log = ReplicaLog {
                 serial,
                 removed: false,
                 quarantined: true,
-                hard_state: HardState { term: pledge.term, vote: pledge.voted_for.map(|_| serial) },
+                hard_state: HardState { term: pledge.term, vote },
                 start: EntryId { term, index: report.applied },
                 entries: vec![unknown; (report.last_index - report.applied) as usize],
             };
