@@ -79,6 +79,8 @@ struct Salvage {
     expected: BatchNo,
     /// Shards whose entries a missing batch may have replaced.
     unproved: BTreeSet<ShardId>,
+    /// Replicas as they were before they skipped ahead past a missing batch, until they have a state again.
+    before_rebase: crate::Map<ShardId, Vec<u8>>,
     /// The last batch that the checkpoint reflects, for each shard.
     saved_as_of: crate::Map<ShardId, BatchNo>,
 }
@@ -93,6 +95,7 @@ impl Salvage {
             stopped: BTreeSet::new(),
             expected: BatchNo(0),
             unproved: BTreeSet::new(),
+            before_rebase: crate::Map::default(),
             saved_as_of: crate::Map::default(),
         };
         for (key, bytes) in flotilla_shard::load(&engine.view())?.records {
@@ -140,19 +143,22 @@ impl Salvage {
         // A snapshot's data is in the engine alone. A founder starts after index 1, with none.
         let is_snapshot = matches!(record, Record::Refilled(..))
             || matches!(&record, Record::Start(image) if image.entries.applied() > LogIndex::FIRST);
+        let has_state = matches!(record, Record::Start(_) | Record::Refilled(..));
         let log = LogSpan { oldest: batch, checkpoint: batch, current: batch };
         if (is_snapshot && self.is_engine_behind)
             || !self.follows_on(shard, &record)
             || self.replicas.replay_record(shard, serial, record, log).is_err()
         {
             self.stopped.insert(shard);
+        } else if has_state {
+            self.before_rebase.remove(&shard);
         }
     }
 
     /// Whether `record` can be used, whatever the missing batches held.
     fn follows_on(&mut self, shard: ShardId, record: &Record) -> bool {
-        let image = self.replicas.shards.get(&shard).and_then(|it| it.0.image.as_ref());
-        let Some(image) = image.filter(|_| self.unproved.contains(&shard)) else { return true };
+        let saved = self.replicas.shards.get(&shard).filter(|_| self.unproved.contains(&shard));
+        let Some((Saved { serial, as_of, image: Some(image) }, _)) = saved else { return true };
         match record {
             Record::Vote(_) | Record::Doubts(_) | Record::Promoted(_) | Record::Fenced(_) => true,
             Record::Entries { first, entries, term_before, .. } => {
@@ -167,13 +173,26 @@ impl Salvage {
             }
             // It rests on no earlier record.
             Record::Start(_) => true,
-            Record::Removed | Record::Rebased(..) | Record::Refilled(..) => false,
+            // Nor does the log that begins here. But it gives up entries, for a snapshot that may never come.
+            Record::Rebased(..) => {
+                let before = || Saved::encode(*serial, *as_of, Some(image.as_ref()));
+                self.before_rebase.entry(shard).or_insert_with(before);
+                self.unproved.remove(&shard);
+                true
+            }
+            // The state goes with any log that holds its last entry. What follows that is still unproved.
+            Record::Refilled(_, applied) => image.entries.id_at(applied.index) == Some(*applied),
+            Record::Removed => false,
         }
     }
 
     /// As of before the first batch of the new WAL.
     fn into_records(mut self) -> Vec<(u64, Option<Vec<u8>>)> {
         self.testimony.forget_own_boots();
+        for (shard, bytes) in self.before_rebase {
+            let saved = Saved::decode(&bytes).expect("it has just been encoded");
+            self.replicas.shards.insert(shard, (saved, true));
+        }
         let encode = |(shard, (saved, _)): (&ShardId, &mut (Saved, bool))| {
             if let Some(image) = &mut saved.image {
                 image.entries.forget_marks();

@@ -465,6 +465,74 @@ fn take_a_snapshot_after_a_bad_batch(sim: &mut Sim) -> NodeId {
 }
 
 #[test]
+fn a_copy_that_became_log_only_after_a_bad_batch_and_was_refilled_loses_nothing() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, slow) = become_log_only(sim, "in the bad batch");
+        refill_and_recover(sim, last, slow);
+    });
+}
+
+#[test]
+fn nor_does_one_that_was_log_only_already() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, slow) = become_log_only(sim, "in a sound batch");
+        sim.run_for(ms(200));
+        append(sim, ShardId(1), "in the bad batch");
+        refill_and_recover(sim, last, slow);
+    });
+}
+
+#[test]
+fn one_that_was_never_refilled_keeps_what_it_had_before() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, _) = become_log_only(sim, "in the bad batch");
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+fn with_rare_checkpoints() -> Shape {
+    let mut shape = Shape::plain(3, 2).with_checkpoints_of(1 << 20);
+    shape.config.checkpoint_interval = secs(600);
+    shape
+}
+
+fn report(sim: &Sim, node: NodeId) -> ShardReport {
+    sim.host(node).unwrap().shard_report(ROOM).unwrap()
+}
+
+/// The other shard first writes `text`. Returns the node, and the fault that keeps its snapshot back.
+fn become_log_only(sim: &mut Sim, text: &str) -> (NodeId, Fault) {
+    let [_, third, last] = cast(sim, ROOM);
+    append(sim, ROOM, "before");
+    sim.run_for(ms(200));
+    append(sim, ShardId(1), text);
+    sim.run_for(ms(200));
+    let slow = sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+    let cut = sim.inject(sim.isolation(last));
+    sim.run_for(secs(2));
+    // More than the others' WALs hold.
+    for _ in 0..100 {
+        let put = Mutation::Put { key: "key".into(), value: vec![7; 100_000].into() };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
+        sim.call(write).unwrap();
+    }
+    sim.inject(Fault::Kill(third));
+    sim.heal(&cut);
+    append(sim, ROOM, "in its tail");
+    assert!(report(sim, last).log_only.is_some());
+    (last, slow)
+}
+
+fn refill_and_recover(sim: &mut Sim, last: NodeId, slow: Fault) {
+    sim.heal(&slow);
+    assert!(sim.run_until(ms(10), secs(20), |sim| report(sim, last).stopped.is_none()));
+    append(sim, ROOM, "after");
+    recover_from_a_damaged_wal(sim, last);
+    assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "after"]);
+}
+
+#[test]
 fn entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
     lose_a_batch_that_replaced_entries(|_| {});
 }
