@@ -31,7 +31,7 @@ ends, or has stood still for 5 s. See `recover_keeps_a_tail_that_follows_on_from
   and `recover::a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read`.
 
 No format changed. Entries that the WAL has
-recycled are in no log, and cannot be borrowed. That can also happen between two runs. A node keeps its WAL while a shard there has no leader, but only up to `log_cap`.
+recycled are in no log, and cannot be borrowed.
 
 **A loan that was only held up was taken for one that had ended.** `recover` watched the borrower's log, and went on once that had stood still
 for 5 s. So a link that was down, a borrower that restarted or awaited an upgrade, or one that had yet to miss its leader lost writes that a disk held,
@@ -49,3 +49,17 @@ operator's word: `recover_gives_up_a_tail_that_cannot_be_read`, and `two_damaged
 
 **Cost.** Two fields in a shard's report, one in the order, and a flag. A tail with a bad block takes a second run. A node of an earlier version never
 reports the end of a loan, so upgrade the borrower or give the flag. Entries that do not follow on no longer cost 5 s.
+
+## A loan outlasted the WAL
+
+**How it showed.** A first run left a shard down, and brought the others back. Their writes pushed the entries out of the lender's WAL. The second run said `Done` without them.
+
+**Fix.** Before it rescues the others, `recover` tells the lenders of a shard that it leaves down to keep their WALs. Such a node lets go of nothing, and lifts `log_cap`,
+until the first checkpoint after that replica has been refilled or removed. **Test.** `recover::so_does_a_loan_that_stands_still_while_others_fill_the_wal`.
+
+**Cost.** One more field in the order, which an earlier version ignores. The WAL can exceed its cap, up to a third of the disk's room or 2 GiB, and still gives way before writers would be slowed.
+The simulator excuses the cap only on a node that was given the order.
+
+**What stays open.** The order is forgotten at a restart, as the damage is, and the room is finite. `so_does_such_a_loan_whose_lender_restarts` is expected to fail.
+Moving the entries into the engine, as a tail, would end both. That was not tried: it would make a last copy log-only, which the protocol forbids.
+Nor does the next run refuse. It cannot tell these entries from those that were gone before the first, and a refusal would bring neither back.

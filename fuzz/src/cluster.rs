@@ -77,7 +77,7 @@ impl Node {
     pub fn turn(&mut self, now: Now) -> Option<Vec<Frame>> {
         let mut out = Output::default();
         self.host.turn(now, &OneCore, &mut out);
-        if let Some(Release { needed, wanted }) = out.release {
+        if let Some(Release { needed, wanted, .. }) = out.release {
             self.wal.release(needed, wanted);
         }
         if let Some((number, parts)) = out.batch {

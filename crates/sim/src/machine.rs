@@ -45,6 +45,9 @@ pub(crate) struct DataDirectory {
     pub last_handed_out: BatchNo,
     pub checkpoints: u64,
     pub starts_since_checkpoint: u64,
+    /// `recover` has told it to keep its WAL, and whether its last release did so.
+    pub is_lender: bool,
+    pub is_cap_lifted: bool,
     /// It has been restored or damaged, so the node may give it up at any time.
     pub tainted: bool,
     /// The next start begins a new life.
@@ -69,6 +72,8 @@ impl DataDirectory {
             last_handed_out: BatchNo(0),
             checkpoints: 0,
             starts_since_checkpoint: 0,
+            is_lender: false,
+            is_cap_lifted: false,
             tainted: false,
             condemned: false,
             suspected: false,

@@ -30,6 +30,10 @@ impl Sim {
         }
     }
 
+    pub fn is_cap_lifted(&self, node: NodeId) -> bool {
+        self.machines[node].data.is_cap_lifted
+    }
+
     /// From now on no node measures more free space than this.
     pub fn leave_free(&mut self, bytes: u64) {
         self.most_free_bytes = bytes;

@@ -91,13 +91,19 @@ impl Sim {
     pub(crate) fn sync(&mut self, node: NodeId) {
         self.limit_space(node);
         let machine = &mut self.machines[node];
-        if machine.running().log.release.is_some() {
+        if let Some(Release { lifts_cap, .. }) = machine.running().log.release {
+            assert!(
+                !lifts_cap || machine.data.is_lender,
+                "node {node} lifts its log's cap unasked"
+            );
+            machine.data.is_cap_lifted = lifts_cap;
             machine.data.starts_since_checkpoint = 0;
         }
         let log = &mut machine.running().log;
         let pledges = log.syncing.take().expect("a sync is under way");
         let oldest = log.wal.reader().oldest();
-        if let Some(Release { needed, wanted }) = log.release.take() {
+        if let Some(Release { needed, wanted, lifts_cap }) = log.release.take() {
+            log.wal.lift_cap(lifts_cap);
             log.wal.release(needed, wanted);
         }
         let outcome = log.wal.sync();
@@ -118,7 +124,7 @@ impl Sim {
         // Every start writes the tail again and seals it, even if it dies before any checkpoint.
         let restarts = machine.data.starts_since_checkpoint.saturating_sub(1);
         assert!(
-            used <= cap + restarts * RESTART_BYTES,
+            used <= cap + restarts * RESTART_BYTES || machine.data.is_cap_lifted,
             "node {node}'s log takes {used} bytes, over its cap of {cap}"
         );
         machine.running().log.stamps.record(batch).expect("no trap is set here");

@@ -185,7 +185,7 @@ impl Cluster {
         let (host, wal) = process.as_mut().expect("it is running");
         inbox.drain(..).for_each(|input| host.handle(now, input));
         host.turn(now, &OneCore, &mut out);
-        if let Some(Release { needed, wanted }) = out.release {
+        if let Some(Release { needed, wanted, .. }) = out.release {
             wal.release(needed, wanted);
         }
         if let Some((number, parts)) = out.batch {

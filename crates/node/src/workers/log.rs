@@ -102,7 +102,10 @@ impl LogThread {
                         *appended_bytes.get_or_insert(0) += bytes;
                     }
                 }
-                Order::Release(Release { needed, wanted }) => self.wal.release(needed, wanted),
+                Order::Release(Release { needed, wanted, lifts_cap }) => {
+                    self.wal.lift_cap(lifts_cap);
+                    self.wal.release(needed, wanted);
+                }
                 Order::Seal(done) => {
                     self.wal.seal().unwrap_or_else(|error| failure::stop(error));
                     done.send(()).ok();

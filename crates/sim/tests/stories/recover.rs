@@ -222,6 +222,53 @@ fn so_does_a_loan_to_a_copy_that_awaits_an_upgrade() {
     recover_with_a_loan(|sim, _, borrower| sim.stop_replica(borrower, ROOM, Malformed));
 }
 
+/// A first run leaves the shard down, and the other shard then writes more than a WAL's cap.
+fn hold_up_a_loan_for_long(sim: &mut Sim) -> NodeId {
+    let [lost, damaged, old] = fill(sim);
+    sim.allow_divergence(ShardId(1));
+    sim.back_up(old);
+    append(sim, ROOM, "in one log");
+    sim.run_for(secs(40));
+    sim.inject(Fault::Wipe(lost));
+    sim.inject(Fault::Restore(old, Restore::Blocks));
+    stop_for_damage(sim, damaged);
+    sim.heal_all();
+    sim.run_for(secs(10));
+    let cut = sim.inject(Fault::partition(&[damaged], &[old]));
+    sim.recover_shards();
+    // Until the borrower has stopped asking.
+    sim.run_for(secs(40));
+    sim.heal(&cut);
+    assert_eq!(sim.leader(ROOM), None);
+    append_many(sim, ShardId(1), 300);
+    damaged
+}
+
+#[test]
+fn so_does_a_loan_that_stands_still_while_others_fill_the_wal() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
+        let lender = hold_up_a_loan_for_long(sim);
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["old", "in one log"]);
+        append_many(sim, ShardId(1), 30);
+        assert!(!sim.is_cap_lifted(lender));
+    });
+}
+
+/// Having forgotten its damage, it is chosen first, and is the lender again in a third run.
+#[test]
+#[known_issue("Entries that `recover` has yet to fetch can be recycled")]
+fn so_does_such_a_loan_whose_lender_restarts() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
+        let lender = hold_up_a_loan_for_long(sim);
+        let absence = sim.inject(Fault::Kill(lender));
+        sim.heal(&absence);
+        append_many(sim, ShardId(1), 30);
+        (0..2).for_each(|_| recover(sim));
+        assert_eq!(sim.read_log(ROOM), ["old", "in one log"]);
+    });
+}
+
 /// A checkpoint has covered that batch, so the lender's node carries on.
 #[test]
 fn so_does_a_loan_from_a_wal_with_a_bad_batch_of_another_shard() {
