@@ -22,3 +22,18 @@ The cost is a second election if the third voter did vote for that candidate, an
 
 **Three slow disks.** With syncs of up to 700 ms on all three, a leader that stalled handed over to whichever seemed prompt between two syncs, and that did the same: an election every 4 s in each shard.
 Such a successor must now have been prompt for 2 s, or wait an eighth as long. Test: `slow_disks::three_disks_that_stall_in_turn_do_not_pass_leadership_round`. One telling of 30 still stalls for 5.2 s.
+
+## What remains
+
+Each row is 40 tellings of 30 s. The cut is between the leader and the third.
+
+| Longest syncs: leader, follower, third | Cut | Over 5 s | Worst |
+|---|---|---|---|
+| 1 s each | Either way | 0 | |
+| 1.5 s each | No | 22 | 7.6 s |
+| 2 s each | No | 21 | 9.8 s |
+| 2 s, 1 s, 0.3 s | Yes | 4 | 5.7 s |
+| 2 s, 2 s, quick | Yes | 39 | 8.8 s |
+
+The stricter rules for replacing a slow leader mended the first row, and left the others as they were.
+Tests, marked as expected to fail: `slow_disks::two_slow_disks_beside_a_cut_stall_no_shard` and `slow_disks::three_slow_disks_stall_no_shard`.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Quality, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, ShardId};
 
@@ -144,6 +145,20 @@ fn slow_disks_on_both_sides_of_a_cut_do_not_depose_each_other_in_turn() {
 fn three_disks_that_stall_in_turn_do_not_pass_leadership_round() {
     let (elections, _) = elections_among([700; 3], false);
     assert!(elections <= 30, "{elections} elections");
+}
+
+#[test]
+#[known_issue("Several slow disks delay writes though no node is dead")]
+fn two_slow_disks_beside_a_cut_stall_no_shard() {
+    let (_, stall) = elections_among([2000, 2000, 0], true);
+    assert!(stall <= secs(5), "a shard took no write for {stall:?}");
+}
+
+#[test]
+#[known_issue("Several slow disks delay writes though no node is dead")]
+fn three_slow_disks_stall_no_shard() {
+    let (_, stall) = elections_among([2000; 3], false);
+    assert!(stall <= secs(5), "a shard took no write for {stall:?}");
 }
 
 #[test]
