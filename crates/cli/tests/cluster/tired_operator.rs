@@ -85,10 +85,12 @@ impl Operator {
     /// Why the cluster is not yet whole and at rest, if it is not.
     async fn disorder(&mut self) -> Option<String> {
         self.machines.retain(|&node| self.cluster.is_running(node));
-        if self.machines.len() < 3 {
+        let status = self.cluster.status().await;
+        // A shard needs three nodes that stay, and the cluster can only ask for more.
+        let leaving = status.nodes.iter().filter(|it| it.up && it.state == "leaving").count();
+        if self.machines.len() < 3 + leaving {
             self.add_machine();
         }
-        let status = self.cluster.status().await;
         let addrs: Vec<_> = self.machines.iter().map(|&node| self.cluster.addr(node)).collect();
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
         let is_in_order = status.leaderless + status.under_replicated + status.moving == 0
