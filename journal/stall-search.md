@@ -35,3 +35,18 @@ deposed its successor once. None of these was mended. So the seeds draw no more 
 A leader whose checkpoints take 1.4 s under heavy load is backlogged nearly always, but seldom for the 2 s that make it hand over. A write that is
 retried can miss each short opening, and waited 5.2 s in one run of 20. Counting the backlog across its breaks would mend that, but would also move leaders about in a cluster that is
 overloaded everywhere. That needs runs under real load, and was not tried. The seeds draw only checkpoints of 4 s and more.
+
+## A half-alive leader beside a slow disk
+
+This is open, and no fix was tried. A leader under load got one of seven ailments, with or without a cut from a follower or a follower's restart. Of 210 runs
+whose followers' syncs took up to 250 ms, none had a write wait 5 s. With 600 ms on one or both, 47 of 315 did. Without the last three changes to elections
+and handovers, 45 did. The runs were not traced.
+
+Two of those changes have a cost here. Each row is 90 runs with such followers.
+
+| The leader | Over 5 s | Worst | The change | Over 5 s without it | Worst without it |
+|---|---|---|---|---|---|
+| Its disk hangs, behind a cut | 13 | 5.9 s | Only much quicker disks replace a slow leader | 2 | 5.4 s |
+| Its reads take up to 3 s | 43 | 33 s | A stalled leader does not hand over to a disk that is just as slow | 29 | 21 s |
+
+Both stay, since without them slow disks pass leadership round for as long as they are slow.
