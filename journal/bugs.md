@@ -113,6 +113,8 @@
 - [A node that kept crashing spoiled every election of two slow ones](bug-crashing-node-spoiled-elections.md)
 - [A stalled leader was kept while one follower's disk was slow](bug-stalled-leader-kept-beside-a-slow-disk.md)
 - [On a slow disk, commits waited for new segments of the log](bug-commits-waited-for-new-segments.md)
+- [A leader with slow reads keeps leading if both its followers are leaving (open)](bug-slow-leader-stayed-beside-leaving-followers.md)
+- [A node that wakes after another has restarted can cause an election (open)](bug-woken-witness-caused-an-election.md)
 
 ## Earlier ones
 

@@ -283,6 +283,26 @@ fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
     });
 }
 
+/// The woken node takes A's old process for a twin of the new one, and says so to B and C, just as they
+/// hand A's shards back.
+#[test]
+#[known_issue("A node that wakes after another has restarted can cause an election")]
+fn a_witness_that_wakes_after_a_restart_causes_no_election() {
+    for moment in 0..40 {
+        let sim = &mut Sim::new(Seed(moment), Shape::plain(4, 40));
+        let (a, witness) = (NodeId(1), NodeId(4));
+        let loss = sim.inject(Fault::PowerLoss(a));
+        let pause = sim.inject(Fault::Pause(witness));
+        sim.run_for(ms(200));
+        sim.heal(&loss);
+        sim.run_for(ms(3000 + 25 * moment));
+        sim.expect_no_election(|sim| {
+            sim.heal(&pause);
+            sim.run_for(secs(2));
+        });
+    }
+}
+
 #[test]
 fn a_clone_is_kept_out_among_many_neighbours_which_then_fall_quiet() {
     let mut sim = Sim::new(Seed(0), Shape::plain(20, 120));

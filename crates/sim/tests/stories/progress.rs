@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_multiraft::Reason;
-use flotilla_sim::{Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Change, Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, cast, leaders_on, tell};
@@ -144,6 +145,22 @@ fn a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_f
         sim.run_for(ms(50));
         let stall = longest_stall(sim, secs(1), ms(50), 10);
         assert!(stall < secs(4), "{stall:?}");
+    });
+}
+
+#[test]
+#[known_issue("A leader with slow reads keeps leading if both its followers are leaving")]
+fn so_does_one_whose_followers_are_both_drained() {
+    tell(roomy(1), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        assert!(sim.change(Change::Drain(b)) && sim.change(Change::Drain(c)));
+        sim.run_for(secs(40));
+        sim.inject(Fault::SlowReads(leader, ms(950)));
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        sim.run_for(ms(50));
+        let stall = longest_stall(sim, secs(1), ms(50), 10);
+        assert!(stall < secs(5), "{stall:?}");
     });
 }
 
