@@ -5,7 +5,7 @@
 
 **The cause.** The row cache maps its stripes when it is first used, and there were more than Linux allows. The duration overflowed when it was doubled.
 
-**The fix.** Both are refused when the file is read: `memory` above 1 TiB, and `suspect_after` or `disk_stall_after` above 136 years.
+**The fix.** Both are refused when the file is read: `memory` above 1 TiB, and `suspect_after` or `disk_stall_after` above ten years.
 
 **The test.** `config::tests::a_value_that_would_crash_the_node_later_is_refused`.
 

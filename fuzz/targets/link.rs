@@ -13,6 +13,8 @@ mod frame;
 #[path = "../../crates/node/src/link/handshake.rs"]
 mod handshake;
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use flotilla_fuzz::cluster::{Cluster, STEPS};
 use flotilla_fuzz::sow;
@@ -77,7 +79,11 @@ libfuzzer_sys::fuzz_target!(init: sow("link", seeds()), |input: &[u8]| {
     if let Ok(theirs) = block_on(handshake::offer(&mut connection(), HELLO)) {
         assert_eq!((theirs.from.cluster, theirs.from.node), (TWO.cluster, TWO.node));
     }
-    if let Ok(theirs) = block_on(handshake::answer(&mut connection(), TWO, |node| node.0 == 3)) {
+    // The listener sets a timer, which never fires here.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (mut dialled, patience) = (connection(), Duration::from_secs(60));
+    let answered = handshake::answer(&mut dialled, TWO, patience, |node| node.0 == 3);
+    if let Ok(theirs) = runtime.block_on(answered) {
         assert_eq!((theirs.from.cluster, theirs.to), (TWO.cluster, TWO.node));
     }
 
