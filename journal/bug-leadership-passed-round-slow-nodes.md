@@ -35,5 +35,5 @@ Each row is 40 tellings of 30 s. The cut is between the leader and the third.
 | 2 s, 1 s, 0.3 s | Yes | 4 | 5.7 s |
 | 2 s, 2 s, quick | Yes | 39 | 8.8 s |
 
-The stricter rules for replacing a slow leader mended the first row, and left the others as they were.
+The stricter rules for replacing a slow leader mended the first row, and left the others about as they were.
 Tests, marked as expected to fail: `slow_disks::two_slow_disks_beside_a_cut_stall_no_shard` and `slow_disks::three_slow_disks_stall_no_shard`.

@@ -141,6 +141,33 @@ fn slow_disks_on_both_sides_of_a_cut_do_not_depose_each_other_in_turn() {
     assert!(elections <= 30 && stall <= secs(5), "{elections} elections, {stall:?}");
 }
 
+/// The leader's disk hangs while it reaches only the first of its followers.
+fn replace_hung_leader_in_time(syncs: &[Duration]) {
+    for seed in 0..10 {
+        let mut sim = cluster(seed);
+        let [leader, followers @ ..] = cast(&sim, ROOM);
+        for (node, &sync) in followers.into_iter().zip(syncs) {
+            sim.inject(Fault::SlowDisk(node, sync));
+        }
+        sim.inject(Fault::partition(&[leader], &followers[1..]));
+        write_for(&mut sim, secs(4), ms(50), 10);
+        sim.inject(Fault::HungDisk(leader));
+        let stall = write_for(&mut sim, secs(10), ms(50), 10);
+        assert!(stall <= secs(5), "{stall:?} with seed {seed}");
+    }
+}
+
+#[test]
+fn a_slow_follower_replaces_a_leader_whose_disk_hangs_behind_a_cut() {
+    replace_hung_leader_in_time(&[secs(1)]);
+}
+
+#[test]
+#[known_issue("Several slow disks delay writes though no node is dead")]
+fn two_slow_followers_replace_a_leader_whose_disk_hangs_behind_a_cut() {
+    replace_hung_leader_in_time(&[ms(600); 2]);
+}
+
 #[test]
 fn three_disks_that_stall_in_turn_do_not_pass_leadership_round() {
     let (elections, _) = elections_among([700; 3], false);
