@@ -63,3 +63,12 @@ The simulator excuses the cap only on a node that was given the order.
 **What stays open.** The order is forgotten at a restart, as the damage is, and the room is finite. `so_does_such_a_loan_whose_lender_restarts` is expected to fail.
 Moving the entries into the engine, as a tail, would end both. That was not tried: it would make a last copy log-only, which the protocol forbids.
 Nor does the next run refuse. It cannot tell these entries from those that were gone before the first, and a refusal would bring neither back.
+
+## Shrinking back holds up writes
+
+**How it showed.** The cap returns all at once. A log that is over its cap deletes before it makes a spare, and a group that stretches its file waits until
+the log is under the cap. On a simulated disk, one large write waited for 321 of 336 files to go. With small writes, the first that needed a spare waited for 2,654 of 2,670.
+Each delete takes a sync of the directory. It was not timed on a real disk.
+
+**Open.** `slow_housekeeping::no_write_waits_for_a_log_to_shrink_back_to_its_cap` is expected to fail. No fix has been tried. The cap could come down a few files at a time.
+The order to keep the WAL stays, since lost writes are worse than this wait. The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned`.

@@ -255,6 +255,22 @@ fn so_does_a_loan_that_stands_still_while_others_fill_the_wal() {
     });
 }
 
+#[test]
+fn a_lender_returns_to_its_cap_once_its_loan_is_abandoned() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
+        let lender = hold_up_a_loan_for_long(sim);
+        assert!(sim.is_cap_lifted(lender));
+        let others: Vec<_> = sim.nodes().into_iter().filter(|&node| node != lender).collect();
+        let cut = sim.inject(Fault::partition(&[lender], &others));
+        sim.recover_shards_abandoning_loans();
+        sim.run_for(secs(5));
+        sim.heal(&cut);
+        sim.run_for(secs(20));
+        append_many(sim, ShardId(1), 30);
+        assert!(!sim.is_cap_lifted(lender));
+    });
+}
+
 /// Having forgotten its damage, it is chosen first, and is the lender again in a third run.
 #[test]
 #[known_issue("Entries that `recover` has yet to fetch can be recycled")]

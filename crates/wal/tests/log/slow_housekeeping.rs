@@ -5,6 +5,7 @@ use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use flotilla_disk::File;
+use flotilla_known_issue::known_issue;
 
 use super::*;
 
@@ -126,4 +127,25 @@ fn a_log_with_spares_in_stock_keeps_its_cap_and_survives_power_loss() {
         let replayed = open(&disk, SMALL, needed).unwrap().1;
         assert!(replayed.starts_with(&batches(needed..=last, len)), "seed {seed}");
     }
+}
+
+/// Each delete takes a sync, and a lender's WAL may have thousands of files to spare.
+#[test]
+#[known_issue("A WAL that shrinks back to its cap holds up writes")]
+fn no_write_waits_for_a_log_to_shrink_back_to_its_cap() {
+    let disk = new_disk(0);
+    let files = || disk.list(flotilla_wal::DIRECTORY).unwrap();
+    let (mut wal, _) = open(&disk, SMALL, 1).unwrap();
+    wal.lift_cap(true);
+    for _ in 0..1000 {
+        let last = write(&mut wal, 3000).unwrap();
+        wal.release(last, BatchNo(1));
+    }
+    // It sleeps until a write has used a spare, so what goes before that is the writer's work.
+    wal.keep_house_in_background().unwrap();
+    let before = files().len();
+    wal.lift_cap(false);
+    write(&mut wal, 20_000).unwrap();
+    let deleted = before.saturating_sub(files().len());
+    assert!(deleted < before / 2, "one write waited for {deleted} of {before} files to go");
 }
