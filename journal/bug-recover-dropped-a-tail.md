@@ -71,4 +71,5 @@ the log is under the cap. On a simulated disk, one large write waited for 321 of
 Each delete takes a sync of the directory. It was not timed on a real disk.
 
 **Open.** `slow_housekeeping::no_write_waits_for_a_log_to_shrink_back_to_its_cap` is expected to fail. No fix has been tried. The cap could come down a few files at a time.
-The order to keep the WAL stays, since lost writes are worse than this wait. The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned`.
+The order to keep the WAL stays, since lost writes are worse than this wait. The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned`
+and `a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled`.

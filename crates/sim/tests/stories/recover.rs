@@ -271,6 +271,22 @@ fn a_lender_returns_to_its_cap_once_its_loan_is_abandoned() {
     });
 }
 
+/// A new life would forget the order. With the third node down, the lender cannot be spared for one.
+#[test]
+fn a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
+        let lender = hold_up_a_loan_for_long(sim);
+        let has_none = |&node: &NodeId| sim.replicas(ROOM).all(|it| it.0 != node);
+        let third = sim.nodes().into_iter().find(has_none).unwrap();
+        sim.inject(Fault::Kill(third));
+        assert!(sim.is_cap_lifted(lender));
+        sim.recover_shards();
+        sim.run_for(secs(20));
+        append_many(sim, ShardId(1), 30);
+        assert!(!sim.is_cap_lifted(lender));
+    });
+}
+
 /// Having forgotten its damage, it is chosen first, and is the lender again in a third run.
 #[test]
 #[known_issue("Entries that `recover` has yet to fetch can be recycled")]
