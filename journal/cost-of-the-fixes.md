@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's entry](bugs.md) says what its own fix cost. This is the sum, for `aff84d3` against `9b97dd3`.
+Each [bug's entry](bugs.md) says what its own fix cost. This is the sum, for `4f0c660` against `9b97dd3`.
 
 ## Speed
 
@@ -13,14 +13,16 @@ python3 benchmarks/compare/versus.py old/flotilla new/flotilla --cores 0-13 --ra
 
 | Writes/s | Build | CPU for a write, us | p50, ms | p99, ms |
 |---|---|---|---|---|
-| 60,000 | Before | 50.9 (49.8-51.5) | 2.17 (2.06-2.30) | 6.1 (5.9-12.4) |
-| | After | 52.5 (52.2-52.7) | 2.21 (2.19-2.25) | 6.2 (6.1-6.3) |
-| 120,000 | Before | 29.1 (28.8-29.6) | 2.94 (2.83-3.04) | 9.0 (9.0-26.8) |
-| | After | 29.4 (29.3-30.1) | 2.93 (2.88-3.25) | 9.5 (9.4-10.5) |
+| 60,000 | Before | 49.5 (49.1-51.1) | 2.10 (2.06-2.30) | 6.1 (5.8-12.1) |
+| | After | 53.5 (51.5-55.1) | 2.33 (2.19-2.58) | 6.3 (6.3-8.3) |
+| 120,000 | Before | 29.5 (28.1-29.7) | 3.02 (2.65-3.13) | 10.0 (7.9-18.0) |
+| | After | 30.8 (30.2-31.0) | 3.49 (3.34-3.77) | 14.7 (13.5-15.6) |
 
-So a write takes 3% more CPU at the lower rate. Two thirds of that is the thread that keeps the stamp outside the data directory.
-The other differences are within the ranges. Each sync also writes 4 KiB of parity, which a disk with little bandwidth would feel more.
-The stall after a node is paused has not been compared.
+So a write takes 8% more CPU at the lower rate and 4% more at the higher, where p50 is 16% longer. At `aff84d3` it was 3% and 1%, with p50 unchanged.
+The stamp outside the data directory takes 1 us of that at the lower rate. Most of the rest is on the host's thread, perhaps because nodes
+[no longer keep huge pages](bug-surge-took-the-rows-memory.md). It has not been profiled. Each sync also writes 4 KiB of parity, which a disk with little bandwidth would feel more.
+
+With `--fault pause --fault-at 5 --fault-for 2` at 60,000 writes/s, the longest stall was 1.06 s before (1.04-1.12) and 1.09 s after (1.07-1.25).
 
 ## Formats
 
