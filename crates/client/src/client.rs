@@ -11,6 +11,7 @@ use flotilla_types::{
 use tokio::sync::{mpsc, oneshot};
 
 use crate::link::Attachment;
+use crate::options::LONGEST_TIMEOUT;
 use crate::{Completion, ConnectError, Follower, Options, Pipeline, Routes};
 
 /// When it is full, callers wait.
@@ -46,6 +47,7 @@ impl Client {
 
     /// Starts from routes that are already known. Use it within a Tokio runtime.
     pub fn new(routes: Routes, options: Options) -> Client {
+        let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
         let (cluster, timeout) = (routes.cluster(), options.timeout);
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
         tokio::spawn(serve(Pipeline::new(routes, options), queue));

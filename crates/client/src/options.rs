@@ -6,6 +6,9 @@ use flotilla_security::Dialer;
 use flotilla_types::ClusterId;
 use tonic::transport::Endpoint;
 
+/// A longer one is taken as this, since it could not be added to the clock.
+pub(crate) const LONGEST_TIMEOUT: Duration = Duration::from_secs(100 * 365 * 86_400);
+
 #[derive(Clone, Debug)]
 pub struct Options {
     /// How long a call may take, retries included. Also the limit on connecting.

@@ -15,6 +15,7 @@ use tonic::{Code, Status};
 
 use crate::Options;
 use crate::connection::{NO_ANSWER, explain};
+use crate::options::LONGEST_TIMEOUT;
 
 /// The head start that each address has over the next.
 const STAGGER: Duration = Duration::from_millis(50);
@@ -60,7 +61,7 @@ impl Routes {
         let mut attempts: FuturesUnordered<_> =
             (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)).collect();
         let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
-        let deadline = Instant::now() + options.timeout;
+        let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
         let mut cause = NO_ANSWER.to_string();
         loop {
             tokio::select! {
