@@ -160,9 +160,7 @@ impl Sim {
             Fault::LongLink(a, b, delay) => {
                 self.network.long_links.extend([((a, b), delay), ((b, a), delay)])
             }
-            Fault::SlowLink(node, bytes_per_s) => {
-                self.network.bandwidth.insert(node, bytes_per_s);
-            }
+            Fault::SlowLink(node, bytes_per_s) => self.network.limit_bandwidth(node, bytes_per_s),
             Fault::SlowCatchUp(node, delay) => drop(self.network.slow_bulk.insert(node, delay)),
             // `resources.rs` looks for these among the faults in force.
             Fault::SlowReads(..)

@@ -77,6 +77,12 @@ pub struct Quality {
     pub loss: f64,
 }
 
+/// What a node's links had been given when their limit was replaced by another.
+pub(crate) struct OldBacklog {
+    pub bytes_per_s: u64,
+    pub end: Moment,
+}
+
 pub(crate) struct Network {
     usual: Quality,
     pipe_frames: usize,
@@ -90,6 +96,7 @@ pub(crate) struct Network {
     pub long_links: BTreeMap<(NodeId, NodeId), Duration>,
     /// Nodes whose links are limited, in bytes a second. Both channels share a link.
     pub bandwidth: BTreeMap<NodeId, u64>,
+    pub old_backlogs: BTreeMap<NodeId, Vec<OldBacklog>>,
     /// Nodes whose Bulk pipes, in and out, have this delay.
     pub slow_bulk: BTreeMap<NodeId, Duration>,
     /// When each limited direction will have carried what it has been given.
@@ -107,6 +114,7 @@ impl Network {
             degraded: Default::default(),
             long_links: Default::default(),
             bandwidth: Default::default(),
+            old_backlogs: Default::default(),
             slow_bulk: Default::default(),
             busy_until: Default::default(),
         }
@@ -177,9 +185,19 @@ impl Network {
         Some(start..*busy_until)
     }
 
+    /// What was queued behind an earlier limit is due no sooner for this.
+    pub fn limit_bandwidth(&mut self, node: NodeId, bytes_per_s: u64) {
+        let links = self.busy_until.iter().filter(|((from, to), _)| [*from, *to].contains(&node));
+        let end = links.map(|(_, until)| *until).max();
+        if let Some((bytes_per_s, end)) = self.bandwidth.insert(node, bytes_per_s).zip(end) {
+            self.old_backlogs.entry(node).or_default().push(OldBacklog { bytes_per_s, end });
+        }
+    }
+
     /// What was queued behind the limit is due at once.
     pub fn lift_bandwidth_limit(&mut self, node: NodeId, now: Moment) {
         self.bandwidth.remove(&node);
+        self.old_backlogs.remove(&node);
         self.busy_until.retain(|&(from, to), _| from != node && to != node);
         self.hurry(node, now);
     }

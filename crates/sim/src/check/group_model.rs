@@ -204,6 +204,11 @@ impl GroupModel {
         self.check_copies(shard);
     }
 
+    /// The old voters, if the last change that was committed is a joint step to more of them.
+    pub fn growing_from(&self) -> Option<&[Serial]> {
+        self.memberships.last().filter(|it| it.old.len() < it.new.len()).map(|it| &it.old[..])
+    }
+
     fn commit(&self) -> u64 {
         FOUNDING_INDEX + self.committed.len() as u64
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::StopReason;
 use flotilla_placement::NodeState;
-use flotilla_types::{NodeId, Query, ShardId};
+use flotilla_types::{Moment, NodeId, Query, ShardId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
@@ -52,16 +52,24 @@ impl Sim {
             if self.disturbed_at != since {
                 continue;
             }
-            if let Some(&shard) = waiting.keys().find(|shard| self.has_majority(**shard)) {
+            let stalled: Vec<_> = waiting.into_keys().filter(|it| self.has_majority(*it)).collect();
+            let owed = || stalled.iter().copied().filter(|it| !self.lacks_an_old_voter(*it));
+            let cleared = |shard| self.narrow_backlog_end(shard).filter(|it| *it > since);
+            if let Some(shard) = owed().find(|it| cleared(*it).is_none()) {
                 panic!(
                     "shard {shard} has a majority, but took no write within 5 s: {}",
                     self.describe(shard)
                 );
             }
+            if let Some(cleared) = owed().filter_map(cleared).min() {
+                self.run_for(cleared - self.now());
+                self.disturbed_at = self.disturbed_at.max(cleared);
+                continue;
+            }
             let is_hurt =
                 |shard: &&ShardId| self.members(**shard).iter().any(|node| !self.is_healthy(*node));
             self.coverage.add(Rare::PromiseChecked, promised.iter().filter(is_hurt).count() as u64);
-            return promised.len() == self.map.shards().count();
+            return stalled.is_empty() && promised.len() == self.map.shards().count();
         }
     }
 
@@ -179,6 +187,22 @@ impl Sim {
         !self.are_behind(members.iter().copied())
             && !self.has_lossy_leader(shard)
             && (0..1 << fit.len()).any(is_majority)
+    }
+
+    /// A group that grows needs a majority of its old voters, until the end of its joint step is committed.
+    fn lacks_an_old_voter(&self, shard: ShardId) -> bool {
+        self.groups.growing_from(shard).is_some_and(|old| {
+            let fit = self.replicas(shard).filter(|(node, _)| self.is_fit(*node));
+            2 * fit.filter(|(_, report)| old.contains(&report.serial)).count() <= old.len()
+        })
+    }
+
+    /// When the members' links will have carried what was queued under a limit that was not mild, and
+    /// that another has replaced. It keeps its old pace, so that fault lasts until then.
+    fn narrow_backlog_end(&self, shard: ShardId) -> Option<Moment> {
+        let members = self.members(shard);
+        let backlogs = members.iter().filter_map(|node| self.network.old_backlogs.get(node));
+        backlogs.flatten().filter(|it| it.bytes_per_s < MILD_BYTES_PER_S).map(|it| it.end).max()
     }
 
     /// A node that loses frames at random has neither failed nor is it connected. While it leads, or
