@@ -46,3 +46,11 @@ fills all gaps together, where snapshots had made some shards complete early.
 That case has a fix on paper, which was not built. What the second voter would skip is in the absent one's tail. So it could skip once a checkpoint had saved its state beyond that tail's base, if a gap could
 be filled from a peer's stored tail, and `recover` could join a state and two tails. All three are new ways to lose a write. A follower's stale doubt could also be ended by the leader, if that kept each peer's last
 `Complete` and passed it on. That is safe, but takes a new message, and so a new version of the link protocol.
+
+## A leader with slow reads and no successor
+
+This is open, and no fix was tried. In seed 1536 a leader's reads took up to 2 s, so it committed writes but applied them too slowly. One follower was log-only, and the other
+had been paused and had entries of an earlier term. The leader's WAL no longer had what either lacked, so both waited for snapshots, which need the same slow reads.
+It stepped down once, and was elected again. The two followers held every entry between them, but a replica catches up only from its leader.
+Handing over to the log-only voter, whose tail has what the other lacks, might mend it.
+The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_state`. `make planted` stops at this seed, since it first wants 3,000 to pass.
