@@ -20,7 +20,7 @@ in `shard`. **Cost.** Chunks have a new kind of entry, in format 4.
 
 **Fix.** The node that takes a change works out, from one of its own shards, what the caller's rules would then take, past and present. Beyond
 32 KiB it refuses. The caller can still remove a rule, double its age or give single logs their own, and so can save records. Users with other
-prefixes are not charged, but one whose prefixes include the caller's is. An admin has no limit, and so can make a change for a user who is over theirs. No shard's state or format changes.
+prefixes are not charged, but one whose prefixes include the caller's is. An admin has a far higher limit, and so can make a change for a user who is over theirs. No shard's state or format changes.
 
 **Tests.** `a_users_removed_rules_are_limited_and_keep_nobody_else_from_setting_any` in the cluster's `security`,
 `past_rules_are_charged_to_the_user_whose_changes_left_them` in `shard`, and `over_its_limit_a_user_can_still_save_records` in `control`.
@@ -35,6 +35,15 @@ against, and is checked again if that has moved on. After eight tries it is `ABO
 
 **Cost.** A user who sets and removes a rule for each room is refused after about a thousand, unless a wider rule catches up with them.
 
-**What is left.** Admins, and everybody on an unsecured cluster. The check is also only as recent as that node's shard: changes that
+## A limit for admins
+
+**Fix.** A change by an admin, or on an unsecured cluster, passes the same check, with all rules counted, against `max_age_history`: 1 MiB. Beyond it a rule can still be removed or doubled,
+and a log given its own age, so nothing keeps anyone from saving records. The only other thing that takes from the pile is a shorter rule, which deletes records. So the limit is a setting, and can be raised.
+
+**Tests.** `past_rules_are_limited_even_for_an_admin_until_the_limit_is_raised` and `a_cluster_with_a_large_pile_of_past_rules_is_backed_up_and_restored`, in the cluster's `max_ages`.
+
+**Cost.** A cluster that already has a larger pile takes no new rule from an admin until the setting is raised. Users' rules count towards it, so many users together can bring that about.
+
+**What is left.** The check is only as recent as that node's shard: changes that
 are sent together can pass it together, and a node with no replica does not make it. Folding old rules into the states of their logs
 would end the pile. That takes a new kind of command which walks every log of a shard, and so a new format, and was not tried.

@@ -20,6 +20,36 @@ use crate::{LocalNode, controller, spread};
 /// Of a change that others keep overtaking.
 const MOST_TRIES: u32 = 8;
 
+/// How much every shard may keep of past and present rules.
+#[derive(Clone, Copy)]
+pub(crate) enum HistoryLimit {
+    /// Of those within the caller's prefixes.
+    User,
+    /// Of all, in bytes. It is for callers who may change any rule.
+    Cluster(usize),
+}
+
+impl HistoryLimit {
+    fn bytes(self) -> usize {
+        match self {
+            HistoryLimit::User => MAX_AGE_HISTORY_BYTES,
+            HistoryLimit::Cluster(bytes) => bytes,
+        }
+    }
+
+    fn refuse(self, bytes: usize) -> Status {
+        let (whose, way_out) = match self {
+            HistoryLimit::User => ("this user's", "ask an admin"),
+            HistoryLimit::Cluster(_) => ("past and present", "raise the nodes' max_age_history"),
+        };
+        Status::failed_precondition(format!(
+            "every shard would keep {bytes} bytes of {whose} rules, over the limit of {}; \
+             remove a rule or double its age, give single logs their own, or {way_out}",
+            self.bytes()
+        ))
+    }
+}
+
 /// `list` with the changes that `request` asks for.
 pub(crate) fn amend(
     list: &MaxAgeRules,
@@ -38,16 +68,17 @@ pub(crate) fn amend(
     Ok(list)
 }
 
-/// Submits the change of a user whose rules are limited. `bytes_with` gives their size under a list.
+/// Submits a change within `limit`. `bytes_with` gives what counts against that under a list.
 pub(crate) async fn submit_limited<L: LocalNode>(
     node: &Shared<L>,
     request: v1::SetMaxAgesRequest,
+    limit: HistoryLimit,
     bytes_with: impl Fn(&MaxAgeRules) -> usize,
 ) -> Result<u64, Status> {
     let mut tries = 0;
     loop {
         tries += 1;
-        let checked = check_history(node.member().map.max_ages(), &request, &bytes_with);
+        let checked = check_history(node.member().map.max_ages(), &request, limit, &bytes_with);
         // This node may have yet to hear of the user's last change.
         if checked.is_ok() || tries > 1 {
             let if_version = checked?;
@@ -65,7 +96,7 @@ pub(crate) async fn submit_limited<L: LocalNode>(
     }
 }
 
-/// Refuses a change that leaves its user's past rules over their limit. Otherwise returns the
+/// Refuses a change that leaves the past rules over their limit. Otherwise returns the
 /// `if_version` to submit it with: beyond the limit, what is allowed depends on `list`.
 ///
 /// Nobody may be kept from saving records. So a rule can always be removed, and its age can be doubled,
@@ -73,11 +104,12 @@ pub(crate) async fn submit_limited<L: LocalNode>(
 fn check_history(
     list: &MaxAgeRules,
     request: &v1::SetMaxAgesRequest,
+    limit: HistoryLimit,
     bytes_with: impl Fn(&MaxAgeRules) -> usize,
 ) -> Result<Option<u64>, Status> {
     let next = amend(list, request.clone())?;
     let bytes = bytes_with(&next);
-    if bytes <= MAX_AGE_HISTORY_BYTES || request.rules.iter().all(|it| it.max_age_ms == 0) {
+    if bytes <= limit.bytes() || request.rules.iter().all(|it| it.max_age_ms == 0) {
         return Ok(request.if_version);
     }
     let is_kept = |new: &MaxAgeRule| {
@@ -87,10 +119,7 @@ fn check_history(
     if next.rules.iter().all(is_kept) || bytes < bytes_with(list) {
         return Ok(Some(list.version));
     }
-    Err(Status::failed_precondition(format!(
-        "every shard would keep {bytes} bytes of this user's rules, over the limit of \
-         {MAX_AGE_HISTORY_BYTES}; remove a rule or double its age, give single logs their own, or ask an admin"
-    )))
+    Err(limit.refuse(bytes))
 }
 
 /// The newest list that any node in reach has, and how far it has got.
@@ -149,8 +178,9 @@ mod tests {
     #[test]
     fn over_its_limit_a_user_can_still_save_records() {
         let list = amend(&MaxAgeRules::default(), request(None, &[("a", 10), ("b", 10)])).unwrap();
-        let is_allowed =
-            |rules| check_history(&list, &request(None, rules), |_| usize::MAX).is_ok();
+        let is_allowed = |rules| {
+            check_history(&list, &request(None, rules), HistoryLimit::User, |_| usize::MAX).is_ok()
+        };
         assert!(is_allowed(&[("a", 0), ("b", 20)]) && is_allowed(&[("a", 10)]));
         assert!(!is_allowed(&[("a", 19)]) && !is_allowed(&[("a", 9)]) && !is_allowed(&[("c", 99)]));
     }

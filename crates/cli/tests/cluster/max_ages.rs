@@ -1,6 +1,9 @@
 //! Maximum ages that are set by a prefix or a name.
 
+use std::time::Duration;
+
 use flotilla_client::Client;
+use flotilla_types::MaxAgeRule;
 use futures::future::join_all;
 use serde_json::json;
 
@@ -105,4 +108,65 @@ async fn a_change_that_may_yet_be_made_is_not_said_to_have_failed() {
     }
     cluster.kill([0]);
     cluster.run("max-age --prefix a/ 1s --timeout 1s").await.fails(1, "timed out");
+}
+
+/// Replaces 60 rules by 60 others. Four long ones win over each, so every shard keeps 200 KB more.
+fn costly_change(change: u32) -> Vec<MaxAgeRule> {
+    let rule = |prefix: String, log, max_age| MaxAgeRule { prefix: prefix.into(), log, max_age };
+    let narrow = (0..4).map(|it| rule(format!("room{it:0850}"), None, Duration::from_secs(86_400)));
+    let wide = |change: u32, max_age| {
+        (0..60).map(move |it| rule("room".into(), Some(format!("{change}-{it}").into()), max_age))
+    };
+    let (old, new) = (wide(change - 1, Duration::ZERO), wide(change, Duration::from_millis(1)));
+    old.chain(new).chain(narrow).collect()
+}
+
+#[tokio::test]
+async fn past_rules_are_limited_even_for_an_admin_until_the_limit_is_raised() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let mut change = 1;
+    let refusal = loop {
+        match cluster.admin().set_max_ages(&costly_change(change)).await {
+            Ok(()) => change += 1,
+            Err(error) => break error.to_string(),
+        }
+        assert!(change < 8, "no change is ever refused");
+    };
+    assert!(change > 3 && refusal.contains("max_age_history"), "{change}: {refusal}");
+
+    cluster.configure("max_age_history = '2 MiB'");
+    cluster.kill([0]);
+    cluster.restart(0);
+    cluster.admin().set_max_ages(&costly_change(change)).await.unwrap();
+}
+
+/// They take more than a chunk of a backup may.
+#[tokio::test]
+async fn a_cluster_with_a_large_pile_of_past_rules_is_backed_up_and_restored() {
+    let parent = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let directory = parent.path().join("backup");
+    let [mut old, mut new] = ["max_age_history = '1 GiB'", ""].map(|it| Cluster::stopped(1, it));
+    tokio::join!(old.found(1, 1), new.found(1, 1));
+    let client = old.client().await;
+    client.append("room", "messages", "kept").await.unwrap();
+    client.append("room", "22-59", "expired").await.unwrap();
+    for change in 1..=23 {
+        old.admin().set_max_ages(&costly_change(change)).await.unwrap();
+    }
+    old.configure("");
+    old.kill([0]);
+    old.restart(0);
+    old.run(&format!("backup {}", directory.display())).await.text();
+    new.run(&format!("restore {}", directory.display())).await.text();
+
+    for cluster in [old, new] {
+        assert!(cluster.run("read room messages").await.text().contains("kept"));
+        assert!(!cluster.run("read room 22-59").await.text().contains("expired"));
+        // Over the limit, a rule can still be doubled or removed, and a log be given its own age.
+        cluster.run("max-age --prefix room 23-0 2ms").await.text();
+        cluster.run("max-age --prefix room 23-0 0s").await.text();
+        cluster.run("max-age room 23-1 1day").await.text();
+        cluster.run("max-age --prefix other/ 1day").await.fails(1, "max_age_history");
+    }
 }

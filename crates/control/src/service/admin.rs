@@ -10,6 +10,7 @@ use prost::Message;
 use tonic::{Request, Response, Status};
 
 use super::Reply;
+use crate::max_ages::HistoryLimit;
 use crate::wire::change::Kind;
 use crate::{Control, LocalNode, controller, max_ages, survey};
 
@@ -55,12 +56,16 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         if request.get_ref().encoded_len() > MAX_AGES_REQUEST_BYTES {
             return Err(Status::invalid_argument("there are too many rules, or they are too long"));
         }
-        let map_version = if let Some(pass) = pass.filter(|pass| !pass.covers_data(Role::Admin))
-            && let Some(history) = self.0.local.max_age_history().await
-        {
-            let is_theirs = |prefix: &[u8]| pass.check(Role::Write, prefix).is_ok();
+        let map_version = if let Some(history) = self.0.local.max_age_history().await {
+            let user = pass.filter(|pass| !pass.covers_data(Role::Admin));
+            let limit = match user {
+                Some(_) => HistoryLimit::User,
+                None => HistoryLimit::Cluster(self.0.settings.max_age_history_bytes),
+            };
+            let is_theirs =
+                |prefix: &[u8]| user.is_none_or(|it| it.check(Role::Write, prefix).is_ok());
             let bytes_with = |list: &_| history.bytes_with(list, is_theirs);
-            max_ages::submit_limited(&self.0, request.get_ref().clone(), bytes_with).await?
+            max_ages::submit_limited(&self.0, request.get_ref().clone(), limit, bytes_with).await?
         } else {
             controller::submit(&self.0, Kind::MaxAges(request.into_inner())).await?
         };

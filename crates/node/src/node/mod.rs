@@ -122,6 +122,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         new_rack,
         dead_after: config.dead_after,
         refill_bytes_per_s: config.refill_bytes_per_s(),
+        max_age_history_bytes: config.max_age_history.as_u64() as usize,
         dialer: dialer.clone(),
         contents: data_dir
             .contents()
