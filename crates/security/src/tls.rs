@@ -8,11 +8,16 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use rustls::client::danger::HandshakeSignatureValid;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::{
+    ClientConfig, DigitallySignedStruct, DistinguishedName, RootCertStore, ServerConfig,
+    SignatureScheme,
+};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsStream;
 use tokio_util::either::Either;
@@ -27,6 +32,9 @@ pub const NODE_NAME: &str = "node.flotilla.internal";
 /// The protocols that a connection to a node's main port can ask for.
 pub const GRPC: &[u8] = b"h2";
 pub const LINK: &[u8] = b"flotilla-link";
+
+/// Of the certificates that may come after a caller's own.
+const MOST_ISSUERS: usize = 4;
 
 /// A connection, plain or encrypted.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -128,7 +136,7 @@ pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig,
         .allow_unauthenticated()
         .build()
         .map_err(|error| ca.error(error))?;
-    let chain = certificates(node)?;
+    let (verifier, chain) = (Arc::new(ShortChains(verifier)), certificates(node)?);
     let verified = verifier.verify_client_cert(&chain[0], &chain[1..], UnixTime::now());
     verified.map_err(|error| node.error(format!("other nodes would not trust it ({error})")))?;
     if Peer::of(&chain[0]) != Peer::Node {
@@ -142,6 +150,56 @@ pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig,
         .map_err(|error| mismatch(key, error))?;
     config.send_tls13_tickets = 0;
     Ok(config)
+}
+
+/// The search for a path tries the issuers in every order, and nothing can interrupt it. A stranger who
+/// sent enough of them could make it take seconds.
+#[derive(Debug)]
+struct ShortChains(Arc<dyn ClientCertVerifier>);
+
+impl ClientCertVerifier for ShortChains {
+    fn verify_client_cert(
+        &self,
+        certificate: &CertificateDer,
+        issuers: &[CertificateDer],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, rustls::Error> {
+        if issuers.len() > MOST_ISSUERS {
+            let why = format!("too many certificates: only {MOST_ISSUERS} may follow the first");
+            return Err(rustls::Error::General(why));
+        }
+        self.0.verify_client_cert(certificate, issuers, now)
+    }
+
+    fn client_auth_mandatory(&self) -> bool {
+        self.0.client_auth_mandatory()
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.0.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
 }
 
 #[expect(deprecated, reason = "ring has no post-quantum key exchange; docs/security.md says so")]
@@ -177,6 +235,37 @@ mod tests {
     use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
     use super::*;
+
+    /// Each of the first dozen could have issued any other, and the rest are read at every step.
+    #[tokio::test]
+    async fn a_maze_of_certificates_is_not_searched() {
+        let (dir, lifetime) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
+        let authority = crate::Authority::create(dir.path(), lifetime).unwrap();
+        authority.issue_node(dir.path(), &[], lifetime).unwrap();
+        let keys = [(); 150].map(|()| rcgen::KeyPair::generate().unwrap());
+        let chain = keys.iter().enumerate().map(|(place, key)| {
+            let mut params = rcgen::CertificateParams::default();
+            let name = if place <= 12 { "maze" } else { "wall" };
+            params.distinguished_name.push(rcgen::DnType::CommonName, name);
+            if place > 0 {
+                params.is_ca = rcgen::IsCa::Ca(rcgen::BasicConstraints::Unconstrained);
+            }
+            params.self_signed(key).unwrap().pem()
+        });
+        let [ca, certificate, key] = ["ca.crt", "it.crt", "it.key"].map(|it| dir.path().join(it));
+        std::fs::write(&certificate, String::from_iter(chain)).unwrap();
+        std::fs::write(&key, keys[0].serialize_pem()).unwrap();
+        let stranger = crate::Dialer::with_certificate(&ca, &certificate, &key).unwrap();
+
+        let node = crate::Security::open(dir.path()).unwrap();
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (far, began) = (listener.accept().await.unwrap().0, std::time::Instant::now());
+        let (_, verdict) =
+            tokio::join!(stranger.open_link(near), node.accept(far, crate::Port::Main));
+        let refusal = verdict.unwrap_err().to_string();
+        assert!(refusal.contains("too many"), "{refusal}, after {:?}", began.elapsed());
+    }
 
     #[test]
     fn only_a_certificate_with_both_marks_is_a_nodes() {
