@@ -18,3 +18,18 @@ holds over a sixth of the room can be refused more followers once another has fi
 A leader charged all that other nodes relayed to their one credential, so a user who filled that share shut out everyone else's relayed follows. A relay now names the user in the header
 `flotilla-relayed-for`, which is believed only from a node, and decides only whose room is taken. It is the room of that user's certificate, so a user with a token has a second share at a leader.
 A leader that is older, or does not know the name, charges the nodes as before. Test: `open_calls::one_users_relayed_follows_leave_room_at_the_leader_for_anothers`.
+
+## Forwarded calls
+
+All that one node forwarded to a leader shared one connection's room for requests and buffers, and the nodes' room for calls. While a reader asked for 200 large values at once through a node,
+12 of a writer's 20 reads through it were refused. Forwarded calls now name their user too, and the leader charges calls, requests and buffers as if that user had a connection of its own. So it does
+the buffers of a relayed follow. Test: `open_calls::one_users_forwarded_calls_leave_room_at_the_leader_for_anothers`.
+
+**Cost.** A user whose own share of calls or buffers is full at a leader is now refused through other nodes too. The leader keeps a few counters for each user on each node's connection, which nothing is charged for.
+
+## Open files
+
+Two credentials with three eighths each reached the three quarters at which a node hangs up on everyone, admins and peers too. On an unsecured node, clients alone did. Files are now shared out
+as memory is, from 3/7 of the limit, or 4/7 if unsecured. Tests: `open_calls::two_users_connections_leave_files_for_an_admin`, `greedy::clients_are_refused_while_there_are_still_files_for_a_node_that_forwards`.
+
+**Cost.** Where files run out before memory, users together get 3/7 of the limit and an unsecured node's clients half, where both got nearly three quarters.

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use flotilla_http2::{Incoming, Limits, Metered};
-use flotilla_multiraft::admission::{Account, Permit};
+use flotilla_multiraft::admission::{Account, Admission, Permit};
 use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
@@ -17,9 +17,10 @@ use tonic::service::Routes;
 use tonic::transport::server::TcpConnectInfo;
 
 use crate::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
+use crate::limits::by_pass::ByPass;
 use crate::limits::read_limit::ReadLimited;
 use crate::limits::slot::ConnectionSlot;
-use crate::security::{Caller, Revocable};
+use crate::security::{Caller, RELAYED_FOR, Revocable};
 
 const STREAM: &str = "/flotilla.v1.Store/Stream";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
@@ -27,7 +28,10 @@ const FOLLOW: &str = "/flotilla.v1.Store/Follow";
 pub struct Connection {
     pub routes: TowerToHyperService<Routes>,
     pub slot: Arc<ConnectionSlot>,
+    pub admission: Arc<Admission>,
     pub account: Arc<Account>,
+    /// For each user that another node calls for, as if it had a connection of its own.
+    pub relayed_accounts: ByPass<Arc<Account>>,
     pub buffers: ConnectionBuffers,
     /// A share apart, so that followers that are not read leave room for the connection's other calls.
     pub follow_buffers: ConnectionBuffers,
@@ -64,14 +68,15 @@ impl Connection {
         &self,
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
-        let admitted = self.admit(&mut request);
+        let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(&request));
+        let admitted = self.admit(&mut request, user.as_ref());
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let path = request.uri().path();
         let shares = if path == FOLLOW { &self.follow_buffers } else { &self.buffers };
-        let buffers = shares.of(pass.as_ref());
+        let buffers = shares.of(user.as_ref().or(pass.as_ref()));
         let (sheddable, is_stream) = (Sheddable::of(path, pass.as_deref()), path == STREAM);
         let call = admitted.map(|(_, permit)| {
-            request.extensions_mut().insert(self.account.clone());
+            request.extensions_mut().insert(self.account_of(user.as_ref()));
             request.extensions_mut().insert(buffers.clone());
             request.extensions_mut().insert(self.addresses.clone());
             let guard =
@@ -90,7 +95,26 @@ impl Connection {
         }
     }
 
-    fn admit(&self, request: &mut Request<Incoming>) -> Result<(Option<Arc<Pass>>, Permit), Error> {
+    fn account_of(&self, user: Option<&Arc<Pass>>) -> Arc<Account> {
+        match user {
+            Some(user) => self.relayed_accounts.get_or_make(user, || self.admission.open_account()),
+            None => self.account.clone(),
+        }
+    }
+
+    /// A node that is not secured takes anybody's word for it.
+    fn is_forwarded(&self, request: &Request<Incoming>) -> bool {
+        request.headers().contains_key(RELAYED_FOR)
+            && request.uri().path() != FOLLOW
+            && self.caller.as_ref().is_none_or(Caller::is_node)
+    }
+
+    /// `user` is whom another node has made the call for.
+    fn admit(
+        &self,
+        request: &mut Request<Incoming>,
+        user: Option<&Arc<Pass>>,
+    ) -> Result<(Option<Arc<Pass>>, Permit), Error> {
         let need = Need::of_grpc(request.uri().path());
         let pass = self.caller.as_ref().map_or(Ok(None), |caller| caller.admit(need, request));
         let is_unauthenticated = match &pass {
@@ -100,8 +124,11 @@ impl Connection {
         };
         if !is_unauthenticated {
             let pass = pass?;
-            let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(request));
-            let permit = self.slot.admit(request.uri().path(), user.as_ref().or(pass.as_ref()))?;
+            let payer = user.or(pass.as_ref());
+            let permit = match self.is_forwarded(request) {
+                true => self.slot.admit_forwarded(pass.as_ref(), payer)?,
+                false => self.slot.admit(request.uri().path(), payer)?,
+            };
             return Ok((pass, permit));
         }
         self.slot.note_unauthenticated();

@@ -138,7 +138,9 @@ impl Listener {
                 let client = Connection {
                     routes: TowerToHyperService::new(self.routes.clone()),
                     slot: slot.clone(),
+                    admission: self.admission.clone(),
                     account: self.admission.open_account(),
+                    relayed_accounts: Default::default(),
                     buffers: ConnectionBuffers::new(self.buffers.clone()),
                     follow_buffers: ConnectionBuffers::new(self.buffers.clone()),
                     addresses,

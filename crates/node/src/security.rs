@@ -31,7 +31,7 @@ use crate::failure::Failure;
 use crate::limits::handshakes::Handshake;
 use crate::listener::OPENING;
 
-/// The header in which a node names the user whose follow it relays.
+/// The header in which a node names the user whose call or follow it passes on. Empty if there is none.
 pub const RELAYED_FOR: &str = "flotilla-relayed-for";
 /// Polling works wherever the files come from, even when a whole directory is swapped.
 const RELOAD_EVERY: Duration = Duration::from_secs(1);
@@ -128,9 +128,13 @@ impl Caller {
         Ok(pass)
     }
 
+    pub fn is_node(&self) -> bool {
+        self.peer == Peer::Node
+    }
+
     /// Whose room a call takes, if not its caller's. It lends the call no rights.
     pub fn relayed_for<B>(&self, request: &Request<B>) -> Option<Arc<Pass>> {
-        let user = request.headers().get(RELAYED_FOR).filter(|_| self.peer == Peer::Node)?;
+        let user = request.headers().get(RELAYED_FOR).filter(|_| self.is_node())?;
         self.security.pass_of(str::from_utf8(user.as_bytes()).ok()?)
     }
 }

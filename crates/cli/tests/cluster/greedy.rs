@@ -4,14 +4,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
 use flotilla_types::{Error, Limit, Mutation, TokenMap, Write};
 use futures::future::{join_all, try_join_all};
-use rustix::process::Signal;
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 use tonic_health::pb::HealthCheckRequest;
@@ -307,15 +306,35 @@ async fn fill_with_connections(cluster: &Cluster, node: usize) -> Vec<StoreClien
     stubs
 }
 
-/// It passes if a busy machine happens to move the leader.
 #[tokio::test]
-#[known_issue("A leader that is full of connections keeps new clients out", sometimes)]
 async fn writes_resume_for_a_new_client_though_the_leader_is_full_of_idle_connections() {
     let mut cluster = Cluster::with_config("memory = '128 MiB'").await;
     let (leader, other) = leader_and_other(&cluster).await;
     let _idle = fill_with_connections(&cluster, leader).await;
     cluster.kill([other]);
     cluster.run("put lobby topic boats --timeout 5s").await.text();
+}
+
+#[tokio::test]
+async fn a_leader_that_is_full_of_connections_and_calls_takes_those_that_are_forwarded() {
+    let cluster = Cluster::with_config("memory = '128 MiB'").await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let (mut idle, mut streams) = (fill_with_connections(&cluster, leader).await, Vec::new());
+    while let Ok(stream) = idle[0].stream(futures::stream::pending()).await {
+        streams.push(stream);
+    }
+    let relay = stub(endpoint(&cluster, other)).await;
+    try_join_all((0..10).map(async |_| relay.clone().get(get()).await)).await.unwrap();
+}
+
+#[tokio::test]
+async fn clients_are_refused_while_there_are_still_files_for_a_node_that_forwards() {
+    let cluster = Cluster::with_config(MEMORY).await;
+    let (leader, other) = leader_and_other(&cluster).await;
+    let files = Rlimit { current: Some(600), maximum: Some(600) };
+    prlimit(Some(cluster.pid(leader)), Resource::Nofile, files).unwrap();
+    let _idle = fill_with_connections(&cluster, leader).await;
+    stub(endpoint(&cluster, other)).await.get(get()).await.unwrap();
 }
 
 #[tokio::test]

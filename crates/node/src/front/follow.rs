@@ -29,7 +29,6 @@ use crate::clock;
 use crate::host::{Call, authorise};
 use crate::limits::connections::Class;
 use crate::limits::refusals::refuse;
-use crate::security::RELAYED_FOR;
 
 /// After this long without a record, an empty reply shows that the stream is alive.
 const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
@@ -138,11 +137,7 @@ impl Front {
     ) -> Result<Replies, Status> {
         let permit = self.connections.acquire(Class::RELAY, context.pass.as_ref());
         let permit = permit.map_err(|limit| status_from_error(refuse(limit)))?;
-        let mut request = hop.headers.on(wanted);
-        if let Some(user) = context.pass.as_ref().and_then(|pass| pass.user.parse().ok()) {
-            request.metadata_mut().insert(RELAYED_FOR, user);
-        }
-        let replies = hop.client.follow(request).await?.into_inner();
+        let replies = hop.client.follow(hop.headers.on(wanted)).await?.into_inner();
         let explain =
             |status| status_from_error(error_from_status(&status).unwrap_or(GO_ELSEWHERE));
         let mut swollen = false;

@@ -18,11 +18,12 @@ use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use tonic::metadata::MetadataValue;
+use tonic::metadata::{AsciiMetadataValue, MetadataValue};
 use tonic::transport::Endpoint;
 
 use super::{Context, Front};
 use crate::clock;
+use crate::security::RELAYED_FOR;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 /// A node that takes this long to accept a connection or answer a ping is passed over.
@@ -41,6 +42,7 @@ pub struct Headers {
     /// A hint may lead to a node that a recovery has given up on.
     epoch: Epoch,
     deadline: Moment,
+    user: AsciiMetadataValue,
 }
 
 impl Headers {
@@ -48,6 +50,7 @@ impl Headers {
         let mut request = metadata::pinned(message, self.cluster);
         request.metadata_mut().insert(metadata::NO_FORWARD, MetadataValue::from_static("1"));
         request.metadata_mut().insert(metadata::EPOCH, self.epoch.0.into());
+        request.metadata_mut().insert(RELAYED_FOR, self.user.clone());
         request.set_timeout(clock::until(self.deadline).min(Duration::from_secs(3600)));
         request
     }
@@ -114,10 +117,12 @@ impl Front {
         // Without a connection nothing was sent, so nothing was applied.
         let client = connecting.await.ok().flatten().ok_or(Error::NoQuorum)?;
         self.metrics.forwarded.inc();
+        let user = context.pass.as_ref().and_then(|pass| pass.user.parse().ok());
+        let user = user.unwrap_or(MetadataValue::from_static(""));
         let hop = Hop {
             node,
             client,
-            headers: Headers { cluster: map.cluster(), epoch: map.epoch(), deadline },
+            headers: Headers { cluster: map.cluster(), epoch: map.epoch(), deadline, user },
         };
         let reply =
             timeout(clock::until(deadline), there(hop)).await.or(Err(Error::Interrupted))?;

@@ -1,6 +1,6 @@
 //! The replies that a leader sends for a follower of this node.
 //!
-//! What waits at the leader is charged to the nodes' credential, which all relayed followers share. So a
+//! What waits at the leader is charged to one connection's share, which other followers need too. So a
 //! follower that has stopped reading must not keep its call to the leader. That call is ended, and the
 //! follower takes up where it left off when it reads again.
 

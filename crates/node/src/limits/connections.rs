@@ -43,6 +43,11 @@ impl Class {
     pub fn for_reflection(self) -> Class {
         Class { bytes: 128 << 10, ..self }
     }
+
+    /// Clients that a full leader refuses go through another node, so room is kept for that.
+    pub fn for_forwarding(self) -> Class {
+        Class { held_per_free: 31, ..self }
+    }
 }
 
 pub struct ConnectionBudget {
@@ -80,12 +85,19 @@ impl ConnectionBudget {
         self.acquire_with(0, class, pass)
     }
 
-    /// A connection takes a file too. Those of one credential, and the provisional ones, leave some for others.
-    pub fn acquire_connection(&self, pass: Option<&Arc<Pass>>) -> Result<Permit, Limit> {
-        if pass.is_some() && self.holder(pass).used().requests >= process::file_limit() / 8 * 3 {
+    /// A connection takes a file too, and files are shared out as memory is. All must leave some, or the
+    /// node would hang up on its peers. So a lone credential gets 3/8 of the limit, and without one half.
+    pub fn acquire_connection(
+        &self,
+        class: Class,
+        pass: Option<&Arc<Pass>>,
+    ) -> Result<Permit, Limit> {
+        let files = process::file_limit() / 7 * if pass.is_some() { 3 } else { 4 };
+        let free = files.saturating_sub(self.budget.used().requests);
+        if self.holder(pass).used().requests / class.held_per_free >= free {
             return Err(Limit::Connections);
         }
-        self.acquire_with(1, Class::CONNECTION, pass)
+        self.acquire_with(1, class, pass)
     }
 
     fn holder(&self, pass: Option<&Arc<Pass>>) -> Arc<Budget> {

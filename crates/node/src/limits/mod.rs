@@ -4,7 +4,7 @@
 //! node's memory. They are separate so that requests cannot starve replies, nor either connections.
 
 pub mod buffers;
-mod by_pass;
+pub mod by_pass;
 pub mod connections;
 pub mod handshakes;
 pub mod provisional;

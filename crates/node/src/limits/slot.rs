@@ -112,7 +112,7 @@ impl ConnectionSlot {
         let is_for_data =
             path.starts_with("/flotilla.v1.Store/") || path.starts_with("/flotilla.v1.Backup/");
         let is_follow = path == "/flotilla.v1.Store/Follow";
-        let permit = match self.establish(pass) {
+        let permit = match self.establish(Class::CONNECTION, pass) {
             Err(limit) if is_for_data => Err(limit),
             _ if is_follow => self.node.acquire(Class::FOLLOWER, pass),
             _ if path.starts_with(REFLECTION) => {
@@ -124,6 +124,16 @@ impl ConnectionSlot {
             self.metrics.follows_refused.inc();
         }
         permit.map_err(refuse)
+    }
+
+    /// For a call that another node has forwarded. The connection is that node's, and the call its user's.
+    pub fn admit_forwarded(
+        &self,
+        node: Option<&Arc<Pass>>,
+        user: Option<&Arc<Pass>>,
+    ) -> Result<Permit, Error> {
+        self.establish(Class::CONNECTION.for_forwarding(), node).map_err(refuse)?;
+        self.acquire(Class::CALL.for_forwarding(), user).map_err(refuse)
     }
 
     /// For a call that needs no credentials, or whose credentials cover no data.
@@ -140,12 +150,12 @@ impl ConnectionSlot {
     }
 
     /// For a connection that has shown credentials: finds it room of its own, if it has none yet.
-    fn establish(&self, pass: Option<&Arc<Pass>>) -> Result<(), Limit> {
+    fn establish(&self, class: Class, pass: Option<&Arc<Pass>>) -> Result<(), Limit> {
         if !self.has_credentials.swap(true, Relaxed) {
             self.handshake.vouch();
         }
         if self.permit.get().is_none() {
-            _ = self.permit.set(self.node.acquire_connection(pass)?);
+            _ = self.permit.set(self.node.acquire_connection(class, pass)?);
             self.provisional.leave_pool();
         }
         Ok(())

@@ -260,6 +260,23 @@ async fn one_users_connections_leave_files_for_others() {
 }
 
 #[tokio::test]
+async fn two_users_connections_leave_files_for_an_admin() {
+    let secured = Secured::with_config("memory = '1 GiB'").await;
+    let files = Rlimit { current: Some(1000), maximum: Some(1000) };
+    prlimit(Some(secured.cluster.pid(0)), Resource::Nofile, files).unwrap();
+    let mut stubs = Vec::new();
+    for user in [&secured.reader, &secured.writer].map(|it| secured.token(it)) {
+        for _ in 0..380 {
+            let mut stub = secured.stub(&user, 0);
+            _ = stub.routes(v1::RoutesRequest::default()).await;
+            stubs.push(stub);
+        }
+    }
+    let mut admin = secured.stub(&secured.cluster.dialer(), 0);
+    admin.routes(v1::RoutesRequest::default()).await.unwrap();
+}
+
+#[tokio::test]
 async fn one_users_calls_leave_room_for_others() {
     let secured = Secured::with_config(CRAMPED).await;
     let (mut stub, mut streams) = (secured.stub(&secured.token(&secured.reader), 0), Vec::new());
@@ -292,5 +309,31 @@ async fn one_users_relayed_follows_leave_room_at_the_leader_for_anothers() {
     let mut others = Vec::new();
     for _ in 0..50 {
         others.push(writer.follow(follow("chat/room")).await.unwrap());
+    }
+}
+
+#[tokio::test]
+async fn one_users_forwarded_calls_leave_room_at_the_leader_for_anothers() {
+    let secured = Secured::with_config(CRAMPED).await;
+    let relay = (secured.cluster.leader_of("chat/room").await + 1) % 3;
+    let [reader, mut writer] =
+        [&secured.reader, &secured.writer].map(|it| secured.stub(&secured.token(it), relay));
+    let large = v1::PutRequest { value: vec![7; VALUE_BYTES].into(), ..put("chat/room") };
+    writer.put(patiently(large)).await.unwrap();
+
+    let flood = async |_| loop {
+        _ = reader.clone().get(get("chat/room")).await;
+    };
+    let refusals = async {
+        let mut refusals = 0;
+        for _ in 0..20 {
+            let answer = writer.get(patiently(get("chat/room"))).await;
+            refusals += usize::from(code(answer) == Code::ResourceExhausted);
+        }
+        refusals
+    };
+    tokio::select! {
+        _ = join_all((0..200).map(flood)) => {}
+        refusals = refusals => assert_eq!(refusals, 0),
     }
 }
