@@ -22,5 +22,8 @@ One run of 4 s each, on a node of two cores, before and after:
 
 **Cost.** A new client that shares a flood's address waits longer than before.
 
-**What is left.** That is a known issue: before its handshake, nothing but the address tells a client from the flood. And a thread can still be kept busy with accepting and hanging up, 17,000 times
+**Peers.** A node that had just started knew no address, so a flood from a hundred kept its peers' links out, and two nodes that were both flooded got none. An address at which it dials a neighbour now counts as known.
+Test: `a_flood_from_many_addresses_does_not_keep_out_the_peers_of_a_node_that_has_restarted`.
+
+**What is left.** A client that looks like the flood is a known issue: before its handshake, nothing but the address tells a client from the flood. And a thread can still be kept busy with accepting and hanging up, 17,000 times
 a second, though connected clients get their turns between those.

@@ -1,6 +1,7 @@
 //! Someone with no credentials cannot shut clients out of a secured node, nor take its memory or files.
 
 use std::cell::Cell;
+use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -213,20 +214,25 @@ async fn first_message_of_tls(cluster: &Cluster) -> Vec<u8> {
     hello
 }
 
+/// Begins one handshake after another, and counts them in `tries`.
+async fn flood(from: [u8; 4], to: &str, hello: &[u8], tries: &Cell<usize>) {
+    loop {
+        tries.set(tries.get() + 1);
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((from, 0).into()).unwrap();
+        socket.set_zero_linger().unwrap();
+        if let Ok(mut socket) = socket.connect(to.parse().unwrap()).await {
+            _ = socket.write_all(hello).await;
+            _ = socket.read_u8().await;
+        }
+    }
+}
+
 async fn assert_a_client_gets_in_during_a_flood_from(address: [u8; 4], patience: &str) {
     let cluster = secured_victim("memory = '128 MiB'").await;
     let hello = first_message_of_tls(&cluster).await;
     let tries = Cell::new(0);
-    let attack = async |_| loop {
-        tries.set(tries.get() + 1);
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind((address, 0).into()).unwrap();
-        socket.set_zero_linger().unwrap();
-        if let Ok(mut socket) = socket.connect(cluster.addr(0).parse().unwrap()).await {
-            _ = socket.write_all(&hello).await;
-            _ = socket.read_u8().await;
-        }
-    };
+    let attack = async |_| flood(address, &cluster.addr(0), &hello, &tries).await;
     let visit = async {
         eventually("the flood has spent its allowance", async || tries.get() > 3000).await;
         cluster.run(&format!("put lobby topic boats --timeout {patience}")).await.text();
@@ -246,6 +252,39 @@ async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out()
 #[known_issue("A flood of handshakes keeps out new connections that look like it", sometimes)]
 async fn nor_does_one_from_its_own_address() {
     assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 1], "5s").await;
+}
+
+/// The node has had no credentials from anywhere since it started. We link in a peer's place.
+#[tokio::test]
+async fn a_flood_from_many_addresses_does_not_keep_out_the_peers_of_a_node_that_has_restarted() {
+    let mut cluster = Cluster::stopped(3, "memory = '128 MiB'");
+    cluster.give_own_host(1);
+    cluster.secure().await;
+    cluster.restart_all();
+    cluster.run("init --shards 1 --nodes 3").await.text();
+    cluster.await_whole().await;
+    cluster.kill([0, 1, 2]);
+    cluster.restart(0);
+    let is_hosting = async || cluster.log_text(0).matches("recovered").count() == 2;
+    eventually("it has recovered again", is_hosting).await;
+
+    let (hello, tries) = (first_message_of_tls(&cluster).await, Cell::new(0));
+    let attack = async |host| flood([127, 0, 1, host], &cluster.addr(0), &hello, &tries).await;
+    let link = async || {
+        let [node, peer] = [0, 1].map(|it| cluster.addr(it).parse::<SocketAddr>().unwrap());
+        let dialer = cluster.dialer().bound_to(Some(peer.ip()));
+        dialer.open_link(dialer.connect_tcp(node).await?).await
+    };
+    let visit = async {
+        eventually("the flood has spent its allowance", async || tries.get() > 3000).await;
+        for _ in 0..5 {
+            link().await.unwrap();
+        }
+    };
+    tokio::select! {
+        _ = join_all((1..=250).map(attack)) => {}
+        () = visit => {}
+    }
 }
 
 /// A stranger sends the same first message again and again, which costs it no arithmetic.

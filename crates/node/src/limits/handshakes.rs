@@ -45,7 +45,7 @@ const KNOWN_ADDRESSES: usize = 16 << 10;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Source {
     pub address: IpAddr,
-    /// Credentials had come from there before.
+    /// Credentials had come from there before, or a peer had been dialled there.
     pub is_known: bool,
 }
 
@@ -82,13 +82,25 @@ pub struct Handshake {
     is_vouched_for: AtomicBool,
 }
 
+/// One commonly has a whole /64.
+fn machine_of(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
+
 impl Handshakes {
+    /// For an address that has shown credentials, or that is a peer's.
+    pub fn note_known(&self, address: IpAddr) {
+        let [newer, older] = &mut *self.known.lock();
+        if newer.insert(machine_of(address)) && newer.len() >= KNOWN_ADDRESSES {
+            *older = std::mem::take(newer);
+        }
+    }
+
     pub fn begin(self: &Arc<Self>, from: IpAddr) -> Handshake {
-        let address = match from.to_canonical() {
-            // One machine commonly has a whole /64.
-            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-            address => address,
-        };
+        let address = machine_of(from);
         let is_known = self.known.lock().iter().any(|known| known.contains(&address));
         let source = Source { address, is_known };
         let has_right_of_way = self.allowances[usize::from(is_known)].grant_right_of_way();
@@ -185,10 +197,7 @@ impl Handshake {
         if !self.is_vouched_for.swap(true, Relaxed) {
             self.allowance().earn_rights_of_way();
         }
-        let [newer, older] = &mut *self.node.known.lock();
-        if newer.insert(self.source.address) && newer.len() >= KNOWN_ADDRESSES {
-            *older = std::mem::take(newer);
-        }
+        self.node.note_known(self.source.address);
     }
 
     fn allowance(&self) -> &Allowance {

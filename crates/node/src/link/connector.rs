@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::handshake::{self, Greeting, HandshakeError, Member};
+use crate::limits::handshakes::Handshakes;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// About the longest that a restarted or healed peer waits for the next attempt.
@@ -65,6 +66,8 @@ pub struct Connector {
     pub runtime: Handle,
     /// Looks a node up in the newest map.
     pub seat_of: Box<dyn Fn(NodeId) -> Option<NodeInfo> + Send + Sync>,
+    /// Is told where each peer is dialled, so that its own dials do not wait behind strangers.
+    pub handshakes: Arc<Handshakes>,
     pub deliver: Box<dyn Fn(Established) + Send + Sync>,
 }
 
@@ -156,6 +159,7 @@ impl Connector {
         stagger: Duration,
     ) -> io::Result<TcpStream> {
         let targets: Vec<SocketAddr> = tokio::net::lookup_host(address).await?.collect();
+        targets.iter().for_each(|target| self.handshakes.note_known(target.ip()));
         let mut attempts = FuturesUnordered::new();
         let mut refusals = 0;
         for &target in targets.iter().cycle() {

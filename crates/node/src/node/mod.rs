@@ -71,6 +71,7 @@ struct Node {
     host: Arc<HostHandle>,
     admission: Arc<Admission>,
     connections: Arc<ConnectionBudget>,
+    handshakes: Arc<Handshakes>,
     metrics: Arc<Metrics>,
     connector: Arc<OnceLock<Arc<Connector>>>,
     engine: Arc<OnceLock<Arc<dyn Engine>>>,
@@ -138,6 +139,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
             bytes: config.request_bytes(),
         })),
         connections: Arc::new(ConnectionBudget::new(config.connection_bytes())),
+        handshakes: Arc::default(),
         membership: control.membership(),
         metrics: Arc::default(),
         connector: Arc::default(),
@@ -185,14 +187,13 @@ impl Node {
             self.config.tail_bytes(),
         ));
         let clients = TaskTracker::new();
-        let handshakes = Arc::new(Handshakes::default());
         let listener = Listener {
             threads,
             routes: control.add_services(front::services(front.clone())).prepare(),
             admission: self.admission.clone(),
             buffers: Arc::new(BufferBudget::new(self.config.buffer_bytes())),
             connections: self.connections.clone(),
-            handshakes: handshakes.clone(),
+            handshakes: self.handshakes.clone(),
             metrics: self.metrics.clone(),
             connector: self.connector.clone(),
             closing: front.closing.clone(),
@@ -209,7 +210,7 @@ impl Node {
             );
             let router =
                 if doors.may_expose { router } else { http::for_loopback_names_only(router) };
-            tokio::spawn(http::serve(door, router, security, handshakes));
+            tokio::spawn(http::serve(door, router, security, self.handshakes.clone()));
         }
         (front, clients)
     }

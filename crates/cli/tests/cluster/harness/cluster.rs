@@ -24,6 +24,8 @@ pub struct Cluster {
     dir: TempDir,
     /// Each cluster has a loopback address of its own, so no port is ever contested.
     host: Ipv4Addr,
+    /// Of the nodes that do not share it.
+    own_hosts: BTreeMap<usize, Ipv4Addr>,
     processes: Vec<Option<Child>>,
     /// Every node names the first so many in `--join`.
     seeds: usize,
@@ -34,6 +36,12 @@ pub struct Cluster {
     secured: bool,
     has_fake_clocks: bool,
     env: Vec<(&'static str, &'static str)>,
+}
+
+fn fresh_host() -> Ipv4Addr {
+    static HOSTS: AtomicU32 = AtomicU32::new(1);
+    let unique = (std::process::id() % 60_000 + 256) << 8 | HOSTS.fetch_add(1, Ordering::Relaxed);
+    Ipv4Addr::from_bits(127 << 24 | unique)
 }
 
 impl Cluster {
@@ -51,14 +59,12 @@ impl Cluster {
     }
 
     pub fn stopped(nodes: usize, config: &str) -> Cluster {
-        static CLUSTERS: AtomicU32 = AtomicU32::new(1);
-        let unique =
-            (std::process::id() % 60_000 + 256) << 8 | CLUSTERS.fetch_add(1, Ordering::Relaxed);
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let processes = (0..nodes).map(|_| None).collect();
         let cluster = Cluster {
             dir,
-            host: Ipv4Addr::from_bits(127 << 24 | unique),
+            host: fresh_host(),
+            own_hosts: BTreeMap::new(),
             processes,
             seeds: 3,
             join: None,
@@ -162,8 +168,13 @@ impl Cluster {
         0..self.processes.len()
     }
 
+    /// Before the node's first start.
+    pub fn give_own_host(&mut self, node: usize) {
+        self.own_hosts.insert(node, fresh_host());
+    }
+
     pub fn addr(&self, node: usize) -> String {
-        format!("{}:{}", self.host, 27_400 + 2 * node)
+        format!("{}:{}", self.own_hosts.get(&node).unwrap_or(&self.host), 27_400 + 2 * node)
     }
 
     pub fn http(&self, node: usize) -> String {
