@@ -263,10 +263,12 @@ async fn a_flood_from_many_addresses_does_not_keep_out_the_peers_of_a_node_that_
     cluster.restart_all();
     cluster.run("init --shards 1 --nodes 3").await.text();
     cluster.await_whole().await;
+    let peer_id = cluster.id(1).await;
     cluster.kill([0, 1, 2]);
+    let (logged, peer) = (cluster.log_text(0).len(), format!("no link peer={peer_id}"));
     cluster.restart(0);
-    let is_hosting = async || cluster.log_text(0).matches("recovered").count() == 2;
-    eventually("it has recovered again", is_hosting).await;
+    eventually("it has dialled the peer", async || cluster.log_text(0)[logged..].contains(&peer))
+        .await;
 
     let (hello, tries) = (first_message_of_tls(&cluster).await, Cell::new(0));
     let attack = async |host| flood([127, 0, 1, host], &cluster.addr(0), &hello, &tries).await;
