@@ -12,3 +12,5 @@ the latest list, and skips those between. Refusing a change while shards are beh
 **Cost.** A long list takes longer to reach every shard, which goes by the old rules until then: about 4 s for 4 KiB, with 13,000 leaders and 1 GiB on a node.
 
 **What failed.** A wait of up to 30 s. On one node with 40,000 shards, a change then took longer than the command waits by default.
+
+**Measured again.** On four cores shared with four busy loops, the longest wait was 0.3 to 0.4 s in three runs. With 15 to 20 runnable threads for each core it was from 0.4 to 3.8 s in nine runs, 5.7 s in one and 14 s in another.
