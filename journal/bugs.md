@@ -29,6 +29,7 @@
 - [After one bad block of marks, other shards' trimmed records never left the disk](bug-bad-block-kept-trimmed-records.md)
 - [One unreadable sector in a root kept the node from starting](bug-unreadable-root-kept-a-node-down.md)
 - [Damage to the last log write passed for a torn write](bug-damaged-last-write-passed-for-torn.md)
+- [After an upgrade, a torn write that had been wiped could pass for damage](bug-a-wiped-header-came-back.md)
 - [The log that was kept for a dead node used up the open files](bug-log-for-a-dead-node-used-up-open-files.md)
 - [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
 - [Damage to log that no restart needs cost a node its votes](bug-old-log-damage-cost-a-node-its-votes.md)

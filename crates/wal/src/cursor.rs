@@ -11,6 +11,7 @@ use flotilla_types::BatchNo;
 
 use crate::error::{Damage, ScanError};
 use crate::format::{GROUP_HEADER_BYTES, GroupHeader, PAGE};
+use crate::parity::PAST_SLOTS;
 use crate::segment::Segment;
 
 const READ_AHEAD_BYTES: usize = 64 << 10;
@@ -92,6 +93,8 @@ pub struct Cursor {
     pub expected: BatchNo,
     /// Batches before this one may be missing.
     from: BatchNo,
+    /// Whether it has met an intact group, or left its first segment.
+    has_begun: bool,
 }
 
 impl Cursor {
@@ -104,7 +107,7 @@ impl Cursor {
     ) -> io::Result<Cursor> {
         let mut later = segments.into_iter();
         let scan = Scan::new(later.next().expect("at least one segment"), offset)?;
-        Ok(Cursor { scan, later, expected, from })
+        Ok(Cursor { scan, later, expected, from, has_begun: false })
     }
 
     /// Gives the next group's batches to `visit`, unless it is torn or repeats an earlier one.
@@ -114,8 +117,17 @@ impl Cursor {
     ) -> Result<Option<Group>, ScanError> {
         let group = loop {
             if let Some(group) = self.scan.next_group()? {
-                break group;
+                self.has_begun |= group.batches.is_some();
+                // An older log may have left a torn write in a slot, ahead of the copy of what preceded it.
+                if self.has_begun
+                    || group.offset >= PAST_SLOTS
+                    || group.header.first <= self.expected
+                {
+                    break group;
+                }
+                continue;
             }
+            self.has_begun = true;
             let Some(segment) = self.later.next() else { return Ok(None) };
             self.scan = Scan::new(segment, PAGE)?;
         };
