@@ -34,6 +34,7 @@
 - [The log that was kept for a dead node filled the other disks](bug-log-for-a-dead-node-filled-the-disks.md)
 - [Damage to log that no restart needs cost a node its votes](bug-old-log-damage-cost-a-node-its-votes.md)
 - [A test of truncated files failed one run in ten](bug-truncation-test-failed-by-chance.md)
+- [Two planted bugs escaped](bug-two-planted-bugs-escaped.md)
 - [The Python client's `close` and `connect` could hang for ever](bug-python-close-hung.md)
 - [Asking to keep a log for ever let a rule trim it](bug-longest-max-age-trimmed.md)
 - [After an outage longer than their timeout, clients stayed locked out of a busy shard](bug-clients-locked-out-after-an-outage.md)

@@ -6,7 +6,7 @@
 #   Within: COUNT             and it is one of the first COUNT, if that is fewer than SEEDS
 #   Caught by: PACKAGE TEST   that test fails; the package may also be clients/go or clients/python
 #
-# Fails if a bug escapes, or if the copy fails with no bug in it.
+# Fails if a bug escapes or does not build, or if the copy fails with no bug in it.
 #
 #   faults/planted/run.sh [NAME...]      SEEDS=3000 and THREADS=all can be overridden
 set -euo pipefail
@@ -85,6 +85,9 @@ for name in "$@"; do
     : >run.log
     if caught=$(catch "$name"); then
         printf 'caught %s\n    %.150s\n' "$name" "$caught"
+    elif [ $? = 2 ]; then
+        echo "DOES NOT BUILD $name"
+        status=1
     else
         echo "ESCAPED $name"
         grep -m 3 '^FAILED' run.log || true

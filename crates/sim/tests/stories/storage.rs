@@ -76,6 +76,22 @@ fn nothing_is_lost_when_power_fails_just_before_or_after_any_checkpoint() {
     }
 }
 
+/// On ordinary hardware the sync ends first anyway, so a checkpoint that did not wait would pass.
+#[test]
+fn a_checkpoint_that_is_quicker_than_a_sync_waits_for_the_log() {
+    let mut shape = Shape::plain(3, 2);
+    (shape.sync_time, shape.checkpoint_time) = (ms(80), ms(1));
+    shape.config.checkpoint_interval = ms(100);
+    tell(shape, |sim| {
+        sim.start_load();
+        for node in sim.nodes().repeat(4) {
+            sim.inject(Fault::Trap(node, Trap::CheckpointPowerCut { steps: 1, everywhere: false }));
+            assert!(sim.run_until(ms(10), secs(10), |sim| !sim.is_armed(node)));
+            sim.run_for(secs(1));
+        }
+    });
+}
+
 #[test]
 fn recovery_can_be_interrupted_again_and_again() {
     tell(Shape::plain(1, 2), |sim| {
