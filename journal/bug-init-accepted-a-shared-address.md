@@ -9,4 +9,5 @@ one disk at the address of another. Nodes that had swapped addresses were founde
 
 **The test.** `founding::init_refuses_nodes_that_advertise_each_other_s_addresses_until_that_is_put_right`.
 
-**The cost.** None.
+**The cost.** At first it refused a balancer's address that was named twice, since two nodes answered there. Now each address is asked once.
+Test: `founding::init_takes_a_balancer_s_address_that_is_named_twice`.

@@ -164,7 +164,8 @@ async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<String>,
     let (mut nodes, mut failures) = (Nodes::new(), BTreeMap::new());
     let (mut lives, mut shared) = (BTreeMap::new(), None);
     let mut required: BTreeSet<_> = seeds.iter().cloned().collect();
-    let (mut seen, mut next) = (required.clone(), seeds.to_vec());
+    // Each address is asked once, since a balancer's may lead to another node the next time.
+    let (mut seen, mut next) = (required.clone(), Vec::from_iter(required.clone()));
     while !next.is_empty() {
         let probes =
             stream::iter(std::mem::take(&mut next)).map(|addr| async move {

@@ -4,6 +4,8 @@ use flotilla_placement::{NodeInfo, NodeState, found};
 use flotilla_proto::internal::v1::control_client::ControlClient;
 use flotilla_proto::internal::v1::{Ballot, Empty, Proposal};
 use flotilla_types::{ClusterId, Life, NodeId};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
 use tonic::transport::Channel;
 
 use crate::harness::{Cluster, PATIENCE, eventually, run};
@@ -65,6 +67,26 @@ async fn init_refuses_nodes_that_advertise_each_other_s_addresses_until_that_is_
         cluster.set_flags(node, &format!("--advertise {}", cluster.addr(node)));
     }
     cluster.found(3, 8).await;
+}
+
+#[tokio::test]
+async fn init_takes_a_balancer_s_address_that_is_named_twice() {
+    let mut cluster = Cluster::stopped(3, "");
+    cluster.restart_all();
+    for addr in cluster.addrs() {
+        eventually("the node listens", async || TcpStream::connect(&addr).await.is_ok()).await;
+    }
+    let (balancer, nodes) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), cluster.addrs());
+    let addr = balancer.local_addr().unwrap();
+    tokio::spawn(async move {
+        for node in nodes.iter().cycle() {
+            let (mut outside, _) = balancer.accept().await.unwrap();
+            let mut inside = TcpStream::connect(node).await.unwrap();
+            tokio::spawn(async move { copy_bidirectional(&mut outside, &mut inside).await });
+        }
+    });
+    let init = format!("init --shards 8 --json --addr {addr},{addr} --timeout {PATIENCE:?}");
+    assert_eq!(run(&init).await.json()["nodes"], 3);
 }
 
 #[tokio::test]
