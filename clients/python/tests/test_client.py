@@ -32,6 +32,17 @@ class ClientTest(unittest.TestCase):
         self.assertNotIsInstance(caught.exception, flotilla.OutcomeUnknown)
         return caught.exception
 
+    def test_an_endless_timeout_works_for_a_large_call_too(self):
+        client = self.connect(self.start().addrs, timeout=float("inf"))
+        written = threading.Event()
+
+        def put():
+            client.put("room", "topic", bytes(200_000))
+            written.set()
+
+        threading.Thread(target=put, daemon=True).start()
+        self.assertTrue(written.wait(20))
+
     def test_a_call_in_the_child_of_a_fork_fails_and_leaves_the_parent_its_client(self):
         client = self.connect(self.start().addrs)
         if not (child := os.fork()):

@@ -30,6 +30,7 @@ use self::search::Search;
 use crate::calls::{Call, Calls, MOST_CALLS, PATIENCE, Place, Tag};
 use crate::connection::Event;
 use crate::link::Attachment;
+use crate::options::LONGEST_TIMEOUT;
 use crate::retry::{Budget, backoff};
 use crate::{ConnectError, Options, Routes};
 
@@ -89,6 +90,7 @@ impl<T> Pipeline<T> {
     pub fn new(routes: Routes, mut options: Options) -> Pipeline<T> {
         options.cluster = Some(routes.cluster());
         options.max_pending_calls = options.max_pending_calls.min(MOST_CALLS);
+        options.timeout = options.timeout.min(LONGEST_TIMEOUT);
         let (sender, events) = mpsc::channel(EVENT_QUEUE);
         let now = Instant::now();
         Pipeline {
