@@ -17,14 +17,19 @@ import (
 	"flotilla/clients/go/internal/pb"
 )
 
-// bulkCalls is how many large calls are sent to a node at once. With more they would all be late.
-const bulkCalls = 8
+const (
+	// bulkCalls is how many large calls are sent to a node at once. With more they would all be late.
+	bulkCalls = 8
+	// bulkSilence ends their connection once the stream's has broken. A node that is receiving says so far more often.
+	bulkSilence = time.Second
+)
 
 // A bulk is the connection for large calls. It is closed once it is distrusted and they have ended.
 type bulk struct {
-	conn  *grpc.ClientConn
-	turns chan struct{}
-	users sync.WaitGroup
+	conn     *grpc.ClientConn
+	received *atomic.Int64 // Bytes.
+	turns    chan struct{}
+	users    sync.WaitGroup
 }
 
 // forward uses the stream's own connection, so that its pings speak for this call too.
@@ -43,8 +48,9 @@ func (l *link) forward(k *call, now time.Time) {
 
 func (l *link) sendLarge(k *call, now time.Time) {
 	if l.bulk == nil {
-		conn, _ := l.client.dial(l.addr, new(atomic.Int64)) // The same has worked for the stream.
-		l.bulk = &bulk{conn: conn, turns: make(chan struct{}, bulkCalls)}
+		received := new(atomic.Int64)
+		conn, _ := l.client.dial(l.addr, received) // The same has worked for the stream.
+		l.bulk = &bulk{conn: conn, received: received, turns: make(chan struct{}, bulkCalls)}
 	}
 	k.place, k.due = sent, now.Add(recheckPause)
 	ctx, stop := context.WithDeadline(l.ctx, k.deadline)
@@ -66,6 +72,14 @@ func (l *link) distrustBulk() {
 		l.bulk = nil
 		go func() { old.users.Wait(); old.conn.Close() }()
 	}
+}
+
+// closeWhenSilent is a goroutine. What broke the stream may have broken this connection too, without a word.
+func (b *bulk) closeWhenSilent() {
+	for counted := int64(-1); counted != b.received.Load(); time.Sleep(bulkSilence) {
+		counted = b.received.Load()
+	}
+	b.conn.Close()
 }
 
 func (l *link) callUnary(ctx context.Context, store pb.StoreClient, request *pb.Call) {

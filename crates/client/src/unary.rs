@@ -4,6 +4,7 @@
 //! apart, where it holds up neither pings nor small calls however slow the link is.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,30 +15,51 @@ use flotilla_security::Channel;
 use flotilla_types::Error;
 use prost::Message;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
+use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
 use crate::calls::{Call, PATIENCE, Place, Tag};
-use crate::connection::{Connection, Event};
+use crate::connection::{Connection, Event, NO_ANSWER};
 use crate::history::History;
 
 /// How often a call that is overdue, or large, is looked at.
 pub const RECHECK: Duration = Duration::from_millis(500);
 /// Large calls beyond this wait their turn. Together they would all be late.
 const BULK_BYTES: usize = 8 << 20;
+/// Ends them once the stream's connection has broken. A node that is receiving says so far more often.
+const BULK_SILENCE: Duration = Duration::from_secs(1);
 
 /// The connection for large calls.
 #[derive(Clone)]
 pub struct Bulk {
     channel: Channel,
     room: Arc<Semaphore>,
+    /// Bytes.
+    received: Arc<AtomicU64>,
+    suspected: CancellationToken,
 }
 
 impl Bulk {
     pub fn new(connection: &Connection) -> Bulk {
-        let channel = connection.dialer.connect_lazy(connection.endpoint.clone());
-        Bulk { channel, room: Arc::new(Semaphore::new(BULK_BYTES)) }
+        let (received, suspected) = Default::default();
+        let dialer = connection.dialer.clone().counting(Arc::clone(&received));
+        let channel = dialer.connect_lazy(connection.endpoint.clone());
+        Bulk { channel, room: Arc::new(Semaphore::new(BULK_BYTES)), received, suspected }
+    }
+
+    /// What broke the stream may have broken this connection too, without a word.
+    pub fn close_when_silent(self) {
+        self.suspected.cancel();
+    }
+
+    async fn closed(&self) {
+        self.suspected.cancelled().await;
+        let mut counted = None;
+        while counted.replace(self.received.load(Relaxed)) != counted {
+            sleep(BULK_SILENCE).await;
+        }
     }
 }
 
@@ -54,8 +76,14 @@ impl Connection {
         let (history, until, encoded) = (self.history.clone(), call.deadline, call.encoded.clone());
         call.place = Place::Sent(self.node, now + RECHECK);
         call.unary = Some(self.spawn(tag, until, async move {
-            let _turn = bulk.room.acquire_many(encoded.len().min(BULK_BYTES) as u32).await;
-            unary(bulk.channel, history, until, encoded).await
+            let attempt = async {
+                let _turn = bulk.room.acquire_many(encoded.len().min(BULK_BYTES) as u32).await;
+                unary(bulk.channel.clone(), history, until, encoded).await
+            };
+            tokio::select! {
+                answer = attempt => answer,
+                () = bulk.closed() => Err(Status::unavailable(NO_ANSWER)),
+            }
         }));
     }
 
