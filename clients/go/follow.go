@@ -18,6 +18,8 @@ const (
 	followSilence = 3 * time.Second
 	// After directAttempts, the leader is taken to be out of our reach, and another replica may relay.
 	directAttempts = 8
+	// owedRecords is the most that the read which finds the leader brings along.
+	owedRecords = 100
 )
 
 // TrimmedError tells a follower that any records between the last that it got and this position
@@ -41,10 +43,12 @@ func (c *Client) Follow(ctx context.Context, partition, log string, from uint64)
 		for giveUp := time.Now().Add(c.options.Timeout); !f.stopped; {
 			sleep(ctx, backoff(f.attempts, 5*time.Millisecond, 250*time.Millisecond))
 			f.attempts++
+			f.wasServed = false
 			err := f.attempt(ctx)
-			if f.attempts == 0 {
+			if f.wasServed {
 				giveUp = time.Now().Add(c.options.Timeout)
 			}
+			f.readsOwed = !errors.Is(err, ErrOverloaded)
 			mayPass := errors.Is(err, ErrOverloaded) || errors.Is(err, ErrUnavailable)
 			if ctx.Err() != nil {
 				f.fail(fmt.Errorf("flotilla: follow: %w", ctx.Err()))
@@ -60,6 +64,9 @@ type follower struct {
 	partition, log string
 	from           uint64 // One past everything that has been yielded.
 	attempts       int    // Since a stream last said anything.
+	wasServed      bool   // The latest attempt brought a stream's reply, or records.
+	// The last stream was not refused for lack of room. The next may fail as it did, where reads get through.
+	readsOwed bool
 	// Doubles whenever it runs out, since a large reply on a slow link looks like silence.
 	patience time.Duration
 	yield    func(Record, error) bool
@@ -75,8 +82,7 @@ func (f *follower) fail(err error) {
 
 // attempt follows one leader for as long as that works, and returns why it no longer does.
 func (f *follower) attempt(ctx context.Context) error {
-	// A read that succeeds has found the leader, with all the care that any call takes.
-	if _, err := f.ReadFrom(ctx, f.partition, f.log, math.MaxUint64, 1); err != nil {
+	if err := f.findLeader(ctx); err != nil || f.stopped {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(f.withHeaders(ctx))
@@ -97,6 +103,19 @@ func (f *follower) attempt(ctx context.Context) error {
 		f.patience = max(min(2*f.patience, f.options.Timeout), followSilence)
 	}
 	return fmt.Errorf("flotilla: follow: %w", errorFrom(l.addr, failure))
+}
+
+// findLeader does so by a read, with all the care that any call takes.
+func (f *follower) findLeader(ctx context.Context) error {
+	read := &pb.ReadRequest{Partition: []byte(f.partition), Log: []byte(f.log), Limit: 1, Range: &pb.ReadRequest_From{From: math.MaxUint64}}
+	if f.readsOwed {
+		read.Limit, read.Range = owedRecords, &pb.ReadRequest_From{From: f.from}
+	}
+	reply, err := f.read(ctx, f.partition, &pb.Call{Request: &pb.Call_Read{Read: read}})
+	if page := reply.GetRead(); f.readsOwed && len(page.GetRecords()) > 0 {
+		f.accept(&pb.FollowReply{Records: page.Records, TrimmedBefore: page.TrimmedBefore})
+	}
+	return err
 }
 
 // attach returns the link that has just served the partition, unless it is lost.
@@ -123,6 +142,7 @@ func (f *follower) stream(ctx context.Context, store pb.StoreClient, silence *ti
 			return failureOf(err, stream.Trailer())
 		}
 		silence.Stop() // The consumer's time is not the leader's.
+		f.attempts = 0
 		if f.accept(reply); len(reply.Records) == 0 && !isFirst {
 			f.patience = followSilence
 		}
@@ -132,7 +152,7 @@ func (f *follower) stream(ctx context.Context, store pb.StoreClient, silence *ti
 }
 
 func (f *follower) accept(reply *pb.FollowReply) {
-	f.attempts = 0
+	f.wasServed = true
 	if reply.TrimmedBefore > f.from {
 		f.from = reply.TrimmedBefore
 		f.emit(Record{}, &TrimmedError{Before: f.from})

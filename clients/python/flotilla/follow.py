@@ -21,6 +21,8 @@ from .v1 import store_pb2 as pb
 SILENCE_LIMIT = 3.0
 # After this many, the leader is taken to be out of our reach, and another replica may relay.
 DIRECT_ATTEMPTS = 8
+# The most that the read which finds the leader brings along.
+OWED_RECORDS = 100
 
 
 class Follower:
@@ -29,21 +31,25 @@ class Follower:
         self.attempts = 0  # Since a stream last said anything.
         # Doubles whenever it runs out, since a large reply on a slow link looks like silence.
         self.patience = SILENCE_LIMIT
+        # The last stream was not refused for lack of room. The next may fail as it did, where reads
+        # get through.
+        self.reads_owed = False
 
     async def batches(self) -> AsyncGenerator[list[Record | Trimmed], None]:
         """Yields what each reply brings, which may be nothing."""
         give_up_at = monotonic() + self.pipeline.timeout
         while True:
             await asyncio.sleep(backoff(self.attempts, 0.005, 0.25))
-            self.attempts += 1
+            self.attempts, was_served = self.attempts + 1, False
             try:
                 async with aclosing(self.attempt()) as replies:
                     async for reply in replies:
                         yield self.accept(reply)
-                        self.attempts = 0
+                        was_served = True
             except Error as error:
-                if self.attempts == 0:  # Until now the log was being followed.
+                if was_served:
                     give_up_at = monotonic() + self.pipeline.timeout
+                self.reads_owed = error.reason != "OVERLOADED"
                 may_pass = error.reason in map(pb.Error.Reason.Name, RETRYABLE)
                 if not may_pass or monotonic() >= give_up_at:
                     raise
@@ -61,7 +67,13 @@ class Follower:
     async def attempt(self) -> AsyncGenerator[pb.FollowReply, None]:
         """Follows one leader for as long as that works, and raises why it no longer does."""
         # A read that succeeds has found the leader, with all the care that any call takes.
-        await self.pipeline.call(READ, probe_request(self.partition))
+        read = probe_request(self.partition)
+        if self.reads_owed:
+            read.log, read.limit = self.log, OWED_RECORDS
+            setattr(read, "from", self.start)
+        page = await self.pipeline.call(READ, read)
+        if self.reads_owed and page.records:
+            yield pb.FollowReply(records=page.records, trimmed_before=page.trimmed_before)
         nodes = self.pipeline.nodes
         shard = nodes.routes.shard_of(self.partition)
         link = nodes.links.get(nodes.leader(shard))
@@ -96,6 +108,7 @@ class Follower:
                 if message is None:
                     failure = rpc.ended.result() or unanswered("the stream ended")
                     raise exception_for(failure, f"at {link.addr}")
+                self.attempts = 0
                 if count and not message:
                     self.patience = SILENCE_LIMIT
                 yield pb.FollowReply.FromString(message)

@@ -30,6 +30,18 @@ async def steadily(call):
 
 
 class OutageTest(unittest.IsolatedAsyncioTestCase):
+    async def test_a_follower_whose_streams_keep_breaking_gets_each_record_once_by_its_reads(self):
+        def answer(call):
+            start = getattr(call.read, "from")
+            records = [pb.Record(position=start + it) for it in range(2) if start < 100]
+            return pb.Reply(tag=call.tag, read=pb.ReadReply(records=records)), 0
+
+        async with FakeNode() as node, flotilla.AsyncClient(node.addr) as client:
+            node.answer = answer
+            async with contextlib.aclosing(client.follow("room", "log", 1)) as records:
+                positions = [(await anext(records)).position for _ in range(5)]
+        self.assertEqual(positions, [1, 2, 3, 4, 5])
+
     async def test_steady_callers_resume_after_an_outage_that_outlasts_their_timeout(self):
         async def run(size):
             written = asyncio.Event()

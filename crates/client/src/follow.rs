@@ -1,8 +1,8 @@
 //! Following a log across failovers.
 //!
 //! The only state that matters is the next position wanted. Whenever a stream ends, for any reason,
-//! a new one starts from there, so nothing is missed or repeated. Only a reply on a stream shows that
-//! the log is being followed: if none can be had for the client's timeout, the caller is told.
+//! a new one starts from there, so nothing is missed or repeated. Only a reply on a stream, or a
+//! record, shows that the log is being followed: if none can be had for the client's timeout, the caller is told.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -27,6 +27,8 @@ const MIN_PAUSE: Duration = Duration::from_millis(5);
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 /// After this many, the leader is taken to be out of our reach, and another replica may relay.
 const DIRECT_ATTEMPTS: u32 = 8;
+/// The most that the read which finds the leader brings along.
+const OWED_RECORDS: u32 = 100;
 /// Ends a stream. A leader sends a sign of life every second.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 const NO_LEADER: Error = Error::NotLeader { leader: None };
@@ -55,8 +57,14 @@ pub struct Follower {
 impl Follower {
     pub(crate) fn new(client: Client, partition: Bytes, log: Bytes, from: u64) -> Follower {
         let request = FollowRequest { partition, log, from };
-        let subscription =
-            Subscription { client, request, stream: None, attempts: 0, patience: SILENCE_LIMIT };
+        let subscription = Subscription {
+            client,
+            request,
+            stream: None,
+            attempts: 0,
+            search: Search::Probe,
+            patience: SILENCE_LIMIT,
+        };
         let batches = stream::unfold(subscription, |mut subscription| async {
             let batch = match subscription.next_reply().await {
                 Ok(reply) => subscription.accept(reply).map(Ok).collect(),
@@ -77,6 +85,15 @@ impl Follower {
     }
 }
 
+/// How the leader is found for the next stream.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Search {
+    Probe,
+    /// The last stream was not refused for lack of room. The next may fail as it did, where reads get through.
+    ReadOwed,
+    Done,
+}
+
 struct Subscription {
     client: Client,
     /// `from` is one past everything that has been received.
@@ -85,6 +102,7 @@ struct Subscription {
     stream: Option<(Replies, watch::Receiver<()>)>,
     /// Streams opened since one last said anything.
     attempts: u32,
+    search: Search,
     /// Doubles whenever it runs out, since a large reply on a slow link looks like silence.
     patience: Duration,
 }
@@ -97,6 +115,10 @@ impl Subscription {
                 Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };
+            self.search = match error {
+                Error::Overloaded(_) => Search::Probe,
+                _ => Search::ReadOwed,
+            };
             let now = Instant::now();
             let deadline = *give_up_at.get_or_insert(now + self.client.timeout());
             if !error.is_retryable() || now >= deadline {
@@ -108,6 +130,12 @@ impl Subscription {
     /// Takes a reply from the stream, or from a new one. A failure leaves no stream.
     async fn receive(&mut self) -> Result<FollowReply, Error> {
         let is_first = self.stream.is_none();
+        if is_first
+            && self.search != Search::Done
+            && let Some(owed) = Box::pin(self.find_leader()).await?
+        {
+            return Ok(owed);
+        }
         let (mut stream, mut alive) = match self.stream.take() {
             Some(stream) => stream,
             // Boxed, so that a quiet subscription does not keep room for it.
@@ -121,15 +149,27 @@ impl Subscription {
         Ok(reply)
     }
 
-    async fn open(&mut self) -> Result<(Replies, watch::Receiver<()>), Error> {
+    /// Returns any records that it came by.
+    async fn find_leader(&mut self) -> Result<Option<FollowReply>, Error> {
         if self.attempts > 0 {
             sleep(backoff(self.attempts, MIN_PAUSE, MAX_PAUSE)).await;
         }
         self.attempts = self.attempts.saturating_add(1);
 
         // A read that succeeds has found the leader, with all the care that any call takes.
-        let FollowRequest { partition, log, .. } = self.request.clone();
-        self.client.read(partition.clone(), log, LogRange::From(u64::MAX), 1).await?;
+        let FollowRequest { partition, log, from } = self.request.clone();
+        let (from, limit) = match std::mem::replace(&mut self.search, Search::Done) {
+            Search::ReadOwed => (from, OWED_RECORDS),
+            _ => (u64::MAX, 1),
+        };
+        let page = self.client.read(partition, log, LogRange::From(from), limit).await?;
+        let records = Vec::from_iter(page.records.into_iter().map(Into::into));
+        let trimmed_before = page.trimmed_before.unwrap_or(0);
+        Ok((!records.is_empty()).then_some(FollowReply { records, trimmed_before }))
+    }
+
+    async fn open(&mut self) -> Result<(Replies, watch::Receiver<()>), Error> {
+        let partition = self.request.partition.clone();
         let Attachment { channel, has_window, history, mut alive, may_forward } =
             self.client.attach(partition).await.ok_or(NO_LEADER)?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);

@@ -443,6 +443,20 @@ async fn a_follower_misses_and_repeats_nothing_across_failovers() {
 }
 
 #[tokio::test]
+async fn a_follower_whose_streams_keep_breaking_gets_each_record_once_by_its_reads() {
+    let cluster = Cluster::start();
+    let client = cluster.client(PATIENT).await;
+    let mut follower = client.follow("room", "log", 0);
+    for breaks in [true, true, false, false, true] {
+        cluster.state().on_follow = breaks.then_some(Step::Fail(Error::Interrupted));
+        for position in [append(&client).await.unwrap(), append(&client).await.unwrap()] {
+            let Ok(Followed::Record(record)) = follower.next().await else { panic!("no record") };
+            assert_eq!(record.position, position);
+        }
+    }
+}
+
+#[tokio::test]
 async fn a_follower_that_is_not_served_says_so_however_often_its_wait_is_cancelled() {
     let run = async |(step, expected)| {
         let cluster = Cluster::start();

@@ -10,8 +10,8 @@ use flotilla_client::{Client, ConnectError, Options, Request};
 use flotilla_proto::v1::store_server::{Store, StoreServer};
 use flotilla_proto::{metadata, status_from_error, v1};
 use flotilla_types::{
-    Answer, ClusterId, Effect, Error, LogPage, Mutation, NodeId, Record, RequestId, ShardId,
-    Written,
+    Answer, ClusterId, Effect, Error, LogPage, LogRange, Mutation, NodeId, Query, Record,
+    RequestId, ShardId, Written,
 };
 use futures::{Stream, StreamExt, future, stream};
 use parking_lot::{Mutex, MutexGuard};
@@ -142,7 +142,14 @@ impl State {
     }
 
     fn apply(&mut self, request: Request) -> v1::reply::Result {
-        let Request::Write(write) = request else { return Answer::Log(LogPage::default()).into() };
+        let write = match request {
+            Request::Write(write) => write,
+            Request::Read(Query::Read { range: LogRange::From(from), .. }) => {
+                let records = self.log.iter().filter(|it| it.position >= from).cloned().collect();
+                return Answer::Log(LogPage { records, ..LogPage::default() }).into();
+            }
+            Request::Read(_) => return Answer::Log(LogPage::default()).into(),
+        };
         let Mutation::Append { record, .. } = &write.mutations[0] else { panic!("only appends") };
         let version = *self.outcomes.entry(write.id).or_insert_with(|| {
             let position = 10 * (self.log.len() as u64 + 1);
