@@ -44,4 +44,16 @@ The marked test is `fresh_ids_are_taken_after_every_clock_has_stepped_back`, in 
 ## Clocks that stay ahead
 
 A shard believes a step forward of most of its voters' clocks once it has lasted an hour. A right client then looks like one whose clock is slow, and its ids
-are refused as expired. No fix has been tried. The marked test is `right_ids_are_taken_while_most_clocks_stay_ahead`, in `shard`.
+were refused as expired.
+
+**Fix.** One voter's clock vouches for old ids too. The leader lengthens the window in its stamps by as much as the slowest voter is behind, unless that is over an
+hour more than the window. The window has always been part of the stamp, so replicas agree and no format changes. The forgotten dates still refuse every retry that they did.
+
+**Tests.** The stories `clocks::a_right_client_writes_while_two_clocks_stay_ahead_and_its_retries_take_effect_once` and `clocks::one_clock_that_is_far_behind_keeps_no_id_for_longer`.
+
+**Cost.** One clock that is up to 70 minutes behind has its shards keep ids for that much longer, at about 1 GB an hour for 15,000 writes/s on a node (projected).
+
+**Rejected on paper.** With no limit, a machine that boots in 1970 would have its shards forget nothing. Stamping the slow clock's reading does that too, and misdates records.
+
+**What is left.** All clocks ahead, or two by more than that limit, or a leader that has not heard the right one. That is also so for a moment while the right node links again, and a write
+stamped then makes the shard forget every id that is past the others' window. The marked test is `right_ids_are_taken_while_most_clocks_stay_ahead`, in `shard`, where no voter is right.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_sim::{Fault, Seed, Shape, Sim, TimeSource, WriteNo, ms, secs};
-use flotilla_types::{Limit, Mutation, NodeId, ShardId};
+use flotilla_types::{Error, Limit, Mutation, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, tell};
 
@@ -96,6 +96,40 @@ fn a_cluster_that_was_founded_in_the_future_takes_writes_once_its_clocks_are_rig
     sim.heal(&step);
     keep_writing(&mut sim, 30);
     sim.finish();
+}
+
+/// Clocks that are wrong from the founding on are believed at once, as others are after an hour.
+#[test]
+fn a_right_client_writes_while_two_clocks_stay_ahead_and_its_retries_take_effect_once() {
+    for (right, error_ms) in [(0, 20_000), (1, 1_200_000), (2, 3_600_000)] {
+        let mut sim = Sim::founding(Seed(0), with_short_window());
+        let mut wrong = sim.nodes();
+        let right = wrong.remove(right);
+        let step = mislead(&mut sim, &wrong, false, error_ms);
+        sim.wait_until_settled();
+        let mut writes = keep_writing(&mut sim, 15);
+        assert_eq!(sim.call(writes[0]), Err(Error::ExpiredRequestId));
+        sim.call(writes[13]).unwrap();
+
+        let crash = sim.inject(Fault::Kill(right));
+        writes.extend(keep_writing(&mut sim, 15));
+        sim.heal(&crash);
+        sim.heal(&step);
+        writes.extend(keep_writing(&mut sim, 15));
+        writes.into_iter().for_each(|write| _ = sim.call(write));
+        assert_eq!(sim.read_log(ROOM).len(), 45);
+        sim.finish();
+    }
+}
+
+#[test]
+fn one_clock_that_is_far_behind_keeps_no_id_for_longer() {
+    tell(with_short_window(), |sim| {
+        let [_, follower, _] = cast(sim, ROOM);
+        sim.inject(Fault::Clock(follower, -7_200_000));
+        let writes = keep_writing(sim, 10);
+        assert_eq!(sim.call(writes[0]), Err(Error::ExpiredRequestId));
+    });
 }
 
 #[test]
