@@ -121,7 +121,7 @@
 - [On a slow disk, commits waited for new segments of the log](bug-commits-waited-for-new-segments.md)
 - [A leader with slow reads keeps leading if both its followers are leaving (open)](bug-slow-leader-stayed-beside-leaving-followers.md)
 - [A node that wakes after another has restarted can cause an election (open)](bug-woken-witness-caused-an-election.md)
-- [A group that has just grown can need its old voters after a crash (open)](bug-grown-group-forgot-its-third-voter.md)
+- [A group that had just grown needed its old voters after a crash](bug-grown-group-forgot-its-third-voter.md)
 
 ## Earlier ones
 

@@ -53,6 +53,9 @@ pub struct Leadership {
     pub first_fetch_at: Option<Moment>,
     /// The members may differ from what the map asks for.
     pub misplaced: bool,
+    /// The group has grown, and a crash could undo that until this entry is committed. It is out of reach
+    /// until it has been proposed.
+    pub growth_index: LogIndex,
     /// What it proposes from now on is of this epoch, or a later one.
     pub epoch: Epoch,
     /// Where it last proposed maximum ages.
@@ -89,6 +92,7 @@ impl Leadership {
             failed_successor: None,
             first_fetch_at: None,
             misplaced: true,
+            growth_index: LogIndex::ZERO,
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
