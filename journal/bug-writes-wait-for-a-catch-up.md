@@ -54,3 +54,11 @@ had been paused and had entries of an earlier term. The leader's WAL no longer h
 It stepped down once, and was elected again. The two followers held every entry between them, but a replica catches up only from its leader.
 Handing over to the log-only voter, whose tail has what the other lacks, might mend it.
 The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_state`. `make planted` stops at this seed, since it first wants 3,000 to pass.
+
+## The only current state is damaged
+
+In seed 960014866 one replica was cut off at entry 96. The leader ran out of space at 185, and the other follower's data was damaged. Its WAL began at 151.
+The two that were left elected it, and the one that was behind became log-only, but nobody could fill its gap.
+
+No fix is possible while the third is away. Entries 97 to 150 were in no log in reach, and what they did was only in the damaged state, so any answer could have been wrong.
+A larger `log_cap` makes it rarer. The test is `writes_resume_though_the_only_current_state_in_reach_is_damaged`.
