@@ -8,6 +8,9 @@ use flotilla_multiraft::inspect::{Change, Entry, EntryId, HardState, Logged, Sen
 use flotilla_multiraft::{Host, Pledge};
 use flotilla_types::{BatchNo, Life, NodeId, ShardId};
 
+/// The least by which a rescue raises the term.
+const RESCUE_TERMS: u64 = 1 << 20;
+
 /// It belongs to the disk, so a copy of the disk takes a copy of it.
 #[derive(Clone, Default)]
 pub(crate) struct WalModel {
@@ -28,6 +31,8 @@ pub(super) struct ReplicaLog {
     pub serial: Serial,
     removed: bool,
     quarantined: bool,
+    /// It has been, at least, since it last started.
+    is_log_only: bool,
     hard_state: HardState,
     /// The last entry of the snapshot that it began from.
     pub start: EntryId,
@@ -48,6 +53,16 @@ impl ReplicaLog {
         EntryId { term, index: self.start.index + self.entries.len() as u64 }
     }
 
+    /// A rescue starts a log-only replica again, without its tail and in whatever life it had. That is
+    /// sound only if the rescue's leap of terms is in the `rest` of the same batch.
+    fn gives_up_tail(&self, start: &Logged, rest: &[Logged]) -> bool {
+        let leaps = |it: &Logged| {
+            (it.shard, it.serial) == (start.shard, start.serial)
+                && matches!(it.change, Change::HardState(next) if next.term >= self.term() + RESCUE_TERMS)
+        };
+        self.is_log_only && !self.removed && self.serial == start.serial && rest.iter().any(leaps)
+    }
+
     /// A snapshot holds only committed entries, which every later leader has too.
     fn holds(&self, id: EntryId) -> bool {
         id.index <= self.start.index || self.entry(id.index).is_some_and(|it| it.term == id.term)
@@ -57,8 +72,17 @@ impl ReplicaLog {
 impl WalModel {
     /// The host has handed out a batch.
     pub(super) fn write(&mut self, node: NodeId, life: Life, no: BatchNo, records: Vec<Logged>) {
-        for record in &records {
-            if let Err(why) = check_record(self.written.get(&record.shard), record, life) {
+        for (place, record) in records.iter().enumerate() {
+            let log = self.written.get(&record.shard);
+            let checked = match (&record.change, log) {
+                (Change::Start { hard_state, .. }, Some(log))
+                    if log.gives_up_tail(record, &records[place + 1..]) =>
+                {
+                    check_hard_state(log.hard_state, *hard_state)
+                }
+                _ => check_record(log, record, life),
+            };
+            if let Err(why) = checked {
                 panic!("node {node} {why}, in shard {}", record.shard);
             }
             apply(&mut self.written, record);
@@ -107,6 +131,7 @@ impl WalModel {
                 serial,
                 removed: false,
                 quarantined: true,
+                is_log_only: report.log_only.is_some(),
                 hard_state: HardState { term: pledge.term, vote },
                 start: EntryId { term, index: report.applied },
                 entries: vec![unknown; (report.last_index - report.applied) as usize],
@@ -241,6 +266,7 @@ fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
             serial: *serial,
             removed: false,
             quarantined: false,
+            is_log_only: false,
             hard_state,
             start: after,
             entries,
@@ -258,6 +284,8 @@ fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
         }
         Change::Removed => log.removed = true,
         Change::Refilled { .. } => {}
-        Change::Rebased { base } => (log.start, log.entries) = (*base, Vec::new()),
+        Change::Rebased { base } => {
+            (log.start, log.entries, log.is_log_only) = (*base, Vec::new(), true)
+        }
     }
 }

@@ -570,6 +570,26 @@ fn one_that_was_never_refilled_keeps_what_it_had_before() {
     });
 }
 
+/// The replica starts again from its old state, also on a disk that has begun a new life.
+#[test]
+fn a_rescue_that_gives_up_a_tail_outlasts_a_power_loss() {
+    for is_salvaged in [false, true] {
+        each_seed(Shape::plain(3, 2).with_checkpoints_of(1 << 20), |sim| {
+            let (last, _) = become_log_only(sim, "in a sound batch");
+            // Until a checkpoint has saved its old state.
+            sim.run_for(secs(35));
+            if is_salvaged {
+                append(sim, ShardId(1), "in the bad batch");
+            }
+            append(sim, ROOM, "also in its tail");
+            recover_from_a_damaged_wal(sim, last);
+            sim.cut_power_everywhere();
+            recover(sim);
+            assert_eq!(sim.read_log(ROOM), ["before"]);
+        });
+    }
+}
+
 fn with_rare_checkpoints() -> Shape {
     let mut shape = Shape::plain(3, 2).with_checkpoints_of(1 << 20);
     shape.config.checkpoint_interval = secs(600);
