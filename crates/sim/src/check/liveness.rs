@@ -54,7 +54,7 @@ impl Sim {
             }
             let stalled: Vec<_> = waiting.into_keys().filter(|it| self.has_majority(*it)).collect();
             let owed = || stalled.iter().copied().filter(|it| !self.lacks_an_old_voter(*it));
-            let cleared = |shard| self.narrow_backlog_end(shard).filter(|it| *it > since);
+            let cleared = |shard| self.narrow_backlog_end(shard, since);
             if let Some(shard) = owed().find(|it| cleared(*it).is_none()) {
                 panic!(
                     "shard {shard} has a majority, but took no write within 5 s: {}",
@@ -169,13 +169,18 @@ impl Sim {
 
     /// Whether some fit and connected members are a majority of each membership that may be in force.
     fn has_majority(&self, shard: ShardId) -> bool {
+        self.has_majority_among(shard, |_| true)
+    }
+
+    fn has_majority_among(&self, shard: ShardId, counts: impl Fn(NodeId) -> bool) -> bool {
         let members = self.members(shard);
         let planned = [self.map.replicas(shard), self.map.previous_replicas(shard)].map(Vec::from);
         let reported = self.replicas(shard).map(|(_, report)| report.voters);
         let memberships: Vec<_> = reported.chain(planned).filter(|it| !it.is_empty()).collect();
         let reserve = self.shape.config.disk_reserve_bytes;
         let can_serve = |node: &NodeId| self.is_fit(*node) && self.free_bytes(*node) >= reserve;
-        let fit: Vec<_> = members.iter().copied().filter(can_serve).collect();
+        let fit: Vec<_> =
+            members.iter().copied().filter(|it| counts(*it) && can_serve(it)).collect();
         let is_majority = |chosen: u32| {
             let nodes = || (0..fit.len()).filter(move |it| chosen >> it & 1 == 1).map(|it| fit[it]);
             let carries = |voters: &Vec<NodeId>| {
@@ -198,11 +203,16 @@ impl Sim {
     }
 
     /// When the members' links will have carried what was queued under a limit that was not mild, and
-    /// that another has replaced. It keeps its old pace, so that fault lasts until then.
-    fn narrow_backlog_end(&self, shard: ShardId) -> Option<Moment> {
-        let members = self.members(shard);
-        let backlogs = members.iter().filter_map(|node| self.network.old_backlogs.get(node));
-        backlogs.flatten().filter(|it| it.bytes_per_s < MILD_BYTES_PER_S).map(|it| it.end).max()
+    /// that another has replaced. It keeps its old pace, so that fault lasts until then. Like the limit
+    /// itself, it is no excuse if the others are a majority.
+    fn narrow_backlog_end(&self, shard: ShardId, since: Moment) -> Option<Moment> {
+        let end = |node| {
+            let backlogs = self.network.old_backlogs.get(&node)?.iter();
+            let narrow = backlogs.filter(|it| it.bytes_per_s < MILD_BYTES_PER_S);
+            narrow.map(|it| it.end).max().filter(|end| *end > since)
+        };
+        let last = self.members(shard).into_iter().filter_map(end).max();
+        last.filter(|_| !self.has_majority_among(shard, |node| end(node).is_none()))
     }
 
     /// A node that loses frames at random has neither failed nor is it connected. While it leads, or
