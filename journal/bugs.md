@@ -122,6 +122,7 @@
 - [A leader with slow reads keeps leading if both its followers are leaving (open)](bug-slow-leader-stayed-beside-leaving-followers.md)
 - [A node that wakes after another has restarted can cause an election (open)](bug-woken-witness-caused-an-election.md)
 - [A group that had just grown needed its old voters after a crash](bug-grown-group-forgot-its-third-voter.md)
+- [`recover` waited for ever for a copy of an earlier life](bug-recover-counted-a-copy-of-an-earlier-life.md)
 
 ## Earlier ones
 

@@ -590,6 +590,28 @@ fn a_rescue_that_gives_up_a_tail_outlasts_a_power_loss() {
     }
 }
 
+/// The restored replica has the id that the log-only voter knows, but in another life.
+#[test]
+fn a_copy_from_before_its_own_salvage_does_not_keep_a_shard_from_being_recovered() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(1 << 20), |sim| {
+        let [first, third, last] = fill(sim);
+        sim.back_up(first);
+        append(sim, ShardId(1), "in the bad batch");
+        sim.run_for(ms(200));
+        append(sim, ROOM, "later");
+        recover_from_a_damaged_wal(sim, first);
+        sim.wait_until_settled();
+        become_log_only(sim, "in a sound batch");
+        sim.run_for(secs(35));
+        sim.inject(Fault::Restore(first, Restore::Files));
+        sim.inject(Fault::Wipe(third));
+        // Or its snapshot would still arrive.
+        sim.inject(Fault::Kill(last));
+        (0..2).for_each(|_| recover(sim));
+        assert_eq!(sim.read_log(ROOM), ["old", "later", "before"]);
+    });
+}
+
 fn with_rare_checkpoints() -> Shape {
     let mut shape = Shape::plain(3, 2).with_checkpoints_of(1 << 20);
     shape.config.checkpoint_interval = secs(600);
