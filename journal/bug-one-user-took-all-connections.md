@@ -32,4 +32,7 @@ the buffers of a relayed follow. Test: `open_calls::one_users_forwarded_calls_le
 Two credentials with three eighths each reached the three quarters at which a node hangs up on everyone, admins and peers too. On an unsecured node, clients alone did. Files are now shared out
 as memory is, from 3/7 of the limit, or 4/7 if unsecured. Tests: `open_calls::two_users_connections_leave_files_for_an_admin`, `greedy::clients_are_refused_while_there_are_still_files_for_a_node_that_forwards`.
 
-**Cost.** Where files run out before memory, users together get 3/7 of the limit and an unsecured node's clients half, where both got nearly three quarters.
+That was not enough: clients that were refused stayed as provisional connections, in another quarter. With a limit of 1,024, an unsecured node had 511 and 214 of them, and hung up on the rest.
+Provisional connections now stop when both kinds have 3/5. Test: `greedy::clients_that_are_refused_and_stay_do_not_take_the_last_files`.
+
+**Cost.** Where files run out before memory, users together get 3/7 of the limit and an unsecured node's clients half, where both got nearly three quarters. With a hard limit of 1,024 that is 436 and 511 connections, where it was 725.

@@ -337,6 +337,22 @@ async fn clients_are_refused_while_there_are_still_files_for_a_node_that_forward
     stub(endpoint(&cluster, other)).await.get(get()).await.unwrap();
 }
 
+/// There is memory for all of them.
+#[tokio::test]
+async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
+    let mut cluster = Cluster::stopped(1, "memory = '4 GiB'");
+    cluster.found(1, 1).await;
+    let files = Rlimit { current: Some(1000), maximum: Some(1000) };
+    prlimit(Some(cluster.pid(0)), Resource::Nofile, files).unwrap();
+    let mut idle = fill_with_connections(&cluster, 0).await;
+    while idle.len() < 800 {
+        let mut late = stub(endpoint(&cluster, 0)).await;
+        let refusal = late.routes(v1::RoutesRequest::default()).await.unwrap_err();
+        assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
+        idle.push(late);
+    }
+}
+
 #[tokio::test]
 async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks() {
     let mut cluster = Cluster::with_config("memory = '128 MiB'").await;

@@ -118,8 +118,11 @@ impl ConnectionBudget {
         Ok(permit)
     }
 
+    /// Clients that have been refused stay provisional, so with the rest they could take the last files.
     pub fn accept(&self, handshake: &Handshake) -> Provisional {
-        self.provisional.add(self.provisional_room(), handshake.source, handshake.has_right_of_way)
+        let files = (process::file_limit() / 5 * 3).saturating_sub(self.budget.used().requests);
+        let room = self.provisional_room().min(files);
+        self.provisional.add(room, handshake.source, handshake.has_right_of_way)
     }
 
     fn provisional_room(&self) -> usize {
