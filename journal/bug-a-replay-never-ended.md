@@ -17,7 +17,19 @@ With `memory = "128 MiB"`, a log of 32 MiB and 300 MB in 12 shards, 9 shards wer
 1. [The log outran each snapshot](bug-busy-shard-was-never-refilled.md). With that mended, all snapshots had come after 54 s.
 2. Seven replicas then replayed their tails more slowly than they were written to. Each read of a tail opens every run of the engine's that holds some of it, and loads a whole segment from each, to return one.
    A replay now takes as many consecutive segments in a read as its share of memory allows. In the next run every replay ended under the load.
-   The test is `a_tail_is_replayed_in_far_fewer_reads_than_it_has_segments`. The cost is up to four times `checkpoint_bytes` of memory, while replicas of every lane replay at once, and about 4 MiB for one.
+   The test is `a_tail_is_replayed_in_far_fewer_reads_than_it_has_segments`. The cost is [memory](#reads-for-replays-took-a-quarter-of-memory).
 3. Snapshots go at about 3 MB/s there. Two shards were still short after 90 s, so that is still a known issue. The sender reads each chunk from about a hundred runs, and the receiver stages only 2 MiB between commits. Neither was changed.
 
 Each figure is from one run, on a busy machine.
+
+## Reads for replays took a quarter of `memory`
+
+**How it showed.** By reading, and then in the simulator: with a replica replaying in every lane, their reads held four times `checkpoint_bytes`. No share of `memory` allowed for that.
+
+**Cause.** Each lane gave its replicas a quarter of `checkpoint_bytes`, whatever the other fifteen did.
+
+**Fix.** A node counts what those reads hold or may bring, and the replicas that replay share what is left of one `checkpoint_bytes`. A read still ends with a whole segment, so each can overshoot by one.
+
+**Test.** `reads_for_replays_take_no_more_memory_than_starts_a_checkpoint`.
+
+**Cost.** When many replay at once, each read is a quarter as long or less. One that is alone reads as much as before.

@@ -49,6 +49,8 @@ pub struct Env<'a> {
     pub ahead_id_bytes: usize,
     /// While too much waits for reads on the whole node, what each follower may have of it.
     pub read_backlog_share_bytes: Option<usize>,
+    /// How much of its tail a replica that replays may read at once.
+    pub replay_share_bytes: usize,
     /// How many replicas each lane saves for a checkpoint, or releases after one, in this turn.
     pub checkpoint_stride: usize,
     pub review_stride: usize,

@@ -76,6 +76,9 @@ counters! {
     stopped,
     /// Replicas that store their log while they are refilled. They do not count as `stopped`.
     log_only,
+    /// Those of them that have a state again, and what they have read of their tails and yet to apply.
+    replaying,
+    replay_read_bytes,
     stopped_bytes,
     /// Entries that followers cannot apply until a read returns.
     read_backlog_bytes,

@@ -294,6 +294,7 @@ impl Host {
             buffers_full: self.vitals.buffers_full,
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             ahead_id_bytes: self.vitals.ahead_id_bytes,
+            replay_share_bytes: self.vitals.replay_share_bytes,
             read_backlog_share_bytes: self.vitals.read_backlog_share_bytes,
             checkpoint_stride: self.checkpointer.stride(&self.config),
             review_stride: self.reviews.stride,

@@ -25,6 +25,7 @@ pub struct Vitals {
     pub stopped_backlog_full: bool,
     pub ahead_id_bytes: usize,
     pub read_backlog_share_bytes: Option<usize>,
+    pub replay_share_bytes: usize,
     pub ration: Ration,
     pub traffic: Traffic,
     pub even_share: f64,
@@ -54,6 +55,7 @@ impl Vitals {
             stopped_backlog_full: false,
             ahead_id_bytes: 0,
             read_backlog_share_bytes: None,
+            replay_share_bytes: 0,
             ration: Ration::new(now.moment),
             traffic: Traffic::default(),
             even_share: 0.0,
@@ -96,6 +98,9 @@ impl Host {
         let most_bytes = self.config.read_backlog_bytes();
         self.vitals.read_backlog_share_bytes = (total(|it| it.read_backlog_bytes) >= most_bytes)
             .then(|| most_bytes / total(|it| it.replicas));
+        let room = self.config.checkpoint_bytes.saturating_sub(total(|it| it.replay_read_bytes));
+        // The first to come leave some for the next.
+        self.vitals.replay_share_bytes = room / total(|it| it.replaying).max(4);
         let unflushed_bytes = self.checkpointer.replay_bytes().max(buffered_bytes);
         self.counters.unflushed_bytes = unflushed_bytes as u64;
         self.vitals.pressure = Pressure::of(unflushed_bytes, self.vitals.storage, &self.config);

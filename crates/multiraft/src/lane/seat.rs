@@ -80,6 +80,8 @@ fn account(gauges: &mut Counters, old: Footprint, new: Footprint) {
     change(&mut gauges.rejoining, old.rejoining.into(), new.rejoining.into());
     change(&mut gauges.stopped, old.stopped.into(), new.stopped.into());
     change(&mut gauges.log_only, old.log_only.into(), new.log_only.into());
+    change(&mut gauges.replaying, old.replaying.into(), new.replaying.into());
+    change(&mut gauges.replay_read_bytes, old.replay_read_bytes, new.replay_read_bytes);
     change(&mut gauges.stopped_bytes, old.stopped_bytes, new.stopped_bytes);
     change(&mut gauges.read_backlog_bytes, old.read_backlog_bytes, new.read_backlog_bytes);
     change(&mut gauges.gap_bytes, old.gap_bytes, new.gap_bytes);

@@ -10,6 +10,7 @@ use flotilla_types::Moment;
 
 use super::Replica;
 use super::gap::Gap;
+use super::stopped::Stopped;
 use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
@@ -26,6 +27,8 @@ pub struct Replay {
     /// Entries from the engine, and the one before them.
     read: Option<(EntryId, Run)>,
     read_at: Moment,
+    /// What the last read found, or may find while it is under way.
+    pub read_bytes: usize,
     /// How far the log was committed at the last two checkpoints, the older first.
     checkpointed: Option<[LogIndex; 2]>,
 }
@@ -33,6 +36,7 @@ pub struct Replay {
 impl Replay {
     pub fn on_read(&mut self, found: Option<(EntryId, Run)>, now: Moment) {
         self.read_at = if found.is_some() { now } else { now + READ_AGAIN_AFTER };
+        self.read_bytes = found.as_ref().map_or(0, |(_, entries)| entries.as_slice().byte_len());
         self.read = found;
     }
 
@@ -76,7 +80,10 @@ impl Replica {
         self.note_recorded(env);
         let stopped = self.stopped.as_mut().expect("it is log-only");
         stopped.log_only = stopped.log_only.map(|it| it.refilled(applied));
-        (stopped.reason, stopped.replay) = (StopReason::Replaying, Replay::default());
+        // It reads in a later turn, once it has been counted among those that share the memory.
+        let read_at = env.now + Duration::from_micros(1);
+        (stopped.reason, stopped.replay) =
+            (StopReason::Replaying, Replay { read_at, ..Replay::default() });
         stopped.gap = Gap::default();
     }
 
@@ -84,6 +91,14 @@ impl Replica {
     pub(super) fn state_that_tail_follows(&self) -> Option<EntryId> {
         let log_only = self.stopped.as_ref().filter(|it| !it.is_tail_damaged)?.log_only?;
         (log_only.base.index <= log_only.state.index).then_some(log_only.state)
+    }
+
+    /// The memory that reads of its tail take, until all of one has been applied.
+    #[inline]
+    pub(super) fn replay_read_bytes(&self) -> usize {
+        let holds_any =
+            |it: &&Stopped| it.replay.read.is_some() || it.reading_for.contains(&self.id);
+        self.stopped.as_deref().filter(holds_any).map_or(0, |it| it.replay.read_bytes)
     }
 
     pub(super) fn replay_at(&self, env: &Env) -> Option<Moment> {
