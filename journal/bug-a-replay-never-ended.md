@@ -18,7 +18,7 @@ With `memory = "128 MiB"`, a log of 32 MiB and 300 MB in 12 shards, 9 shards wer
 2. Seven replicas then replayed their tails more slowly than they were written to. Each read of a tail opens every run of the engine's that holds some of it, and loads a whole segment from each, to return one.
    A replay now takes as many consecutive segments in a read as its share of memory allows. In the next run every replay ended under the load.
    The test is `a_tail_is_replayed_in_far_fewer_reads_than_it_has_segments`. The cost is [memory](#reads-for-replays-took-a-quarter-of-memory).
-3. Snapshots go at about 3 MB/s there. Two shards were still short after 90 s, so that is still a known issue. The sender reads each chunk from about a hundred runs, and the receiver stages only 2 MiB between commits. Neither was changed.
+3. Snapshots go at about 3 MB/s there. Two shards were still short after 90 s. [The sender read its disk many times over](bug-snapshots-read-the-disk-many-times-over.md).
 
 Each figure is from one run, on a busy machine.
 

@@ -20,6 +20,10 @@ pub(crate) const WINDOW_BYTES: usize = 256 << 10;
 const BUFFER_BYTES: usize = WINDOW_BYTES + 2 * PAGE_BYTES;
 const SPARE_BUFFERS: usize = 32;
 const MOST_READ_AHEAD_BYTES: usize = 32 << 20;
+/// It may take half of a small cache to have this much. With less, reads are too short to be of use.
+const AMPLE_READ_AHEAD_BYTES: usize = 8 << 20;
+/// Snapshots for two peers run side by side. Stretches are rounded down, which leaves some over.
+const SCANS_IN_CACHE: usize = 2;
 
 #[derive(Debug)]
 pub(crate) struct Storage {
@@ -40,14 +44,14 @@ pub(crate) enum Cached {
     ReadAhead,
 }
 
-/// Keyed by a blob's id and an offset in it.
-type Cache = quick_cache::sync::Cache<(u64, usize), Bytes, ByLength, FixedState>;
+/// Keyed by a blob's id and a place in it.
+type Cache = quick_cache::sync::Cache<(u64, Range<usize>), Bytes, ByLength, FixedState>;
 
 #[derive(Clone, Debug)]
 struct ByLength;
 
-impl Weighter<(u64, usize), Bytes> for ByLength {
-    fn weight(&self, _: &(u64, usize), bytes: &Bytes) -> u64 {
+impl Weighter<(u64, Range<usize>), Bytes> for ByLength {
+    fn weight(&self, _: &(u64, Range<usize>), bytes: &Bytes) -> u64 {
         const OVERHEAD_BYTES: u64 = 128;
         bytes.len() as u64 + OVERHEAD_BYTES
     }
@@ -63,7 +67,9 @@ fn new_cache(bytes: usize, shards: usize, hot_share: f64) -> Cache {
 
 impl Storage {
     pub fn new(heap: Arc<Heap>, cache_bytes: usize, salt: u64) -> Storage {
-        let read_ahead = MOST_READ_AHEAD_BYTES.min(cache_bytes / 4);
+        let read_ahead = (cache_bytes / 4)
+            .clamp(AMPLE_READ_AHEAD_BYTES, MOST_READ_AHEAD_BYTES)
+            .min(cache_bytes / 2);
         // What is read ahead is soon used and then never again, so most of that cache is a queue.
         let caches = [new_cache(cache_bytes - read_ahead, 8, 0.97), new_cache(read_ahead, 1, 0.1)];
         Storage { heap, caches, buffers: Arc::default(), next_id: salt.into() }
@@ -75,6 +81,11 @@ impl Storage {
 
     pub fn cached_bytes(&self) -> u64 {
         self.caches.iter().map(Cache::weight).sum()
+    }
+
+    /// What one scan may read ahead of all its runs together, and still find there when it goes on.
+    pub fn read_ahead_bytes(&self) -> usize {
+        self.caches[Cached::ReadAhead as usize].capacity() as usize / SCANS_IN_CACHE
     }
 
     /// Frees the memory of other blobs.
@@ -139,19 +150,19 @@ impl<'a> Reader<'a> {
         &mut self,
         kind: Cached,
         blob: &Blob,
-        offset: usize,
+        place: Range<usize>,
         load: impl FnOnce(&mut Self) -> Result<Bytes>,
     ) -> Result<Bytes> {
-        let cache = &self.storage.caches[kind as usize];
+        let (cache, key) = (&self.storage.caches[kind as usize], (blob.id, place));
         if let Cached::ReadAhead = kind {
             // Neighbouring scans run side by side, and one waits for the other's read.
-            return cache.get_or_insert_with(&(blob.id, offset), || copied(load(self)));
+            return cache.get_or_insert_with(&key, || copied(load(self)));
         }
-        if let Some(bytes) = cache.get(&(blob.id, offset)) {
+        if let Some(bytes) = cache.get(&key) {
             return Ok(bytes);
         }
         let bytes = copied(load(self))?;
-        cache.insert((blob.id, offset), bytes.clone());
+        cache.insert(key, bytes.clone());
         Ok(bytes)
     }
 

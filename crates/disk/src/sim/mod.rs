@@ -32,6 +32,7 @@ struct State {
     last_inode: Inode,
     capacity_bytes: u64,
     operations: u64,
+    read_bytes: u64,
     cut_power_at: Option<u64>,
     fail_at: Option<u64>,
     /// Bytes that cannot be read until they have been written again.
@@ -68,6 +69,7 @@ impl SimDisk {
             last_inode: ROOT,
             capacity_bytes: 1 << 40,
             operations: 0,
+            read_bytes: 0,
             cut_power_at: None,
             fail_at: None,
             bad_sectors: Vec::new(),
@@ -126,6 +128,11 @@ impl SimDisk {
     /// How many operations have been tried so far.
     pub fn operations(&self) -> u64 {
         self.0.lock().operations
+    }
+
+    /// All that has been read so far.
+    pub fn read_bytes(&self) -> u64 {
+        self.0.lock().read_bytes
     }
 
     /// Writes that would take the files beyond this fail with [`ErrorKind::StorageFull`].
@@ -345,6 +352,7 @@ impl File for SimFile {
         if state.bad_sectors.iter().any(|(inode, at)| *inode == self.inode && range.contains(at)) {
             return Err(rustix::io::Errno::IO.into());
         }
+        state.read_bytes += buffer.len() as u64;
         let bytes = state.contents(self.inode).cached.get(range);
         buffer.copy_from_slice(bytes.ok_or(ErrorKind::UnexpectedEof)?);
         Ok(())

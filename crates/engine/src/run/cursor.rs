@@ -12,8 +12,11 @@ use crate::key::{borrowed, intersection, owned};
 use crate::storage::{Cached, Reader, WINDOW_BYTES};
 use crate::{BlockId, Direction, Error, Key, Result};
 
-/// [`ReadAhead::Shared`] caches together the blocks that begin in one such stretch of a segment.
-const STRETCH_BYTES: usize = WINDOW_BYTES * 3 / 4;
+/// [`ReadAhead::Shared`] caches together the blocks that begin in one stretch of a segment.
+const LONGEST_STRETCH_BYTES: usize = WINDOW_BYTES * 3 / 4;
+const SHORTEST_STRETCH_BYTES: usize = LONGEST_STRETCH_BYTES / 32;
+/// A small shard has a short range in each of this many families, and the next shard wants them all again.
+const FAMILIES_IN_TURN: usize = 4;
 
 /// Ranges of keys that do not overlap, in order.
 pub(crate) type Spans = SmallVec<[Range<Key>; 1]>;
@@ -22,11 +25,17 @@ pub(crate) type Spans = SmallVec<[Range<Key>; 1]>;
 pub(crate) enum ReadAhead {
     /// This many bytes or one block at first, and then more each time, since the caller may stop early.
     Growing(usize),
-    /// Fixed stretches, through the cache, whatever the range. So a series of scans of neighbouring
-    /// ranges, or one that stops and is opened again, reads the disk like one long scan.
-    Shared,
+    /// Fixed stretches, through the cache, of which the run may take about this much. So a series of scans
+    /// of neighbouring ranges, or one that stops and is opened again, reads the disk like one long scan.
+    Shared(usize),
     /// As much as possible.
     Full,
+}
+
+/// There are few lengths, so that scans agree on them.
+fn stretch_within(bytes: usize) -> usize {
+    let divisor = LONGEST_STRETCH_BYTES.div_ceil(bytes.max(1)).next_power_of_two();
+    SHORTEST_STRETCH_BYTES.max(LONGEST_STRETCH_BYTES / divisor)
 }
 
 /// Starts before the first entry. It works through what remains at each of four levels.
@@ -195,12 +204,13 @@ impl Cursor {
 
     fn read_window(&mut self, block: usize, reader: &mut Reader) -> Result<()> {
         let blob = &self.run.segments[self.segment].blob;
-        let stretch = (self.read_ahead == ReadAhead::Shared).then(|| self.stretch_of(block));
-        let stretch = stretch.filter(|it| self.index.place_of(it.clone()).len() <= WINDOW_BYTES);
+        let stretch = self
+            .stretch_of(block)
+            .filter(|it| self.index.place_of(it.clone()).len() <= WINDOW_BYTES);
         (self.window, self.window_blocks) = if let Some(blocks) = stretch {
             let place = self.index.place_of(blocks.clone());
             let load = |reader: &mut Reader| blob.read_unchecked(place.clone(), reader);
-            (reader.cached(Cached::ReadAhead, blob, place.start, load)?, blocks)
+            (reader.cached(Cached::ReadAhead, blob, place.clone(), load)?, blocks)
         } else {
             let blocks = self.blocks_ahead(block);
             (blob.read_unchecked(self.index.place_of(blocks.clone()), reader)?, blocks)
@@ -209,11 +219,16 @@ impl Cursor {
         Ok(())
     }
 
-    fn stretch_of(&self, block: usize) -> Range<usize> {
-        let number = |block| self.index.place_of(block..block).start / STRETCH_BYTES;
+    fn stretch_of(&self, block: usize) -> Option<Range<usize>> {
+        let ReadAhead::Shared(bytes) = self.read_ahead else { return None };
+        let short_bytes = stretch_within(bytes / FAMILIES_IN_TURN);
+        let is_short = self.segments.is_empty()
+            && self.index.place_of(self.blocks.clone()).len() < short_bytes;
+        let stretch_bytes = if is_short { short_bytes } else { stretch_within(bytes) };
+        let number = |block| self.index.place_of(block..block).start / stretch_bytes;
         let own = number(block);
-        self.index.count_while(|it| number(it) < own)
-            ..self.index.count_while(|it| number(it) <= own)
+        let first = self.index.count_while(|it| number(it) < own);
+        Some(first..self.index.count_while(|it| number(it) <= own))
     }
 
     /// `block`, and as many of those that remain as are worth reading with it.

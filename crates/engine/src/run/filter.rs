@@ -235,7 +235,7 @@ impl Filter {
         let hash = probe.hash(self.has_keys);
         let line = hash.line(self.lines);
         let place = self.place_of(line / PAGE_LINES);
-        match reader.cached(Cached::Metadata, &self.blob, place.start, |reader| {
+        match reader.cached(Cached::Metadata, &self.blob, place.clone(), |reader| {
             self.blob.read(place, reader)
         }) {
             Ok(page) => Ok(Line::decode(&page.as_chunks().0[line % PAGE_LINES]).may_hold(hash)),

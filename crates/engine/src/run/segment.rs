@@ -28,8 +28,9 @@ pub(crate) struct Segment {
 
 impl Segment {
     pub fn index(&self, reader: &mut Reader) -> Result<Index> {
-        let bytes = reader.cached(Cached::Metadata, &self.blob, self.index_offset, |reader| {
-            let bytes = self.blob.read(self.index_offset..self.blob.len, reader)?;
+        let place = self.index_offset..self.blob.len;
+        let bytes = reader.cached(Cached::Metadata, &self.blob, place.clone(), |reader| {
+            let bytes = self.blob.read(place, reader)?;
             Index::validate(&bytes, self.index_offset)?;
             Ok(bytes)
         })?;
