@@ -43,6 +43,8 @@ Also, a replica that votes for another gives up its own pre-vote, and a candidat
 
 **Cost.** A gap of a round trip more than `suspect_after`, at both followers, now deposes a distant leader. With delays drawn up to 1 s, ten minutes had 4 elections where they had 2.
 A pause of 500 ms does so in 2 runs of 60, and in none if the pre-vote waits. The unit test above does not show that, so the story that it replaced is back, marked: `a_distant_leader_that_pauses_for_half_a_second_is_kept`.
+Two remedies failed. Counting no pre-vote until the silence had lasted `suspect_after` and the lag left 3 such runs of 200 where there had been 4, and made 27 failovers of 200 late at 700 ms where 18 had been.
+Refusing pre-votes from the moment that the leader is heard again changed none of 600 runs. In those that were traced, both followers missed the leader at once.
 A bulk frame that really was lost is sent again after up to 2 s, where it was 0.5.
 
 **What failed.** Doing without the pre-vote, where a replica's near leader had hung up and only a distant voter was left. It saved most of a round trip: real nodes 460 ms apart resumed after 2.2 to 5.2 s in eight runs.

@@ -35,7 +35,7 @@ After later changes to elections and handovers, the last two rows were 10 runs a
 With syncs of up to 300 ms and the lossy third, none took over 4 s. Sound replicas beside a third with syncs of up to 3 s once took 5.8 s, but in 7,000 later runs at most 4.3 s, with or without the wait.
 
 The lossy voter stalls them even without the wait. Its disk is the quickest, so it gets their votes or is handed the shard. If a request or a vote is then lost,
-nobody sends it again, and the next election costs two more slow syncs.
+nobody sent it again, and the next election cost two more slow syncs. A candidate now [asks again](bug-ailing-leader-came-back.md), which left 4 runs of 200 late where 13 had been.
 
 Without the wait the deaf voter stalls nobody, but three of the stories above lose their write. Waiting only 750 ms for a voter that is heard but not up did not
 end the stall, and would rest on less evidence: until a voter hears again, nothing tells it from one that never will. So the wait stays.

@@ -36,4 +36,5 @@ Each row is 40 tellings of 30 s. The cut is between the leader and the third.
 | 2 s, 2 s, quick | Yes | 39 | 8.8 s |
 
 The stricter rules for replacing a slow leader mended the first row, and left the others about as they were.
-Tests, marked as expected to fail: `slow_disks::two_slow_disks_beside_a_cut_stall_no_shard` and `slow_disks::three_slow_disks_stall_no_shard`.
+[Nodes that ail](bug-ailing-leader-came-back.md) have since mended the next three, nearly: `slow_disks::three_slow_disks_stall_no_shard`.
+The test of the last is marked as expected to fail: `slow_disks::two_slow_disks_beside_a_cut_stall_no_shard`.

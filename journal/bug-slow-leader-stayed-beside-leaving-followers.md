@@ -1,10 +1,10 @@
-# A leader with slow reads keeps leading if both its followers are leaving (open)
+# A leader with slow reads kept leading if both its followers were leaving
 
 **How it showed.** In two of about 10,000 simulator seeds. Two of a shard's nodes were being decommissioned, the third led with reads of up to 2 s, and no write was taken within 5 s.
 
-**The cause.** A leader that is held up by its reads hands over only to a voter that is willing, and one that is drained or leaving is not. In an election all three
+**The cause.** A leader that is held up by its reads handed over only to a voter that was willing, and one that is drained or leaving is not. In an election all three
 count as unfit, so the map's order decides, and it names only the slow one.
 
-**The test.** `progress::so_does_one_whose_followers_are_both_drained`, which is expected to fail.
+**The fix.** Accepting an unwilling voter is not enough, since that one would hand the shard straight back. So the slow node now [says that it ails](bug-ailing-leader-came-back.md).
 
-**No fix has been tried.** Accepting an unwilling voter is not enough: a leader that the map no longer wants hands the shard straight back, so that the move can go on.
+**The tests.** `progress::so_does_one_whose_followers_are_both_drained` and `progress::so_does_one_whose_followers_are_both_being_decommissioned`.

@@ -1,4 +1,4 @@
-# A node that wakes after another has restarted can cause an election (open)
+# A node that wakes after another has restarted could cause an election
 
 **How it showed.** In one simulator seed, the return of a paused node cost a shard that it did not hold an election, and 0.6 s.
 
@@ -6,6 +6,6 @@
 old process, since silence is counted in rounds that it has slept through. Those who asked then [keep the new process out](clones.md) until it has passed again,
 and drop its requests for votes in a handover.
 
-**The test.** `clones::a_witness_that_wakes_after_a_restart_causes_no_election`, which is expected to fail.
+**The test.** `clones::a_witness_that_wakes_after_a_restart_causes_no_election`.
 
-**No fix has been tried.** The objection is what keeps a clone out, so the witness may at most delay its answer until it knows whether the old process still speaks.
+**The fix.** A candidate [asks again](bug-ailing-leader-came-back.md) after a resync, so the handover is only delayed. The objection stays. It is what keeps a clone out, so the witness may at most delay its answer until it knows whether the old process still speaks.

@@ -49,11 +49,11 @@ be filled from a peer's stored tail, and `recover` could join a state and two ta
 
 ## A leader with slow reads and no successor
 
-This is open, and no fix was tried. In seed 1536 a leader's reads took up to 2 s, so it committed writes but applied them too slowly. One follower was log-only, and the other
+In seed 1536 a leader's reads took up to 2 s, so it committed writes but applied them too slowly. One follower was log-only, and the other
 had been paused and had entries of an earlier term. The leader's WAL no longer had what either lacked, so both waited for snapshots, which need the same slow reads.
 It stepped down once, and was elected again. The two followers held every entry between them, but a replica catches up only from its leader.
-Handing over to the log-only voter, whose tail has what the other lacks, might mend it.
-The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_state`. `make planted` stops at this seed, since it first wants 3,000 to pass.
+It now [hands over to the log-only voter](bug-ailing-leader-came-back.md), if that one's tail has what the other lacks. If not, they still wait for a snapshot.
+The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_state`.
 
 ## The only current state is damaged
 

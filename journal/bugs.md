@@ -124,6 +124,10 @@
 - [A node that wakes after another has restarted can cause an election (open)](bug-woken-witness-caused-an-election.md)
 - [A group that had just grown needed its old voters after a crash](bug-grown-group-forgot-its-third-voter.md)
 - [`recover` waited for ever for a copy of an earlier life](bug-recover-counted-a-copy-of-an-earlier-life.md)
+- [A leader with slow reads kept leading if both its followers were leaving](bug-slow-leader-stayed-beside-leaving-followers.md)
+- [A leader whose disk ailed kept its shard, or won it back](bug-ailing-leader-came-back.md)
+- [A node that wakes after another has restarted could cause an election](bug-woken-witness-caused-an-election.md)
+- [A group that has just grown can need its old voters after a crash (open)](bug-grown-group-forgot-its-third-voter.md)
 
 ## Earlier ones
 

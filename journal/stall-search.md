@@ -34,11 +34,11 @@ deposed its successor once. None of these was mended. So the seeds draw no more 
 
 A leader whose checkpoints take 1.4 s under heavy load is backlogged nearly always, but seldom for the 2 s that make it hand over. A write that is
 retried can miss each short opening, and waited 5.2 s in one run of 20. Counting the backlog across its breaks would mend that, but would also move leaders about in a cluster that is
-overloaded everywhere. That needs runs under real load, and was not tried. The seeds draw only checkpoints of 4 s and more.
+overloaded everywhere. It is [now counted so](bug-ailing-leader-came-back.md) while the other nodes have room. The seeds draw only checkpoints of 4 s and more.
 
 ## A half-alive leader beside a slow disk
 
-This is open, and no fix was tried. A leader under load got one of seven ailments, with or without a cut from a follower or a follower's restart. Of 210 runs
+These have [since been mended](bug-ailing-leader-came-back.md), but for a hung leader beside two slow disks. A leader under load got one of seven ailments, with or without a cut from a follower or a follower's restart. Of 210 runs
 whose followers' syncs took up to 250 ms, none had a write wait 5 s. With 600 ms on one or both, 47 of 315 did. Without the last three changes to elections
 and handovers, 45 did. The runs were not traced.
 
@@ -52,4 +52,4 @@ Two of those changes have a cost here. Each row is 90 runs with such followers.
 Both stay, since without them slow disks pass leadership round for as long as they are slow.
 
 Seed 731550977 stalls a shard whose leader has checkpoints of over 8 s that come and go, and is 2 s from one follower. The other is 150 ms from that one, and its syncs take up to 150 ms.
-The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. Why it waits so long is not known, and no fix was tried.
+The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. It passes since the backlog is counted across its breaks.

@@ -101,6 +101,28 @@ impl Env<'_> {
             && self.peers.holding(member).is_none_or(|it| it.progress == Progress::Prompt)
     }
 
+    /// Whether `member` is in reach, but its disk is likely to hold up a shard that it leads.
+    pub fn is_ailing(&self, member: &Member) -> bool {
+        self.health_of(member).is_some_and(|it| it.is_ailing())
+    }
+
+    /// Whether `member` is on another node, whose disk or link has stalled.
+    pub fn is_stalled(&self, member: &Member) -> bool {
+        self.peers.holding(member).is_some_and(|it| it.progress == Progress::Stalled)
+    }
+
+    /// Whether the syncs of both ail, so that `other` seems the quicker only between two of its own. That
+    /// ends if the leader's disk hangs for good.
+    pub fn are_alike(&self, leader: &Member, other: &Member) -> bool {
+        let (Some(leader), Some(other)) = (self.beat_of(leader), self.beat_of(other)) else {
+            return false;
+        };
+        leader.health.syncs_ail
+            && leader.wait < 4 * self.config.disk_stall_after
+            && other.health.syncs_ail
+            && self.config.is_slow_sync(other.wait)
+    }
+
     /// Whether the member's node, which may be this one, has another disk by now.
     pub fn has_lost(&self, member: &Member) -> bool {
         if member.id.node == self.me.node {

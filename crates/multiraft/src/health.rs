@@ -21,6 +21,10 @@ pub struct Health {
     /// Its disk is slow and its checkpoints are late. The room that is left before it would be
     /// congested is kept for groups that cannot commit without it.
     pub keeps_room: bool,
+    /// Its reads have lately held a shard up. Between two of them, or once it leads nothing, it would seem well.
+    pub reads_ail: bool,
+    /// The same for its syncs.
+    pub syncs_ail: bool,
 }
 
 impl Health {
@@ -29,9 +33,21 @@ impl Health {
         self == Health::default()
     }
 
-    /// No replica acts on the start of a catch-up.
+    /// Whether it should lead only what no other node can.
+    pub fn is_ailing(self) -> bool {
+        self.reads_ail || self.syncs_ail
+    }
+
+    /// They can wait for the next beat.
+    pub fn without_ailments(self) -> Health {
+        Health { reads_ail: false, syncs_ail: false, ..self }
+    }
+
+    /// No replica acts on the start of a catch-up or of an ailment.
     pub fn calls_for_review(self, before: Health) -> bool {
-        self != before && self != Health { catching_up: true, ..before }
+        let (now, was) = (self.without_ailments(), before.without_ailments());
+        now != was && now != Health { catching_up: true, ..was }
+            || before.is_ailing() && !self.is_ailing()
     }
 
     pub fn pack(self) -> u64 {
@@ -44,6 +60,8 @@ impl Health {
             self.catching_up,
             self.disk_very_low,
             self.keeps_room,
+            self.reads_ail,
+            self.syncs_ail,
         ])
     }
 
@@ -57,6 +75,8 @@ impl Health {
             catching_up,
             disk_very_low,
             keeps_room,
+            reads_ail,
+            syncs_ail,
         ] = unpack(bits);
         Health {
             retiring,
@@ -67,6 +87,8 @@ impl Health {
             congested,
             catching_up,
             keeps_room,
+            reads_ail,
+            syncs_ail,
         }
     }
 }

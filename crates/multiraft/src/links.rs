@@ -109,7 +109,7 @@ impl Link {
             || self.want.is_some()
             || self.grant.is_some()
             || self.ask_resync
-            || self.told != Some((hears_you, health))
+            || self.told != Some((hears_you, health.without_ailments()))
     }
 
     /// Whether entries that went ahead of their sync have been synced since the last frame.
@@ -130,7 +130,7 @@ impl Link {
         beat: Beat,
         settled: Number,
     ) -> Option<Vec<Bytes>> {
-        let telling = Some((hears_you, beat.health));
+        let telling = Some((hears_you, beat.health.without_ailments()));
         let has_news = self.has_news(hears_you, beat.health);
         if !has_news && quiet_since.is_none_or(|since| self.sent_at > since) {
             return None;

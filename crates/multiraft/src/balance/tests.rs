@@ -20,6 +20,7 @@ impl Case {
             load: 10,
             trouble: None,
             refuses_writes: false,
+            is_held_up: false,
             may_go_round: false,
             cut_for: SlowCommits,
             is_steady: true,
@@ -68,6 +69,11 @@ impl Case {
         self.with(trouble)
     }
 
+    fn ailing(&mut self, trouble: Reason) -> &mut Case {
+        (self.group.is_held_up, self.me.is_ailing) = (true, true);
+        self.with(trouble).both(|it| (it.is_fit, it.is_willing) = (false, false))
+    }
+
     fn both(&mut self, change: fn(&mut Voter)) -> &mut Case {
         self.others.iter_mut().for_each(change);
         self
@@ -114,6 +120,10 @@ fn each_case_has_one_leader_and_one_reason() {
         ("behind, as the last was", |it| it.with(ApplyBacklog).group.may_go_round = true, Stay),
         ("but one is far quicker", |it| { it.with(ApplyBacklog).group.may_go_round = true; it.others[1].wait /= 10 }, Transfer(1, ApplyBacklog)),
         ("all are behind", |it| _ = it.with(ApplyBacklog).both(|it| it.is_willing = false), Stay),
+        ("held up beside the drained or slow", |it| _ = it.ailing(ApplyBacklog), Transfer(0, ApplyBacklog)),
+        ("or stalled beside them", |it| it.ailing(ReadsStalled).others[0].is_ailing = true, Transfer(1, ReadsStalled)),
+        ("all ail", |it| _ = it.ailing(ApplyBacklog).both(|it| it.is_ailing = true), Stay),
+        ("a move does not give it back", |it| _ = it.both(|it| (it.ends_move, it.is_ailing) = (true, true)), Stay),
         ("in the way of a move", |it| it.others[1].ends_move = true, Transfer(1, Moved)),
         ("but its successor takes no writes", |it| it.both(|it| it.takes_writes = false).others[1].ends_move = true, Stay),
         ("backlogged", |it| _ = it.refusing(StoragePressure), Transfer(0, StoragePressure)),

@@ -6,6 +6,7 @@
 //! bulk frame   stream: 8 bytes, number, sections
 //! flags        from the lowest bit: 5 flags, leader capacity: 5 bits, utilisation: 8 bits,
 //!              storage pressure: 8 bits, excused time: 16 bits
+//! health       the bits of `Health::pack`. A reader ignores any that it does not know
 //! times        the commit time in microseconds, and the others in milliseconds
 //! ```
 //!

@@ -82,7 +82,7 @@ impl Host {
     /// Every shard has a leader and a majority, as long as no more than one node is behind.
     fn can_review_wait(&self) -> bool {
         let is_well = |beat: &Beat| {
-            Health { catching_up: false, ..beat.health }.is_willing()
+            Health { catching_up: false, ..beat.health.without_ailments() }.is_willing()
                 && beat.capacity > Capacity::NONE
                 && self.config.is_prompt(beat.wait)
         };

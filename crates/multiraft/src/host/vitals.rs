@@ -15,6 +15,9 @@ use crate::pressure::{Pressure, Storage, THROTTLED};
 use crate::ration::Ration;
 use crate::report::Counters;
 
+/// How long a node counts as ailing after the last sign of it.
+pub const AILING_TIME: Duration = Duration::from_millis(2500);
+
 pub struct Vitals {
     pub now: Now,
     pub awake: AwakeClock,
@@ -33,6 +36,9 @@ pub struct Vitals {
     pub routine_tick: Duration,
     pub meter: CapacityMeter,
     pub fetches: Fetches,
+    /// Both on the awake clock.
+    pub reads_ail_until: Moment,
+    pub syncs_ail_until: Moment,
     pub storage: Storage,
     /// The catch-up that has arrived since that was measured.
     pub unmeasured_bytes: u64,
@@ -63,6 +69,8 @@ impl Vitals {
             routine_tick: Duration::from_secs(1),
             meter: CapacityMeter::default(),
             fetches: Fetches::default(),
+            reads_ail_until: Moment(0),
+            syncs_ail_until: Moment(0),
             storage: Storage {
                 free_bytes: u64::MAX,
                 debt: Debt::default(),
@@ -111,6 +119,7 @@ impl Host {
         let rationed = self.lanes.iter_mut().map(|it| std::mem::take(&mut it.out.rationed_bytes));
         self.vitals.ration.settle(self.vitals.now.moment, rationed.sum());
 
+        self.note_ailments(awake);
         let health = self.assess_health(awake, unflushed_bytes);
         let before = std::mem::replace(&mut self.vitals.health, health);
         self.needs_review |= health.calls_for_review(before);
@@ -122,6 +131,18 @@ impl Host {
         let demand = Demand { buffered_bytes, disk_low: health.disk_low };
         let Host { config, lanes, intake, syncs, vitals, .. } = self;
         self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
+    }
+
+    /// Once a node ails, a lesser wait shows that it still does.
+    fn note_ailments(&mut self, awake: Moment) {
+        let (read, sync) = (self.vitals.fetches.stuck_for(awake), self.syncs.longest_wait(awake));
+        let (was, limit) = (self.vitals.health, self.config.disk_stall_after);
+        if read >= if was.reads_ail { limit / 8 } else { limit } {
+            self.vitals.reads_ail_until = awake + AILING_TIME;
+        }
+        if sync >= if was.syncs_ail { limit } else { 2 * limit } {
+            self.vitals.syncs_ail_until = awake + AILING_TIME;
+        }
     }
 
     fn assess_health(&self, awake: Moment, unflushed_bytes: usize) -> Health {
@@ -154,6 +175,8 @@ impl Host {
             keeps_room: (pressure.checkpoints > 0.0 || pressure.compaction > THROTTLED)
                 && (was.keeps_room || config.is_slow_sync(self.syncs.usual_wait)),
             catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,
+            reads_ail: awake < self.vitals.reads_ail_until,
+            syncs_ail: awake < self.vitals.syncs_ail_until,
         }
     }
 

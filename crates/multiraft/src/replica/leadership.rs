@@ -192,6 +192,7 @@ impl Replica {
         }
         self.tend_followers(lead, env, out);
         self.serve_reads(lead, env, out);
+        out.is_held_up |= self.fetching && self.is_held_up_by_reads(lead, env);
         if let Some(reason) = self.choose_leader(lead, is_tick, env) {
             return Some(reason);
         }

@@ -286,7 +286,6 @@ fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
 /// The woken node takes A's old process for a twin of the new one, and says so to B and C, just as they
 /// hand A's shards back.
 #[test]
-#[known_issue("A node that wakes after another has restarted can cause an election")]
 fn a_witness_that_wakes_after_a_restart_causes_no_election() {
     for moment in 0..40 {
         let sim = &mut Sim::new(Seed(moment), Shape::plain(4, 40));

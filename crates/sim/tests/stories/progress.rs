@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
 use flotilla_multiraft::Reason;
 use flotilla_sim::{Change, Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
@@ -149,7 +148,6 @@ fn a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_f
 }
 
 #[test]
-#[known_issue("A leader with slow reads keeps leading if both its followers are leaving")]
 fn so_does_one_whose_followers_are_both_drained() {
     tell(roomy(1), |sim| {
         let [leader, b, c] = cast(sim, ROOM);
@@ -160,6 +158,26 @@ fn so_does_one_whose_followers_are_both_drained() {
         (0..800).for_each(|key| increment(sim, ROOM, key));
         sim.run_for(ms(50));
         let stall = longest_stall(sim, secs(1), ms(50), 10);
+        assert!(stall < secs(5), "{stall:?}");
+    });
+}
+
+/// The new nodes get no replicas meanwhile, so the map wants the slow one alone to lead.
+#[test]
+fn so_does_one_whose_followers_are_both_being_decommissioned() {
+    tell(Shape::plain(5, 1).with_checkpoints_of(4 << 20), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        sim.run_for(secs(40));
+        for node in sim.nodes().into_iter().filter(|it| ![leader, b, c].contains(it)) {
+            sim.inject(Fault::SlowCatchUp(node, secs(10_000)));
+        }
+        assert!(sim.change(Change::Leave(b)) && sim.change(Change::Leave(c)));
+        sim.run_for(secs(3));
+        sim.inject(Fault::SlowReads(leader, ms(950)));
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        sim.run_for(ms(50));
+        let stall = longest_stall(sim, secs(10), ms(50), 10);
         assert!(stall < secs(5), "{stall:?}");
     });
 }

@@ -182,7 +182,6 @@ fn two_slow_disks_beside_a_cut_stall_no_shard() {
 }
 
 #[test]
-#[known_issue("Several slow disks delay writes though no node is dead")]
 fn three_slow_disks_stall_no_shard() {
     let (_, stall) = elections_among([2000; 3], false);
     assert!(stall <= secs(5), "a shard took no write for {stall:?}");
