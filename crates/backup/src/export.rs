@@ -10,6 +10,7 @@ use tonic::Status;
 
 use crate::archive::{Manifest, ShardWriter, Summary};
 use crate::leaders::{Leaders, Setback, promptly};
+use crate::max_ages::longer_ages;
 use crate::pace::Meter;
 use crate::{Archive, Error, Settings, for_each_shard};
 
@@ -31,18 +32,24 @@ pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manife
         return Err(Error::NotEmpty(directory.into()));
     }
     let (began, count) = (WallTime::now(), leaders.shard_count());
+    let first_ages = max_ages(settings).await?;
     let meter = Meter::new("copying", count, settings.bytes_per_s, settings.progress);
     let copy = async |shard| copy_shard(&leaders, shard, directory, &meter).await;
     let copies = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
     let epoch = copies.iter().map(|copy| copy.epoch).max().unwrap_or_default();
     let shards = copies.into_iter().map(|copy| (copy.tokens, copy.summary)).collect();
-    let MaxAgesReply { version, rules, .. } = settings.admin().max_ages().await?;
-    let max_ages = MaxAgeRules { version, rules: rules.into_iter().map(Into::into).collect() };
+    let max_ages = longer_ages(&first_ages, &max_ages(settings).await?);
+    max_ages.validate().or(Err(Error::MaxAgesChanged))?;
     let id = rand::random_range(1..=u64::MAX);
     let manifest = Manifest { id, cluster: leaders.cluster(), began, epoch, max_ages, shards };
     let manifest = Archive::verify_against(manifest, directory, settings.progress).await?.manifest;
     manifest.write(&disk)?;
     Ok(manifest)
+}
+
+async fn max_ages(settings: &Settings<'_>) -> Result<MaxAgeRules, Error> {
+    let MaxAgesReply { version, rules, .. } = settings.admin().max_ages().await?;
+    Ok(MaxAgeRules { version, rules: rules.into_iter().map(Into::into).collect() })
 }
 
 /// Two backups that both found the directory empty would overwrite each other's files.

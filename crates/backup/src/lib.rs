@@ -8,6 +8,7 @@ mod archive;
 mod export;
 mod import;
 mod leaders;
+mod max_ages;
 mod pace;
 
 use std::io;
@@ -54,6 +55,8 @@ pub enum Error {
     Connect(#[from] ConnectError),
     #[error("cannot copy the maximum ages")]
     MaxAges(#[from] AdminError),
+    #[error("too many rules for maximum ages were replaced during the backup. Take another")]
+    MaxAgesChanged,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
     #[error("{} is not empty. Give each backup a new directory", .0.display())]

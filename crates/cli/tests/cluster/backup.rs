@@ -204,6 +204,26 @@ async fn a_backup_fails_if_one_of_its_files_is_removed_meanwhile() {
 }
 
 #[tokio::test]
+async fn a_rule_that_is_set_during_a_backup_expires_no_log_that_was_spared_from_it() {
+    let (old, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    let client = old.client().await;
+    client.append("room/legal", "messages", "kept").await.unwrap();
+    add_large_room(&client).await;
+    let mut backup = begin(&old, &format!("backup {} --rate 1MiB", directory.display()));
+    eventually("the copy has begun", async || bytes_in(&directory) > 100 << 10).await;
+    old.run("max-age room/legal messages 10years").await.text();
+    old.run("max-age --prefix room/ 1ms").await.text();
+    assert!(backup.wait().await.unwrap().success());
+
+    let new = new_cluster(1, 1).await;
+    new.run(&format!("restore {}", directory.display())).await.text();
+    for cluster in [old, new] {
+        cluster.run("max-age --prefix other/ 1day").await.text();
+        assert!(cluster.run("read room/legal messages").await.text().contains("kept"));
+    }
+}
+
+#[tokio::test]
 async fn two_backups_do_not_share_a_directory() {
     let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
     fs::create_dir(&directory).unwrap();
