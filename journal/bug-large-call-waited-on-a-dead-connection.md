@@ -3,14 +3,14 @@
 **How it showed.** Under random faults, calls of 140 KB failed as unknown after 10 s, long after the last fault had ended, while small ones were served. All three libraries did so
 when a firewall forgot their connections.
 
-**Cause.** A large call has a connection apart, which no ping watches. It stays there when the node is lost, since it may be the cause of the silence. The stream was dialled again
+**Cause.** A large call has a connection apart, which no ping watched. It stays there when the node is lost, since it may be the cause of the silence. The stream was dialled again
 after 2 s and the probes succeeded, so nothing moved it.
 
-**Fix.** Once the stream's connection has broken, the one for large calls is given up after a second without a byte. A node that is receiving sends one every 50 ms, so a call that only
-fills a slow link is left alone. The calls are sent again with their ids.
+**Fix.** While a call is on that connection, it is pinged after a second without a byte, and given up after three. A node that is receiving sends a byte every 50 ms, so a call that only
+fills a slow link is left alone, and one that is slow to commit is kept by the answers. The calls are sent again with their ids.
 
-**Test.** The scenario `large-and-forgotten`.
+**What failed.** At first it was given up only once the stream's had broken too. But a firewall that forgets idle connections spares the stream, which is pinged, and the call still took its whole timeout.
 
-**Cost.** A large write that takes over a second to commit is sent twice if its stream breaks meanwhile.
+**Tests.** The scenarios `large-and-forgotten` and `large-alone-forgotten`, and Rust's `a_large_write_that_is_slow_to_commit_is_sent_once`.
 
-**Not covered.** If that connection alone dies without a word, the call on it still waits for its timeout, and later ones get a new connection.
+**Cost.** A large call starts again if its connection stalls for 3 s. One that waits for over a second causes a ping every two.

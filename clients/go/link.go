@@ -152,9 +152,6 @@ func (l *link) run() {
 				failures = 1
 			}
 			l.store, l.inFlight = nil, 0
-			if l.bulk != nil {
-				go l.bulk.closeWhenSilent()
-			}
 			l.distrustBulk()
 			l.lose(context.Cause(ctx))
 		})

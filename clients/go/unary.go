@@ -20,8 +20,9 @@ import (
 const (
 	// bulkCalls is how many large calls are sent to a node at once. With more they would all be late.
 	bulkCalls = 8
-	// bulkSilence ends their connection once the stream's has broken. A node that is receiving says so far more often.
-	bulkSilence = time.Second
+	// Their connection is pinged after one bulkStep without a byte, and closed after bulkSilentSteps.
+	bulkStep        = time.Second
+	bulkSilentSteps = 3
 )
 
 // A bulk is the connection for large calls. It is closed once it is distrusted and they have ended.
@@ -59,14 +60,17 @@ func (l *link) sendLarge(k *call, now time.Time) {
 	b.users.Go(func() {
 		select {
 		case b.turns <- struct{}{}:
+			watched, unwatch := context.WithCancel(l.client.withHeaders(ctx))
+			go b.closeWhenSilent(watched)
 			l.callUnary(ctx, pb.NewStoreClient(b.conn), k.request)
+			unwatch()
 			<-b.turns
 		case <-ctx.Done():
 		}
 	})
 }
 
-// distrustBulk gives later large calls a new connection, since no ping watches this one.
+// distrustBulk gives later large calls a new connection, since this one may be broken.
 func (l *link) distrustBulk() {
 	if old := l.bulk; old != nil {
 		l.bulk = nil
@@ -74,12 +78,28 @@ func (l *link) distrustBulk() {
 	}
 }
 
-// closeWhenSilent is a goroutine. What broke the stream may have broken this connection too, without a word.
-func (b *bulk) closeWhenSilent() {
-	for counted := int64(-1); counted != b.received.Load(); time.Sleep(bulkSilence) {
-		counted = b.received.Load()
+// closeWhenSilent is a goroutine. The connection may have died without a word.
+func (b *bulk) closeWhenSilent(ctx context.Context) {
+	for silentSteps := 0; silentSteps < bulkSilentSteps; {
+		counted := b.received.Load()
+		if !sleep(ctx, bulkStep) {
+			return
+		}
+		if silentSteps++; b.received.Load() != counted {
+			silentSteps = 0
+		} else if silentSteps == 1 {
+			go b.ping(ctx)
+		}
 	}
 	b.conn.Close()
+}
+
+// ping opens an empty stream, which a node ends at once.
+func (b *bulk) ping(ctx context.Context) {
+	if stream, err := pb.NewStoreClient(b.conn).Stream(ctx); err == nil {
+		stream.CloseSend()
+		stream.Recv()
+	}
 }
 
 func (l *link) callUnary(ctx context.Context, store pb.StoreClient, request *pb.Call) {

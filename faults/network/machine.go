@@ -37,6 +37,7 @@ type Machine struct {
 	mu        sync.Mutex
 	spoiled   map[netip.Addr][2]*queue // By the far end; for packets out, and in.
 	forgotten map[uint16]bool          // Every local port that was seen, and whether its packets vanish.
+	sent      map[uint16]int           // Bytes, by local port.
 }
 
 const out, in = 0, 1
@@ -45,7 +46,7 @@ var machines atomic.Uint32
 
 // NewMachine returns a machine with a sound link.
 func (n *Network) NewMachine() (*Machine, error) {
-	m := &Machine{errands: make(chan func()), spoiled: map[netip.Addr][2]*queue{}, forgotten: map[uint16]bool{}}
+	m := &Machine{errands: make(chan func()), spoiled: map[netip.Addr][2]*queue{}, forgotten: map[uint16]bool{}, sent: map[uint16]int{}}
 	id := machines.Add(1)
 	device, addr := fmt.Sprint("client", id), fmt.Sprintf("10.0.%d.%d", id/250, 1+id%250)
 	plugIn := func(route string) (*os.File, error) {
@@ -115,11 +116,14 @@ func (m *Machine) Mend() {
 
 // ForgetConnections drops, for good and without a word, the packets of every connection so far, as a
 // firewall does when it loses its state. New connections work.
-func (m *Machine) ForgetConnections() {
+func (m *Machine) ForgetConnections() { m.ForgetConnectionsThatSent(0) }
+
+// ForgetConnectionsThatSent spares those that have sent fewer bytes.
+func (m *Machine) ForgetConnectionsThatSent(bytes int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for port := range m.forgotten {
-		m.forgotten[port] = true
+		m.forgotten[port] = m.forgotten[port] || m.sent[port] >= bytes
 	}
 }
 
@@ -140,6 +144,9 @@ func (m *Machine) carry(way int, from, to *os.File) {
 		m.mu.Lock()
 		path, forgotten := m.spoiled[far][way], m.forgotten[port]
 		m.forgotten[port] = forgotten
+		if way == out {
+			m.sent[port] += n
+		}
 		m.mu.Unlock()
 		switch {
 		case forgotten:

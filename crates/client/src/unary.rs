@@ -15,8 +15,7 @@ use flotilla_security::Channel;
 use flotilla_types::Error;
 use prost::Message;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout_at};
-use tokio_util::sync::CancellationToken;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
@@ -28,8 +27,9 @@ use crate::history::History;
 pub const RECHECK: Duration = Duration::from_millis(500);
 /// Large calls beyond this wait their turn. Together they would all be late.
 const BULK_BYTES: usize = 8 << 20;
-/// Ends them once the stream's connection has broken. A node that is receiving says so far more often.
-const BULK_SILENCE: Duration = Duration::from_secs(1);
+/// Their connection is pinged after one step without a byte, and given up after so many.
+const BULK_STEP: Duration = Duration::from_secs(1);
+const BULK_SILENT_STEPS: u32 = 3;
 
 /// The connection for large calls.
 #[derive(Clone)]
@@ -38,28 +38,38 @@ pub struct Bulk {
     room: Arc<Semaphore>,
     /// Bytes.
     received: Arc<AtomicU64>,
-    suspected: CancellationToken,
+    /// How many had been received at the last ping, so that one serves every call.
+    pinged_at: Arc<AtomicU64>,
 }
 
 impl Bulk {
     pub fn new(connection: &Connection) -> Bulk {
-        let (received, suspected) = Default::default();
+        let (received, pinged_at) = (Arc::default(), Arc::new(AtomicU64::new(u64::MAX)));
         let dialer = connection.dialer.clone().counting(Arc::clone(&received));
         let channel = dialer.connect_lazy(connection.endpoint.clone());
-        Bulk { channel, room: Arc::new(Semaphore::new(BULK_BYTES)), received, suspected }
+        Bulk { channel, room: Arc::new(Semaphore::new(BULK_BYTES)), received, pinged_at }
     }
 
-    /// What broke the stream may have broken this connection too, without a word.
-    pub fn close_when_silent(self) {
-        self.suspected.cancel();
-    }
-
-    async fn closed(&self) {
-        self.suspected.cancelled().await;
-        let mut counted = None;
-        while counted.replace(self.received.load(Relaxed)) != counted {
-            sleep(BULK_SILENCE).await;
+    /// Returns once the connection seems to have died without a word.
+    async fn silence(&self, history: &History) {
+        let mut silent_steps = 0;
+        while silent_steps < BULK_SILENT_STEPS {
+            let counted = self.received.load(Relaxed);
+            sleep(BULK_STEP).await;
+            let is_silent = self.received.load(Relaxed) == counted;
+            silent_steps = if is_silent { silent_steps + 1 } else { 0 };
+            if is_silent && self.pinged_at.swap(counted, Relaxed) != counted {
+                self.ping(history);
+            }
         }
+    }
+
+    /// Opens an empty stream, which a node ends at once.
+    fn ping(&self, history: &History) {
+        let mut store = StoreClient::new(self.channel.clone());
+        let request = history.request(futures::stream::empty());
+        let ping = async move { _ = store.stream(request).await };
+        tokio::spawn(timeout(BULK_STEP * BULK_SILENT_STEPS, ping));
     }
 }
 
@@ -78,11 +88,11 @@ impl Connection {
         call.unary = Some(self.spawn(tag, until, async move {
             let attempt = async {
                 let _turn = bulk.room.acquire_many(encoded.len().min(BULK_BYTES) as u32).await;
-                unary(bulk.channel.clone(), history, until, encoded).await
+                unary(bulk.channel.clone(), history.clone(), until, encoded).await
             };
             tokio::select! {
                 answer = attempt => answer,
-                () = bulk.closed() => Err(Status::unavailable(NO_ANSWER)),
+                () = bulk.silence(&history) => Err(Status::unavailable(NO_ANSWER)),
             }
         }));
     }

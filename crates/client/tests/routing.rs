@@ -41,6 +41,15 @@ async fn concurrent_calls_share_messages() {
 }
 
 #[tokio::test]
+async fn a_large_write_that_is_slow_to_commit_is_sent_once() {
+    let cluster = Cluster::start();
+    cluster.state().delay_if_forwarded = Duration::from_secs(5);
+    let client = cluster.client(PATIENT).await;
+    assert_eq!(client.append("room", "log", vec![0; 200_000]).await, Ok(10));
+    assert_eq!(cluster.state().forwarded, 1);
+}
+
+#[tokio::test]
 async fn a_small_call_does_not_wait_behind_a_crowd_of_larger_ones() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;
