@@ -51,7 +51,7 @@ hour more than the window. The window has always been part of the stamp, so repl
 
 **Tests.** The stories `clocks::a_right_client_writes_while_two_clocks_stay_ahead_and_its_retries_take_effect_once` and `clocks::one_clock_that_is_far_behind_keeps_no_id_for_longer`.
 
-**Cost.** One clock that is up to 70 minutes behind has its shards keep ids for that much longer, at about 1 GB an hour for 15,000 writes/s on a node (projected).
+**Cost.** One clock that is up to 70 minutes behind has its shards keep ids for that much longer, at about 1 GB of disk an hour for 15,000 writes/s on a node (projected). In memory that is only the engine's 200 bytes for each MiB.
 
 **Rejected on paper.** With no limit, a machine that boots in 1970 would have its shards forget nothing. Stamping the slow clock's reading does that too, and misdates records.
 

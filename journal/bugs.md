@@ -52,8 +52,6 @@
 - [A stream ended as "not applied" while writes on it took effect](bug-stream-ended-as-not-applied.md)
 - [A starved node told followers that they had everything](bug-starved-node-reassured-followers.md)
 - [A leader that was full of connections kept new clients out](bug-a-full-leader-keeps-new-clients-out.md)
-- [A follower goes back to a leader on a very lossy link (open)](bug-followers-go-back-to-a-lossy-leader.md)
-- [A leader that is full of connections keeps new clients out (open)](bug-a-full-leader-keeps-new-clients-out.md)
 - [Clients go back to a leader on a very lossy link (partly open)](bug-followers-go-back-to-a-lossy-leader.md)
 - [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
 - [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
