@@ -60,9 +60,20 @@ until the first checkpoint after that replica has been refilled or removed. **Te
 **Cost.** One more field in the order, which an earlier version ignores. The WAL can exceed its cap, up to a third of the disk's room or 2 GiB, and still gives way before writers would be slowed.
 The simulator excuses the cap only on a node that was given the order.
 
-**What stays open.** The order is forgotten at a restart, as the damage is, and the room is finite. `so_does_such_a_loan_whose_lender_restarts` is expected to fail.
-Moving the entries into the engine, as a tail, would end both. That was not tried: it would make a last copy log-only, which the protocol forbids.
-Nor does the next run refuse. It cannot tell these entries from those that were gone before the first, and a refusal would bring neither back.
+**That order was too easily lost.** A restart forgot it. It was not sent if `recover` was interrupted first, and a failure to send it was not reported. And if the room ran out, the next run said `Done` all the same.
+
+Now `recover` gives it to every lender before it brings anything back, and fails if it cannot. The node saves it in a checkpoint at once, and opens its WAL with the cap lifted.
+It lasts until the replica is gone, or runs in a group with a leader and a second voter. Merely running is not enough, since a restart forgets damage.
+
+With the order goes the first entry that the replica could then lend. If it can no longer lend that one, it says so, whether the cause was the room, a bad batch or a new life.
+A shard whose borrower is still behind such a lender is left down until the operator gives `--abandon-later-entries`. No disk can keep a WAL for ever and take other shards' writes too, so what is left is a loss that the operator has to ask for.
+Entries that were gone before the first run were in no usable copy, and the plan says that they are lost.
+
+**Tests.** `recover::so_does_such_a_loan_whose_lender_restarts`, `a_shard_whose_lender_has_run_out_of_room_stays_down_until_its_entries_are_abandoned`, and with real processes
+`last_copy::they_keep_it_through_a_restart_though_recover_was_interrupted`.
+
+**Cost.** One more record in the engine while there are lenders, which an earlier build ignores, and two fields in a shard's report. Every lender lifts its cap until it is refilled, even if its loan ends at once.
+A bad batch among the entries that are lent now takes a second run, with the flag.
 
 ## Shrinking back holds up writes
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flotilla_multiraft::{Report, StopReason};
+use flotilla_multiraft::{Kept, Report, StopReason};
 use flotilla_placement::{ClusterMap, NodeInfo, NodeState, NodeSurvey};
 use flotilla_proto::metadata::pinned;
 use flotilla_proto::v1;
@@ -271,6 +271,8 @@ pub(crate) async fn own_shard_reports(
         beyond_log: ids(&report.beyond_log),
         lender: report.loan.map_or(0, |it| it.lender.0),
         is_loan_over: report.loan.is_some_and(|it| it.is_over),
+        is_kept: report.kept == Kept::Durably,
+        is_recycled: report.kept == Kept::Recycled,
         last_term: report.last_term,
         last_index: report.last_index,
     });

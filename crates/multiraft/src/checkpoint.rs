@@ -25,8 +25,9 @@ use flotilla_witness::Testimony;
 
 use crate::catch_up::Intake;
 use crate::format::put_section;
-use crate::format::record::{CHECKPOINTED, SavedNode, TESTIMONY_KEY};
+use crate::format::record::{CHECKPOINTED, LENDERS_KEY, SavedNode, TESTIMONY_KEY, encode_lenders};
 use crate::lane::Lane;
+use crate::retention::Retention;
 use crate::syncs::Syncs;
 use crate::{Config, Job, Output};
 
@@ -141,6 +142,7 @@ enum Stage {
 pub struct Demand {
     pub buffered_bytes: usize,
     pub disk_low: bool,
+    pub has_unsaved_lenders: bool,
 }
 
 impl Checkpointer {
@@ -239,12 +241,15 @@ impl Checkpointer {
         if !matches!(self.stage, Stage::Idle) {
             return;
         }
-        if self.new_log_bytes > 0 || intake.has_abandoned() || lanes.iter().any(has_changes) {
+        let has_news = self.new_log_bytes > 0 || demand.has_unsaved_lenders;
+        if has_news || intake.has_abandoned() || lanes.iter().any(has_changes) {
             self.changed_at.get_or_insert(now);
         }
         let Some(changed_at) = self.changed_at else { return };
         let bytes = self.new_log_bytes.max(demand.buffered_bytes);
-        let is_awaited = demand.disk_low || lanes.iter().any(|lane| lane.changes.is_awaited);
+        let is_awaited = demand.disk_low
+            || demand.has_unsaved_lenders
+            || lanes.iter().any(|lane| lane.changes.is_awaited);
         let is_due = bytes >= config.checkpoint_bytes
             || changed_at + config.checkpoint_interval <= now
             || (is_awaited && self.finished_at + HURRIED_INTERVAL <= now);
@@ -275,12 +280,15 @@ impl Checkpointer {
         lanes: &mut [Lane],
         syncs: &Syncs,
         testimony: &Testimony,
+        retention: &mut Retention,
         is_awaited: bool,
         out: &mut Output,
     ) {
         self.stage = match std::mem::replace(&mut self.stage, Stage::Idle) {
             Stage::Saving { dropped } if !lanes.iter().any(|lane| lane.changes.has_work()) => {
-                let records = vec![(TESTIMONY_KEY, Some(testimony.encode()))];
+                let mut records = vec![(TESTIMONY_KEY, Some(testimony.encode()))];
+                records
+                    .extend(retention.take_unsaved().map(|it| (LENDERS_KEY, encode_lenders(it))));
                 let dropped = dropped.into_iter().map(Into::into).collect();
                 let mut parts = vec![Checkpoint { records, dropped, ..Checkpoint::default() }];
                 parts.extend(

@@ -68,7 +68,7 @@ pub use membership::Membership;
 pub use pressure::{Pressure, Storage};
 pub use recovery::{Recovery, RecoveryError};
 pub use report::{
-    CatchUpReport, Condition, Counters, LoanReport, PeerReport, Pledge, Report, ShardReport,
+    CatchUpReport, Condition, Counters, Kept, LoanReport, PeerReport, Pledge, Report, ShardReport,
 };
 pub use salvage::{SalvageError, salvage};
 pub use stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};

@@ -13,12 +13,15 @@ use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 
 use crate::checkpoint::Checkpointer;
 use crate::entries::{Entries, LogSpan};
-use crate::format::record::{CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY};
+use crate::format::record::{
+    CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
+};
 use crate::format::{LANES, lane_of, sections};
 use crate::host::Recovered;
 use crate::lane::{Grave, Lane};
 use crate::membership::ReplicaId;
 use crate::replica::Replica;
+use crate::retention::{Lenders, Retention};
 use crate::syncs::Syncs;
 use crate::{Config, Cores, Host, Identity, Map};
 
@@ -48,6 +51,7 @@ pub struct Recovery {
     /// The latest checkpoint that the log mentions.
     needed_checkpoint: u64,
     testimony: Testimony,
+    lenders: Lenders,
     suspicion: Option<Suspicion>,
     states: Map<Slot, Shard>,
     lanes: Vec<LaneReplay>,
@@ -76,7 +80,7 @@ impl Recovery {
         let stored = flotilla_shard::load(&view)?;
         let mut lanes: Vec<_> = (0..LANES).map(|_| LaneReplay::default()).collect();
         let mut node = SavedNode::new(me.life);
-        let mut testimony = Testimony::default();
+        let (mut testimony, mut lenders) = (Testimony::default(), Lenders::new());
         for (key, bytes) in stored.records {
             if let Ok(shard) = u32::try_from(key).map(ShardId) {
                 lanes[lane_of(shard)].shards.insert(shard, (Saved::decode(&bytes)?, false));
@@ -84,6 +88,8 @@ impl Recovery {
                 node = SavedNode::decode(&bytes)?;
             } else if key == TESTIMONY_KEY {
                 testimony.merge(&bytes)?;
+            } else if key == LENDERS_KEY {
+                lenders = decode_lenders(&bytes)?;
             }
         }
         if node.life != me.life {
@@ -103,6 +109,7 @@ impl Recovery {
             node,
             needed_checkpoint: 0,
             testimony,
+            lenders,
             suspicion: None,
             states,
             lanes,
@@ -119,6 +126,11 @@ impl Recovery {
 
     pub fn replay_from(&self) -> BatchNo {
         self.node.replay_from
+    }
+
+    /// Whether the log must be opened with its cap lifted: see [`Release`](crate::Release).
+    pub fn lifts_cap(&self) -> bool {
+        !self.lenders.is_empty()
     }
 
     /// A log that ends before this batch has lost synced data.
@@ -205,6 +217,7 @@ impl Recovery {
             syncs: Syncs::new(last),
             view,
             gate,
+            retention: Retention::new(self.lenders),
             suspicion: self.suspicion,
         };
         Ok(Host::new(self.config, self.me, self.seed, now, recovered))

@@ -205,12 +205,23 @@ pub struct ShardReport {
     /// The scrub has found its state to differ from the others'.
     pub diverged: bool,
     pub loan: Option<LoanReport>,
+    pub kept: Kept,
     pub last_term: u64,
     pub last_index: u64,
     pub committed: u64,
     pub applied: u64,
     /// Its state machine holds no buffers and no request ids in memory.
     pub is_idle: bool,
+}
+
+/// What has come of an order to keep a replica's entries for `recover`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kept {
+    /// There was none, or a restart could still forget it.
+    No,
+    Durably,
+    /// Some that were there when it came have gone since.
+    Recycled,
 }
 
 /// The last loan that a replica was told to take. A restart forgets it, and so does a replica that cannot go on with it.

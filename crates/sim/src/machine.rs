@@ -299,8 +299,9 @@ impl Sim {
         }
         let from = recovery.replay_from();
         let must_reach = recovery.must_reach().max(custody.must_reach());
+        let (disk, options, lifts_cap) = (data.disk.clone(), self.shape.log, recovery.lifts_cap());
         let replay = |no, payload| recovery.replay(no, payload);
-        let wal = match Wal::open(data.disk.clone(), self.shape.log, from, must_reach, replay) {
+        let wal = match Wal::open_lifting_cap(disk, options, lifts_cap, from, must_reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),
             Err(OpenError::Damaged(damage)) => return Err(damage.into()),
             Err(OpenError::Io(error)) if self.is_out_of_space(node, &error) => {

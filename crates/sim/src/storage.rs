@@ -6,7 +6,7 @@ use bytes::Bytes;
 use flotilla_disk::SimDisk;
 use flotilla_multiraft::{Job, JobError, JobKind, Release, describe_batch};
 use flotilla_types::{BatchNo, NodeId};
-use flotilla_wal::{ReadError, Wal};
+use flotilla_wal::{Allowance, ReadError, Wal};
 use flotilla_witness::StampFiles;
 
 use crate::check::Pledges;
@@ -203,6 +203,12 @@ impl Sim {
 
     pub fn checkpoints(&self, node: NodeId) -> u64 {
         self.machines[node].data.checkpoints
+    }
+
+    /// Until the node restarts, its log has room only for what it needs itself.
+    pub fn cramp_log(&mut self, node: NodeId) {
+        let allowance = Allowance { leave_free_bytes: u64::MAX, ..Allowance::default() };
+        self.machines[node].running().log.wal.set_allowance(allowance);
     }
 
     /// The oldest batch that a running node's log still holds.

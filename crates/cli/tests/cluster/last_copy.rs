@@ -3,11 +3,14 @@
 use std::fs;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::time::Duration;
 
-use flotilla_control::stored_map;
+use flotilla_control::{RecoverError, Recovery, stored_map};
 use flotilla_disk::RealDisk;
 use flotilla_known_issue::known_issue;
-use flotilla_types::ShardId;
+use flotilla_multiraft::{Kept, Remnant};
+use flotilla_security::Dialer;
+use flotilla_types::{Epoch, ShardId};
 use rustix::process::Signal;
 
 use crate::harness::{Cluster, Load, append, eventually, read_all};
@@ -182,8 +185,32 @@ async fn a_quarantined_copy_takes_what_two_damaged_replicas_logged_in_its_absenc
     recover_from_a_quarantined_copy_beside_two_damaged_ones(20).await;
 }
 
-/// The quarantined copy has `missed` so many large records.
-async fn recover_from_a_quarantined_copy_beside_two_damaged_ones(missed: usize) {
+#[tokio::test]
+async fn they_keep_it_through_a_restart_though_recover_was_interrupted() {
+    let (mut cluster, _) = quarantine_a_copy_beside_two_damaged_ones(20).await;
+    let plan = async |cluster: &Cluster| {
+        Recovery::plan(&Dialer::default(), &cluster.addrs(), Default::default()).await
+    };
+    let lenders = async |cluster: &Cluster| {
+        cluster.run("get lobby topic --timeout 1s").await;
+        let plan = plan(cluster).await.ok();
+        plan.and_then(|mut it| it.lenders.remove(&ShardId(0))).unwrap_or_default()
+    };
+    let are_kept = |lenders: Vec<Remnant>| {
+        lenders.len() == 2 && lenders.iter().all(|it| it.kept == Kept::Durably)
+    };
+    eventually("both are damaged", async || lenders(&cluster).await.len() == 2).await;
+    let outcome = plan(&cluster).await.unwrap().carry_out(Epoch(0), Duration::ZERO).await;
+    assert!(matches!(outcome, Err(RecoverError::Interrupted(_))), "{outcome:?}");
+    eventually("both keep their logs", async || are_kept(lenders(&cluster).await)).await;
+
+    cluster.kill([0, 1]);
+    [0, 1].into_iter().for_each(|node| cluster.restart(node));
+    eventually("both still do", async || are_kept(lenders(&cluster).await)).await;
+}
+
+/// The quarantined copy has `missed` so many large records. Also returns the value that is damaged.
+async fn quarantine_a_copy_beside_two_damaged_ones(missed: usize) -> (Cluster, String) {
     let mut cluster = Cluster::stopped(3, "checkpoint_bytes = '256 KiB'");
     cluster.found(3, 1).await;
     // Nothing that compression could shorten.
@@ -209,7 +236,11 @@ async fn recover_from_a_quarantined_copy_beside_two_damaged_ones(missed: usize) 
     cluster.shell("rm node-2/identity").await;
     cluster.restart_all();
     await_new_life(&cluster, 2).await;
+    (cluster, value)
+}
 
+async fn recover_from_a_quarantined_copy_beside_two_damaged_ones(missed: usize) {
+    let (cluster, value) = quarantine_a_copy_beside_two_damaged_ones(missed).await;
     eventually("the shard is rescued", async || {
         cluster.run("get lobby topic --timeout 1s").await;
         let outcome = cluster.run("recover --accept-data-loss --timeout 10s").await;

@@ -21,6 +21,7 @@
 //! image    slot, token range, term, vote, commit, applied (term, index), membership, unapplied entries
 //!
 //! node     life: 8 bytes, checkpoint's number, replay_from, must_reach, next_slot
+//! lenders  for each shard whose entries are kept for `recover`: shard, the first of them
 //! ```
 //!
 //! The witness's testimony is one more section of a batch, and one more record of a checkpoint.
@@ -38,10 +39,13 @@ use crate::StopReason;
 use crate::entries::{Entries, EntryId};
 use crate::membership::{Membership, ReplicaId};
 use crate::numbers::{LogIndex, Term};
+use crate::retention::Lenders;
 
 pub const TESTIMONY: u8 = 0x80;
 pub const CHECKPOINTED: u8 = 0x81;
 pub const TESTIMONY_KEY: u64 = SavedNode::KEY + 1;
+/// There is no such record while there are none. An earlier version ignores it.
+pub const LENDERS_KEY: u64 = SavedNode::KEY + 2;
 
 /// In place of a candidate. No replica has the serial 0.
 const NAMES_TERM_BEFORE: ReplicaId = ReplicaId { node: NodeId(1), serial: 0 };
@@ -383,6 +387,23 @@ impl SavedNode {
             next_slot: Slot(input.varint32()?),
         })
     }
+}
+
+pub fn encode_lenders(lenders: &Lenders) -> Option<Vec<u8>> {
+    let mut out = Vec::new();
+    for (shard, first) in lenders {
+        out.varint(shard.0.into());
+        first.encode(&mut out);
+    }
+    (!out.is_empty()).then_some(out)
+}
+
+pub fn decode_lenders(bytes: &[u8]) -> Result<Lenders, Malformed> {
+    let (input, mut lenders) = (&mut Decoder(bytes), Lenders::new());
+    while !input.is_empty() {
+        lenders.insert(ShardId(input.varint32()?), LogIndex::decode(input)?);
+    }
+    Ok(lenders)
 }
 
 /// Calls `visit` with each record of a batch, its shard and its replica's serial.

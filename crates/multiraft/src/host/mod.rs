@@ -99,6 +99,7 @@ pub(crate) struct Recovered {
     pub syncs: Syncs,
     pub view: Arc<dyn View>,
     pub gate: Gate,
+    pub retention: Retention,
     pub suspicion: Option<Suspicion>,
 }
 
@@ -110,7 +111,7 @@ impl Host {
         now: Now,
         recovered: Recovered,
     ) -> Host {
-        let Recovered { lanes, checkpointer, syncs, view, gate, suspicion } = recovered;
+        let Recovered { lanes, checkpointer, syncs, view, gate, retention, suspicion } = recovered;
         Host {
             intake: Intake::new(me, &config),
             vitals: Vitals::new(now, config.beat_interval),
@@ -135,7 +136,7 @@ impl Host {
             checkpointer,
             syncs,
             view,
-            retention: Retention::default(),
+            retention,
             release: None,
             needs_review: false,
             reviews: Reviews::default(),
@@ -175,7 +176,8 @@ impl Host {
         self.collect(awake, out);
         let testimony = self.gate.check.testimony();
         let is_awaited = self.vitals.health.catching_up || self.vitals.health.disk_low;
-        self.checkpointer.advance(&mut self.lanes, &self.syncs, testimony, is_awaited, out);
+        let (lanes, retention) = (&mut self.lanes, &mut self.retention);
+        self.checkpointer.advance(lanes, &self.syncs, testimony, retention, is_awaited, out);
         self.let_batches_through(was_log_full);
         self.checkpointer.write_snapshots_if_due(now.moment, &mut self.intake, out);
         self.check_healing(out);

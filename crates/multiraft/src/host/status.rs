@@ -115,7 +115,9 @@ impl Host {
     }
 
     pub fn shard_report(&self, shard: ShardId) -> Option<ShardReport> {
-        self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.report(self.syncs.synced))
+        let replica = self.lanes[lane_of(shard)].replica(shard)?;
+        let first = replica.first_to_lend(self.vitals.storage.oldest_batch);
+        Some(replica.report(self.syncs.synced, self.retention.kept(shard, first)))
     }
 
     /// Shards have much the same, so it takes the most recent of a few. `None` if it has no replica.

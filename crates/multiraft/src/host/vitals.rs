@@ -128,7 +128,11 @@ impl Host {
             // We have been dropping entries.
             self.sessions.values_mut().for_each(|session| session.link.resync());
         }
-        let demand = Demand { buffered_bytes, disk_low: health.disk_low };
+        let demand = Demand {
+            buffered_bytes,
+            disk_low: health.disk_low,
+            has_unsaved_lenders: self.retention.is_unsaved(),
+        };
         let Host { config, lanes, intake, syncs, vitals, .. } = self;
         self.checkpointer.begin_if_due(vitals.now.moment, config, demand, lanes, intake, syncs);
     }

@@ -87,6 +87,23 @@ impl Replica {
         self.loan = Some(loan);
     }
 
+    /// The first entry that it has in its memory, its tail, or a WAL that begins with batch `oldest`.
+    pub fn first_to_lend(&self, oldest: BatchNo) -> LogIndex {
+        let entries = self.consensus.entries();
+        let logged = entries.marks().iter().find(|it| it.batch >= oldest).map(|it| it.index);
+        let in_tail = self.log_only().map(|it| it.base.index.next());
+        logged.into_iter().chain(in_tail).fold(entries.first_cached(), LogIndex::min)
+    }
+
+    /// Until it runs in a group that has a leader and a second copy. A restart forgets damage, and so
+    /// may have it rescued alone in vain.
+    pub fn may_have_to_lend(&self, env: &Env) -> bool {
+        self.stopped.is_some()
+            || self.is_quarantined()
+            || self.consensus.leader().is_none()
+            || self.membership.voters().count() < env.target(self.shard).len().min(2)
+    }
+
     /// Sends the first entries past `after` that it has in its WAL, its tail or its memory.
     pub(super) fn lend(&mut self, to: ReplicaId, after: LogIndex, env: &Env, out: &mut Outbox) {
         if self.role.leads() {

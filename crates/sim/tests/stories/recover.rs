@@ -271,7 +271,7 @@ fn a_lender_returns_to_its_cap_once_its_loan_is_abandoned() {
     });
 }
 
-/// A new life would forget the order. With the third node down, the lender cannot be spared for one.
+/// With the third node down, the lender cannot be spared for a new life.
 #[test]
 fn a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
@@ -289,7 +289,6 @@ fn a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled() {
 
 /// Having forgotten its damage, it is chosen first, and is the lender again in a third run.
 #[test]
-#[known_issue("Entries that `recover` has yet to fetch can be recycled")]
 fn so_does_such_a_loan_whose_lender_restarts() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
         let lender = hold_up_a_loan_for_long(sim);
@@ -298,6 +297,22 @@ fn so_does_such_a_loan_whose_lender_restarts() {
         append_many(sim, ShardId(1), 30);
         (0..2).for_each(|_| recover(sim));
         assert_eq!(sim.read_log(ROOM), ["old", "in one log"]);
+        append_many(sim, ShardId(1), 30);
+        assert!(!sim.is_cap_lifted(lender));
+    });
+}
+
+#[test]
+fn a_shard_whose_lender_has_run_out_of_room_stays_down_until_its_entries_are_abandoned() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
+        let lender = hold_up_a_loan_for_long(sim);
+        sim.cramp_log(lender);
+        append_many(sim, ShardId(1), 30);
+        (0..2).for_each(|_| recover(sim));
+        assert_eq!(sim.leader(ROOM), None);
+        sim.recover_shards_abandoning_loans();
+        sim.run_for(secs(10));
+        assert_eq!(sim.read_log(ROOM), ["old"]);
     });
 }
 
