@@ -77,10 +77,14 @@ A bad batch among the entries that are lent now takes a second run, with the fla
 
 ## Shrinking back holds up writes
 
-**How it showed.** The cap returns all at once. A log that is over its cap deletes before it makes a spare, and a group that stretches its file waits until
+**How it showed.** The cap returned all at once. A log that is over its cap deletes before it makes a spare, and a group that stretches its file waits until
 the log is under the cap. On a simulated disk, one large write waited for 321 of 336 files to go. With small writes, the first that needed a spare waited for 2,654 of 2,670.
 Each delete takes a sync of the directory. It was not timed on a real disk.
 
-**Open.** `slow_housekeeping::no_write_waits_for_a_log_to_shrink_back_to_its_cap` is expected to fail. No fix has been tried. The cap could come down a few files at a time.
-The order to keep the WAL stays, since lost writes are worse than this wait. The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned`
-and `a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled`.
+**Fix.** What the log has beyond its cap when that returns counts as part of the cap, so no writer waits for it. The housekeeper deletes it a file at a time, whenever the spares are ready,
+and the allowance falls with each file.
+
+**Tests.** `slow_housekeeping::no_write_waits_for_a_log_to_shrink_back_to_its_cap`. It now counts the writer's own deletes, since the housekeeper's go on beside it.
+The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned` and `a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled`.
+
+**Cost.** Under load the excess goes later, and may first grow by two files. A node that restarts before it has gone deletes the rest as it starts.

@@ -1,13 +1,18 @@
 //! On a slow disk a new segment takes several syncs to make. A commit must not wait for that.
 
+use std::cell::Cell;
 use std::io;
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use flotilla_disk::File;
-use flotilla_known_issue::known_issue;
 
 use super::*;
+
+thread_local! {
+    /// How many files this thread has removed from a [`GatedDisk`].
+    static REMOVED: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Creates no file while its gate is held.
 #[derive(Debug)]
@@ -34,6 +39,7 @@ impl Disk for GatedDisk {
         self.disk.rename(from, to)
     }
     fn remove(&self, path: &str) -> io::Result<()> {
+        REMOVED.set(REMOVED.get() + 1);
         self.disk.remove(path)
     }
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
@@ -131,11 +137,10 @@ fn a_log_with_spares_in_stock_keeps_its_cap_and_survives_power_loss() {
 
 /// Each delete takes a sync, and a lender's WAL may have thousands of files to spare.
 #[test]
-#[known_issue("A WAL that shrinks back to its cap holds up writes")]
 fn no_write_waits_for_a_log_to_shrink_back_to_its_cap() {
     let disk = new_disk(0);
-    let files = || disk.list(flotilla_wal::DIRECTORY).unwrap();
-    let (mut wal, _) = open(&disk, SMALL, 1).unwrap();
+    let gated = Arc::new(GatedDisk { disk: disk.clone(), gate: Mutex::default() });
+    let (mut wal, _) = open(&gated, SMALL, 1).unwrap();
     wal.lift_cap(true);
     for _ in 0..1000 {
         let last = write(&mut wal, 3000).unwrap();
@@ -143,9 +148,13 @@ fn no_write_waits_for_a_log_to_shrink_back_to_its_cap() {
     }
     // It sleeps until a write has used a spare, so what goes before that is the writer's work.
     wal.keep_house_in_background().unwrap();
-    let before = files().len();
+    let before = disk.list(flotilla_wal::DIRECTORY).unwrap().len();
+    REMOVED.set(0);
     wal.lift_cap(false);
     write(&mut wal, 20_000).unwrap();
-    let deleted = before.saturating_sub(files().len());
+    let deleted = REMOVED.get();
     assert!(deleted < before / 2, "one write waited for {deleted} of {before} files to go");
+    wal.keep_house();
+    drop(wal);
+    assert!(disk.used_bytes() <= SMALL.cap_bytes, "{} bytes are left", disk.used_bytes());
 }
