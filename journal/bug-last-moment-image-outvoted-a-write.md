@@ -18,8 +18,42 @@ so beside such a voter, two that return with syncs of up to 300 ms can take abou
 **What failed.** Waiting only for voters that were up missed one whose link was a few milliseconds younger. And at first the candidate did not ask again
 when the 2 s were over, but at its next try, up to 1.2 s later: `newcomers_wait_no_longer_than_two_seconds_for_a_voter_that_cannot_hear_them`.
 
-**What is left.** If C has itself just started or returned from a cut, and the image cannot reach B, C grants its request. And nobody waits for B beyond 2 s. Waiting for as long as B is heard
-would let a voter that is half alive stop a sound majority. To convict the image would take [a second sync in every write](what-no-node-can-know.md#the-last-write-before-a-power-loss).
+## The voter asks too, and both fetch the write
+
+**How it showed.** Only the candidate waited. An image that could not reach B got the pre-vote of C, if C had just met both. And a B that took over 2 s to win was overtaken, though it answered at once.
+
+**The fix** is in `replica/last_moment.rs`.
+
+- A candidate that misses a voter asks each newcomer where its log ends, just before its request. The newcomer then holds that request, until the voters that it hears have said that their logs end no later, or for 2 s.
+- A replica that learns of a later log in its own term fetches the entries, if a newcomer is about. It does so while it holds a request, from its third try as a candidate, or 300 ms after it has granted that log a pre-vote.
+  B needs no sync for this, and need not be fit to lead. From then on Raft's own rule refuses the image, for good.
+- A voter whose disk has hung is waited for too, until it has said that it holds nothing later.
+
+Fetching is safe since a log that ends in term T is a beginning of the log of T's leader. To a replica that is still in T, its entries are just what a late append from that leader would bring.
+They are taken by the same code, without a commit index, and nothing is acknowledged.
+
+**The tests.** `clones::nor_does_it_when_the_other_follower_then_meets_both_at_once` and `nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win`.
+`nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf` passes too, with its 1.3 s.
+
+**The cost.** Two small messages with each request for a pre-vote that goes to a newcomer while a voter is missing, and a round trip if the newcomer hears that voter. With the third replica dead nobody waits.
+It uses `recover`'s `Borrow` and `Lent`, so no format changed. An earlier build answers them, and neither holds nor fetches.
+
+**What failed.** A flag in the beat said at first that a node missed some neighbour. It made every such frame longer, and held requests in shards that had all their voters.
+Fetching only from a voter that was known to be slow missed one whose first slow sync was that of its own vote.
+
+## What is left
+
+**B is silent for longer than the wait.** No fix keeps the 5 s. Take two runs:
+
+1. A sends an entry to B, and loses power before its own sync ends. Nothing is acknowledged. A returns, and B never answers again, though its beats may still arrive. A and C are a connected majority with honest disks, and must resume within 5 s.
+2. A's sync ends, and the write is acknowledged. A is put back to just before. B answers only after 5 s.
+
+A and C hold the same bytes and get the same messages for those 5 s, so they resume in the second run too. Only [a second sync in every write](what-no-node-can-know.md#the-last-write-before-a-power-loss) could tell them apart.
+`clones::nor_does_it_when_the_first_is_deaf_for_longer` is expected to fail. Any wait under 5 s merely moves the limit, and is taken from the time of the election: 2 s is [already too long beside slow disks](#beside-slow-disks).
+For the same reason a voter that is not heard at all is not waited for, nor one whose round trips lag by `suspect_after`.
+
+**B answers, takes over 2 s to win, and the write cannot be fetched.** That proof does not cover this. Nothing is fetched by a replica that could not then lead, since the entries would be on two disks that cannot win,
+and the third would be refused for ever. Nothing is fetched into a later term, where Raft's rule does not allow it. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
 
 ## Beside slow disks
 

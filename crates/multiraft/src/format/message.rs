@@ -129,7 +129,7 @@ pub enum Body {
     /// Can the receiver read all of its state? It answers only if so, once it has.
     AskIfReadable,
     Readable,
-    /// The sender is about to be rescued, and wants the receiver's entries past this one.
+    /// The sender is about to be rescued, or has met a newcomer, and wants the receiver's entries past this one.
     Borrow {
         after: LogIndex,
     },

@@ -1,5 +1,7 @@
 //! A and C cannot reach each other, and B reaches both. An image of A's disk starts on C's side.
 
+use std::time::Duration;
+
 use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
@@ -215,10 +217,35 @@ fn nor_does_it_when_it_cannot_reach_the_one_that_holds_the_write() {
     });
 }
 
+#[test]
+fn nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf() {
+    the_holder_is_deaf_for(ms(1300));
+}
+
 /// Until B hears again, nothing tells it from a voter that never will.
 #[test]
 #[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf() {
+fn nor_does_it_when_the_first_is_deaf_for_longer() {
+    the_holder_is_deaf_for(secs(6));
+}
+
+/// B is quick to ask for pre-votes, and then syncs its own vote for longer than anyone waits.
+#[test]
+fn nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win() {
+    for is_cut_off in [false, true] {
+        the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+            let slow = sim.inject(Fault::SlowDisk(b, secs(12)));
+            is_cut_off.then(|| sim.inject(Fault::partition(&[a], &[b])));
+            bounce(sim, Fault::Kill(c));
+            sim.heal(&Fault::partition(&[a], &[c]));
+            sim.heal(&Fault::Restore(a, Restore::Blocks));
+            sim.run_for(secs(6));
+            sim.heal(&slow);
+        });
+    }
+}
+
+fn the_holder_is_deaf_for(time: Duration) {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let cut = sim.inject(sim.isolation(c));
         sim.run_for(ms(1500));
@@ -226,7 +253,7 @@ fn nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf() {
         sim.run_for(ms(10));
         let deafness = sim.inject(Fault::one_way(&[a, c], &[b]));
         [cut, Fault::partition(&[a], &[c])].iter().for_each(|cut| sim.heal(cut));
-        sim.run_for(ms(1300));
+        sim.run_for(time);
         sim.heal(&deafness);
     });
 }
@@ -271,7 +298,6 @@ fn newcomers_wait_no_longer_than_two_seconds_for_a_voter_that_cannot_hear_them()
 }
 
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         sim.inject(Fault::partition(&[a], &[b]));
