@@ -1,12 +1,19 @@
 //! Maximum ages that are set by a prefix or a name.
 
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use flotilla_client::Client;
+use flotilla_known_issue::known_issue;
+use flotilla_proto::v1::SetMaxAgesRequest;
+use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_types::MaxAgeRule;
 use futures::future::join_all;
+use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
+use tokio::time::sleep;
 
+use crate::greedy::endpoint;
 use crate::harness::{Cluster, eventually, read_all};
 
 /// Enough to have some in every shard.
@@ -168,5 +175,43 @@ async fn a_cluster_with_a_large_pile_of_past_rules_is_backed_up_and_restored() {
         cluster.run("max-age --prefix room 23-0 0s").await.text();
         cluster.run("max-age room 23-1 1day").await.text();
         cluster.run("max-age --prefix other/ 1day").await.fails(1, "max_age_history");
+    }
+}
+
+#[tokio::test]
+#[ignore = "part of `make known-stalls`"]
+#[known_issue("Long rules for maximum ages hold up writes on overloaded cores", sometimes)]
+async fn changes_of_long_rules_hold_up_no_write_on_overloaded_cores() {
+    // The nodes and the busy threads inherit these.
+    let (allowed, mut cores) = (sched_getaffinity(None).unwrap(), CpuSet::new());
+    (0..CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it)).take(4).for_each(|it| cores.set(it));
+    sched_setaffinity(None, &cores).unwrap();
+    let mut cluster = Cluster::stopped(3, "memory = '1 GiB'\nlog_cap = '512 MiB'");
+    cluster.found(3, 40_000).await;
+    let client = cluster.client().await;
+    let mut admin = AdminClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    let running = Arc::new(());
+    for running in (0..32).map(|_| Arc::downgrade(&running)) {
+        std::thread::spawn(move || while running.strong_count() > 0 {});
+    }
+
+    let write = async |room: String| loop {
+        let began = Instant::now();
+        client.append(room.clone(), "messages", "hello").await.unwrap();
+        assert!(began.elapsed() < Duration::from_secs(5), "it took {:?}", began.elapsed());
+        sleep(Duration::from_millis(100)).await;
+    };
+    let changes = async {
+        for change in 0..8 {
+            let max_age = Duration::from_secs(86_400 + change);
+            let rule = |it| MaxAgeRule { prefix: vec![it; 1000].into(), log: None, max_age }.into();
+            let request = SetMaxAgesRequest { rules: b"wxyz".map(rule).into(), if_version: None };
+            admin.set_max_ages(request).await.unwrap();
+        }
+        sleep(Duration::from_secs(20)).await;
+    };
+    tokio::select! {
+        _ = join_all(rooms("room").map(write)) => {}
+        () = changes => {}
     }
 }
