@@ -87,6 +87,7 @@
 - [A Rust client's followers waited for over 5 s on a lossy link](bug-rust-followers-waited-on-a-lossy-link.md)
 - [A stranger's handshakes took a whole thread](bug-handshakes-took-a-whole-core.md)
 - [A stranger's maze of certificates held a thread for seconds](bug-a-maze-of-certificates-held-a-thread.md)
+- [Earlier connections pushed out a new one](bug-earlier-connections-pushed-out-a-new-one.md)
 - [A crowd of clients that connected at once kept each other out](bug-crowd-of-clients-kept-each-other-out.md)
 - [Calls that a client held missed a slow sync](bug-held-calls-missed-a-slow-sync.md)
 - [Clients stayed with a starved node that had been deposed](bug-clients-stayed-with-a-starved-node.md)

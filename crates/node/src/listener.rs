@@ -100,9 +100,16 @@ impl Listener {
         while let Some((stream, from)) = listener.closing.run_until_cancelled(door.accept()).await {
             // Not in turn, as clients that each open two connections would then load one thread.
             let thread = listener.threads.choose(&mut rand::rng()).expect("there is a thread");
+            // Here, or earlier connections whose thread is late would push this one out.
+            let slot = Arc::new(ConnectionSlot::new(
+                listener.connections.clone(),
+                listener.handshakes.begin(from.ip()),
+                listener.metrics.clone(),
+                &listener.closing,
+            ));
             let (listener, stream) = (listener.clone(), stream.into_std());
             thread.spawn(async move {
-                let serve = async { listener.serve(TcpStream::from_std(stream?)?, from).await };
+                let serve = async { listener.serve(TcpStream::from_std(stream?)?, slot).await };
                 if let Err(error) = serve.await {
                     tracing::debug!(%from, %error, "connection ended");
                 }
@@ -110,14 +117,12 @@ impl Listener {
         }
     }
 
-    async fn serve(&self, stream: TcpStream, from: SocketAddr) -> Result<(), HandshakeError> {
+    async fn serve(
+        &self,
+        stream: TcpStream,
+        slot: Arc<ConnectionSlot>,
+    ) -> Result<(), HandshakeError> {
         stream.set_nodelay(true)?;
-        let slot = Arc::new(ConnectionSlot::new(
-            self.connections.clone(),
-            self.handshakes.begin(from.ip()),
-            self.metrics.clone(),
-            &self.closing,
-        ));
         let link = slot.provisional.run(self.receive(stream, &slot)).await.transpose()?.flatten();
         drop(slot);
         match (link, self.connector.get()) {

@@ -10,6 +10,8 @@ use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
 use flotilla_types::{Error, Limit, Mutation, TokenMap, Write};
 use futures::future::{join_all, try_join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
@@ -371,6 +373,23 @@ async fn a_node_that_is_full_of_connections_still_takes_links_and_health_checks(
     eventually("the links are gone", async || has_peers(&cluster, 0).await).await;
     [1, 2].into_iter().for_each(|node| cluster.restart(node));
     eventually("the links are back", async || has_peers(&cluster, 2).await).await;
+}
+
+/// They are accepted in a burst, and the node's threads get to them in any order.
+#[tokio::test]
+async fn a_new_connection_is_not_pushed_out_by_those_that_came_before_it() {
+    const BURST: usize = 500;
+    let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
+    cluster.found(1, 1).await;
+    cluster.signal(0, Signal::STOP);
+    let closed = FuturesUnordered::new();
+    for place in 0..BURST {
+        let socket = TcpStream::connect(cluster.addr(0)).await.unwrap();
+        closed.push(async move { socket.peek(&mut [0]).map(|_| place).await });
+    }
+    cluster.signal(0, Signal::CONT);
+    let newest = closed.take(BURST - 128).collect::<Vec<_>>().await.into_iter().max();
+    assert!(newest < Some(BURST - 50), "{newest:?}");
 }
 
 #[tokio::test]
