@@ -14,3 +14,13 @@ the latest list, and skips those between. Refusing a change while shards are beh
 **What failed.** A wait of up to 30 s. On one node with 40,000 shards, a change then took longer than the command waits by default.
 
 **Measured again.** On four cores shared with four busy loops, the longest wait was 0.3 to 0.4 s in three runs. With 15 to 20 runnable threads for each core it was from 0.4 to 3.8 s in nine runs, 5.7 s in one and 14 s in another.
+
+## On overloaded cores
+
+**Open.** With 32 busy loops on the four cores, the longest wait was 3.4, 4.9, 5.4, 8.6, 8.8, 11, 25 and 31 s in eight runs, and about 0.1 s before the changes. Each change took 1.4 to 3 s of CPU on the three nodes together.
+Half of the runs were from before calls were charged to their users, and did no better. The waits are drawn by the clock, so a node with too little CPU falls behind them.
+
+**What failed.** A leader drew a new wait if its node was backlogged, or if it was 250 ms late. Three runs gave 3.9, 4.9 and 5.9 s, which is still too long. It could also put a raised age off for as long as the
+node is busy, while the old one deletes records. So it was not kept.
+
+**Test.** The marked `max_ages::changes_of_long_rules_hold_up_no_write_on_overloaded_cores`, in `make known-stalls`.

@@ -188,6 +188,8 @@ async fn changes_of_long_rules_hold_up_no_write_on_overloaded_cores() {
     sched_setaffinity(None, &cores).unwrap();
     let mut cluster = Cluster::stopped(3, "memory = '1 GiB'\nlog_cap = '512 MiB'");
     cluster.found(3, 40_000).await;
+    // Leaders are still being handed to their places.
+    sleep(Duration::from_secs(10)).await;
     let client = cluster.client().await;
     let mut admin = AdminClient::new(endpoint(&cluster, 0).connect().await.unwrap());
     let running = Arc::new(());
