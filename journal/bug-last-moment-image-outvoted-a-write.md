@@ -30,7 +30,7 @@ when the 2 s were over, but at its next try, up to 1.2 s later: `newcomers_wait_
 - A voter whose disk has hung is waited for too, until it has said that it holds nothing later.
 
 Fetching is safe since a log that ends in term T is a beginning of the log of T's leader. To a replica that is still in T, its entries are just what a late append from that leader would bring.
-They are taken by the same code, without a commit index, and nothing is acknowledged.
+They are taken by the same code, [with the lender's commit index](bug-fetch-left-the-commit-behind.md), and nothing is acknowledged.
 
 **The tests.** `clones::nor_does_it_when_the_other_follower_then_meets_both_at_once` and `nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win`.
 `nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf` passes too, with its 1.3 s.

@@ -19,6 +19,7 @@
 - [A compaction's memory grew with the store, so a node was killed at every start](bug-compaction-ran-out-of-memory.md)
 - [Witnesses in reach missed an old copy](bug-witnesses-in-reach-missed-an-old-copy.md)
 - [An image from a leader's last moment outvoted the follower that held a write](bug-last-moment-image-outvoted-a-write.md)
+- [A replica that fetched entries led by voters that were two changes old](bug-fetch-left-the-commit-behind.md)
 - [An old data volume went unnoticed, and acted as the group](bug-old-volume-went-unnoticed.md)
 - [A refill overshot the stop for a full disk, and could take the last byte](bug-refill-took-the-last-byte.md)
 - [Deletes used up a full cluster's reserve, and then no delete worked](bug-deletes-used-up-the-reserve.md)

@@ -193,7 +193,7 @@ impl Replica {
 
     /// An answer to [`Self::ask_for_later_entries`].
     pub(super) fn on_later_entries(&mut self, message: Message, env: &Env, out: &mut Outbox) {
-        let (from, Body::Lent { previous, entries, .. }) = (message.from, message.body) else {
+        let (from, Body::Lent { previous, commit, entries }) = (message.from, message.body) else {
             return;
         };
         if self.role.election().is_none() || !self.membership.get(from).is_some_and(Member::votes) {
@@ -213,7 +213,8 @@ impl Replica {
             // Only what this step says is dropped, since the sender is no leader.
             self.record_changes(env, out);
             self.send_messages(env, out);
-            let (commit, replicated) = (self.consensus.commit(), self.replicated);
+            let replicated = self.replicated;
+            // With the lender's commit index, or it could hold two changes of membership and obey neither.
             let body = Body::Append { previous, commit, replicated, entries };
             self.consensus.step(Message { from, to: self.id, term, body });
             self.consensus.take_messages(replicated, |_, _| {});

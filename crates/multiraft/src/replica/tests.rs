@@ -10,7 +10,7 @@ use crate::env::Env;
 use crate::format::frame::LiveHeader;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
-use crate::format::run::EntryKind;
+use crate::format::run::{Entry, EntryKind};
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -168,4 +168,29 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
         out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
     };
     assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
+}
+
+/// Otherwise it could be elected, and commit, by voters that are two changes out of date.
+#[test]
+fn a_replica_that_fetches_two_changes_of_membership_learns_that_the_first_is_committed() {
+    let (host, out) = (empty_host(), &mut Outbox::default());
+    let env = &host.env();
+    let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, leader, lender] = [0, 1, 2].map(|member| voter.membership.members[member].id);
+    let previous = voter.consensus.last();
+    let mut hear = |from, body| {
+        let message = Message { from, to, term: Term(2), body };
+        voter.handle(Event::Message(message, Channel::Live), env, out);
+        voter.advance(env, out);
+    };
+    hear(leader, Body::Ping { commit: previous.index, replicated: LogIndex::ZERO });
+
+    let grown = three_voters().with_learner(NodeId(4), Life(0));
+    let joint = grown.entering_joint(Some(grown.members[3].id), Some(leader));
+    let changes = [&grown, &joint].map(Membership::to_entry);
+    let entry = |data| Entry { term: Term(2), kind: EntryKind::Membership, data };
+    let entries = changes.iter().map(|it| entry(&it[..])).collect();
+    hear(lender, Body::Lent { previous, commit: previous.index.next(), entries });
+    assert_eq!(voter.consensus.last().index, previous.index + 2);
+    assert_eq!(voter.membership, grown);
 }
