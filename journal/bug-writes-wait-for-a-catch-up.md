@@ -53,7 +53,7 @@ In seed 1536 a leader's reads took up to 2 s, so it committed writes but applied
 had been paused and had entries of an earlier term. The leader's WAL no longer had what either lacked, so both waited for snapshots, which need the same slow reads.
 It stepped down once, and was elected again. The two followers held every entry between them, but a replica catches up only from its leader.
 It now [hands over to the log-only voter](bug-ailing-leader-came-back.md), if that one's tail has what the other lacks. If not, they still wait for a snapshot.
-The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_state`.
+The test is `writes_resume_though_only_a_leader_with_slow_reads_has_the_current_state`, and the next one in its file, which is expected to fail, shows the wait.
 
 ## The only current state is damaged
 
