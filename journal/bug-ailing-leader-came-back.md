@@ -33,6 +33,13 @@ Each row is 30 runs, with how many had a write wait over 5 s, and the longest wa
 or is handed the shard by a stopped leader 2 s later. A move waits while every voter that could end it ails, and a node that is stopping keeps a shard whose other voters both ail.
 With slow checkpoints on every node and too much load, a shard changed its leader three to five times in a run where it had done so once or twice, though its writes waited less.
 
+## Asking again lost a write
+
+At first a candidate asked again of any voter. One that had been handed a shard and cut off was still a candidate when its old leader came back as an image from its last moment.
+The guard against such an image is in the pre-vote, so the image voted, and a write that only the third held was lost in 13 runs of 20.
+A candidate now asks again only of a voter that has been up since before it stood, to which the copy is no more than a late original.
+The test is `clones::nor_does_it_when_the_other_follower_has_stood_since_before_the_write`.
+
 ## What remains
 
 A hung leader is noticed after 2 s, and an election and a write on two slow disks take up to six syncs more.

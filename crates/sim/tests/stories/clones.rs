@@ -245,6 +245,36 @@ fn nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win() {
     }
 }
 
+/// C was handed the shard and cut off before it could ask for votes, so it is still a candidate when A returns.
+#[test]
+fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
+    for seed in 0..20 {
+        let sim = &mut Sim::new(Seed(seed), Shape { sync_time: ms(10), ..Shape::plain(3, 1) });
+        let [c, ..] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(c));
+        sim.run_for(secs(5));
+        let a = sim.leader(ROOM).unwrap();
+        let b = sim.nodes().into_iter().find(|it| ![a, c].contains(it)).unwrap();
+        let term = |sim: &Sim, node| Some(sim.host(node)?.shard_report(ROOM)?.term);
+        let before = term(sim, a);
+        sim.heal(&absence);
+        assert!(sim.run_until(ms(1), secs(20), |sim| term(sim, c) > before));
+        let [from_a, from_b] = [a, b].map(|it| sim.inject(Fault::partition(&[it], &[c])));
+        // A has given up on the handover by then, but has not missed C.
+        sim.run_for(ms(560));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        [a, b].into_iter().for_each(|node| reset(sim, node, c));
+        sim.run_for(secs(1));
+        [from_a, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(5));
+        sim.heal(&from_b);
+        sim.run_for(secs(5));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
+}
+
 fn the_holder_is_deaf_for(time: Duration) {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let cut = sim.inject(sim.isolation(c));
