@@ -121,14 +121,11 @@
 - [A node that kept crashing spoiled every election of two slow ones](bug-crashing-node-spoiled-elections.md)
 - [A stalled leader was kept while one follower's disk was slow](bug-stalled-leader-kept-beside-a-slow-disk.md)
 - [On a slow disk, commits waited for new segments of the log](bug-commits-waited-for-new-segments.md)
-- [A leader with slow reads keeps leading if both its followers are leaving (open)](bug-slow-leader-stayed-beside-leaving-followers.md)
-- [A node that wakes after another has restarted can cause an election (open)](bug-woken-witness-caused-an-election.md)
 - [A group that had just grown needed its old voters after a crash](bug-grown-group-forgot-its-third-voter.md)
 - [`recover` waited for ever for a copy of an earlier life](bug-recover-counted-a-copy-of-an-earlier-life.md)
 - [A leader with slow reads kept leading if both its followers were leaving](bug-slow-leader-stayed-beside-leaving-followers.md)
 - [A leader whose disk ailed kept its shard, or won it back](bug-ailing-leader-came-back.md)
 - [A node that wakes after another has restarted could cause an election](bug-woken-witness-caused-an-election.md)
-- [A group that has just grown can need its old voters after a crash (open)](bug-grown-group-forgot-its-third-voter.md)
 
 ## Earlier ones
 
