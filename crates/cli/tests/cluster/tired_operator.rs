@@ -18,6 +18,8 @@ struct Operator {
     /// The nodes that have been started, and not removed.
     machines: Vec<usize>,
     unused: std::ops::Range<usize>,
+    /// The nodes that were down when the cluster was last in order.
+    dead_seats: Vec<u32>,
 }
 
 impl Operator {
@@ -86,13 +88,21 @@ impl Operator {
     async fn disorder(&mut self) -> Option<String> {
         self.machines.retain(|&node| self.cluster.is_running(node));
         let status = self.cluster.status().await;
-        // A shard needs three nodes that stay, and the cluster can only ask for more.
-        let leaving = status.nodes.iter().filter(|it| it.up && it.state == "leaving").count();
-        if self.machines.len() < 3 + leaving {
-            self.add_machine();
-        }
         let addrs: Vec<_> = self.machines.iter().map(|&node| self.cluster.addr(node)).collect();
         let (up, down): (Vec<_>, Vec<_>) = status.nodes.iter().partition(|node| node.up);
+        // A decommission may have counted on a second seat that has died since, as below. The cluster can
+        // then only ask for a machine. With no such seat, it should have refused.
+        let leaving = up.iter().filter(|it| it.state == "leaving").count();
+        let died = down.iter().filter(|it| {
+            !["leaving", "removed"].contains(&&*it.state)
+                && !addrs.contains(&it.addr)
+                && !self.dead_seats.contains(&it.id)
+        });
+        let lacking = (3 + leaving).saturating_sub(addrs.len());
+        if addrs.len() < 3 || (1..=died.count()).contains(&lacking) {
+            self.add_machine();
+            return Some("too few machines stay".into());
+        }
         let is_in_order = status.leaderless + status.under_replicated + status.moving == 0
             && status.directory_leader.is_some()
             && up.len() == addrs.len()
@@ -100,6 +110,9 @@ impl Operator {
             && up.iter().all(|it| it.replicas == it.target_replicas && it.quarantined_replicas == 0)
             // A machine that took a second seat, and then got its removed volume back, leaves that seat dead.
             && down.iter().all(|node| !addrs.contains(&node.addr) && node.target_replicas == 0);
+        if is_in_order {
+            self.dead_seats = down.iter().map(|node| node.id).collect();
+        }
         (!is_in_order).then(|| format!("{status:?}"))
     }
 
@@ -133,7 +146,7 @@ async fn mistakes_in_a_row_lose_nothing_and_the_cluster_puts_itself_right() {
         cluster.found(founders, 12).await;
         let load = Load::start(&cluster, 100).await;
         let (machines, unused) = ((0..founders).collect(), founders..cluster.nodes().end);
-        let mut operator = Operator { cluster, rng, machines, unused };
+        let mut operator = Operator { cluster, rng, machines, unused, dead_seats: Vec::new() };
         for _ in 0..NIGHTS {
             let unlucky = operator.some_machines(1)[0];
             for _ in 0..MISTAKES_A_NIGHT {
