@@ -12,10 +12,12 @@ use flotilla_types::{BatchNo, Now, ShardId};
 use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 
 use crate::checkpoint::Checkpointer;
-use crate::entries::{Entries, LogSpan};
+use crate::entries::{Entries, EntryId, LogSpan};
 use crate::format::record::{
-    CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
+    CHECKPOINTED, Image, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY,
+    decode_lenders,
 };
+use crate::format::run::Run;
 use crate::format::{LANES, lane_of, sections};
 use crate::host::Recovered;
 use crate::lane::{Grave, Lane};
@@ -63,6 +65,8 @@ pub struct Recovery {
 pub(crate) struct LaneReplay {
     /// With whether replay has changed it.
     pub shards: Map<ShardId, (Saved, bool)>,
+    /// The committed entries that a rebase took out of a log, and that no checkpoint has the effects of.
+    emptied: Map<ShardId, (EntryId, Run)>,
     sections: Vec<(BatchNo, Bytes)>,
     /// One past the highest slot that the log mentions.
     next_slot: u32,
@@ -182,7 +186,7 @@ impl Recovery {
             return Err(error);
         }
         let mut lanes = Vec::new();
-        for replayed in self.lanes {
+        for mut replayed in self.lanes {
             self.node.next_slot.0 = self.node.next_slot.0.max(replayed.next_slot);
             let mut lane = Lane::default();
             for (shard, (Saved { serial, as_of, image }, changed)) in replayed.shards {
@@ -196,6 +200,9 @@ impl Recovery {
                 image.log_only.and_then(|it| self.states.remove(&it.tail));
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
+                if let Some((previous, entries)) = replayed.emptied.remove(&shard) {
+                    replica.recover_into_gap(previous, entries.as_slice());
+                }
                 replica.check_life(self.me.life);
                 if self.suspicion.is_some() && !replica.is_quarantined() {
                     replica.rejoin_strictly();
@@ -254,6 +261,7 @@ impl LaneReplay {
         let as_of = log.current;
         if let Record::Start(image) = record {
             self.next_slot = self.next_slot.max(image.slot.0.saturating_add(1));
+            self.emptied.remove(&shard);
             self.shards.insert(shard, (Saved { serial, as_of, image: Some(*image) }, true));
             return Ok(());
         }
@@ -275,6 +283,9 @@ impl LaneReplay {
                 (image.log_only, image.slot) = (Some(image.as_log_only().refilled(applied)), slot);
             }
             Record::Rebased(base, membership) => {
+                if image.log_only.is_none() {
+                    self.emptied.insert(shard, committed_since_saved(image, base));
+                }
                 image.log_only = Some(image.as_log_only().rebased(base));
                 (image.commit, image.entries) = (base.index, Entries::new(base));
                 image.membership = *membership;
@@ -291,4 +302,13 @@ impl LaneReplay {
         }
         Ok(())
     }
+}
+
+/// The entries that are known to be committed once `base` is, and the one before them.
+fn committed_since_saved(image: &Image, base: EntryId) -> (EntryId, Run) {
+    let (saved, last) = (image.entries.applied_id(), image.entries.last_id());
+    // One leader wrote both, so the log that has the base has all of this one.
+    let leads_to_base = last.term == base.term && last.index < base.index;
+    let commit = if leads_to_base { last.index } else { image.commit.max(saved.index) };
+    (saved, image.entries.range(saved.index.next()..commit.next()).iter().collect())
 }

@@ -36,6 +36,8 @@ pub struct Gap {
     /// The last that it has taken.
     taken: EntryId,
     given_up_for: Option<StopReason>,
+    /// Some of them are from its own WAL, after a restart.
+    is_recovered: bool,
 }
 
 impl Gap {
@@ -73,6 +75,19 @@ impl Replica {
         gap.unapplied.push_back(new.iter().collect());
     }
 
+    /// After a restart its state is the one last saved. These committed entries came between that and
+    /// its rebase, and a rescue may find them nowhere else.
+    pub fn recover_into_gap(&mut self, previous: EntryId, entries: Run<&[u8]>) {
+        self.take_into_gap(previous, entries);
+        if let Some(stopped) = &mut self.stopped {
+            stopped.gap.is_recovered = !stopped.gap.unapplied.is_empty();
+        }
+    }
+
+    pub(super) fn is_recovering_gap(&self) -> bool {
+        self.stopped.as_ref().is_some_and(|it| it.gap.is_recovered)
+    }
+
     pub(super) fn can_apply_gap(&self, env: &Env) -> bool {
         self.stopped.as_ref().is_some_and(|it| !it.gap.unapplied.is_empty())
             && !self.fetching
@@ -98,6 +113,9 @@ impl Replica {
                     gap.unapplied.push_front(rest);
                 }
             }
+            // A rescue needs the state on disk.
+            out.awaits_checkpoint |=
+                gap.unapplied.is_empty() && std::mem::take(&mut gap.is_recovered);
         }
         // Rule 7. Until a checkpoint has saved the state, a crash would open the gap again.
         if self.has_applied_gap() && self.state.is_stored() {

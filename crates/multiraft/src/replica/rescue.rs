@@ -53,7 +53,7 @@ impl Replica {
         }
         if self.lacks_state() {
             // The record of either way out says that the state is durable.
-            if !self.state.is_stored() {
+            if !self.state.is_stored() || self.is_recovering_gap() {
                 return;
             }
             self.close(env, out);

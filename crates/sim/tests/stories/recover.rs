@@ -627,6 +627,45 @@ fn a_copy_from_before_its_own_salvage_does_not_keep_a_shard_from_being_recovered
     });
 }
 
+/// No checkpoint has saved "before", and the rebase has emptied the log that had it.
+#[test]
+fn a_log_only_voter_that_restarts_keeps_what_its_wal_has_from_before_its_rebase() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, _) = become_log_only(sim, "in a sound batch");
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// Its log does not say that the last entry of the earlier leader was committed.
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn it_keeps_the_last_entry_of_an_earlier_leader_too() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [leader, _, last] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        let cut = sim.inject(sim.isolation(last));
+        let absence = sim.inject(Fault::Kill(leader));
+        sim.heal(&absence);
+        sim.run_for(secs(3));
+        let leader = sim.leader(ROOM).unwrap();
+        let third = sim.nodes().into_iter().find(|it| ![leader, last].contains(it)).unwrap();
+        sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+        skip_to_the_leader(sim, last, cut, third);
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+fn restart_and_recover_alone(sim: &mut Sim, last: NodeId) {
+    sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+    for node in sim.nodes() {
+        sim.inject(if node == last { Fault::PowerLoss(node) } else { Fault::Wipe(node) });
+    }
+    recover(sim);
+}
+
 fn with_rare_checkpoints() -> Shape {
     let mut shape = Shape::plain(3, 2).with_checkpoints_of(1 << 20);
     shape.config.checkpoint_interval = secs(600);
@@ -647,6 +686,11 @@ fn become_log_only(sim: &mut Sim, text: &str) -> (NodeId, Fault) {
     let slow = sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
     let cut = sim.inject(sim.isolation(last));
     sim.run_for(secs(2));
+    skip_to_the_leader(sim, last, cut, third);
+    (last, slow)
+}
+
+fn skip_to_the_leader(sim: &mut Sim, last: NodeId, cut: Fault, third: NodeId) {
     // More than the others' WALs hold.
     for _ in 0..100 {
         let put = Mutation::Put { key: "key".into(), value: vec![7; 100_000].into() };
@@ -657,7 +701,6 @@ fn become_log_only(sim: &mut Sim, text: &str) -> (NodeId, Fault) {
     sim.heal(&cut);
     append(sim, ROOM, "in its tail");
     assert!(report(sim, last).log_only.is_some());
-    (last, slow)
 }
 
 fn refill_and_recover(sim: &mut Sim, last: NodeId, slow: Fault) {
