@@ -14,12 +14,12 @@ Below 430 MiB of `memory` the cache is larger, at the expense of indexes: twice 
 
 **Test.** `scans_that_follow_on_from_each_other_read_little_twice_though_there_are_many_runs`, in the engine. Without the fix it reads 669 MB for 16.
 
-**Runs.** "Busy" is 20 cores with 170 to 360 threads waiting for them, where the simulated drives are starved too.
+**Runs.** "Busy" is 20 cores with 160 to 400 threads waiting for them, where the simulated drives are starved too.
 
 | | Before | After |
 |---|---|---|
 | 12 shards, on four idle cores | Not whole after 90 s, in one run | Whole after 32 and 22 s. The clients had written 210 MiB, and 318 in the run before |
-| 12 shards, busy | Not whole after 90 s, in two runs | Not whole after 90 s, in one run. It was 7 s after the load had ended and a node restarted |
+| 12 shards, busy | Not whole after 90 s, in two runs | The same, in two runs. The checks then stopped a node, and shards that needed it waited 9 and 14 s |
 | 400 shards (`-heals-late`), busy | Not whole after 60 s, in three runs | Passed twice |
 
 An earlier form, with a third as much for each scan and no larger cache, failed the second, and the third in one run of two.

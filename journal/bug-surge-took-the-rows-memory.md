@@ -17,6 +17,25 @@ it believes is gone. A process that had returned half of each of 128 huge pages 
 On a newly founded node with 40,000 replicas that left 42 MiB in huge ones, where there had been 350. All together had [saved about 5% of the CPU](scale.md#stalls-at-checkpoints-were-huge-pages).
 At 20,000 writes/s, in two short runs each, the CPU was the same. The peak was not measured.
 
-**What is not shown.** That run, at 40,000 writes/s on one core a node, still refused 14,000 requests between 40 and 130 s after its surge, on a machine that was otherwise busy.
+**On full cores.** That run, at 40,000 writes/s on one core a node, still refused 14,000 requests between 40 and 130 s after its surge, on a machine that was otherwise busy.
 An hour at 34,000 was stopped after 17 minutes, before its surge: other work shared its cores, refusals began after five minutes, and one node's rows fell to 48 MiB.
-So full cores still shrink the row cache. No hour with a surge has been run on idle cores.
+So full cores still shrink the row cache.
+
+## An hour with a surge
+
+At `03b29f0`: `chat-steady` with 3.5 million rooms and 16,000 shards, at 25,000 writes/s and as many reads. Each of three nodes had an idle core, `memory = "700 MiB"`, and its disk in memory. There was no cgroup.
+After 20 minutes a second client offered 80,000 more writes/s for 50 s. These are the first node's figures, in MiB, and all three's refusals.
+
+| Seconds | Share of its core | Rows | Engine's caches | All else | Refused |
+|---|---|---|---|---|---|
+| 1,200 | 0.61 | 217 | 52 | 351 | None until then |
+| 1,230 and 1,260 | 0.98, 0.93 | 135, 127 | 55, 57 | 446, 445 | 2.8 million |
+| 1,290 | 0.60 | 133 | 58 | 415 | None |
+| 3,600 | 0.62 | 133 | 96 | 415 | None since 1,260 |
+| 90 s after the load | 0.07 | 128 | 94 | 322 | |
+
+So refusals ended within 10 s of the surge, and did not return. No node took over 660 MiB. No answer was wrong, and none of 5,000 writes that were read back was lost.
+It was the only full run. One at 18,000 was stopped after three minutes, since it took only 0.4 of each core.
+
+The rows did not get back what the surge took: all else stayed about 60 MiB higher while the load ran, and the engine's caches grew with the data.
+The first client was refused 52,553 times. Its p99 was 56 ms over the hour and 10 s in its worst ten seconds, and its longest stall was 2.4 s. Its report does not say when, and it shared a core with the second client.
