@@ -11,3 +11,6 @@ Another power loss brought the header back. It named a later batch than the copy
 expects the batch of the segment's first intact group, so nothing can be missing before it. What is written has not changed.
 
 **Test.** `a_torn_write_where_the_slots_would_be_is_no_damage_though_wiping_it_has_failed`.
+
+**A salvage stumbled on it too,** if the segment before was gone. It went on from the batch that the header named, and so passed over the copy behind it.
+It now takes no number from a torn write in a slot. Test: `nor_does_it_hide_the_copy_behind_it_from_a_salvage`.

@@ -9,6 +9,7 @@ use flotilla_types::BatchNo;
 
 use crate::cursor::Scan;
 use crate::format::PAGE;
+use crate::parity::PAST_SLOTS;
 use crate::segment::{self, Segment};
 use crate::{DIRECTORY, OpenError};
 
@@ -37,6 +38,11 @@ pub fn salvage(
         };
         while let Some(group) = scan.next_group()? {
             if group.header.first > expected {
+                // An older log may have left a torn write in a slot, ahead of the copy of what preceded it.
+                if group.batches.is_none() && group.offset < PAST_SLOTS {
+                    is_stuck = true;
+                    continue;
+                }
                 (expected, is_all) = (group.header.first, false);
             }
             if group.header.first == expected {

@@ -188,26 +188,42 @@ fn a_log_whose_groups_begin_where_the_slots_would_be_is_continued_without_them()
 }
 
 /// Recovery wipes that header, and puts its copy of the last group further on in the same segment.
+fn after_a_failed_wipe(seed: u64) -> Arc<SimDisk> {
+    let disk = new_disk(seed);
+    write(&mut open(&disk, LEAST, 1).unwrap().0, 30_000).unwrap();
+    // As an earlier version would have begun batch 2, in the next segment.
+    let (path, mut salt) = ("wal/000000000002.log", [0; 8]);
+    disk.open(path).unwrap().read_at(SIZE_FIELD as u64 - 8, &mut salt).unwrap();
+    let fields = [2u64, 20_000, 0].map(u64::to_le_bytes).concat();
+    let group_seed = u64::from_le_bytes(salt).wrapping_add(PAGE);
+    let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, group_seed);
+    overwrite(&disk, path, PAGE, &[&checksum.to_le_bytes(), &fields[..]].concat());
+
+    disk.fail_after(3);
+    assert!(open(&disk, LEAST, 1).is_err());
+    open(&disk, LEAST, 1).unwrap();
+    disk.power_loss();
+    disk
+}
+
 #[test]
 fn a_torn_write_where_the_slots_would_be_is_no_damage_though_wiping_it_has_failed() {
     for seed in 0..20 {
-        let disk = new_disk(seed);
-        write(&mut open(&disk, LEAST, 1).unwrap().0, 30_000).unwrap();
-        // As an earlier version would have begun batch 2, in the next segment.
-        let (path, mut salt) = ("wal/000000000002.log", [0; 8]);
-        disk.open(path).unwrap().read_at(SIZE_FIELD as u64 - 8, &mut salt).unwrap();
-        let fields = [2u64, 20_000, 0].map(u64::to_le_bytes).concat();
-        let group_seed = u64::from_le_bytes(salt).wrapping_add(PAGE);
-        let checksum = xxhash_rust::xxh3::xxh3_64_with_seed(&fields, group_seed);
-        overwrite(&disk, path, PAGE, &[&checksum.to_le_bytes(), &fields[..]].concat());
-
-        disk.fail_after(3);
-        assert!(open(&disk, LEAST, 1).is_err());
-        open(&disk, LEAST, 1).unwrap();
-        disk.power_loss();
+        let disk = after_a_failed_wipe(seed);
         let (wal, replayed) = open(&disk, LEAST, 1).unwrap();
         assert!(replayed == batches([1], 30_000));
         assert!(wal.reader().read(BatchNo(1), 1).unwrap() == replayed);
+    }
+}
+
+#[test]
+fn nor_does_it_hide_the_copy_behind_it_from_a_salvage() {
+    for seed in 0..20 {
+        let disk = after_a_failed_wipe(seed);
+        disk.remove("wal/000000000001.log").unwrap();
+        let mut salvaged = Vec::new();
+        salvage(&*disk, BatchNo(1), |no, batch| salvaged.push((no, batch))).unwrap();
+        assert!(salvaged == batches([1], 30_000), "seed {seed}");
     }
 }
 
