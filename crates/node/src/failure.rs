@@ -40,11 +40,11 @@ pub enum Failure {
     Control(#[from] ControlError),
     #[error("cannot open the state engine: {0}")]
     OpenEngine(EngineError),
-    #[error("cannot open the shared log: {0}")]
+    #[error(transparent)]
     OpenLog(#[from] OpenError),
     #[error("cannot recover: {0}")]
     Recovery(#[from] RecoveryError),
-    #[error("cannot write the shared log: {0}")]
+    #[error(transparent)]
     WriteLog(#[from] flotilla_wal::WriteError),
     #[error("a read from the state engine failed: {0}")]
     Lookup(EngineError),
