@@ -142,9 +142,26 @@ fn skew(lead_ms: i64) -> Option<String> {
 }
 
 fn catch_up(progress: &CatchUp) -> String {
+    // A sender goes by what a shard takes on its disk, which a compressible one outlasts.
+    if progress.bytes_left == 0 {
+        let rate = ByteSize(progress.bytes_per_s);
+        return format!("catching up: {} shards at {rate}/s", progress.shards_left);
+    }
     let left =
         format!("catching up: {} shards, {}", progress.shards_left, ByteSize(progress.bytes_left));
     let Some(seconds) = progress.seconds_left else { return left };
     let time = humantime::format_duration(Duration::from_secs(seconds));
     format!("{left} at {}/s, about {time} left", ByteSize(progress.bytes_per_s))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_catch_up_that_has_outlasted_its_estimate_is_not_said_to_have_nothing_left() {
+        let progress =
+            CatchUp { shards_left: 2, bytes_left: 0, bytes_per_s: 100, seconds_left: Some(0) };
+        assert_eq!(catch_up(&progress), "catching up: 2 shards at 100 B/s");
+    }
 }
