@@ -261,7 +261,7 @@
 | A compaction changed the newest view in place. A snapshot that resumed after a pack missed the records that had since been joined into it, so a refilled replica or a backup silently lacked them | The differential test against RocksDB, once in 2,000 rounds | `runs::a_snapshot_misses_no_record_when_a_compaction_joins_packs_between_its_chunks` |
 | After a restart of its leader, or a change of leader, a follower that had been away for seconds was sent snapshots, though the WAL was far under its cap | An independent check, with real processes | The stories in `catch_up` |
 | A node that led a shard again took the answer to a message of its earlier term to mean that the follower's log was empty, and sent it a snapshot | By reading, after one needless snapshot in a fault run | `an_answer_to_an_append_of_an_earlier_term_says_nothing_of_a_followers_log` |
-| Scrubs held all the background threads on a slow drive, so a refill stood still for 30 s and took over a minute. With threads of their own the same refill took 32 s, not 80 | The fault runs, seed 8843701 of `old-blocks`, with 400 shards, small checkpoints and a second load | None. The simulator has no pools of threads, and with real nodes it takes that load for minutes |
+| Scrubs held all the background threads on a slow drive, so a refill stood still for 30 s and took over a minute. With threads of their own the same refill took 32 s, not 80 | The fault runs, seed 8843701 of `old-blocks`, with 400 shards, small checkpoints and a second load | `catch_up::a_refill_does_not_wait_behind_scrubs`, in which the simulator gives each kind of job four threads, as a node does |
 | The Go client hung up on a node after 400 ms and never had a call forwarded, so a cut, a stutter or a large value stalled it without end | Reviews, and [the clients' faults](client-faults.md) | `cut-from-one`, `stutter`, `slow-link` |
 | On a slow link every client took a large call for silence and sent it again, so that it never arrived | The clients' faults | `large-batch`, `crawling-link` |
 | The Rust and Go clients could not use a node that held no replica of the shard, nor the address that they were given | A review, and the clients' faults | `port-forward`, `cut-from-most` |
@@ -288,7 +288,7 @@
 | A leader that had stepped down for its slow links kept its reads waiting, so it refused all requests as overloaded, and clients stayed with it for 10 s | The drill `link-1-mbit` | `overload::a_leader_that_steps_down_for_its_links_lets_go_of_its_requests` |
 | The Rust client's followers waited up to 7 s on a lossy link, on a connection of their own that no ping watched | The clients' faults | `lossy-node` |
 | Each replica in a bad block was stopped again by the checkpoint that refilled it, and stayed log-only for 10 s until a second snapshot | The log of a failed cluster test | `damage::one_bad_block_costs_only_its_own_shards_and_no_restart` |
-| A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same |
+| A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same, and `after_a_very_slow_sync_the_next_waits_for_what_peers_send_in_reply` in `crates/node` |
 | A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |
 | A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | `progress::a_transfer_by_choice_does_not_wait_for_the_backlog_of_a_leader_with_slow_reads` |
 | **Open.** A second power loss while a node is behind stalls 40,000 shards for 5.5 to 7.1 s, as the survivor elects and rebases them all | The independent check at `9630443`, on three machines at 50,000 writes/s | None of its own. `pause-as-another-returns` in `make known-stalls` is the nearest, with a pause for the power loss |

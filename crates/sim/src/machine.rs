@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use flotilla_disk::SimDisk;
 use flotilla_multiraft::{
-    Counters, Host, Identity, Input, OneCore, Recovery, RecoveryError, inspect,
+    Counters, Host, Identity, Input, JobKind, OneCore, Recovery, RecoveryError, inspect,
 };
 use flotilla_placement::ClusterMap;
 use flotilla_shard::Engine;
@@ -187,6 +187,8 @@ pub(crate) struct Process {
     pub rests_until: Moment,
     /// When it exits at the latest, after SIGTERM.
     pub retire_by: Option<Moment>,
+    /// When each thread for jobs is free again, if their number is limited.
+    pub job_threads: Vec<(JobKind, Moment)>,
     pub links: BTreeMap<NodeId, Session>,
     /// Every session that it has had. Their Bulk frames may still arrive.
     pub sessions: BTreeSet<Session>,
@@ -268,6 +270,7 @@ impl Sim {
             turn_at: Moment::NEVER,
             rests_until: started,
             retire_by: None,
+            job_threads: Vec::new(),
             links: BTreeMap::new(),
             sessions: BTreeSet::new(),
             pending: BTreeMap::new(),

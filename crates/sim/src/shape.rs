@@ -37,6 +37,8 @@ pub struct Shape {
     pub sync_time: Duration,
     /// The longest that a job or a lookup waits to run, and then to report.
     pub job_time: Duration,
+    /// How many jobs of one kind a node runs at once, if that is limited.
+    pub job_threads: Option<usize>,
     pub checkpoint_time: Duration,
     /// The longest that an input waits for a turn.
     pub turn_time: Duration,
@@ -77,6 +79,7 @@ impl Shape {
             link_timeouts: 0.0,
             sync_time: ms(2),
             job_time: ms(5),
+            job_threads: None,
             checkpoint_time: ms(5),
             turn_time: us(200),
             cpu_share: 0.0,
@@ -164,6 +167,7 @@ impl Shape {
             link_timeouts: dice.pick(&[0.0, 0.02, 0.3]),
             sync_time: dice.span(us(200), ms(30)),
             job_time: dice.span(us(100), ms(60)),
+            job_threads: None,
             checkpoint_time: dice.span(ms(1), ms(400)),
             turn_time: dice.span(us(20), ms(5)),
             cpu_share: dice.pick(&[0.0, 0.9]),

@@ -1,6 +1,7 @@
 //! A node's log thread and job threads: both finish late, and either may meet a failing disk.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_disk::SimDisk;
@@ -151,7 +152,23 @@ impl Sim {
         };
         let delay = self.dice.span(shortest, machine.slow_disk.unwrap_or(longest));
         let delay = self.slow_checkpoint_time(node).filter(|_| is_checkpoint).unwrap_or(delay);
-        self.plan(node, delay, ProcessEvent::Job(job));
+        let wait = self.take_thread(node, job.kind(), delay);
+        self.plan(node, wait + delay, ProcessEvent::Job(job));
+    }
+
+    /// Books a thread for `time`, and returns how long the job must wait for it.
+    fn take_thread(&mut self, node: NodeId, kind: JobKind, time: Duration) -> Duration {
+        let Some(limit) = self.shape.job_threads else { return Duration::ZERO };
+        let now = self.now();
+        let threads = &mut self.machines[node].running().job_threads;
+        if threads.iter().filter(|it| it.0 == kind).count() < limit {
+            threads.push((kind, now));
+        }
+        let of_its_kind = threads.iter_mut().filter(|it| it.0 == kind).map(|it| &mut it.1);
+        let free_at = of_its_kind.min().expect("there is a thread");
+        let begins = now.max(*free_at);
+        *free_at = begins + time;
+        begins - now
     }
 
     pub(crate) fn run_job(&mut self, node: NodeId, job: Job) {

@@ -145,3 +145,79 @@ impl LogThread {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io;
+
+    use flotilla_disk::{File, SimDisk, SyncTurns};
+    use flotilla_shard::MemEngine;
+    use flotilla_witness::Custody;
+    use parking_lot::Mutex;
+
+    use super::*;
+
+    /// The WAL's next sync waits this long for its turn.
+    #[derive(Debug)]
+    struct SlowDisk(SimDisk, Mutex<Duration>);
+
+    impl Disk for SlowDisk {
+        fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.create(path)
+        }
+        fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open(path)
+        }
+        fn open_direct(&self, path: &str) -> io::Result<Arc<dyn File>> {
+            self.0.open_direct(path)
+        }
+        fn create_dir(&self, path: &str) -> io::Result<()> {
+            self.0.create_dir(path)
+        }
+        fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+            self.0.rename(from, to)
+        }
+        fn remove(&self, path: &str) -> io::Result<()> {
+            self.0.remove(path)
+        }
+        fn list(&self, dir: &str) -> io::Result<Vec<String>> {
+            self.0.list(dir)
+        }
+        fn sync_dir(&self, dir: &str) -> io::Result<()> {
+            self.0.sync_dir(dir)
+        }
+        fn free_bytes(&self) -> io::Result<u64> {
+            self.0.free_bytes()
+        }
+        fn salt(&self) -> u64 {
+            self.0.salt()
+        }
+        fn sync_turns(&self) -> Option<&SyncTurns> {
+            std::thread::sleep(std::mem::take(&mut self.1.lock()));
+            None
+        }
+    }
+
+    /// Or else each step of a failover just misses a sync, and takes two.
+    #[test]
+    fn after_a_very_slow_sync_the_next_waits_for_what_peers_send_in_reply() {
+        let disk = Arc::new(SlowDisk(SimDisk::new(0), Mutex::default()));
+        let (_, stamps) = Custody::open(disk.clone(), &[], &Default::default()).unwrap();
+        let wal = Wal::open(disk.clone(), Default::default(), BatchNo(1), BatchNo(0), |_, _| {});
+        let poll = mio::Poll::new().unwrap();
+        let mut thread = LogThread {
+            wal: wal.unwrap(),
+            stamps,
+            outside: None,
+            disk: disk.clone(),
+            engine: Arc::new(MemEngine::new()),
+            scheduler: Arc::default(),
+            host: Arc::new(HostHandle::new(poll.registry(), Arc::default()).unwrap()),
+            metrics: Arc::default(),
+        };
+        let (sync, began) = (Duration::from_millis(1200), Instant::now());
+        *disk.1.lock() = sync;
+        thread.commit([Order::Append(vec![(BatchNo(1), vec!["vote".into()])])].into_iter());
+        assert!(began.elapsed() >= sync + sync / 32);
+    }
+}

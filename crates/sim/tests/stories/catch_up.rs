@@ -281,3 +281,18 @@ fn a_busy_shard_that_the_log_outruns_is_refilled_after_a_recovery_too() {
     assert!(is_whole, "{:?}", sim.replicas(ROOM).map(|(_, it)| it.voters).collect::<Vec<_>>());
     sim.finish();
 }
+
+/// Scrubs fall due faster than the slow drives can read for them.
+#[test]
+fn a_refill_does_not_wait_behind_scrubs() {
+    let mut shape = Shape::plain(3, 100).with_checkpoints_of(1 << 20);
+    (shape.job_threads, shape.config.scrub_interval) = (Some(4), Some(secs(2)));
+    let mut sim = Sim::new(Seed(0), shape);
+    let [leader, other, emptied] = cast(&sim, ROOM);
+    _ = [leader, other].map(|node| sim.inject(Fault::SlowReads(node, ms(500))));
+    sim.run_for(secs(10));
+    let loss = sim.inject(Fault::Wipe(emptied));
+    sim.heal(&loss);
+    let is_refilled = |sim: &mut Sim| sim.coverage().count(Rare::SnapshotInstalled) >= 100;
+    assert!(sim.run_until(ms(100), secs(5), is_refilled));
+}
