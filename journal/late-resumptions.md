@@ -11,3 +11,14 @@ The runs that first showed each were repeated. No code was changed for them.
 
 In the last, silence took 0.8 s to notice, and the survivor then needed 2.6 s for 20,000 elections. A shard whose follower is behind also waits up to 2 s for its rebase.
 Together those can pass 5 s. Counting that wait from the silence would bound it, but would rebase more shards at the worst moment, and was not tried.
+
+## In the simulator
+
+The simulator charges no time for work, so these faults alone do not make it late. We left a node behind, then paused a second or cut its power, then cut the power of all
+and kept one away, and then restarted each in turn. With 30, 1,000 and 4,000 shards, and catch-ups quick, slow or stuck, no shard waited over 2.4 s, in about 330 runs.
+
+`late_resumptions::so_does_one_that_is_both` is therefore a scale model. It has few shards, the 2 s that a node with many waits before a rebase, and a survivor that
+stands still for the 2.6 s that its elections were measured to take. Writes resume after between 5.5 and 5.9 s, and in time if either delay is left out.
+Counting the wait from the silence would make it pass. Quicker elections would not, until their figure in the story is changed.
+
+No such model can be made of the late power loss and rolling restart, since it is not known where their time went.

@@ -12,6 +12,7 @@ mod disks;
 mod failover;
 mod fast_path;
 mod known_stalls;
+mod late_resumptions;
 mod log_only;
 mod max_ages;
 mod membership;
