@@ -7,7 +7,7 @@ use super::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
 use crate::entries::EntryId;
 use crate::env::Env;
-use crate::format::frame::LiveHeader;
+use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
 use crate::format::run::{Entry, EntryKind};
@@ -193,4 +193,24 @@ fn a_replica_that_fetches_two_changes_of_membership_learns_that_the_first_is_com
     hear(lender, Body::Lent { previous, commit: previous.index.next(), entries });
     assert_eq!(voter.consensus.last().index, previous.index + 2);
     assert_eq!(voter.membership, grown);
+}
+
+/// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.
+#[test]
+fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
+    let (host, shard, out) = (empty_host(), ShardId(0), &mut Outbox::default());
+    let (env, membership, term) = (&host.env(), three_voters(), Term(2));
+    let mut follower = Replica::found(shard, membership.clone(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| membership.members[member].id);
+    let entry = Entry { term, kind: EntryKind::Command, data: &[] };
+    let (previous, entries) = (follower.consensus.last(), std::iter::repeat_n(entry, 4).collect());
+    let body =
+        Body::Append { previous, commit: previous.index, replicated: LogIndex::ZERO, entries };
+    follower.consensus.step(Message { from, to, term, body });
+
+    let applied = EntryId { term, index: LogIndex(3) };
+    let header = SnapshotHeader { shard, from, to, term, applied, membership };
+    assert!(!follower.is_superseded_by(&header));
+    let refilled = Replica::from_snapshot(&header, Shard::new(Slot(1)), Some(&follower), env, out);
+    assert_eq!(refilled.consensus.last(), EntryId { term, index: LogIndex(5) });
 }
