@@ -38,16 +38,23 @@ simulate() {
     target/release/flotilla-sim run --seeds "$seeds" --threads "$threads" "$@" >run.log 2>/dev/null
 }
 
+# Cargo's flag for the one program that holds a test, so that a package's others are not built for each bug.
+program_of() {
+    local folder=${1#flotilla-}
+    grep -rlE "fn \w*${2##*:}" "crates/${folder/flotilla/cli}" --include='*.rs' |
+        sed -E 's|^crates/[^/]+/tests/([^/.]+).*|--test=\1|; s|^crates/.*|--lib|' | sort -u
+}
+
 run_test() {
     local -x FLOTILLA_BIN=$CARGO_TARGET_DIR/release/flotilla
     case $1 in
     clients/*) build build --package flotilla ;;
-    *) build test --package "$1" --no-run ;;
+    *) build test --package "$1" $(program_of "$@") --no-run ;;
     esac
     case $1 in
     clients/go) go -C "$1" test -count 1 -run "^$2\$" . ;;
     clients/python) PYTHONPATH=$1 "$python" -B -m unittest discover "$1/tests" -k "$2" ;;
-    *) cargo test --release --package "$1" -- "$2" ;;
+    *) cargo test --release --package "$1" $(program_of "$@") -- "$2" ;;
     esac >run.log 2>&1
 }
 
