@@ -1,10 +1,13 @@
 //! Takes a backup. A shard whose copy is interrupted is copied again, from a later moment.
 
+use std::collections::BTreeMap;
 use std::fs::{File, TryLockError};
 use std::path::Path;
+use std::sync::Arc;
 
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_proto::v1::{ExportRequest, MaxAgesReply};
+use flotilla_shard::max_ages_of_chunk;
 use flotilla_types::{Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
 use tonic::Status;
 
@@ -21,6 +24,8 @@ struct Copied {
     tokens: TokenRange,
     summary: Summary,
     epoch: Epoch,
+    /// Those that the shard went by at that moment.
+    max_ages: Arc<MaxAgeRules>,
 }
 
 /// `directory` must be empty or absent. After an error it holds nothing that can be restored.
@@ -37,9 +42,13 @@ pub async fn back_up(directory: &Path, settings: &Settings<'_>) -> Result<Manife
     let copy = async |shard| copy_shard(&leaders, shard, directory, &meter).await;
     let copies = for_each_shard(count, SHARDS_AT_ONCE, copy).await?;
     let epoch = copies.iter().map(|copy| copy.epoch).max().unwrap_or_default();
+    let mut lists =
+        BTreeMap::from_iter(copies.iter().map(|it| (it.max_ages.version, &*it.max_ages)));
+    lists.insert(first_ages.version, &first_ages);
+    // A shard with an older list was about to take a new one.
+    let lists = lists.range(first_ages.version..).rev();
+    let max_ages = lists.fold(max_ages(settings).await?, |held, (_, it)| longer_ages(it, &held));
     let shards = copies.into_iter().map(|copy| (copy.tokens, copy.summary)).collect();
-    let max_ages = longer_ages(&first_ages, &max_ages(settings).await?);
-    max_ages.validate().or(Err(Error::MaxAgesChanged))?;
     let id = rand::random_range(1..=u64::MAX);
     let manifest = Manifest { id, cluster: leaders.cluster(), began, epoch, max_ages, shards };
     let manifest = Archive::verify_against(manifest, directory, settings.progress).await?.manifest;
@@ -72,6 +81,7 @@ async fn copy_shard(
         let request = leaders.request(ExportRequest { shard: shard.0 });
         let mut replies = promptly(node.export(request)).await?.into_inner();
         let mut file = ShardWriter::create(directory, shard).await?;
+        let mut max_ages = None;
         loop {
             let reply = promptly(replies.message()).await.map_err(Setback::Midway)?;
             let reply = reply
@@ -81,9 +91,11 @@ async fn copy_shard(
                 let epoch = epoch.map_err(|error| Error::Shard(shard, error.to_string()))?;
                 let tokens =
                     TokenRange { first: Token(reply.first_token), last: Token(reply.last_token) };
-                return Ok(Copied { tokens, summary: file.finish().await?, epoch });
+                let max_ages = max_ages.unwrap_or_default();
+                return Ok(Copied { tokens, summary: file.finish().await?, epoch, max_ages });
             }
             file.push(&reply.chunk).await?;
+            max_ages = max_ages.or_else(|| max_ages_of_chunk(&reply.chunk));
             meter.pace(reply.chunk.len()).await;
         }
     });

@@ -55,8 +55,6 @@ pub enum Error {
     Connect(#[from] ConnectError),
     #[error("cannot copy the maximum ages")]
     MaxAges(#[from] AdminError),
-    #[error("too many rules for maximum ages were replaced during the backup. Take another")]
-    MaxAgesChanged,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
     #[error("{} is not empty. Give each backup a new directory", .0.display())]

@@ -1,34 +1,50 @@
 //! Which rules a backup holds, if they were changed while it was taken.
 //!
-//! A log's own age is copied with its shard, at some moment in between. It may have been set after
-//! that, to spare the log from a new rule, or removed before, once a rule was raised. So neither list is safe.
+//! A log's own age is copied with its shard, and is safe only with the rules of that moment. It may have been set
+//! after that, to spare the log from a new rule, or removed before, once a rule was raised. So every list counts.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use flotilla_types::{MaxAgeRule, MaxAgeRules};
 
-/// Rules under which no log has a shorter age than under either list.
+/// Stands for no age. It is longer than any that a cluster can hold.
+const FOR_EVER: Duration = Duration::MAX;
+
+/// Rules within the limits, under which no log has a shorter age than under either list.
 pub(crate) fn longer_ages(first: &MaxAgeRules, last: &MaxAgeRules) -> MaxAgeRules {
-    let mut rules = last.rules.clone();
-    let is_removed = |old: &&MaxAgeRule| !last.rules.iter().any(|it| it.has_scope_of(old));
-    rules.extend(first.rules.iter().filter(is_removed).cloned());
-    let ages = rules.iter().map(|it| Some(longest_age(first, it)?.max(longest_age(last, it)?)));
-    let aged: Vec<_> = rules.iter().zip(ages).collect();
-    // Where a list has no age, a rule is needed only to win over another.
-    let is_needed = |rule| aged.iter().any(|&(other, age)| age.is_some() && yields(other, rule));
-    let kept = aged.iter().filter_map(|&(rule, age)| {
-        let max_age = age.or(is_needed(rule).then_some(Duration::MAX))?;
-        Some(MaxAgeRule { max_age, ..rule.clone() })
-    });
-    MaxAgeRules { version: last.version, rules: kept.collect() }
+    let mut both = last.clone();
+    for rule in &first.rules {
+        both.rules.push(rule.clone());
+        // Its scope is there already, or has no room. Then a wider rule takes its age.
+        if both.validate().is_err() {
+            both.rules.pop();
+        }
+    }
+    // Every log has the same rules as one of these. `None` is a name that no rule has.
+    let rules = || first.rules.iter().chain(&last.rules);
+    let prefixes = BTreeSet::from_iter(rules().map(|it| &it.prefix[..]));
+    let names = BTreeSet::from_iter(rules().map(|it| it.log.as_deref()).chain([None]));
+    let mut ages = vec![Duration::ZERO; both.rules.len()];
+    for log in prefixes.iter().flat_map(|&prefix| names.iter().map(move |&name| (prefix, name))) {
+        let age = |list| winner(list, log).map_or(FOR_EVER, |index| list.rules[index].max_age);
+        if let Some(index) = winner(&both, log) {
+            ages[index] = ages[index].max(age(first)).max(age(last));
+        }
+    }
+    let rules = both.rules.into_iter().zip(ages);
+    let rules = Vec::from_iter(rules.map(|(rule, max_age)| MaxAgeRule { max_age, ..rule }));
+    // A rule with no age is needed only to win over another.
+    let is_needed = |rule: &&_| rules.iter().any(|it| it.max_age != FOR_EVER && yields(it, rule));
+    MaxAgeRules { version: last.version, rules: rules.iter().filter(is_needed).cloned().collect() }
 }
 
-/// The longest that `list` gives any log of `scope` by no higher rule. `None` if it may give none.
-fn longest_age(list: &MaxAgeRules, scope: &MaxAgeRule) -> Option<Duration> {
-    let rules = list.rules.iter().filter(|rule| yields(rule, scope));
-    let covering = rules.clone().filter(|rule| rule.log.is_none() || rule.log == scope.log);
-    let lowest = covering.map(rank).max()?;
-    rules.filter(|rule| rank(rule) >= lowest).map(|rule| rule.max_age).max()
+/// The index of the rule that decides for a log.
+fn winner(list: &MaxAgeRules, (partition, name): (&[u8], Option<&[u8]>)) -> Option<usize> {
+    let rules = list.rules.iter().enumerate().filter(|(_, rule)| {
+        partition.starts_with(&rule.prefix) && (rule.log.is_none() || rule.log.as_deref() == name)
+    });
+    rules.max_by_key(|(_, rule)| rank(rule)).map(|(index, _)| index)
 }
 
 /// Whether `rule` is for some log of `other`, and does not win over it.
@@ -43,6 +59,8 @@ fn rank(rule: &MaxAgeRule) -> (usize, bool) {
 
 #[cfg(test)]
 mod tests {
+    use flotilla_types::limits::MAX_AGE_RULES;
+
     use super::*;
 
     const PREFIXES: [&str; 3] = ["", "a", "ab"];
@@ -77,6 +95,26 @@ mod tests {
             let both = longer_ages(first, last);
             for (partition, log) in PREFIXES.iter().flat_map(|it| [(it, "x"), (it, "y")]) {
                 let [first, last, both] = [first, last, &both].map(|it| age(it, partition, log));
+                assert!(both >= first.max(last));
+            }
+        }
+    }
+
+    #[test]
+    fn nor_does_one_whose_rule_finds_no_room() {
+        let lists = Vec::from_iter(every_list().into_iter().step_by(41));
+        for (first, last) in lists.iter().flat_map(|first| lists.iter().map(move |it| (first, it)))
+        {
+            let mut last = last.clone();
+            while last.rules.len() < MAX_AGE_RULES {
+                let (prefix, max_age) =
+                    (last.rules.len().to_string().into(), Duration::from_secs(1));
+                last.rules.push(MaxAgeRule { prefix, log: None, max_age });
+            }
+            let both = longer_ages(first, &last);
+            both.validate().unwrap();
+            for (partition, log) in PREFIXES.iter().flat_map(|it| [(it, "x"), (it, "y")]) {
+                let [first, last, both] = [first, &last, &both].map(|it| age(it, partition, log));
                 assert!(both >= first.max(last));
             }
         }

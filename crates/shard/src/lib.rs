@@ -57,7 +57,7 @@ pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;
-pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk};
+pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk, max_ages_of_chunk};
 pub use shard::Shard;
 pub use snapshot::SnapshotReader;
 pub use tail::TailSegment;

@@ -4,6 +4,8 @@
 //! serves nobody, and takes each chunk once and in order. Any step may therefore be repeated, or
 //! arrive late, and the outcome of each says how far the restore has come.
 
+use std::sync::Arc;
+
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Effect, Effects, Epoch, Error, MaxAgeRules, limits};
 
@@ -174,6 +176,11 @@ pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
         return Err(OUT_OF_ORDER);
     }
     chunk.check_entries()
+}
+
+/// The rules that the shard went by, if `chunk` is a sound first chunk.
+pub fn max_ages_of_chunk(chunk: &[u8]) -> Option<Arc<MaxAgeRules>> {
+    Some(open_chunk(chunk).ok()?.max_ages?.list)
 }
 
 /// Whatever else a restore requires of a chunk belongs here, so that a backup requires it too.

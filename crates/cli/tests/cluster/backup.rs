@@ -8,7 +8,7 @@ use flotilla_client::Client;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_types::{Mutation, RequestId, TokenMap, WallTime, Write, limits};
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 
 use crate::harness::{Cluster, Load, PATIENCE, eventually, flotilla, read_all, run};
@@ -221,6 +221,71 @@ async fn a_rule_that_is_set_during_a_backup_expires_no_log_that_was_spared_from_
         cluster.run("max-age --prefix other/ 1day").await.text();
         assert!(cluster.run("read room/legal messages").await.text().contains("kept"));
     }
+}
+
+#[tokio::test]
+async fn nor_does_a_rule_that_is_raised_and_lowered_again() {
+    let (old, (_parent, directory)) = (new_cluster(1, 9).await, new_directory());
+    let client = old.client().await;
+    let room_on = |shard| {
+        let mut rooms = (0..).map(|number| format!("room/{number}"));
+        rooms.find(|it| TokenMap::equal(9).shard_of(it.as_bytes()).0 == shard).unwrap()
+    };
+    // The last shard is copied only once one of the others has been.
+    for shard in 0..9 {
+        client.put(room_on(shard), "large", vec![0; 1 << 20]).await.unwrap();
+    }
+    let own_age = |age| format!("max-age {} messages {age}", room_on(8));
+    old.run(&own_age("10years")).await.text();
+    old.run("max-age --prefix room/ 1ms").await.text();
+    client.append(room_on(8), "messages", "kept").await.unwrap();
+
+    let mut backup = begin(&old, &format!("backup {} --rate 2MiB", directory.display()));
+    let pid = Pid::from_raw(backup.id().unwrap() as i32).unwrap();
+    let raise = ["max-age --prefix room/ 10years".into(), own_age("0s")];
+    let lower = [own_age("10years"), "max-age --prefix room/ 1ms".into()];
+    for (files, lines) in [(1, raise), (9, lower)] {
+        let has_begun = async || fs::read_dir(&directory).is_ok_and(|it| it.count() >= files);
+        eventually("so many copies have begun", has_begun).await;
+        kill_process(pid, Signal::STOP).unwrap();
+        for line in lines {
+            old.run(&line).await.text();
+        }
+        kill_process(pid, Signal::CONT).unwrap();
+    }
+    assert!(backup.wait().await.unwrap().success());
+
+    let new = new_cluster(1, 9).await;
+    new.run(&format!("restore {}", directory.display())).await.text();
+    for cluster in [old, new] {
+        cluster.run("max-age --prefix other/ 1day").await.text();
+        assert!(
+            cluster.run(&format!("read {} messages", room_on(8))).await.text().contains("kept")
+        );
+    }
+}
+
+#[tokio::test]
+async fn a_user_who_replaces_many_rules_does_not_fail_a_backup() {
+    let (cluster, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    add_large_room(&cluster.client().await).await;
+    let set_long_rules = async |letters: &str, age: &str| {
+        for letter in letters.chars() {
+            let prefix = format!("room/{}", letter.to_string().repeat(1000));
+            cluster.run(&format!("max-age --prefix {prefix} {age}")).await.text();
+        }
+    };
+    cluster.run("max-age --prefix room/ 1day").await.text();
+    set_long_rules("abc", "2days").await;
+    let mut backup = begin(&cluster, &format!("backup {} --rate 1MiB", directory.display()));
+    let pid = Pid::from_raw(backup.id().unwrap() as i32).unwrap();
+    eventually("the copy has begun", async || bytes_in(&directory) > 100 << 10).await;
+    kill_process(pid, Signal::STOP).unwrap();
+    set_long_rules("ab", "0s").await;
+    set_long_rules("de", "2days").await;
+    kill_process(pid, Signal::CONT).unwrap();
+    assert!(backup.wait().await.unwrap().success());
+    new_cluster(1, 1).await.run(&format!("restore {}", directory.display())).await.text();
 }
 
 #[tokio::test]

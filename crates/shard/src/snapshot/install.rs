@@ -21,7 +21,7 @@ const IMPOSSIBLE: Malformed = Malformed("a chunk holds an entry that no command 
 pub(crate) struct Chunk<'a> {
     pub number: u32,
     pub header: Header,
-    max_ages: Option<MaxAges>,
+    pub max_ages: Option<MaxAges>,
     entries: Decoder<'a>,
 }
 
