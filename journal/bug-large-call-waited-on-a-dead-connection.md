@@ -10,7 +10,10 @@ after 2 s and the probes succeeded, so nothing moved it.
 fills a slow link is left alone, and one that is slow to commit is kept by the answers. The calls are sent again with their ids.
 
 **What failed.** At first it was given up only once the stream's had broken too. But a firewall that forgets idle connections spares the stream, which is pinged, and the call still took its whole timeout.
+Then Go and Rust gave a new connection's handshake only those 3 s. With a round trip of 1.6 s, a write that had taken 20 s started again until its timeout. Now the first byte may take 6 s.
+Python counts only from the end of the handshake.
 
 **Tests.** The scenarios `large-and-forgotten` and `large-alone-forgotten`, and Rust's `a_large_write_that_is_slow_to_commit_is_sent_once`.
+In Rust and Go, `a_large_write_outwaits_a_handshake_of_several_long_round_trips`.
 
-**Cost.** A large call starts again if its connection stalls for 3 s. One that waits for over a second causes a ping every two.
+**Cost.** A large call starts again if its connection stalls for 3 s, as happens at 20% loss. One that waits for over a second causes a ping every two.

@@ -23,6 +23,8 @@ const (
 	// Their connection is pinged after one bulkStep without a byte, and closed after bulkSilentSteps.
 	bulkStep        = time.Second
 	bulkSilentSteps = 3
+	// Its first byte takes several round trips, and the stream puts up with 2 s for one.
+	bulkHandshakeSteps = 6
 )
 
 // A bulk is the connection for large calls. It is closed once it is distrusted and they have ended.
@@ -80,7 +82,7 @@ func (l *link) distrustBulk() {
 
 // closeWhenSilent is a goroutine. The connection may have died without a word.
 func (b *bulk) closeWhenSilent(ctx context.Context) {
-	for silentSteps := 0; silentSteps < bulkSilentSteps; {
+	for silentSteps := 0; silentSteps < bulkSilentSteps || b.received.Load() == 0 && silentSteps < bulkHandshakeSteps; {
 		counted := b.received.Load()
 		if !sleep(ctx, bulkStep) {
 			return

@@ -30,6 +30,8 @@ const BULK_BYTES: usize = 8 << 20;
 /// Their connection is pinged after one step without a byte, and given up after so many.
 const BULK_STEP: Duration = Duration::from_secs(1);
 const BULK_SILENT_STEPS: u32 = 3;
+/// Its first byte takes up to three round trips, and the stream puts up with 2 s for one.
+const BULK_HANDSHAKE_STEPS: u32 = 6;
 
 /// The connection for large calls.
 #[derive(Clone)]
@@ -53,7 +55,8 @@ impl Bulk {
     /// Returns once the connection seems to have died without a word.
     async fn silence(&self, history: &History) {
         let mut silent_steps = 0;
-        while silent_steps < BULK_SILENT_STEPS {
+        let is_new = || self.received.load(Relaxed) == 0;
+        while silent_steps < if is_new() { BULK_HANDSHAKE_STEPS } else { BULK_SILENT_STEPS } {
             let counted = self.received.load(Relaxed);
             sleep(BULK_STEP).await;
             let is_silent = self.received.load(Relaxed) == counted;

@@ -50,6 +50,15 @@ async fn a_large_write_that_is_slow_to_commit_is_sent_once() {
 }
 
 #[tokio::test]
+async fn a_large_write_outwaits_a_handshake_of_several_long_round_trips() {
+    let cluster = Cluster::start();
+    let client = cluster.client(Duration::from_secs(30)).await;
+    client.append("room", "log", "small").await.unwrap();
+    cluster.state().handshake = Duration::from_secs(4);
+    client.append("room", "log", vec![0; 200_000]).await.unwrap();
+}
+
+#[tokio::test]
 async fn a_small_call_does_not_wait_behind_a_crowd_of_larger_ones() {
     let cluster = Cluster::start();
     let client = cluster.client(PATIENT).await;

@@ -33,6 +33,8 @@ pub struct State {
     /// How long each answer to a call takes.
     pub delay: Duration,
     pub delay_if_forwarded: Duration,
+    /// How long a new connection hears nothing.
+    pub handshake: Duration,
     pub forwarded: usize,
     /// What every node does with a follow, instead of serving it.
     pub on_follow: Option<Step>,
@@ -78,7 +80,17 @@ impl Cluster {
             let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
             cluster.state().addrs.push(incoming.local_addr().unwrap().to_string());
             let service = StoreServer::new(Node { id, cluster: cluster.clone() });
-            let incoming = incoming.with_nodelay(Some(true));
+            let shared = cluster.clone();
+            let greet = move |socket| {
+                let handshake = shared.state().handshake;
+                async move {
+                    if !handshake.is_zero() {
+                        tokio::time::sleep(handshake).await;
+                    }
+                    socket
+                }
+            };
+            let incoming = incoming.with_nodelay(Some(true)).map(greet).buffer_unordered(64);
             tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
         }
         cluster
