@@ -40,6 +40,12 @@ The guard against such an image is in the pre-vote, so the image voted, and a wr
 A candidate now asks again only of a voter that has been up since before it stood, to which the copy is no more than a late original.
 The test is `clones::nor_does_it_when_the_other_follower_has_stood_since_before_the_write`.
 
+## A busy disk ailed for ever
+
+After one stall, a read of 125 ms every 2.5 s was enough to go on ailing. So nodes whose reads took up to 200 ms never led again, and a drain or decommission of their neighbour never ended.
+Such reads now count only for 20 s after the last hold-up. The test is `progress::a_drain_ends_beside_busy_disks_that_once_stalled`.
+A drain still waits while both other voters have reads or syncs of over a second every few seconds.
+
 ## What remains
 
 A hung leader is noticed after 2 s, and an election and a write on two slow disks take up to six syncs more.

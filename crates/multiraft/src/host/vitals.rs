@@ -16,7 +16,9 @@ use crate::ration::Ration;
 use crate::report::Counters;
 
 /// How long a node counts as ailing after the last sign of it.
-pub const AILING_TIME: Duration = Duration::from_millis(2500);
+const AILING_TIME: Duration = Duration::from_millis(2500);
+/// For how long after a hold-up lesser reads are such a sign. A disk that is merely busy has them for ever.
+const RELAPSE_TIME: Duration = Duration::from_secs(20);
 
 pub struct Vitals {
     pub now: Now,
@@ -36,7 +38,8 @@ pub struct Vitals {
     pub routine_tick: Duration,
     pub meter: CapacityMeter,
     pub fetches: Fetches,
-    /// Both on the awake clock.
+    /// All three on the awake clock.
+    pub reads_held_up_at: Moment,
     pub reads_ail_until: Moment,
     pub syncs_ail_until: Moment,
     pub storage: Storage,
@@ -51,6 +54,10 @@ pub struct Vitals {
 }
 
 impl Vitals {
+    pub fn note_hold_up(&mut self, awake: Moment) {
+        (self.reads_held_up_at, self.reads_ail_until) = (awake, awake + AILING_TIME);
+    }
+
     pub fn new(now: Now, beat_interval: Duration) -> Vitals {
         Vitals {
             now,
@@ -69,6 +76,7 @@ impl Vitals {
             routine_tick: Duration::from_secs(1),
             meter: CapacityMeter::default(),
             fetches: Fetches::default(),
+            reads_held_up_at: Moment(0),
             reads_ail_until: Moment(0),
             syncs_ail_until: Moment(0),
             storage: Storage {
@@ -141,7 +149,10 @@ impl Host {
     fn note_ailments(&mut self, awake: Moment) {
         let (read, sync) = (self.vitals.fetches.stuck_for(awake), self.syncs.longest_wait(awake));
         let (was, limit) = (self.vitals.health, self.config.disk_stall_after);
-        if read >= if was.reads_ail { limit / 8 } else { limit } {
+        let is_recent = was.reads_ail && awake < self.vitals.reads_held_up_at + RELAPSE_TIME;
+        if read >= limit {
+            self.vitals.note_hold_up(awake);
+        } else if is_recent && read >= limit / 8 {
             self.vitals.reads_ail_until = awake + AILING_TIME;
         }
         if sync >= if was.syncs_ail { limit } else { 2 * limit } {

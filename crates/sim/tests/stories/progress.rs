@@ -182,6 +182,29 @@ fn so_does_one_whose_followers_are_both_being_decommissioned() {
     });
 }
 
+#[test]
+fn a_drain_ends_beside_busy_disks_that_once_stalled() {
+    tell(roomy(1), |sim| {
+        let [leader, b, c] = cast(sim, ROOM);
+        (0..800).for_each(|key| increment(sim, ROOM, key));
+        sim.run_for(secs(40));
+        let mut keys = 0..;
+        let mut write = |sim: &mut Sim, count| {
+            for key in keys.by_ref().take(count) {
+                increment(sim, ROOM, key);
+                sim.run_for(ms(300));
+            }
+        };
+        let stalls = [b, c].map(|it| sim.inject(Fault::SlowReads(it, secs(4))));
+        write(sim, 15);
+        stalls.iter().for_each(|it| sim.heal(it));
+        _ = [b, c].map(|it| sim.inject(Fault::SlowReads(it, ms(400))));
+        assert!(sim.change(Change::Drain(leader)));
+        write(sim, 100);
+        assert_ne!(sim.leader(ROOM), Some(leader));
+    });
+}
+
 /// The preferred node returns at each of many moments, so that the leader begins to hand the shard back by choice.
 #[test]
 fn a_transfer_by_choice_does_not_wait_for_the_backlog_of_a_leader_with_slow_reads() {
