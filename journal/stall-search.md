@@ -52,4 +52,5 @@ Two of those changes have a cost here. Each row is 90 runs with such followers.
 Both stay, since without them slow disks pass leadership round for as long as they are slow.
 
 Seed 731550977 stalls a shard whose leader has checkpoints of over 8 s that come and go, and is 2 s from one follower. The other is 150 ms from that one, and its syncs take up to 150 ms.
-The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. It passes since the backlog is counted across its breaks.
+The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. Why it waits so long is not known.
+The seed passes since [nodes ail](bug-ailing-leader-came-back.md), but also with that change's remedies switched off, so its timing has probably only shifted. The issue stays open.

@@ -2,6 +2,7 @@
 
 use std::io::sink;
 
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Detail, Seed, run_seed, run_seed_with_output};
 
 #[test]
@@ -25,6 +26,7 @@ fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
 
 /// Any change of timing may make this seed tell another story.
 #[test]
+#[known_issue("A leader with slow checkpoints can be replaced late", sometimes)]
 fn a_leader_with_slow_checkpoints_and_a_distant_follower_is_replaced() {
     run_seed(Seed(731_550_977), Detail::Nothing);
 }
