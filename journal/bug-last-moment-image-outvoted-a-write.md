@@ -50,10 +50,33 @@ Fetching only from a voter that was known to be slow missed one whose first slow
 
 A and C hold the same bytes and get the same messages for those 5 s, so they resume in the second run too. Only [a second sync in every write](what-no-node-can-know.md#the-last-write-before-a-power-loss) could tell them apart.
 `clones::nor_does_it_when_the_first_is_deaf_for_longer` is expected to fail. Any wait under 5 s merely moves the limit, and is taken from the time of the election: 2 s is [already too long beside slow disks](#beside-slow-disks).
-For the same reason a voter that is not heard at all is not waited for, nor one whose round trips lag by `suspect_after`.
+For the same reason a voter that is not heard at all is not waited for.
 
-**B answers, takes over 2 s to win, and the write cannot be fetched.** That proof does not cover this. Nothing is fetched by a replica that could not then lead, since the entries would be on two disks that cannot win,
+**B answers, but the write cannot leave it within 5 s,** as over a narrow link. The same two runs show that no fix keeps the 5 s: that B holds a later entry does not say whether it was acknowledged,
+so in the first run A and C must go on without it. `clones::nor_does_it_when_the_write_is_too_large_to_fetch_in_time` is expected to fail.
+
+**B answers, takes over 2 s to win, and the write is not fetched, though it could cross in time.** No proof covers this. A critically full disk was one such case, and lost the write in 20 runs of 20.
+It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what the lender has in memory: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
+The rest are known only from the code. Nothing is fetched by a replica that could not then lead, since the entries would be on two disks that cannot win,
 and the third would be refused for ever. Nothing is fetched into a later term, where Raft's rule does not allow it. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
+
+## Waiting longer failed
+
+A voter whose round trips lag by `suspect_after` is not waited for. The proof covers only round trips of over 5 s, so we tried waiting the 2 s for it too, and then 4 s while any voter lags or has hung.
+Each cell is of 40 runs. In the first three columns the image cannot reach B, whose frames to C take up to that long, and the write is lost. In the last two an honest leader restarts beside a third
+whose frames take up to 2.5 s, and the first write takes over 5 s.
+
+| Wait for a voter that lags | Lost at 0.7 s | At 1 s | At 1.5 s | Late with quick disks | With syncs of up to 300 ms |
+|---|---|---|---|---|---|
+| None, as it is | 2 | 33 | 40 | 0, at most 2.6 s | 0, at most 3.8 s |
+| 2 s | 0 | 27 | 39 | 0, at most 3.1 s | 2, at most 5.8 s |
+| 4 s | 0 | 5 | 38 | 20, at most 7.6 s | 37, at most 9.0 s |
+
+Asking and then fetching takes two round trips, so each wait only moves the limit by a few tenths of a second, and breaks the 5 s at an ordinary restart. Neither was kept.
+A fetch in one round trip was not tried. `clones::nor_does_it_when_they_are_further_apart` is expected to fail.
+
+These runs also showed a stall. Beside a third whose frames take up to 1 s, a leader's restart took over 5 s in 5 runs of 40 with quick disks (at most 5.5 s), in 32 with syncs of up to 300 ms (7.3 s), and in 35 with 700 ms (19 s).
+With neither holding nor fetching, the first two were 2 and 21. It was not traced. `beside_dead::a_leader_that_restarts_resumes_beside_a_distant_voter` is expected to fail.
 
 ## Beside slow disks
 

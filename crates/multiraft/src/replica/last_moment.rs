@@ -77,7 +77,7 @@ impl Replica {
         enquiries.has_asked = self.consensus.term() > Term::FIRST && self.misses_a_voter(env);
         if enquiries.has_asked {
             for voter in self.membership.voters().filter(|it| is_newcomer(it, env)) {
-                self.ask_for_later_entries(voter.id, None, env, out);
+                self.ask_for_later_entries(enquiries, voter.id, None, env, out);
             }
         }
     }
@@ -118,7 +118,7 @@ impl Replica {
                 let end = election.enquiries.log_end(voter.id, since);
                 if end.is_none_or(|it| it > last) {
                     is_held = true;
-                    this.ask_for_later_entries(voter.id, end, env, out);
+                    this.ask_for_later_entries(&election.enquiries, voter.id, end, env, out);
                 }
             }
             if is_held {
@@ -139,7 +139,7 @@ impl Replica {
             if let Some((voter, end, _)) = enquiries.later_log.take_if(|it| it.2 <= env.now)
                 && this.membership.voters().any(|it| it.id != voter && is_newcomer(it, env))
             {
-                this.ask_for_later_entries(voter, Some(end), env, out);
+                this.ask_for_later_entries(enquiries, voter, Some(end), env, out);
             }
             held = enquiries.held.take_if(|it| has_news || it.1 <= env.now);
         });
@@ -163,6 +163,7 @@ impl Replica {
     /// Or where the voter's log ends, if that is not known.
     pub(super) fn ask_for_later_entries(
         &self,
+        enquiries: &Enquiries,
         voter: ReplicaId,
         end: Option<EntryId>,
         env: &Env,
@@ -171,7 +172,7 @@ impl Replica {
         let last = self.consensus.last();
         let after = match end {
             None => BEYOND_ANY_LOG,
-            Some(end) if !self.may_fetch(end, env, out) => return,
+            Some(end) if !self.may_fetch(enquiries, end, env, out) => return,
             Some(end) if end.term == last.term => last.index,
             Some(_) => self.consensus.commit(),
         };
@@ -179,7 +180,9 @@ impl Replica {
     }
 
     /// Only a replica that could then lead, or the entries would be no nearer to winning.
-    fn may_fetch(&self, end: EntryId, env: &Env, out: &Outbox) -> bool {
+    fn may_fetch(&self, enquiries: &Enquiries, end: EntryId, env: &Env, out: &Outbox) -> bool {
+        // A newcomer mostly asks because it misses a voter, and then any leader would need this disk.
+        let may_fill_disk = !env.health.disk_critical || !enquiries.askers.is_empty();
         end > self.consensus.last()
             && end.term == self.consensus.term()
             && self.consensus.leader().is_none()
@@ -187,7 +190,7 @@ impl Replica {
             && self.may_lead()
             && self.stopped.is_none()
             && !env.health.disk_stalled
-            && !env.health.disk_critical
+            && may_fill_disk
             && self.has_room_for_entries(env, out)
     }
 
@@ -209,7 +212,9 @@ impl Replica {
         };
         let end = EntryId { term, index: previous.index + entries.as_slice().len() as u64 };
         let is_sound = self.diverged() != Some(from);
-        if is_sound && self.may_fetch(end, env, out) && self.consensus.holds(previous) {
+        let may_fetch =
+            self.role.election().is_some_and(|it| self.may_fetch(&it.enquiries, end, env, out));
+        if is_sound && may_fetch && self.consensus.holds(previous) {
             // Only what this step says is dropped, since the sender is no leader.
             self.record_changes(env, out);
             self.send_messages(env, out);
@@ -220,8 +225,11 @@ impl Replica {
             self.consensus.take_messages(replicated, |_, _| {});
             self.consensus.forget_leader();
             self.record_changes(env, out);
-            let end = self.role.election().and_then(|it| it.enquiries.log_end(from, Moment(0)));
-            end.inspect(|_| self.ask_for_later_entries(from, end, env, out));
+            if let Some(Election { enquiries, .. }) = self.role.election()
+                && let Some(end) = enquiries.log_end(from, Moment(0))
+            {
+                self.ask_for_later_entries(enquiries, from, Some(end), env, out);
+            }
             self.tend_enquiries(true, env, out);
         }
     }

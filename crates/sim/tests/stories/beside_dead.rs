@@ -100,6 +100,22 @@ fn two_slow_replicas_resume_beside_a_voter_that_loses_frames() {
 }
 
 #[test]
+#[known_issue("Slow disks beside a voter that is half alive delay writes")]
+fn a_leader_that_restarts_resumes_beside_a_distant_voter() {
+    for seed in 0..40 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1).with_checkpoints_of(4 << 20));
+        let [leader, far, near] = cast(sim, ROOM);
+        _ = [leader, near].map(|node| sim.inject(Fault::SlowDisk(node, ms(300))));
+        _ = [leader, near].map(|node| sim.inject(Fault::LongLink(node, far, secs(1))));
+        sim.run_for(secs(8));
+        let crash = sim.inject(Fault::Kill(leader));
+        sim.run_for(ms(100));
+        sim.heal(&crash);
+        write_in_time(sim);
+    }
+}
+
+#[test]
 fn two_replicas_resume_though_one_has_only_its_reserve_left() {
     resumes_in_time(|sim, [full, _]| drop(sim.inject(Fault::FullDisk(full))));
 }

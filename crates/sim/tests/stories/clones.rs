@@ -175,6 +175,10 @@ fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_is_convicted() {
 /// A has not yet missed C, so no stamp exposes its image: a power loss during its sync would have left
 /// the same bytes. A is put back to that, once `meanwhile` has been given A, B and C. Only B holds the write.
 fn the_last_write_outlasts_the_image(meanwhile: impl Fn(&mut Sim, [NodeId; 3])) {
+    outlasts_the_image("on a and b", meanwhile);
+}
+
+fn outlasts_the_image(record: &str, meanwhile: impl Fn(&mut Sim, [NodeId; 3])) {
     for (seed, follower) in (0..20).flat_map(|seed| [(seed, 1), (seed, 2)]) {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let mut nodes = cast(sim, ROOM);
@@ -183,13 +187,13 @@ fn the_last_write_outlasts_the_image(meanwhile: impl Fn(&mut Sim, [NodeId; 3])) 
         sim.run_for(secs(5));
         let cut = sim.inject(Fault::partition(&[a], &[c]));
         sim.back_up(a);
-        append(sim, ROOM, "on a and b");
+        append(sim, ROOM, record);
         let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
         reset(sim, a, c);
         meanwhile(sim, nodes);
         [cut, restore].iter().for_each(|fault| sim.heal(fault));
         sim.run_for(secs(5));
-        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+        assert_eq!(sim.read_log(ROOM), [record]);
     }
 }
 
@@ -275,6 +279,34 @@ fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
     }
 }
 
+#[test]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space() {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        let faults =
+            [Fault::SlowDisk(b, secs(12)), Fault::CriticalDisk(c)].map(|it| sim.inject(it));
+        sim.inject(Fault::partition(&[a], &[b]));
+        bounce(sim, Fault::Kill(c));
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        sim.run_for(secs(6));
+        faults.iter().for_each(|fault| sim.heal(fault));
+    });
+}
+
+/// B answers at once, but its link needs over 5 s for the write.
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_write_is_too_large_to_fetch_in_time() {
+    outlasts_the_image(&"x".repeat(60_000), |sim, [a, b, c]| {
+        let faults =
+            [Fault::SlowDisk(b, secs(12)), Fault::SlowLink(b, 8000)].map(|it| sim.inject(it));
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        sim.run_for(secs(6));
+        faults.iter().for_each(|fault| sim.heal(fault));
+    });
+}
+
 fn the_holder_is_deaf_for(time: Duration) {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let cut = sim.inject(sim.isolation(c));
@@ -291,10 +323,20 @@ fn the_holder_is_deaf_for(time: Duration) {
 /// C must not stand without a pre-vote, to save the round trip. B would take too long to replace it.
 #[test]
 fn nor_does_it_when_the_followers_are_far_apart() {
+    the_followers_are_apart_by(ms(500));
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_they_are_further_apart() {
+    the_followers_are_apart_by(ms(1500));
+}
+
+fn the_followers_are_apart_by(delay: Duration) {
     for seed in 0..40 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let [a, b, c] = cast(sim, ROOM);
-        sim.inject(Fault::LongLink(b, c, ms(500)));
+        sim.inject(Fault::LongLink(b, c, delay));
         sim.run_for(secs(5));
         let cut = sim.inject(Fault::partition(&[a], &[c]));
         sim.back_up(a);
