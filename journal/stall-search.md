@@ -54,3 +54,13 @@ Both stay, since without them slow disks pass leadership round for as long as th
 Seed 731550977 stalls a shard whose leader has checkpoints of over 8 s that come and go, and is 2 s from one follower. The other is 150 ms from that one, and its syncs take up to 150 ms.
 The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. Why it waits so long is not known.
 The seed passes since [nodes ail](bug-ailing-leader-came-back.md), but also with that change's remedies switched off, so its timing has probably only shifted. The issue stays open.
+
+The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. It passes since the backlog is counted across its breaks.
+
+## A leader on the edge of too slow
+
+This is open, and no fix has been tried. In seed 9042117999 a leader's frames took up to 512 ms and 2% were lost, so its lag kept crossing `suspect_after`. One follower granted the other's pre-vote,
+heard the leader 12 ms later, followed it again, and so ignored the request for a real vote. The candidate's higher term then deposed the leader, which won again over its slow links, too late.
+
+With 90 shards, some shard took over 5 s in 2 runs of 100 at 512 ms, and as many at 560 ms. None did at 450, 620, 700 or 800 ms. Those runs were not traced.
+`slow_nodes::a_leader_whose_links_are_on_the_edge_of_too_slow_stalls_no_shard` is expected to fail.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
@@ -98,4 +99,17 @@ fn a_leader_that_has_handed_over_does_not_campaign_against_its_successor() {
     });
     assert_ne!(sim.leader(hot[0]), sim.leader(hot[1]));
     sim.finish();
+}
+
+/// Its followers take it for stalled and for merely slow by turns.
+#[test]
+#[known_issue("A leader whose links are on the edge of too slow can delay writes")]
+fn a_leader_whose_links_are_on_the_edge_of_too_slow_stalls_no_shard() {
+    for seed in 0..400 {
+        let sim = &mut Sim::new(Seed(seed), Shape { sync_time: ms(27), ..Shape::plain(3, 90) });
+        sim.run_for(secs(3));
+        let quality = Quality { live_delay: ms(560), bulk_delay: ms(146), loss: 0.02 };
+        sim.inject(Fault::BadNetwork(NodeId(2), quality));
+        sim.expect_progress();
+    }
 }
