@@ -42,6 +42,7 @@
 - [A move could leave acknowledged writes on one disk](bug-a-move-left-writes-on-one-disk.md)
 - [A rebase turned a dead disk and one bad block into lost data](bug-a-rebase-lost-data-to-a-bad-block.md)
 - [Writes waited for a catch-up while a learner was added](bug-writes-wait-for-a-catch-up.md)
+- [A tail was passed on one tiny segment at a time (narrowed)](bug-tail-was-passed-on-a-segment-at-a-time.md)
 - [A voter whose reads were slower than its checkpoints stayed log-only](bug-a-replay-never-ended.md)
 - [Snapshots read the disk many times over, so a catch-up lasted as long as the load (narrowed)](bug-snapshots-read-the-disk-many-times-over.md)
 - [A restart made a new voter doubt its peers all over again](bug-a-restart-renewed-doubts.md)
