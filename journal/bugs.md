@@ -48,6 +48,7 @@
 - [A restart made a new voter doubt its peers all over again](bug-a-restart-renewed-doubts.md)
 - [Nobody was rebased if the third voter was applying slowly when it died](bug-no-rebase-beside-a-slow-applier.md)
 - [`recover` dropped a tail that a surviving disk held](bug-recover-dropped-a-tail.md)
+- [`recover` reported success with shards still down](bug-recover-reported-success-with-shards-down.md)
 - [`recover` saw nothing to do while a tail could not be read](bug-recover-overlooked-a-bad-tail.md)
 - [A rescue order with a huge serial killed the node](bug-rescue-order-killed-a-node.md)
 - [The Rust client failed a guard that held, and could panic for all its callers](bug-rust-client-sent-what-the-protocol-lacks.md)

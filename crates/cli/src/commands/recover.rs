@@ -1,5 +1,6 @@
 //! `flotilla recover`: gives up on lost replicas, so that their shards can serve again.
 
+use std::collections::BTreeSet;
 use std::fmt::Write;
 
 use flotilla_control::{Recovery, Rescue};
@@ -54,7 +55,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         false => None,
     };
     let outcome = match epoch {
-        Some(epoch) => format!("new versions and positions are in epoch {epoch}\nDone."),
+        Some(epoch) => {
+            let end = if recovery.waiting.is_empty() { "\nDone." } else { "" };
+            format!("new versions and positions are in epoch {epoch}{end}")
+        }
         None => "This was a dry run: nothing has changed.".into(),
     };
     let waiting =
@@ -70,7 +74,18 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         "waiting": waiting.collect::<Vec<_>>(),
         "unreadable": recovery.unreadable,
     });
-    args.client.print(&value, describe(&recovery)? + &outcome)
+    // What was lost must be told even if some shards are left down.
+    let printed = args.client.print(&value, describe(&recovery)? + &outcome);
+    let awaited: BTreeSet<_> =
+        recovery.waiting.iter().flat_map(|it| &it.1).map(|it| it.0).collect();
+    anyhow::ensure!(
+        args.dry_run || awaited.is_empty(),
+        "{} shards were left down, since nodes {:?} did not answer. Bring those back, or switch them \
+         off for good and add them to --lost. Then run this again: the shards may not resume without it",
+        recovery.waiting.len(),
+        Vec::from_iter(awaited)
+    );
+    printed
 }
 
 fn to_json(&Rescue { shard, node, survivor }: &Rescue) -> Value {

@@ -290,7 +290,9 @@ async fn a_node_that_alone_had_a_newer_map_takes_up_that_of_the_recovered_direct
     cluster.restart(survivor);
     cluster.restart(other);
     let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    eventually("it is recovered", async || cluster.run(&recover).await.status == Some(0)).await;
+    // The epoch is printed only once all else has succeeded. Shards may be left down for the absent node.
+    let is_recovered = async || cluster.run(&recover).await.stdout.contains("are in epoch");
+    eventually("it is recovered", is_recovered).await;
 
     cluster.restart(absent);
     eventually("there is one map", async || map_of(&cluster, absent) == map_of(&cluster, survivor))

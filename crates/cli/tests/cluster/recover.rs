@@ -1,5 +1,9 @@
 //! `flotilla recover` brings back shards that have lost their majority for good.
 
+use flotilla_control::stored_map;
+use flotilla_disk::RealDisk;
+use flotilla_types::{NodeId, ShardId};
+
 use crate::harness::{Cluster, Load, append, eventually, read_all};
 
 #[tokio::test]
@@ -91,6 +95,35 @@ async fn shards_with_no_replica_left_begin_again_and_the_others_lose_only_what_t
         let next = client.write(append(&room, "next")).await.unwrap();
         assert!(next.effects[0].version > written.last().unwrap().position);
     }
+}
+
+/// Of the shard's three nodes two are lost, and the third is silent. The directory keeps its majority.
+#[tokio::test]
+async fn recover_fails_if_it_leaves_a_shard_down_for_a_survivor_that_is_silent() {
+    let mut cluster = Cluster::stopped(6, "");
+    cluster.found(6, 64).await;
+    cluster.await_whole().await;
+    let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
+    let directory = map.replicas(ShardId::DIRECTORY);
+    let spares_directory =
+        |nodes: &&[NodeId]| nodes.iter().filter(|it| directory.contains(it)).count() < 2;
+    let nodes = map.shards().map(|shard| map.replicas(shard)).find(spares_directory).unwrap();
+    let [a, b, silent] = [0, 1, 2].map(|at| nodes[at].0 as usize);
+    cluster.kill([a - 1, b - 1, silent - 1]);
+    let recover = format!("recover --lost {a},{b}");
+    let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
+    eventually("the nodes are missed", is_possible).await;
+
+    let recover = format!("{recover} --accept-data-loss");
+    let outcome = cluster.run(&recover).await;
+    assert!(outcome.status == Some(1) && !outcome.stdout.contains("Done"), "{outcome:?}");
+    assert!(outcome.stdout.contains("may lose their latest writes"), "{outcome:?}");
+    assert!(outcome.stderr.contains(&format!("nodes [{silent}] did not answer")), "{outcome:?}");
+
+    cluster.restart(silent - 1);
+    eventually("it is up", async || cluster.status().await.nodes[silent - 1].up).await;
+    assert!(cluster.run(&recover).await.text().contains("Done."));
+    eventually("every shard is led", async || cluster.status().await.leaderless == 0).await;
 }
 
 #[tokio::test]
