@@ -44,6 +44,20 @@ before honours every stamp, although a follower that is up holds the write. An h
 can convict it. The documents had said that a rollback loses a write only if the other copy is unavailable, and that was wrong here too.
 [docs/disks.md](../docs/disks.md#clones) lists every case.
 
+## A witness that falters
+
+In the independent check at `03b29f0`, B restarted or paused while a clone ran, and the original was convicted in 9 rounds of 29. Once, with the default settings, writes were lost,
+and 8 shards were still leaderless two minutes after the clone had gone.
+
+**The conviction is sound.** While B is silent, C cannot tell the clone from an honest restart beside a dead node, which [it must admit](what-no-node-can-know.md). From then on each copy lacks what the other has promised.
+The original does not hold what C saw its disk hold, just as if it had been rolled back, so it must not vote. It keeps its data in quarantine. Under `strict_rejoin` the clone
+has not voted and the conviction is needless, but a stamp does not say so, and it costs only a refill: `under_strict_rejoin_such_a_clone_costs_only_a_refill_of_the_original`.
+
+**The outage does not end by itself.** C and the clone had elected C in a later term, and committed entries where B had committed others. Only C can win, and B never gives up a committed entry, so C commits nothing more.
+Either history holds acknowledged writes, so going on means dropping some, which only an operator may order. `recover` sees two voters and does nothing, since reports do not show that their logs conflict.
+It does rescue the shard once C's disk is emptied, as [the runbook](../docs/runbook.md#a-node-was-cloned) now says. Having it find the conflict itself was not built.
+The marked test is `a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone`, and the one after it takes the way out.
+
 ## Reverting a machine with its memory
 
 The reverted process keeps its boot id. It could write new batches under the numbers that it had lost, and then honour a stamp of the

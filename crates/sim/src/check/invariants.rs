@@ -40,6 +40,11 @@ impl Sim {
         self.groups.excused.insert(shard);
     }
 
+    /// From now on `node` may be convicted though its disk is honest, as after a peer has admitted its clone.
+    pub fn allow_conviction(&mut self, node: NodeId) {
+        self.machines[node].data.tainted = true;
+    }
+
     /// Call before the host is given the frame.
     pub(crate) fn note_received(
         &mut self,

@@ -7,7 +7,7 @@ use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
-use crate::{ROOM, append, cast, tell};
+use crate::{ROOM, append, append_many, cast, each_seed, tell};
 
 /// Tells the story for each choice of leader, and with B both in and out of the clone's reach.
 /// It is given A, B and C, and the fault that starts the clone.
@@ -154,6 +154,64 @@ fn either_setting_stops_a_clone_that_no_witness_hears_of() {
 #[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
 fn so_do_the_defaults() {
     assert!(!splits_behind_a_full_cut(Shape::plain(3, 1)));
+}
+
+/// B restarts, and meanwhile C admits the clone. Once that is stopped and the cut is mended, C's stamp of
+/// the clone convicts A. Returns A, B and C.
+fn a_clone_comes_and_goes_while_the_witness_restarts(sim: &mut Sim) -> [NodeId; 3] {
+    let [a, b, c] = cast(sim, ROOM);
+    let cut = cut(sim, a, c);
+    sim.back_up(a);
+    append_many(sim, ROOM, 100);
+    let restart = sim.inject(Fault::Kill(b));
+    let clone = sim.inject(Fault::Clone(a, vec![c]));
+    sim.run_for(secs(5));
+    sim.allow_conviction(a);
+    [restart, clone, cut].iter().for_each(|fault| sim.heal(fault));
+    sim.run_for(secs(20));
+    assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+    [a, b, c]
+}
+
+fn takes_a_write(sim: &mut Sim) -> bool {
+    let write = sim.new_append(ROOM, "probe");
+    sim.run_until(ms(50), secs(20), |sim| {
+        sim.leader(ROOM).into_iter().for_each(|leader| sim.send_to(leader, write));
+        sim.is_acknowledged(write)
+    })
+}
+
+/// B and C have committed different entries, so neither can follow the other.
+#[test]
+#[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
+fn a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone() {
+    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
+    sim.allow_divergence(ROOM);
+    a_clone_comes_and_goes_while_the_witness_restarts(sim);
+    assert!(takes_a_write(sim));
+}
+
+#[test]
+fn it_does_with_the_originals_writes_once_the_node_that_admitted_the_clone_is_emptied() {
+    each_seed(Shape::plain(3, 1), |sim| {
+        sim.allow_divergence(ROOM);
+        let [_, _, c] = a_clone_comes_and_goes_while_the_witness_restarts(sim);
+        assert_eq!(sim.recover_shards(), 0);
+        bounce(sim, Fault::Wipe(c));
+        sim.run_for(secs(5));
+        assert_eq!(sim.recover_shards(), 1);
+        assert!(takes_a_write(sim));
+        assert_eq!(sim.read_log(ROOM).len(), 101);
+    });
+}
+
+#[test]
+fn under_strict_rejoin_such_a_clone_costs_only_a_refill_of_the_original() {
+    tell(Shape { strict_rejoin: true, ..Shape::plain(3, 1) }, |sim| {
+        a_clone_comes_and_goes_while_the_witness_restarts(sim);
+        assert!(takes_a_write(sim));
+        assert_eq!(sim.read_log(ROOM).len(), 101);
+    });
 }
 
 /// A stops as soon as it has acknowledged a write, which it sent to B before its own sync.
