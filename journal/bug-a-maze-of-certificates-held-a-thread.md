@@ -10,3 +10,8 @@ connected clients waited. The [limit on handshakes](bug-handshakes-took-a-whole-
 **Test.** `a_maze_of_certificates_is_not_searched`, in `security`.
 
 **Cost.** A longer chain is refused. `flotilla cert` makes none with any issuer in it.
+
+## At an address that is dialled
+
+A stranger at a node's address could do the same to whoever dialled it, at every try: 3 s on busy cores. Nodes, the command and the Rust client now hold the node's chain to the same limit.
+That refuses no node which can start. Test: `a_maze_at_an_address_that_is_dialled_is_not_searched`.

@@ -8,10 +8,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use rustls::client::danger::HandshakeSignatureValid;
+use rustls::client::WebPkiServerVerifier;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::{
@@ -33,7 +34,7 @@ pub const NODE_NAME: &str = "node.flotilla.internal";
 pub const GRPC: &[u8] = b"h2";
 pub const LINK: &[u8] = b"flotilla-link";
 
-/// Of the certificates that may come after a caller's own.
+/// Of the certificates that may come after the other end's own.
 const MOST_ISSUERS: usize = 4;
 
 /// A connection, plain or encrypted.
@@ -104,10 +105,14 @@ pub fn client_config(
     ca: &File,
     identity: Option<(&File, &File)>,
 ) -> Result<ClientConfig, SetupError> {
+    let verifier = WebPkiServerVerifier::builder_with_provider(roots(ca)?.into(), provider())
+        .build()
+        .map_err(|error| ca.error(error))?;
     let builder = ClientConfig::builder_with_provider(provider())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .expect("the provider has TLS 1.3")
-        .with_root_certificates(roots(ca)?);
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ShortChains(verifier)));
     let mut config = match identity {
         None => builder.with_no_client_auth(),
         Some((certificate, key)) => builder
@@ -155,19 +160,24 @@ pub fn server_config(ca: &File, node: &File, key: &File) -> Result<ServerConfig,
 /// The search for a path tries the issuers in every order, and nothing can interrupt it. A stranger who
 /// sent enough of them could make it take seconds.
 #[derive(Debug)]
-struct ShortChains(Arc<dyn ClientCertVerifier>);
+struct ShortChains<V: ?Sized>(Arc<V>);
 
-impl ClientCertVerifier for ShortChains {
+fn check_length(issuers: &[CertificateDer]) -> Result<(), rustls::Error> {
+    if issuers.len() > MOST_ISSUERS {
+        let why = format!("too many certificates: only {MOST_ISSUERS} may follow the first");
+        return Err(rustls::Error::General(why));
+    }
+    Ok(())
+}
+
+impl ClientCertVerifier for ShortChains<dyn ClientCertVerifier> {
     fn verify_client_cert(
         &self,
         certificate: &CertificateDer,
         issuers: &[CertificateDer],
         now: UnixTime,
     ) -> Result<ClientCertVerified, rustls::Error> {
-        if issuers.len() > MOST_ISSUERS {
-            let why = format!("too many certificates: only {MOST_ISSUERS} may follow the first");
-            return Err(rustls::Error::General(why));
-        }
+        check_length(issuers)?;
         self.0.verify_client_cert(certificate, issuers, now)
     }
 
@@ -177,6 +187,42 @@ impl ClientCertVerifier for ShortChains {
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
         self.0.root_hint_subjects()
+    }
+
+    fn verify_tls12_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls12_signature(message, certificate, signature)
+    }
+
+    fn verify_tls13_signature(
+        &self,
+        message: &[u8],
+        certificate: &CertificateDer,
+        signature: &DigitallySignedStruct,
+    ) -> Result<HandshakeSignatureValid, rustls::Error> {
+        self.0.verify_tls13_signature(message, certificate, signature)
+    }
+
+    fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+        self.0.supported_verify_schemes()
+    }
+}
+
+impl ServerCertVerifier for ShortChains<WebPkiServerVerifier> {
+    fn verify_server_cert(
+        &self,
+        certificate: &CertificateDer,
+        issuers: &[CertificateDer],
+        name: &ServerName,
+        ocsp_response: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, rustls::Error> {
+        check_length(issuers)?;
+        self.0.verify_server_cert(certificate, issuers, name, ocsp_response, now)
     }
 
     fn verify_tls12_signature(
@@ -232,16 +278,18 @@ fn mismatch(key: &File, error: rustls::Error) -> SetupError {
 
 #[cfg(test)]
 mod tests {
+    use std::path::{Path, PathBuf};
+
     use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 
     use super::*;
 
+    /// Issues a node's files in `dir`, and returns the paths of the authority, a maze and its key.
     /// Each of the first dozen could have issued any other, and the rest are read at every step.
-    #[tokio::test]
-    async fn a_maze_of_certificates_is_not_searched() {
-        let (dir, lifetime) = (tempfile::tempdir().unwrap(), Duration::from_secs(3600));
-        let authority = crate::Authority::create(dir.path(), lifetime).unwrap();
-        authority.issue_node(dir.path(), &[], lifetime).unwrap();
+    fn maze(dir: &Path) -> [PathBuf; 3] {
+        let lifetime = Duration::from_secs(3600);
+        let authority = crate::Authority::create(dir, lifetime).unwrap();
+        authority.issue_node(dir, &[], lifetime).unwrap();
         let keys = [(); 150].map(|()| rcgen::KeyPair::generate().unwrap());
         let chain = keys.iter().enumerate().map(|(place, key)| {
             let mut params = rcgen::CertificateParams::default();
@@ -252,9 +300,16 @@ mod tests {
             }
             params.self_signed(key).unwrap().pem()
         });
-        let [ca, certificate, key] = ["ca.crt", "it.crt", "it.key"].map(|it| dir.path().join(it));
+        let [ca, certificate, key] = ["ca.crt", "it.crt", "it.key"].map(|it| dir.join(it));
         std::fs::write(&certificate, String::from_iter(chain)).unwrap();
         std::fs::write(&key, keys[0].serialize_pem()).unwrap();
+        [ca, certificate, key]
+    }
+
+    #[tokio::test]
+    async fn a_maze_of_certificates_is_not_searched() {
+        let dir = tempfile::tempdir().unwrap();
+        let [ca, certificate, key] = maze(dir.path());
         let stranger = crate::Dialer::with_certificate(&ca, &certificate, &key).unwrap();
 
         let node = crate::Security::open(dir.path()).unwrap();
@@ -263,6 +318,28 @@ mod tests {
         let (far, began) = (listener.accept().await.unwrap().0, std::time::Instant::now());
         let (_, verdict) =
             tokio::join!(stranger.open_link(near), node.accept(far, crate::Port::Main));
+        let refusal = verdict.unwrap_err().to_string();
+        assert!(refusal.contains("too many"), "{refusal}, after {:?}", began.elapsed());
+    }
+
+    #[tokio::test]
+    async fn a_maze_at_an_address_that_is_dialled_is_not_searched() {
+        let dir = tempfile::tempdir().unwrap();
+        let [ca, chain, key] = maze(dir.path()).map(|path| File::read(&path).unwrap());
+        let mut config = ServerConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_no_client_auth()
+            .with_single_cert(certificates(&chain).unwrap(), private_key(&key).unwrap())
+            .unwrap();
+        config.alpn_protocols.push(LINK.into());
+        let stranger = tokio_rustls::TlsAcceptor::from(Arc::new(config));
+
+        let dialer = crate::Dialer::new(client_config(&ca, None).unwrap());
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let (far, began) = (listener.accept().await.unwrap().0, std::time::Instant::now());
+        let (verdict, _) = tokio::join!(dialer.open_link(near), stranger.accept(far));
         let refusal = verdict.unwrap_err().to_string();
         assert!(refusal.contains("too many"), "{refusal}, after {:?}", began.elapsed());
     }
