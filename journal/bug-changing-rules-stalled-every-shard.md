@@ -17,10 +17,21 @@ the latest list, and skips those between. Refusing a change while shards are beh
 
 ## On overloaded cores
 
-**Open.** With 32 busy loops on the four cores, the longest wait was 3.4, 4.9, 5.4, 8.6, 8.8, 11, 25 and 31 s in eight runs, and about 0.1 s before the changes. Each change took 1.4 to 3 s of CPU on the three nodes together.
+**How it showed.** With 32 busy loops on the four cores, the longest wait was 3.4, 4.9, 5.4, 8.6, 8.8, 11, 25 and 31 s in eight runs, and about 0.1 s before the changes. Each change took 1.4 to 3 s of CPU on the three nodes together.
 Half of the runs were from before calls were charged to their users, and did no better. The waits are drawn by the clock, so a node with too little CPU falls behind them.
 
 **What failed.** A leader drew a new wait if its node was backlogged, or if it was 250 ms late. Three runs gave 3.9, 4.9 and 5.9 s, which is still too long. It could also put a raised age off for as long as the
 node is busy, while the old one deletes records. So it was not kept.
 
-**Test.** The marked `max_ages::changes_of_long_rules_hold_up_no_write_on_overloaded_cores`, in `make known-stalls`.
+**Cause.** No function took over 12% of the time, which went on visits to replicas and on copying. The three nodes had 0.65 of a core between them, and each turn proposed all the lists that had come due during the last.
+So turns grew longer, until links dropped frames and shards lost their leaders, whose successors proposed again. Writes were held up before there was any pressure on storage.
+
+**Fix.** A lane proposes 16 KiB of long lists in a turn, or less with small checkpoints. The other leaders queue, oldest first, so lists go only as fast as turns do. A list that is too short to be spread out never queues.
+The time in the queue is left out of the shard's own, as an outage is, so the old age deletes nothing more for it. Writes to such a shard leave the fast path, which would count it.
+A new leader cannot know how long its predecessor had a long list queued, so it drops all the time since the last command.
+
+**Tests.** `a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing` and `a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_queued`, in `multiraft`.
+And `max_ages::changes_of_long_rules_hold_up_no_write_on_overloaded_cores`, in `make known-stalls`. Beside 32 loops, the longest wait fell from 28 s to 0.8 s.
+
+**Cost.** On those cores the last shard had the list about 13 s after the last change, so the command can time out. Records and keys expire later by a shard's time in the queue, and
+a user who keeps changing long rules on such cores slows that time for as long. A shard that changes leader before it has a long list loses up to an hour of idle time, as in a restart.

@@ -112,7 +112,7 @@
 - [A rebuild put a shard on two nodes that were "safe to stop"](bug-rebuild-put-a-shard-on-two-drained-nodes.md)
 - [Rules for maximum ages ended all backups, and filled a node's memory](bug-removed-rules-ended-backups.md)
 - [A client whose clock was fast ran every replica out of memory](bug-ids-ahead-filled-memory.md)
-- [Changing the maximum ages stalled every shard (open on overloaded cores)](bug-changing-rules-stalled-every-shard.md)
+- [Changing the maximum ages stalled every shard](bug-changing-rules-stalled-every-shard.md)
 - [A second restore or recovery handed out the same positions again](bug-second-restore-reused-positions.md)
 - [A leader with slow reads kept a stalled shard if its other shards read too](bug-slow-reads-kept-a-stalled-shard.md)
 - [Leadership was passed round among equally slow nodes](bug-leadership-passed-round-slow-nodes.md)

@@ -117,6 +117,11 @@ impl Config {
         self.stopped_backlog_bytes().max(self.checkpoint_bytes / 2)
     }
 
+    /// Once a lane has proposed so much in long lists of maximum ages, the rest wait for its next turn.
+    pub(crate) fn list_bytes_per_turn(&self) -> usize {
+        (self.checkpoint_bytes >> 12).clamp(1, 16 << 10)
+    }
+
     /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.checkpoint_bytes / 8).min(256 << 10)

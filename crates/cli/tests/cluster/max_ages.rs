@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_client::Client;
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_types::MaxAgeRule;
@@ -180,7 +179,6 @@ async fn a_cluster_with_a_large_pile_of_past_rules_is_backed_up_and_restored() {
 
 #[tokio::test]
 #[ignore = "part of `make known-stalls`"]
-#[known_issue("Long rules for maximum ages hold up writes on overloaded cores", sometimes)]
 async fn changes_of_long_rules_hold_up_no_write_on_overloaded_cores() {
     // The nodes and the busy threads inherit these.
     let (allowed, mut cores) = (sched_getaffinity(None).unwrap(), CpuSet::new());

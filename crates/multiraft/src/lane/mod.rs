@@ -88,7 +88,8 @@ impl Lane {
 
     /// When [`Self::run`] next has something to do, apart from a review. `Moment(0)` if it has now.
     pub fn wake_at(&self) -> Moment {
-        let is_idle = self.workload() == 0 && !self.changes.has_work();
+        let is_idle =
+            self.workload() == 0 && self.out.list_queue.is_empty() && !self.changes.has_work();
         if is_idle { self.agenda.wake_at() } else { Moment(0) }
     }
 
@@ -113,6 +114,7 @@ impl Lane {
         self.fire_timers(env.now);
         self.make_visits(env);
         self.continue_review(review, env);
+        self.continue_lists(env);
         self.continue_checkpoint(env);
     }
 
@@ -138,6 +140,17 @@ impl Lane {
         self.reviewed_until = rest.next().map(|(place, _)| place);
         drop(rest);
         self.make_visits(&Env { review: Some(review), ..*env });
+    }
+
+    /// So much in a turn, so that long lists of maximum ages go no faster than the node can take them.
+    fn continue_lists(&mut self, env: &Env) {
+        while self.out.list_bytes < env.config.list_bytes_per_turn()
+            && let Some((_, shard)) = self.out.list_queue.pop_first()
+        {
+            self.visits.push((shard, NO_EVENT));
+            self.make_visits(env);
+        }
+        self.out.list_bytes = 0;
     }
 
     fn decode_sections(&mut self, me: NodeId) {

@@ -88,6 +88,7 @@ impl Replica {
             self.has_room_for_write(lead, env)
                 && self.may_read_for(lead, &request)
                 && !self.must_vet(&request, env)
+                && lead.queued_since.is_none()
         });
         let voters = self.fast_path_voters().filter(|_| has_room);
         let Some(voters) = voters.filter(|_| self.waiting.is_empty()) else {

@@ -62,6 +62,8 @@ pub struct Leadership {
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
     pub max_ages_at: Option<Moment>,
+    /// While that list is queued: until when the wait has been taken off the shard's time, on `Env::unpaused`.
+    pub queued_since: Option<Moment>,
     /// Since the last tick.
     pub requests: u64,
     pub proposed: bool,
@@ -96,6 +98,7 @@ impl Leadership {
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
+            queued_since: None,
             requests: 0,
             proposed: false,
             load: 0,
@@ -199,7 +202,7 @@ impl Replica {
         self.continue_transfer(lead, env, out);
         if lead.transfer.is_none() && self.stopped.is_none() {
             self.follow_epoch(lead, env);
-            self.follow_max_ages(lead, env);
+            self.follow_max_ages(lead, env, out);
             self.propose_waiting(lead, env, out);
             self.reconfigure(lead, env);
         }

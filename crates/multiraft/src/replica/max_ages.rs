@@ -12,6 +12,7 @@ use flotilla_types::{MaxAgeRules, ShardId};
 use super::Replica;
 use super::leadership::{Leadership, TICK_GRID};
 use crate::env::Env;
+use crate::outbox::Outbox;
 
 /// The lists that a node's leaders propose come to about one checkpoint in this time.
 const TIME_FOR_A_CHECKPOINT: Duration = Duration::from_secs(4);
@@ -34,30 +35,52 @@ impl Replica {
     }
 
     /// One at a time. A restore refuses the list, and ends without one.
-    pub(super) fn follow_max_ages(&mut self, lead: &mut Leadership, env: &Env) {
-        if let Some(list) = self.newer_max_ages(env)
-            && self.consensus.entries().applied() >= lead.max_ages_index
-            && self.state.check_serving().is_ok()
-            && !env.backlogged
-        {
-            let due = *lead.max_ages_at.get_or_insert_with(|| env.now + self.delay_for(list, env));
-            if env.now < due {
-                return lead.tick_by(due);
-            }
-            lead.max_ages_at = None;
-            self.propose_commands(lead, [Command::set_max_ages(list)], self.wall_bounds(env), env);
-            lead.max_ages_index = self.consensus.entries().last();
+    pub(super) fn follow_max_ages(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let list = self.newer_max_ages(env).filter(|_| self.state.check_serving().is_ok());
+        let Some(list) = list else { return lead.queued_since = None };
+        if self.consensus.entries().applied() < lead.max_ages_index || env.backlogged {
+            return;
         }
+        let spread = spread_of(list, env);
+        let delay = || spread.map_or(Duration::ZERO, |spread| self.jitter(spread, env));
+        let due = *lead.max_ages_at.get_or_insert_with(|| env.now + delay());
+        if env.now < due {
+            return lead.tick_by(due);
+        }
+        if spread.is_some() {
+            // Waits go by the clock, and a node with too little CPU would fall behind them.
+            let place = (due, self.shard);
+            if out.list_bytes >= env.config.list_bytes_per_turn()
+                || out.list_queue.first().is_some_and(|&first| first < place)
+            {
+                out.list_queue.insert(place);
+                lead.queued_since.get_or_insert(env.unpaused);
+                return;
+            }
+            out.list_queue.remove(&place);
+            out.list_bytes += bytes_of(list);
+        }
+        self.propose_commands(lead, [Command::set_max_ages(list)], self.wall_bounds(env), env);
+        (lead.max_ages_at, lead.queued_since) = (None, None);
+        lead.max_ages_index = self.consensus.entries().last();
     }
 
-    /// Every leader hears of a list at once, and tens of thousands of copies would stall the node.
-    /// A shard that waits takes only the latest list, so many changes cost little more than one.
-    fn delay_for(&self, list: &MaxAgeRules, env: &Env) -> Duration {
-        let names =
-            list.rules.iter().map(|it| it.prefix.len() + it.log.as_ref().map_or(0, Bytes::len));
-        let bytes: usize = names.map(|bytes| bytes + RULE_BYTES).sum();
-        let checkpoints = bytes as f64 * env.even_share / env.config.checkpoint_bytes as f64;
-        let spread = TIME_FOR_A_CHECKPOINT.mul_f64(checkpoints).min(LONGEST_SPREAD);
-        if spread < TICK_GRID { Duration::ZERO } else { self.jitter(spread, env) }
+    /// Whether a leader may have had a list queued for this shard.
+    pub(super) fn lacks_long_max_ages(&self, env: &Env) -> bool {
+        self.newer_max_ages(env).is_some_and(|list| spread_of(list, env).is_some())
     }
+}
+
+/// Every leader hears of a list at once, and tens of thousands of copies would stall the node.
+/// A shard that waits takes only the latest list, so many changes cost little more than one.
+/// `None` if the list is short enough to go at once.
+fn spread_of(list: &MaxAgeRules, env: &Env) -> Option<Duration> {
+    let checkpoints = bytes_of(list) as f64 * env.even_share / env.config.checkpoint_bytes as f64;
+    let spread = TIME_FOR_A_CHECKPOINT.mul_f64(checkpoints).min(LONGEST_SPREAD);
+    (spread >= TICK_GRID).then_some(spread)
+}
+
+fn bytes_of(list: &MaxAgeRules) -> usize {
+    let names = list.rules.iter().map(|it| it.prefix.len() + it.log.as_ref().map_or(0, Bytes::len));
+    names.map(|bytes| bytes + RULE_BYTES).sum()
 }

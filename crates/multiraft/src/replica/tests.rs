@@ -1,7 +1,12 @@
-//! Acknowledgements that a run would have to time to the millisecond.
+//! Acknowledgements and turns that a run would have to time to the millisecond.
 
-use flotilla_shard::{Engine, MemEngine, Shard, Slot};
-use flotilla_types::{BatchNo, Life, Moment, NodeId, Now, ShardId, WallTime};
+use std::time::Duration;
+
+use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
+use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot};
+use flotilla_types::{
+    BatchNo, ClusterId, Life, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
+};
 
 use super::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
@@ -14,7 +19,9 @@ use crate::format::run::{Entry, EntryKind};
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
-use crate::{Channel, Config, Host, Identity, Membership, OneCore, Recovery};
+use crate::{
+    Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Request, Ticket,
+};
 
 fn empty_host() -> Host {
     let (me, view) = (Identity { node: NodeId(1), life: Life(0) }, MemEngine::default().view());
@@ -213,4 +220,76 @@ fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {
     assert!(!follower.is_superseded_by(&header));
     let refilled = Replica::from_snapshot(&header, Shard::new(Slot(1)), Some(&follower), env, out);
     assert_eq!(refilled.consensus.last(), EntryId { term, index: LogIndex(5) });
+}
+
+fn map_with_long_ages() -> ClusterMap {
+    let (life, state) = (Life(0), NodeState::Active);
+    let seat = |id| NodeInfo { id: NodeId(id), addr: id.to_string(), rack: "".into(), life, state };
+    let mut map = found(ClusterId(1), [1, 2, 3].map(seat).into(), 1, DEFAULT_NEIGHBOURS).unwrap();
+    let max_age = Duration::from_secs(60);
+    let rules = vec![MaxAgeRule { prefix: vec![0; 1000].into(), log: None, max_age }];
+    map.apply(&Delta { max_ages: Some(rules), ..map.next_delta() }).unwrap();
+    map
+}
+
+/// On a node with many leaders.
+fn env_at<'a>(seconds: u64, host: &'a Host, map: &'a ClusterMap) -> Env<'a> {
+    let now = Moment(0) + Duration::from_secs(seconds);
+    Env { now, unpaused: now, map: Some(map), even_share: 40_000.0, ..host.env() }
+}
+
+fn apply_all(leader: &mut Replica, env: &Env) {
+    let (from, to, last) = (leader.membership.members[1].id, leader.id, leader.consensus.last());
+    let body = Body::Appended { index: last.index, commit: leader.consensus.commit() };
+    leader.consensus.step(Message { from, to, term: Term(2), body });
+    leader.consensus.on_durable(last);
+    leader.apply_committed(env, &mut Outbox::default());
+}
+
+/// Returns the shard's time after it, in milliseconds.
+fn tick(leader: &mut Replica, env: &Env) -> u64 {
+    let wall = leader.wall_bounds(env);
+    leader.as_leader(|it, lead| it.propose_commands(lead, [Command::tick()], wall, env));
+    apply_all(leader, env);
+    leader.state.time().0
+}
+
+#[test]
+fn a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing() {
+    let (host, map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
+    let at = |seconds| env_at(seconds, &host, &map);
+    let mut leaders = [(); 20].map(|()| leader_of(three_voters(), &host.env()));
+    let mut turn = |leaders: &mut [Replica], seconds| {
+        out.list_bytes = 0;
+        for leader in &mut *leaders {
+            leader.uncounted.resume(&at(0));
+            leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), out));
+            apply_all(leader, &at(seconds));
+        }
+        leaders.iter().filter(|it| it.state.max_ages() == map.max_ages()).count()
+    };
+    assert_eq!([0, 5].map(|seconds| turn(&mut leaders, seconds)), [0, 17]);
+
+    let [.., idle, busy] = &mut leaders;
+    let (ticket, operation) = (Ticket { caller: 0, tag: 0 }, Operation::Write(Command::tick()));
+    let write = Request { ticket, shard: ShardId(0), deadline: Moment::NEVER, operation };
+    let outcome = busy.propose_fast(write, &at(50), &mut Outbox::default(), |_, _| {});
+    assert!(matches!(outcome, Outcome::Ordinary(_)), "the fast path would count the wait");
+    assert_eq!([50, 70].map(|seconds| tick(busy, &at(seconds))), [5000; 2]);
+
+    assert_eq!(turn(std::slice::from_mut(idle), 100), 1);
+    assert_eq!([idle.state.time().0, tick(idle, &at(101))], [5000, 6000]);
+}
+
+#[test]
+fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_queued() {
+    let (host, map) = (empty_host(), map_with_long_ages());
+    let counted = |env: &Env| {
+        let mut leader = leader_of(three_voters(), &host.env());
+        leader.uncounted.resume(&host.env());
+        leader.as_leader(|it, lead| it.inherit_time(lead, env));
+        tick(&mut leader, env)
+    };
+    let env = env_at(100, &host, &map);
+    assert_eq!([counted(&env), counted(&Env { map: None, ..env })], [0, 100_000]);
 }
