@@ -34,5 +34,6 @@ as memory is, from 3/7 of the limit, or 4/7 if unsecured. Tests: `open_calls::tw
 
 That was not enough: clients that were refused stayed as provisional connections, in another quarter. With a limit of 1,024, an unsecured node had 511 and 214 of them, and hung up on the rest.
 Provisional connections now stop when both kinds have 3/5. Test: `greedy::clients_that_are_refused_and_stay_do_not_take_the_last_files`.
+At that limit, 128 idle connections to the `--http` port still took the rest. That port now keeps at most a sixteenth of the limit, 64 there, and the same test shows it. Below about 900 files the two can still add up to three quarters.
 
 **Cost.** Where files run out before memory, users together get 3/7 of the limit and an unsecured node's clients half, where both got nearly three quarters. With a hard limit of 1,024 that is 436 and 511 connections, where it was 725.

@@ -80,7 +80,7 @@ pub async fn serve(
     security: Option<Arc<Security>>,
     handshakes: Arc<Handshakes>,
 ) {
-    let pool = Arc::new(ProvisionalPool::default());
+    let pool = Arc::new(ProvisionalPool::for_http());
     loop {
         let (socket, from) = door.accept().await;
         let handshake = handshakes.begin(from.ip());

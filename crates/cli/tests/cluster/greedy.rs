@@ -13,6 +13,7 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tonic::transport::{Channel, Endpoint};
 use tonic_health::pb::HealthCheckRequest;
@@ -353,6 +354,16 @@ async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
         assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
         idle.push(late);
     }
+    // Nor together with those of the other port.
+    let mut monitors = Vec::new();
+    for _ in 0..150 {
+        let mut socket = TcpStream::connect(cluster.http(0)).await.unwrap();
+        socket.write_all(b"GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n").await.unwrap();
+        socket.read_u8().await.expect("the node has not hung up");
+        monitors.push(socket);
+    }
+    let mut health = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
+    health.check(HealthCheckRequest::default()).await.unwrap();
 }
 
 #[tokio::test]

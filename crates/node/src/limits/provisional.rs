@@ -29,6 +29,7 @@ const SHELTERED_FOR: Duration = Duration::from_secs(3);
 pub struct ProvisionalPool {
     arrivals: AtomicU64,
     open: Mutex<Open>,
+    is_for_http: bool,
 }
 
 /// By their order of arrival.
@@ -93,11 +94,16 @@ pub struct Provisional {
 }
 
 impl ProvisionalPool {
-    /// `room` is how many there is memory for. One port's never take more than a quarter of the
-    /// limit on open files.
+    pub fn for_http() -> ProvisionalPool {
+        ProvisionalPool { is_for_http: true, ..ProvisionalPool::default() }
+    }
+
+    /// `room` is how many there is memory for. They never take more than a quarter of the limit on
+    /// open files, or on the HTTP port a sixteenth, which must fit beside all of the main port's.
     pub fn add(self: &Arc<Self>, room: usize, source: Source, is_sheltered: bool) -> Provisional {
         let (arrival, evicted) = (self.arrivals.fetch_add(1, Relaxed), CancellationToken::new());
-        let most = room.max(LEAST_ROOM).min(process::file_limit() / 4);
+        let files = process::file_limit() / if self.is_for_http { 16 } else { 4 };
+        let most = room.max(LEAST_ROOM).min(files);
         let mut open = self.open.lock();
         if is_sheltered {
             open.sheltered
