@@ -55,8 +55,6 @@ Seed 731550977 stalls a shard whose leader has checkpoints of over 8 s that come
 The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. Why it waits so long is not known.
 The seed passes since [nodes ail](bug-ailing-leader-came-back.md), but also with that change's remedies switched off, so its timing has probably only shifted. The issue stays open.
 
-The distant follower gives up on the leader after 1 s, but the near one only 3.6 s later, which leaves too little for the election and a write. It passes since the backlog is counted across its breaks.
-
 ## A leader on the edge of too slow
 
 This is open, and no fix has been tried. In seed 9042117999 a leader's frames took up to 512 ms and 2% were lost, so its lag kept crossing `suspect_after`. One follower granted the other's pre-vote,
