@@ -191,8 +191,8 @@ function drawCatchUp() {
     html("li", { class: "progress" },
       html("span", { class: "name" }, `Node ${id}`),
       html("i", { class: "bar", share: 1 - it.bytes_left / backlogs.get(id) }),
-      html("b", {}, it.seconds_left == null ? "waiting" : `${exact(it.seconds_left)} s`),
-      html("small", {}, `${counted(it.shards_left, "shard")} and ${bytes(it.bytes_left)} left, at ${bytes(it.bytes_per_s)}/s`)));
+      html("b", {}, it.seconds_left == null ? "waiting" : it.bytes_left ? `${exact(it.seconds_left)} s` : ""),
+      html("small", {}, `${counted(it.shards_left, "shard")}${it.bytes_left ? ` and ${bytes(it.bytes_left)}` : ""} left, at ${bytes(it.bytes_per_s)}/s`)));
   list("catch-up", "Catching up", behind.length ? counted(behind.length, "node") : "", rows, "No node is catching up.");
 }
 
