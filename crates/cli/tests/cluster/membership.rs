@@ -143,6 +143,20 @@ async fn a_drained_node_leads_nothing_until_it_is_resumed() {
 }
 
 #[tokio::test]
+async fn a_decommission_does_not_count_on_a_node_that_is_down() {
+    let mut cluster = Cluster::stopped(4, "");
+    cluster.found(4, 8).await;
+    cluster.kill([3]);
+    eventually("the others go on without it", async || {
+        let status = cluster.status().await;
+        status.directory_leader.is_some() && status.nodes.iter().filter(|it| it.up).count() == 3
+    })
+    .await;
+    let line = format!("decommission {} --no-wait", cluster.addr(0));
+    cluster.run(&line).await.fails(1, "2 live nodes would remain");
+}
+
+#[tokio::test]
 async fn status_answers_while_the_directory_is_paused() {
     let mut cluster = Cluster::start().await;
     cluster.signal(0, Signal::STOP);
