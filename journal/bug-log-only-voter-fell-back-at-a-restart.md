@@ -10,11 +10,26 @@ as the start of its gap, and asks for an early checkpoint. A rescue does nothing
 
 Test: `recover::a_log_only_voter_that_restarts_keeps_what_its_wal_has_from_before_its_rebase`.
 
+## Two more cases
+
+The commit index was logged only with entries. So if the leader had changed, a restart left out the last ones that the voter had applied. Such a voter now logs
+its commit index just before the rebase, in a record of no entries. Replay takes that as any other, and scans and salvage pass over it.
+Test: `recover::it_keeps_the_last_entry_of_an_earlier_leader_too`.
+
+Even with no restart, a rebase dropped committed entries that waited for a slow read. They now begin the gap, at the cost of an early checkpoint.
+Test: `recover::a_rebase_keeps_entries_that_waited_for_a_slow_read`.
+
 ## What stays open
 
-- A rebase still drops the entries that the voter had not applied.
-- The commit index is logged only with entries. So if the leader has changed, a restart leaves out the last ones that it had applied.
-- A checkpoint that begins before the voter has applied all that it kept lets go of the rest, which a second restart then lacks.
+- **A large backlog is still dropped.** The entries that are kept may fill only half of the node's room for gaps, shared evenly among its lanes. Keeping all was tried.
+  With 64 shards and slow reads it filled 78% of that room, and nothing bounds it there. While the room is full the node grants no catch-up, even one
+  that writes wait for. The test is `recover::however_large_they_are`.
+- **A checkpoint that begins before the voter has applied all that it kept** lets go of the rest, which a restart then lacks. A second rebase drops the rest too.
+  Holding checkpoints back was tried. With slow reads, a write then went unanswered for 7 s in three seeds of five, against 6 ms without.
+- **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. Attempts to show this loss
+  failed: a voter that was cut off before it heard of a commit had always heard of it by its rebase. Nothing ensures that.
+- **Replay keeps nothing for a voter that its disk shows as log-only already,** as when it is rebased again before a checkpoint has saved it as complete. Nor does a
+  salvage keep what replay would. Both are known only from reading the code.
 
-An entry that is not known to be committed may have been replaced, so it cannot be applied to a state that the gap will go on from. It could only be stored
-apart, for a rescue alone, which needs a new format. That was not tried. The test is `recover::it_keeps_the_last_entry_of_an_earlier_leader_too`.
+To close them all, the old log would have to be stored apart, for a rescue alone, which needs a new format. That was not tried. Nor was having `recover` read the WAL,
+which may have recycled those entries by then.

@@ -149,6 +149,15 @@ impl Entries {
         self.range(index..self.last().next())
     }
 
+    /// The last applied entry, and those after it that are known to be committed once `base` is.
+    pub fn committed_before(&self, base: EntryId, commit: LogIndex) -> (EntryId, Run<&[u8]>) {
+        let (applied, last) = (self.applied_id(), self.last_id());
+        // One leader wrote both, so the log that has the base has all of this one.
+        let leads_to_base = last.term == base.term && last.index < base.index;
+        let commit = if leads_to_base { last.index } else { commit.max(applied.index) };
+        (applied, self.range(applied.index.next()..commit.next()))
+    }
+
     /// Where a scan of the shared log must start to find every entry from `index` on.
     pub fn locate(&self, index: LogIndex) -> Option<BatchNo> {
         self.marks.iter().rev().find(|mark| mark.index <= index).map(|mark| mark.batch)

@@ -14,8 +14,7 @@ use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
 use crate::checkpoint::Checkpointer;
 use crate::entries::{Entries, EntryId, LogSpan};
 use crate::format::record::{
-    CHECKPOINTED, Image, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY,
-    decode_lenders,
+    CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
 };
 use crate::format::run::Run;
 use crate::format::{LANES, lane_of, sections};
@@ -284,7 +283,8 @@ impl LaneReplay {
             }
             Record::Rebased(base, membership) => {
                 if image.log_only.is_none() {
-                    self.emptied.insert(shard, committed_since_saved(image, base));
+                    let (saved, kept) = image.entries.committed_before(base, image.commit);
+                    self.emptied.insert(shard, (saved, kept.iter().collect()));
                 }
                 image.log_only = Some(image.as_log_only().rebased(base));
                 (image.commit, image.entries) = (base.index, Entries::new(base));
@@ -302,13 +302,4 @@ impl LaneReplay {
         }
         Ok(())
     }
-}
-
-/// The entries that are known to be committed once `base` is, and the one before them.
-fn committed_since_saved(image: &Image, base: EntryId) -> (EntryId, Run) {
-    let (saved, last) = (image.entries.applied_id(), image.entries.last_id());
-    // One leader wrote both, so the log that has the base has all of this one.
-    let leads_to_base = last.term == base.term && last.index < base.index;
-    let commit = if leads_to_base { last.index } else { image.commit.max(saved.index) };
-    (saved, image.entries.range(saved.index.next()..commit.next()).iter().collect())
 }

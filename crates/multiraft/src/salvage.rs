@@ -137,7 +137,7 @@ impl Salvage {
 
     fn replay_record(&mut self, batch: BatchNo, shard: ShardId, serial: u32, record: Record) {
         let is_saved = self.saved_as_of.get(&shard).is_some_and(|&as_of| batch <= as_of);
-        if is_saved || self.stopped.contains(&shard) {
+        if is_saved || record.is_only_a_commit() || self.stopped.contains(&shard) {
             return;
         }
         // A snapshot's data is in the engine alone. A founder starts after index 1, with none.

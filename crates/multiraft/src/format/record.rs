@@ -4,7 +4,7 @@
 //! record   shard, the replica's serial, tag: u8, then
 //!   0 start      image
 //!   1 vote       term, node, serial            (0, 0 for no vote)
-//!   2 entries    first index, commit, entries  (they replace any from that index on)
+//!   2 entries    first index, commit, entries  (they replace any from that index on; just before a rebase there may be none)
 //!   3 removed
 //!   4 rebased    base (term, index), membership (its log begins again, and it is log-only)
 //!   5 doubts     doubts                        (they replace any earlier)
@@ -202,6 +202,11 @@ impl<'a> RecordWriter<'a> {
 }
 
 impl<'a> Record<'a> {
+    /// Such a record comes just before a rebase, and only a restart has any use for it.
+    pub fn is_only_a_commit(&self) -> bool {
+        matches!(self, Record::Entries { entries, .. } if entries.len() == 0)
+    }
+
     /// Also gives the shard and the serial of the replica that wrote it.
     pub fn decode(input: &mut Decoder<'a>) -> Result<(ShardId, u32, Record<'a>), Malformed> {
         let (shard, serial, record) = Record::decode_one(input)?;
@@ -406,7 +411,7 @@ pub fn decode_lenders(bytes: &[u8]) -> Result<Lenders, Malformed> {
     Ok(lenders)
 }
 
-/// Calls `visit` with each record of a batch, its shard and its replica's serial.
+/// Calls `visit` with each record of a batch, its shard and its replica's serial, except a bare commit index.
 pub fn for_each_record<'a>(
     batch: &'a [u8],
     mut visit: impl FnMut(ShardId, u32, Record<'a>),
@@ -415,7 +420,9 @@ pub fn for_each_record<'a>(
         let mut input = Decoder(section);
         while !input.is_empty() {
             let (shard, serial, record) = Record::decode(&mut input)?;
-            visit(shard, serial, record);
+            if !record.is_only_a_commit() {
+                visit(shard, serial, record);
+            }
         }
     }
     Ok(())

@@ -36,7 +36,7 @@ pub struct Gap {
     /// The last that it has taken.
     taken: EntryId,
     given_up_for: Option<StopReason>,
-    /// Some of them are from its own WAL, after a restart.
+    /// Some of them are from its own log, as that was before its rebase.
     is_recovered: bool,
 }
 
@@ -75,8 +75,8 @@ impl Replica {
         gap.unapplied.push_back(new.iter().collect());
     }
 
-    /// After a restart its state is the one last saved. These committed entries came between that and
-    /// its rebase, and a rescue may find them nowhere else.
+    /// These committed entries came between its state, which after a restart is the one last saved, and
+    /// its rebase. A rescue may find them nowhere else.
     pub fn recover_into_gap(&mut self, previous: EntryId, entries: Run<&[u8]>) {
         self.take_into_gap(previous, entries);
         if let Some(stopped) = &mut self.stopped {

@@ -637,9 +637,8 @@ fn a_log_only_voter_that_restarts_keeps_what_its_wal_has_from_before_its_rebase(
     });
 }
 
-/// Its log does not say that the last entry of the earlier leader was committed.
+/// No record of entries says that the last one of the earlier leader was committed.
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn it_keeps_the_last_entry_of_an_earlier_leader_too() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [leader, _, last] = cast(sim, ROOM);
@@ -653,6 +652,39 @@ fn it_keeps_the_last_entry_of_an_earlier_leader_too() {
         let third = sim.nodes().into_iter().find(|it| ![leader, last].contains(it)).unwrap();
         sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
         skip_to_the_leader(sim, last, cut, third);
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+#[test]
+fn a_rebase_keeps_entries_that_waited_for_a_slow_read() {
+    rebase_with_a_backlog(10);
+}
+
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn however_large_they_are() {
+    rebase_with_a_backlog(200_000);
+}
+
+fn rebase_with_a_backlog(bytes: usize) {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, last] = cast(sim, ROOM);
+        let slow = sim.inject(Fault::SlowReads(last, secs(300)));
+        let count = Mutation::Increment { key: "never read".into(), delta: 1 };
+        let put = Mutation::Put { key: "key".into(), value: vec![7; bytes].into() };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![count, put]);
+        sim.call(write).unwrap();
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+        let cut = sim.inject(sim.isolation(last));
+        sim.run_for(secs(2));
+        skip_to_the_leader(sim, last, cut, third);
+        sim.heal(&slow);
+        // A checkpoint lets go of the WAL.
+        sim.run_for(secs(1220));
         restart_and_recover_alone(sim, last);
         assert_eq!(sim.read_log(ROOM), ["before"]);
     });
