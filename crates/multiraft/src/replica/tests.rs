@@ -293,3 +293,24 @@ fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_q
     let env = env_at(100, &host, &map);
     assert_eq!([counted(&env), counted(&Env { map: None, ..env })], [0, 100_000]);
 }
+
+/// That commit may be the end of a joint step, after which it no longer needs the one that refuses.
+#[test]
+fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
+    let (host, out) = (empty_host(), &mut Outbox::default());
+    let env = &host.env();
+    let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, leader, other] = [0, 1, 2].map(|member| voter.membership.members[member].id);
+    let (previous, term) = (voter.consensus.last(), Term(2));
+    let entries = [Entry { term, kind: EntryKind::Command, data: &[] }].into_iter().collect();
+    let (commit, replicated) = (previous.index, LogIndex::ZERO);
+    let body = Body::Append { previous, commit, replicated, entries };
+    voter.consensus.step(Message { from: leader, to, term, body });
+    voter.consensus.enter_term_without_vote(Term(3));
+    voter.consensus.campaign();
+
+    let commit = voter.consensus.last();
+    let body = Body::Voted { ballot: Ballot::Trial, granted: false, commit };
+    voter.handle(Event::Message(Message { from: other, to, term, body }, Channel::Live), env, out);
+    assert_eq!(voter.consensus.commit(), previous.index.next());
+}
