@@ -24,7 +24,16 @@ Below 430 MiB of `memory` the cache is larger, at the expense of indexes: twice 
 
 An earlier form, with a third as much for each scan and no larger cache, failed the second, and the third in one run of two.
 
-**Cost.** Reads ahead are shorter where there are many runs. With 1.7 GiB or more that begins at about 85 runs, or 20 for a short range, and at half that for small runs beside large ones. No format changed. The speed of a refill on an idle disk was not measured again.
+**Cost.** Reads ahead are shorter where there are many runs. With 1.7 GiB or more that begins at about 85 runs, or 20 for a short range, and at half that for small runs beside large ones. No format changed.
+
+A node that had missed more than the log holds was refilled with about 420 MiB, with no load, on four idle cores and a disk that other work shared. These are three runs each, from the same directories, of `03b29f0` and `71e474b`.
+Times are from the start of all three nodes.
+
+| `memory`, shards | Seconds before | After | MiB that the senders read before | After |
+|---|---|---|---|---|
+| 128 MiB, 12 | 6.6 to 9.3 | 2.4 to 3.4 | 7,100 | 530 |
+| 512 MiB, 400 | 1.8 to 2.6 | 1.6 to 2.3 | 1,720 | 990, in a third more reads |
+| 2 GiB, 12 | 1.6 to 2.3 | 1.7 to 2.6 | 450 | 505, in a sixth more reads |
 
 ## What remains
 

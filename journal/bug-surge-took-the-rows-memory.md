@@ -34,8 +34,24 @@ After 20 minutes a second client offered 80,000 more writes/s for 50 s. These ar
 | 3,600 | 0.62 | 133 | 96 | 415 | None since 1,260 |
 | 90 s after the load | 0.07 | 128 | 94 | 322 | |
 
-So refusals ended within 10 s of the surge, and did not return. No node took over 660 MiB. No answer was wrong, and none of 5,000 writes that were read back was lost.
+So refusals had ended 10 s after the surge did, and did not return. No node took over 660 MiB. No answer was wrong, and none of 5,000 writes that were read back was lost.
 It was the only full run. One at 18,000 was stopped after three minutes, since it took only 0.4 of each core.
 
-The rows did not get back what the surge took: all else stayed about 60 MiB higher while the load ran, and the engine's caches grew with the data.
+The rows did not get back what the surge took: all else stayed about 60 MiB higher while the load ran. The engine's caches grew with the data, but only after the rows had shrunk.
 The first client was refused 52,553 times. Its p99 was 56 ms over the hour and 10 s in its worst ten seconds, and its longest stall was 2.4 s. Its report does not say when, and it shared a core with the second client.
+
+## Three surges
+
+The same nodes and load, for six minutes, with 80,000 more writes/s for 25 s at 110, 190 and 270 s. These are the ranges over the three nodes, in MiB.
+
+| Seconds | Rows | Engine's caches | All else |
+|---|---|---|---|
+| 110, before any surge | 98 to 99, and still filling | 13 | 271 to 279 |
+| 190 | 179 to 187 | 25 | 428 to 442 |
+| 270 | 134 to 135 | 31 | 471 to 477 |
+| 350 | 133 to 134 | 35 to 37 | 460 to 475 |
+| 30 s after the load | 127 to 133 | 34 to 37 | 338 to 366 |
+
+So it is not the data's growth that takes the rows' memory. Both runs end with 133 MiB of rows, which is about what they are left when the rest peaks at three quarters of `memory`,
+the point from which freed pages go back at once. Over half of what the surges added went back at rest, and the third added nothing. That points to pages that the allocator keeps
+while the load goes on, and not to a leak. It was one run with no heap profile, so a small leak is not ruled out.
