@@ -33,3 +33,18 @@ Each figure is from one run, on a busy machine.
 **Test.** `reads_for_replays_take_no_more_memory_than_starts_a_checkpoint`.
 
 **Cost.** When many replay at once, each read is a quarter as long or less. One that is alone reads as much as before.
+In the simulator, with 16 to 300 shards and reads of 200 to 900 ms, such replays took two to nine times as long. With 16 shards, checkpoints of 256 KiB and a record of 6 KB for each every 200 ms,
+they had ended after 18 s, and now had not after 80. So [a replay that is slower than its writes](bug-snapshots-read-the-disk-many-times-over.md#what-remains) is met sooner.
+
+## Writes waited for those shorter reads
+
+**How it showed.** In the simulator, the leader died while 16 replicas replayed with reads of 400 ms, and the third voter came back without their tails. Writes resumed after 10.2 s, where they had after 3.6.
+
+**Cause.** The replaying replica wins the election, and writes resumed only when its replay had ended.
+
+**Fix.** A replica that leads, or knows no leader, reads as much as it did before. Writes resume after 4.0 s.
+
+**Test.** `replays_that_writes_wait_for_are_not_held_to_their_share_of_memory`.
+
+**Cost.** Such replicas can again hold four times `checkpoint_bytes` between them, which is up to a quarter of `memory`. The wait still grows with the tail and the disk's slowness: with reads of 900 ms it is 7.2 s, and was 6.6 before either change.
+That is a known issue, whose test is `writes_do_not_wait_for_a_slow_replay_when_the_leader_dies`.
