@@ -58,6 +58,9 @@ Either history holds acknowledged writes, so going on means dropping some, which
 It does rescue the shard once C's disk is emptied, as [the runbook](../docs/runbook.md#a-node-was-cloned) now says. Having it find the conflict itself was not built.
 The marked test is `a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone`, and the one after it takes the way out.
 
+**With real processes** under load, the way out brought every shard back in eight runs of eight, on three nodes and on five, twice with the directory split too. The first step had said to wait until no node is catching up,
+but B can show a catch-up at 0 B/s for as long as the split lasts. In two more runs B returned while the clone still ran. No shard then stayed down, and over a third of the original's last writes were lost.
+
 ## Reverting a machine with its memory
 
 The reverted process keeps its boot id. It could write new batches under the numbers that it had lost, and then honour a stamp of the
