@@ -33,5 +33,17 @@ A new leader cannot know how long its predecessor had a long list queued, so it 
 **Tests.** `a_turn_takes_few_long_lists_of_ages_and_the_wait_of_the_rest_ages_nothing` and `a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_queued`, in `multiraft`.
 And `max_ages::changes_of_long_rules_hold_up_no_write_on_overloaded_cores`, in `make known-stalls`. Beside 32 loops, the longest wait fell from 28 s to 0.8 s.
 
-**Cost.** On those cores the last shard had the list about 13 s after the last change, so the command can time out. Records and keys expire later by a shard's time in the queue, and
+**Cost.** On those cores the last shard had the list about 13 s after the last change, so the command can time out. Records expire later by a shard's time in the queue, and
 a user who keeps changing long rules on such cores slows that time for as long. A shard that changes leader before it has a long list loses up to an hour of idle time, as in a restart.
+
+## A change of leader in the queue
+
+**How it showed.** In the simulator, with the queue held shut for 45 s, an age of 8 s was raised to an hour just after an append. After four changes of leader the record was gone in 42 runs of 60.
+
+**Cause.** Each new leader drew a wait of its own, of up to 5 s, and counted it. The queue leaves time for any number of them.
+
+**Fix.** A leader that takes over a shard which lacks a long list counts no time until it proposes the list. No record was then lost in the same runs.
+
+**Test.** `nor_does_a_new_leader_count_its_own_wait_to_propose_that_list`, in `multiraft`.
+
+**Cost.** For up to 5 s more, such a shard's records do not age and its writes keep off the fast path.

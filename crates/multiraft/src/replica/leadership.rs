@@ -62,7 +62,7 @@ pub struct Leadership {
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
     pub max_ages_at: Option<Moment>,
-    /// While that list is queued: until when the wait has been taken off the shard's time, on `Env::unpaused`.
+    /// While that list is queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
     pub queued_since: Option<Moment>,
     /// Since the last tick.
     pub requests: u64,

@@ -294,6 +294,22 @@ fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_q
     assert_eq!([counted(&env), counted(&Env { map: None, ..env })], [0, 100_000]);
 }
 
+/// Or each change of leader in a long queue would give the old age up to 5 s more.
+#[test]
+fn nor_does_a_new_leader_count_its_own_wait_to_propose_that_list() {
+    let (host, map) = (empty_host(), map_with_long_ages());
+    let at = |seconds| env_at(seconds, &host, &map);
+    let mut leader = leader_of(three_voters(), &host.env());
+    leader.uncounted.resume(&at(0));
+    leader.as_leader(|it, lead| it.inherit_time(lead, &at(100)));
+    for seconds in [100, 105] {
+        leader.as_leader(|it, lead| it.follow_max_ages(lead, &at(seconds), &mut Outbox::default()));
+    }
+    apply_all(&mut leader, &at(105));
+    assert_eq!(leader.state.max_ages(), map.max_ages());
+    assert_eq!([leader.state.time().0, tick(&mut leader, &at(106))], [0, 1000]);
+}
+
 /// That commit may be the end of a joint step, after which it no longer needs the one that refuses.
 #[test]
 fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
