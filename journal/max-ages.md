@@ -32,7 +32,7 @@ On three nodes with 40,000 shards the command took 0.9 to 1.3 s, in three runs (
 - **Several rules change together.** A restore that set `room/` to a day before it set `room/legal/` to ten years could have emptied those logs.
   For the same reason it sets them before it loads a record.
 - **The directory takes no rules.** An empty prefix would otherwise have expired the history of the map.
-- **A rescued directory gives its list a new version,** since some shards may hold one from the versions that were lost.
+- **A rescued directory learns from the shards,** since some may hold [a list from the versions that were lost](bug-recovered-directory-shortened-ages.md).
 
 ## Checking it from outside
 

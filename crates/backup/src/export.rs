@@ -5,6 +5,7 @@ use std::fs::{File, TryLockError};
 use std::path::Path;
 use std::sync::Arc;
 
+use flotilla_control::longer_ages;
 use flotilla_disk::{Disk, RealDisk};
 use flotilla_proto::v1::{ExportRequest, MaxAgesReply};
 use flotilla_shard::max_ages_of_chunk;
@@ -13,7 +14,6 @@ use tonic::Status;
 
 use crate::archive::{Manifest, ShardWriter, Summary};
 use crate::leaders::{Leaders, Setback, promptly};
-use crate::max_ages::longer_ages;
 use crate::pace::Meter;
 use crate::{Archive, Error, Settings, for_each_shard};
 

@@ -8,7 +8,6 @@ mod archive;
 mod export;
 mod import;
 mod leaders;
-mod max_ages;
 mod pace;
 
 use std::io;

@@ -5,6 +5,7 @@
 //! only a newer list than it has, so no failure and no late message can take it back.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1;
@@ -15,7 +16,7 @@ use tonic::{Code, Status};
 use crate::control::Shared;
 use crate::survey::{self, Survey};
 use crate::wire::change::Kind;
-use crate::{LocalNode, controller, spread};
+use crate::{LocalNode, controller, longer_ages, spread};
 
 /// Of a change that others keep overtaking.
 const MOST_TRIES: u32 = 8;
@@ -66,6 +67,18 @@ pub(crate) fn amend(
     }
     list.rules.sort_by(|one, other| (&one.prefix, &one.log).cmp(&(&other.prefix, &other.log)));
     Ok(list)
+}
+
+/// If a shard's list is from a version that `map` has passed and does not know, the change that gives
+/// each log the longer of its two ages. None is shortened, since a log's own age may have been lost too.
+pub(crate) fn reinstate(map: &ClusterMap, seen: &MaxAgeRules) -> Option<v1::SetMaxAgesRequest> {
+    let list = map.max_ages();
+    (list.version < seen.version && seen.version <= map.version()).then(|| {
+        let removals =
+            list.rules.iter().map(|it| MaxAgeRule { max_age: Duration::ZERO, ..it.clone() });
+        let rules = removals.chain(longer_ages(list, seen).rules).map(Into::into).collect();
+        v1::SetMaxAgesRequest { rules, if_version: Some(list.version) }
+    })
 }
 
 /// Submits a change within `limit`. `bytes_with` gives what counts against that under a list.

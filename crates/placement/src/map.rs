@@ -13,6 +13,8 @@ use flotilla_types::{
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
+/// In versions.
+const LEAP: u64 = 1_000_000;
 
 /// A seat in the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -239,10 +241,14 @@ impl ClusterMap {
     /// Moves the version past any that a node out of reach may hold, for a directory that carries on
     /// from this map after losing its majority. No delta crosses the gap, so all take the map whole.
     pub fn leap(&mut self) {
-        self.version += 1_000_000;
+        self.version += LEAP;
         self.moves_version = self.version;
-        // Some shards may have a list from the versions that were lost.
-        self.max_ages.version = self.version;
+    }
+
+    /// Whether shards may have later maximum ages than the map, from versions that a leap passed over.
+    /// They keep those until the map's list changes.
+    pub fn may_have_lost_max_ages(&self) -> bool {
+        self.version.saturating_sub(self.max_ages.version) >= LEAP
     }
 
     /// Advances to the next version. After an error nothing has changed.

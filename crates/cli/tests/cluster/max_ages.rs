@@ -4,9 +4,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_client::Client;
+use flotilla_control::stored_map;
+use flotilla_disk::RealDisk;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
-use flotilla_types::MaxAgeRule;
+use flotilla_types::{MaxAgeRule, NodeId, ShardId};
 use futures::future::join_all;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
@@ -103,6 +106,68 @@ async fn a_backup_keeps_the_settings_but_those_of_the_new_cluster_stand() {
     fill(&client, "b/").await;
     eventually("the records expire", async || count(&client, "b/").await == 0).await;
     assert_eq!(count(&client, "a/").await + count(&client, "b/legal/").await, 100);
+}
+
+/// The directory is recovered from a node that missed the raising of a rule. Two that know of it
+/// return later, and `meanwhile` is run before they do.
+async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(5, 40).await;
+    let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
+    let holds = |shard, node: usize| map.replicas(shard).contains(&NodeId(node as u32 + 1));
+    let (holders, absent): (Vec<_>, Vec<_>) = (0..5).partition(|&it| holds(ShardId::DIRECTORY, it));
+    let [a, b, survivor] = holders.try_into().unwrap();
+    let is_spared = |room: &String| {
+        absent.iter().all(|&node| holds(map.tokens().shard_of(room.as_bytes()), node))
+    };
+    let room = rooms("room/").find(is_spared).unwrap();
+    cluster.run("max-age --prefix room/ 1ms").await.text();
+    let has_rule = async || {
+        let map = stored_map(&RealDisk::new(cluster.data_dir(survivor)).unwrap()).unwrap();
+        !map.unwrap().max_ages().rules.is_empty()
+    };
+    eventually("the survivor has the rule", has_rule).await;
+
+    cluster.kill([survivor]);
+    cluster.run("max-age --prefix room/ 10years").await.text();
+    cluster.run(&format!("append {room} messages kept")).await.text();
+    cluster.kill([a, b, absent[0], absent[1]]);
+    cluster.restart(survivor);
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    eventually("it is recovered", async || cluster.run(&recover).await.status == Some(0)).await;
+    if let Some(line) = meanwhile {
+        eventually("it is saved", async || {
+            cluster.run(&format!("{line} --timeout 2s")).await;
+            cluster.admin().max_ages().await.unwrap().rules.len() == 2
+        })
+        .await;
+    }
+
+    absent.iter().for_each(|&node| cluster.restart(node));
+    eventually("every shard is back", async || {
+        cluster.run(&recover).await.status == Some(0) && cluster.status().await.leaderless == 0
+    })
+    .await;
+    let is_kept = async || {
+        cluster.run(&format!("put {room} key value")).await.text();
+        cluster.run(&format!("read {room} messages")).await.text().contains("kept")
+    };
+    assert!(is_kept().await, "the record has expired");
+    let shown = async || cluster.run("max-age --prefix room/").await.text();
+    eventually("the map has the raise", async || shown().await.starts_with("10years")).await;
+    cluster.run("max-age --prefix third/ 1day").await.text();
+    assert!(is_kept().await, "the next change has expired it");
+}
+
+#[tokio::test]
+async fn a_recovered_directory_learns_of_a_raised_rule_from_the_shards() {
+    recover_from_before_a_raise(None).await;
+}
+
+#[tokio::test]
+#[known_issue("A rule that is changed just after `recover` can undo a raise")]
+async fn it_does_so_even_if_another_rule_is_set_first() {
+    recover_from_before_a_raise(Some("max-age --prefix other/ 1day")).await;
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
-use flotilla_types::{NodeId, Query, ShardId};
+use flotilla_types::{MaxAgeRules, NodeId, Query, ShardId};
 
 use super::Host;
 use crate::balance::Capacity;
@@ -125,6 +125,13 @@ impl Host {
         let few = self.lanes.iter().flat_map(|lane| lane.replicas().take(4));
         let histories = few.map(|(_, replica)| replica.max_age_history());
         histories.max_by_key(|&(version, _)| version).map(|(_, history)| history)
+    }
+
+    /// The latest list that any replica here goes by.
+    pub fn newest_max_ages(&self) -> Option<MaxAgeRules> {
+        let replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
+        let lists = replicas.filter_map(|(_, replica)| replica.max_ages());
+        lists.max_by_key(|list| list.version).cloned()
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {

@@ -27,6 +27,11 @@ impl Replica {
         (self.state.max_ages().version, self.state.max_age_history())
     }
 
+    /// `None` while it is being restored, and so may have another cluster's.
+    pub fn max_ages(&self) -> Option<&MaxAgeRules> {
+        self.state.check_serving().is_ok().then(|| self.state.max_ages())
+    }
+
     /// The directory takes none: its log is the history of the map.
     pub(super) fn newer_max_ages<'a>(&self, env: &Env<'a>) -> Option<&'a MaxAgeRules> {
         let list = env.map?.max_ages();

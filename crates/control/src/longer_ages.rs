@@ -1,4 +1,4 @@
-//! Which rules a backup holds, if they were changed while it was taken.
+//! Which rules a backup holds, if they were changed while it was taken, and a recovered directory, if it had missed a change.
 //!
 //! A log's own age is copied with its shard, and is safe only with the rules of that moment. It may have been set
 //! after that, to spare the log from a new rule, or removed before, once a rule was raised. So every list counts.
@@ -12,7 +12,7 @@ use flotilla_types::{MaxAgeRule, MaxAgeRules};
 const FOR_EVER: Duration = Duration::MAX;
 
 /// Rules within the limits, under which no log has a shorter age than under either list.
-pub(crate) fn longer_ages(first: &MaxAgeRules, last: &MaxAgeRules) -> MaxAgeRules {
+pub fn longer_ages(first: &MaxAgeRules, last: &MaxAgeRules) -> MaxAgeRules {
     let mut both = last.clone();
     for rule in &first.rules {
         both.rules.push(rule.clone());
