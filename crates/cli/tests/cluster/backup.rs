@@ -3,13 +3,17 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
+use std::time::Duration;
 
 use flotilla_client::Client;
+use flotilla_control::stored_map;
+use flotilla_disk::RealDisk;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_types::{Mutation, RequestId, TokenMap, WallTime, Write, limits};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
 
 use crate::harness::{Cluster, Load, PATIENCE, eventually, flotilla, read_all, run};
 
@@ -262,6 +266,50 @@ async fn nor_does_a_rule_that_is_raised_and_lowered_again() {
         assert!(
             cluster.run(&format!("read {} messages", room_on(8))).await.text().contains("kept")
         );
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing() {
+    let (_parent, directory) = new_directory();
+    let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), Cluster::start());
+    let (client, rooms) = (old.client().await, (0..50).map(|it| format!("room/legal/{it}")));
+    old.run("max-age --prefix room/legal/ 10years").await.text();
+    for room in rooms.clone() {
+        client.append(room, "messages", vec![0; 20 << 10]).await.unwrap();
+    }
+    old.run(&format!("backup {}", directory.display())).await.text();
+    new.run("max-age --prefix room/ 1ms").await.text();
+    let disk = RealDisk::new(new.data_dir(0)).unwrap();
+    let has_rule = async || !stored_map(&disk).unwrap().unwrap().max_ages().rules.is_empty();
+    eventually("the node has the short rule", has_rule).await;
+
+    // It is away while the rules spread, and cannot store a new map when it returns.
+    new.kill([0]);
+    let obstacle = new.data_dir(0).join("membership.new");
+    fs::remove_file(&obstacle).ok();
+    fs::create_dir(&obstacle).unwrap();
+    let mut restore = begin(&new, &format!("restore {} --rate 300KiB", directory.display()));
+    let pid = Pid::from_raw(restore.id().unwrap() as i32).unwrap();
+    let disk = RealDisk::new(new.data_dir(1)).unwrap();
+    let is_claimed = async || stored_map(&disk).unwrap().unwrap().epoch().0 > 0;
+    eventually("the shards are being claimed", is_claimed).await;
+    sleep(Duration::from_millis(500)).await;
+    kill_process(pid, Signal::STOP).unwrap();
+    new.restart(0);
+    eventually("it leads", async || new.status().await.nodes[0].leaders > 0).await;
+    kill_process(pid, Signal::CONT).unwrap();
+    if timeout(Duration::from_secs(4), restore.wait()).await.is_ok() {
+        // Longer than the error that a record's date may have.
+        sleep(Duration::from_secs(4)).await;
+    }
+
+    fs::remove_dir(obstacle).unwrap();
+    assert!(restore.wait().await.unwrap().success());
+    new.run("max-age --prefix other/ 1day").await.text();
+    let client = new.client().await;
+    for room in rooms {
+        assert_eq!(read_all(&client, &room).await.len(), 1, "{room}");
     }
 }
 
