@@ -19,6 +19,7 @@ and kept one away, and then restarted each in turn. With 30, 1,000 and 4,000 sha
 
 `late_resumptions::so_does_one_that_is_both` is therefore a scale model. It has few shards, the 2 s that a node with many waits before a rebase, and a survivor that
 stands still for the 2.6 s that its elections were measured to take. Writes resume after between 5.5 and 5.9 s, and in time if either delay is left out.
-Counting the wait from the silence would make it pass. Quicker elections would not, until their figure in the story is changed.
+Counting the wait from the silence should make it pass. Quicker elections or a shorter wait would not, until their figures in the story are changed.
+It shows that the delays add up, not that they were the cause: the 2.6 s comes from runs that resumed in 4.3 s.
 
 No such model can be made of the late power loss and rolling restart, since it is not known where their time went.
