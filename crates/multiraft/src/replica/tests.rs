@@ -11,7 +11,7 @@ use flotilla_types::{
 use super::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
 use crate::entries::EntryId;
-use crate::env::Env;
+use crate::env::{Env, Review};
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
@@ -175,6 +175,34 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
         out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
     };
     assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
+}
+
+/// Node 2 may be an image, and no pre-vote has been held since it came up.
+#[test]
+fn a_late_handover_does_not_make_a_candidate_ask_a_voter_that_came_up_after_it_stood() {
+    let (host, voter) = (empty_host(), NodeId(2));
+    let at = |seconds| Moment(0) + Duration::from_secs(seconds);
+    let asks_again = |up_since| {
+        let (mut peers, out) = (Peers::default(), &mut Outbox::default());
+        let beat = LiveHeader { hears_you: true, ..Default::default() };
+        peers.on_link_up(voter, Life(0), Moment(0));
+        peers.on_beat(voter, &beat, at(up_since), Moment(0));
+        let env = |now| Env { peers: &peers, now: at(now), synced: BatchNo(1000), ..host.env() };
+        let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), &env(0), out);
+        let [to, asked, from] = [0, 1, 2].map(|member| it.membership.members[member].id);
+        for now in [2, 4] {
+            let message = Message { from, to, term: Term(1), body: Body::TakeOver };
+            it.handle(Event::Message(message, Channel::Live), &env(now), out);
+            it.advance(&env(now), out);
+        }
+        let (review, out) = (Review { resync: vec![voter] }, &mut Outbox::default());
+        it.advance(&Env { review: Some(&review), ..env(4) }, out);
+        let (last, commit) = (it.consensus.last(), EntryId::default());
+        let (body, mut request) = (Body::Vote { ballot: Ballot::Handover, last, commit }, vec![]);
+        it.message(asked, body).encode(ShardId(0), None, &mut request);
+        out.messages[&voter].iter().any(|it| it.ends_with(&request))
+    };
+    assert_eq!([1, 3].map(asks_again), [true, false]);
 }
 
 /// Otherwise it could be elected, and commit, by voters that are two changes out of date.
