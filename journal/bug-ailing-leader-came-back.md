@@ -46,7 +46,17 @@ A late handover that Raft ignored counted as standing anew, which would have let
 
 After one stall, a read of 125 ms every 2.5 s was enough to go on ailing. So nodes whose reads took up to 200 ms never led again, and a drain or decommission of their neighbour never ended.
 Such reads now count only for 20 s after the last hold-up. The test is `progress::a_drain_ends_beside_busy_disks_that_once_stalled`.
-A drain still waits while both other voters have reads or syncs of over a second every few seconds.
+
+## A drain beside two that ail
+
+This is open. A drain waits for as long as both other voters have reads or syncs of over a second every few seconds: `progress::a_drain_ends_beside_two_disks_that_ail` is expected to fail.
+Before nodes ailed, with reads of up to 1.2 s on both, the drained node led nothing after a second or two. But the shard then changed its leader about 30 times a minute, and under heavy load writes waited 20 s.
+Now they wait 0.1 s under a light load. With syncs of up to 2.5 s such a drain never ended either.
+
+We tried handing over to a voter that ails but is prompt just then, if all others ail. It hands the shard back as soon as its reads hold it up. So the leader changed over 50 times a minute,
+writes waited 1.5 s, and with reads of up to 3 s the drain mostly did not end even so. That was not kept.
+
+A graceful stop waits at most 5 s for its handovers, and serves meanwhile: `progress::a_graceful_stop_beside_two_disks_that_ail_stalls_no_write`.
 
 ## What remains
 

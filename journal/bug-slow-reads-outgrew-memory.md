@@ -18,3 +18,13 @@ That word can be lost, though, so the follower now drops nothing of a catch-up e
 
 **Cost.** Such a follower is left behind sooner. If a shard already needs it when the node fills up, writes wait until the shard is down to its share or the node has room.
 A replica may exceed its share by one append, or by what is on its way of a catch-up.
+
+## Beside a dead node
+
+This is open. The fault `slow-applier` at 40,000 operations/s on 400 shards and four idle cores stalled shards for 7 to 11 s, in five runs of five. In the one that was read closely,
+87 replicas on the slow node became log-only as the third died, and about as many shards went on. Most others stopped some 2 s later, until the fault ended.
+
+That fits the cost above, which the simulator shows by itself: with reads of up to 4 s a write waited 13 to 21 s. A follower is rebased only if it lacks an entry that its leader has applied.
+One whose backlog fills after the third has died has acknowledged every such entry, so writes wait for its reads.
+Rebasing it all the same would leave what it skipped on the leader's disk alone. It could become log-only without skipping anything, but that changes the protocol, and was not tried.
+`progress::writes_go_on_while_the_only_live_follower_applies_slowly` is expected to fail.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use flotilla_known_issue::known_issue;
 use flotilla_multiraft::Reason;
 use flotilla_sim::{Change, Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
@@ -202,6 +203,61 @@ fn a_drain_ends_beside_busy_disks_that_once_stalled() {
         assert!(sim.change(Change::Drain(leader)));
         write(sim, 100);
         assert_ne!(sim.leader(ROOM), Some(leader));
+    });
+}
+
+/// Returns the leader, whose followers both ail by then.
+fn give_both_followers_slow_reads(sim: &mut Sim) -> NodeId {
+    let [leader, b, c] = cast(sim, ROOM);
+    _ = [b, c].map(|it| sim.inject(Fault::SlowReads(it, ms(1200))));
+    for key in 0..40 {
+        increment(sim, ROOM, key);
+        sim.run_for(ms(300));
+    }
+    leader
+}
+
+#[test]
+fn a_graceful_stop_beside_two_disks_that_ail_stalls_no_write() {
+    tell(roomy(1), |sim| {
+        let leader = give_both_followers_slow_reads(sim);
+        sim.inject(Fault::Retire(leader));
+        let stall = longest_stall(sim, secs(4), ms(100), 10);
+        assert!(stall < secs(5), "{stall:?}");
+        assert!(sim.host(leader).is_none());
+    });
+}
+
+#[test]
+#[known_issue("A drain waits while both other disks ail")]
+fn a_drain_ends_beside_two_disks_that_ail() {
+    tell(roomy(1), |sim| {
+        let leader = give_both_followers_slow_reads(sim);
+        assert!(sim.change(Change::Drain(leader)));
+        for key in 40..240 {
+            increment(sim, ROOM, key);
+            sim.run_for(ms(300));
+        }
+        assert_ne!(sim.leader(ROOM), Some(leader));
+    });
+}
+
+/// The follower acknowledged all that is committed, so there is nothing that it could skip.
+#[test]
+#[known_issue("Slow reads beside a dead node delay writes")]
+fn writes_go_on_while_the_only_live_follower_applies_slowly() {
+    tell(Shape::plain(3, 1).with_checkpoints_of(64 << 10), |sim| {
+        let [leader, slow, dead] = cast(sim, ROOM);
+        sim.inject(Fault::Kill(dead));
+        sim.inject(Fault::SlowReads(slow, secs(4)));
+        for key in 0..3000 {
+            let increment = Mutation::Increment { key: format!("{key:0200}").into(), delta: 1 };
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![increment]);
+            sim.send_to(leader, write);
+            sim.run_for(ms(2));
+        }
+        let stall = longest_stall(sim, secs(1), ms(50), 10);
+        assert!(stall < secs(5), "{stall:?}");
     });
 }
 
