@@ -60,6 +60,9 @@ It now fetches once a newcomer has asked where its log ends, which mostly means 
 The rest are known only from the code. Nothing is fetched by a replica that could not then lead, since the entries would be on two disks that cannot win,
 and the third would be refused for ever. Nothing is fetched into a later term, where Raft's rule does not allow it. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
 
+With syncs of up to 3 s on B, the simulator has also lost the write in up to 5 runs of 40 where C lost a fifth of its frames or its link to A kept breaking, and in up to 14 where the syncs of C were as slow.
+Before there was any fetching, the same stories lost it in 16 to 34. These runs were not traced.
+
 ## Waiting longer failed
 
 A voter whose round trips lag by `suspect_after` is not waited for. The proof covers only round trips of over 5 s, so we tried waiting the 2 s for it too, and then 4 s while any voter lags or has hung.
