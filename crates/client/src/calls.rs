@@ -8,6 +8,8 @@ use slab::Slab;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::unary::Bulk;
+
 /// Names a call in all its attempts: a serial number above a slot in the table. A late reply cannot
 /// be taken for that of a later call in the same slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -56,6 +58,8 @@ pub struct Call<T> {
     pub unanswered_on: u32,
     /// The attempt under way, if it is not on a stream.
     pub unary: Option<AbortOnDropHandle<()>>,
+    /// The connection of that attempt, if the call is large.
+    pub bulk: Option<Box<Bulk>>,
     pub is_write: bool,
     /// An earlier attempt may have been applied. Never cleared: only the outcome ends the doubt.
     pub in_doubt: bool,
@@ -91,7 +95,7 @@ impl<T> Call<T> {
             self.ignored_by = node;
         }
         if self.is_large() {
-            self.unary = None;
+            (self.unary, self.bulk) = (None, None);
         }
     }
 

@@ -30,6 +30,8 @@ const BULK_BYTES: usize = 8 << 20;
 /// Their connection is pinged after one step without a byte, and given up after so many.
 const BULK_STEP: Duration = Duration::from_secs(1);
 const BULK_SILENT_STEPS: u32 = 3;
+/// It counts as flowing through a pause this long. Answers to its pings alone are further apart.
+const BULK_PAUSE: Duration = Duration::from_millis(900);
 /// Its first byte takes up to three round trips, and the stream puts up with 2 s for one.
 const BULK_HANDSHAKE_STEPS: u32 = 6;
 
@@ -42,6 +44,8 @@ pub struct Bulk {
     received: Arc<AtomicU64>,
     /// How many had been received at the last ping, so that one serves every call.
     pinged_at: Arc<AtomicU64>,
+    /// The count that `is_flowing` last saw, and since when.
+    seen: Option<(u64, Instant)>,
 }
 
 impl Bulk {
@@ -49,7 +53,20 @@ impl Bulk {
         let (received, pinged_at) = (Arc::default(), Arc::new(AtomicU64::new(u64::MAX)));
         let dialer = connection.dialer.clone().counting(Arc::clone(&received));
         let channel = dialer.connect_lazy(connection.endpoint.clone());
-        Bulk { channel, room: Arc::new(Semaphore::new(BULK_BYTES)), received, pinged_at }
+        Bulk {
+            channel,
+            room: Arc::new(Semaphore::new(BULK_BYTES)),
+            received,
+            pinged_at,
+            seen: None,
+        }
+    }
+
+    /// Whether the node is taking in a call, as it shows by signs of life.
+    pub fn is_flowing(&mut self, now: Instant) -> bool {
+        let received = self.received.load(Relaxed);
+        self.seen.take_if(|&mut (seen, _)| seen != received);
+        received > 0 && now < self.seen.get_or_insert((received, now)).1 + BULK_PAUSE
     }
 
     /// Returns once the connection seems to have died without a word.
@@ -88,6 +105,7 @@ impl Connection {
     pub fn send_large<T>(&self, bulk: Bulk, tag: Tag, call: &mut Call<T>, now: Instant) {
         let (history, until, encoded) = (self.history.clone(), call.deadline, call.encoded.clone());
         call.place = Place::Sent(self.node, now + RECHECK);
+        call.bulk = Some(bulk.clone().into());
         call.unary = Some(self.spawn(tag, until, async move {
             let attempt = async {
                 let _turn = bulk.room.acquire_many(encoded.len().min(BULK_BYTES) as u32).await;

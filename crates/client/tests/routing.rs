@@ -50,6 +50,19 @@ async fn a_large_write_that_is_slow_to_commit_is_sent_once() {
 }
 
 #[tokio::test]
+async fn a_large_write_stays_with_a_node_only_while_that_is_taking_it_in() {
+    let attempts = async |signs_of_life| {
+        let cluster = Cluster::with_signs_of_life(signs_of_life);
+        cluster.state().delay_if_forwarded = Duration::from_secs(5);
+        cluster.state().leader = 2;
+        let client = cluster.client(PATIENT).await;
+        assert_eq!(client.append("room", "log", vec![0; 200_000]).await, Ok(10));
+        cluster.state().forwarded
+    };
+    assert_eq!(tokio::join!(attempts(Some(Duration::from_millis(50))), attempts(None)), (1, 2));
+}
+
+#[tokio::test]
 async fn a_large_write_outwaits_a_handshake_of_several_long_round_trips() {
     let cluster = Cluster::start();
     let client = cluster.client(Duration::from_secs(30)).await;

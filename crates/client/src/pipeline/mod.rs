@@ -159,6 +159,7 @@ impl<T> Pipeline<T> {
             doubts: None,
             unanswered_on: 0,
             unary: None,
+            bulk: None,
             is_write,
             in_doubt: false,
         })

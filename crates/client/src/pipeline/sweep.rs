@@ -62,9 +62,12 @@ impl<T> Pipeline<T> {
         let search = self.searches.get(&shard);
         let is_scout = search.is_some_and(|search| search.is_scout(tag));
         let stays = is_large || !(call.is_write || call.is_probe());
+        // On a narrow link, a large call may itself be why its node answers nothing else.
+        let is_flowing = call.bulk.as_mut().is_some_and(|bulk| bulk.is_flowing(now));
         // A sound node forwards a large call itself, which beats starting it again.
         let is_sound = |link: &mut Link| link.is_answering() && link.is_serving(now);
-        let may_move = !(is_scout || is_large && self.nodes.link(node).is_some_and(is_sound));
+        let may_move =
+            !(is_scout || is_flowing || is_large && self.nodes.link(node).is_some_and(is_sound));
         if may_move && self.nodes.leader(shard, now) != node {
             call.abandon_attempt();
             return self.route(tag, shard, now);

@@ -68,6 +68,11 @@ pub struct Cluster(Arc<Mutex<State>>);
 impl Cluster {
     /// Node 1 leads.
     pub fn start() -> Cluster {
+        Cluster::with_signs_of_life(None)
+    }
+
+    /// The nodes send a few bytes on each connection so often, as real ones do while they take in a large call.
+    pub fn with_signs_of_life(every: Option<Duration>) -> Cluster {
         let state = State {
             leader: 1,
             replicas: vec![1, 2, 3],
@@ -91,7 +96,8 @@ impl Cluster {
                 }
             };
             let incoming = incoming.with_nodelay(Some(true)).map(greet).buffer_unordered(64);
-            tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+            let server = Server::builder().http2_keepalive_interval(every);
+            tokio::spawn(server.serve_with_incoming(service, incoming));
         }
         cluster
     }
