@@ -84,7 +84,7 @@ Each delete takes a sync of the directory. It was not timed on a real disk.
 **Fix.** What the log has beyond its cap when that returns counts as part of the cap, so no writer waits for it. The housekeeper deletes it a file at a time, whenever the spares are ready,
 and the allowance falls with each file.
 
-**Tests.** `slow_housekeeping::no_write_waits_for_a_log_to_shrink_back_to_its_cap`. It now counts the writer's own deletes, since the housekeeper's go on beside it.
+**Tests.** `slow_housekeeping::no_write_waits_for_a_log_to_shrink_back_to_its_cap`. It counts every delete that begins before the write ends, the housekeeper's too, and makes each slow so that few go by unless the write waits for them.
 The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned` and `a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled`.
 
 **Cost.** Under load the excess goes later, and may first grow by two files. A node that restarts before it has gone deletes the rest as it starts.

@@ -1,7 +1,7 @@
 //! On a slow disk a new segment takes several syncs to make. A commit must not wait for that.
 
-use std::cell::Cell;
 use std::io;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
@@ -9,16 +9,21 @@ use flotilla_disk::File;
 
 use super::*;
 
-thread_local! {
-    /// How many files this thread has removed from a [`GatedDisk`].
-    static REMOVED: Cell<usize> = const { Cell::new(0) };
-}
-
 /// Creates no file while its gate is held.
 #[derive(Debug)]
 struct GatedDisk {
     disk: Arc<SimDisk>,
     gate: Mutex<()>,
+    /// Meanwhile each removal is counted, and takes so long that few can go by unless they are waited for.
+    is_watched: AtomicBool,
+    removed: AtomicUsize,
+}
+
+impl GatedDisk {
+    fn new(disk: &Arc<SimDisk>) -> Arc<GatedDisk> {
+        let (gate, is_watched, removed) = Default::default();
+        Arc::new(GatedDisk { disk: disk.clone(), gate, is_watched, removed })
+    }
 }
 
 impl Disk for GatedDisk {
@@ -39,7 +44,10 @@ impl Disk for GatedDisk {
         self.disk.rename(from, to)
     }
     fn remove(&self, path: &str) -> io::Result<()> {
-        REMOVED.set(REMOVED.get() + 1);
+        if self.is_watched.load(Ordering::SeqCst) {
+            self.removed.fetch_add(1, Ordering::SeqCst);
+            std::thread::sleep(Duration::from_millis(100));
+        }
         self.disk.remove(path)
     }
     fn list(&self, dir: &str) -> io::Result<Vec<String>> {
@@ -62,7 +70,7 @@ fn a_young_log_with_large_groups_does_not_need_a_new_segment_for_each() {
     const ROOMY: Options = Options { segment_bytes: 16 << 20, cap_bytes: 1 << 30 };
     const LEN: usize = 150_000;
     let disk = new_disk(0);
-    let gated = Arc::new(GatedDisk { disk: disk.clone(), gate: Mutex::default() });
+    let gated = GatedDisk::new(&disk);
     let (mut wal, _) = open(&gated, ROOMY, 1).unwrap();
     wal.keep_house_in_background().unwrap();
     // These use up the three files that it began with.
@@ -86,7 +94,7 @@ fn a_disk_that_turns_slow_has_spares_in_stock() {
     const SMALL: Options = Options { segment_bytes: 16 << 20, cap_bytes: 8 << 20 };
     const LEN: usize = 100_000;
     let disk = new_disk(0);
-    let gated = Arc::new(GatedDisk { disk: disk.clone(), gate: Mutex::default() });
+    let gated = GatedDisk::new(&disk);
     let (mut wal, _) = open(&gated, SMALL, 1).unwrap();
     wal.keep_house_in_background().unwrap();
     wal.keep_house();
@@ -139,20 +147,20 @@ fn a_log_with_spares_in_stock_keeps_its_cap_and_survives_power_loss() {
 #[test]
 fn no_write_waits_for_a_log_to_shrink_back_to_its_cap() {
     let disk = new_disk(0);
-    let gated = Arc::new(GatedDisk { disk: disk.clone(), gate: Mutex::default() });
+    let gated = GatedDisk::new(&disk);
     let (mut wal, _) = open(&gated, SMALL, 1).unwrap();
     wal.lift_cap(true);
     for _ in 0..1000 {
         let last = write(&mut wal, 3000).unwrap();
         wal.release(last, BatchNo(1));
     }
-    // It sleeps until a write has used a spare, so what goes before that is the writer's work.
     wal.keep_house_in_background().unwrap();
     let before = disk.list(flotilla_wal::DIRECTORY).unwrap().len();
-    REMOVED.set(0);
+    gated.is_watched.store(true, Ordering::SeqCst);
     wal.lift_cap(false);
     write(&mut wal, 20_000).unwrap();
-    let deleted = REMOVED.get();
+    gated.is_watched.store(false, Ordering::SeqCst);
+    let deleted = gated.removed.load(Ordering::SeqCst);
     assert!(deleted < before / 2, "one write waited for {deleted} of {before} files to go");
     wal.keep_house();
     drop(wal);
