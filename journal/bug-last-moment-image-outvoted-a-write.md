@@ -56,12 +56,44 @@ For the same reason a voter that is not heard at all is not waited for.
 so in the first run A and C must go on without it. `clones::nor_does_it_when_the_write_is_too_large_to_fetch_in_time` is expected to fail.
 
 **B answers, takes over 2 s to win, and the write is not fetched, though it could cross in time.** No proof covers this. A critically full disk was one such case, and lost the write in 20 runs of 20.
-It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what the lender has in memory: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
-The rest are known only from the code. Nothing is fetched by a replica that could not then lead, since the entries would be on two disks that cannot win,
-and the third would be refused for ever. Nothing is fetched into a later term, where Raft's rule does not allow it. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
+It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what a running lender has in memory, but a stopped one lends its tail and its WAL too: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
+Nothing is fetched by a replica that is stopped, congested, on a stalled disk or in another term. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
+[Four of these lose the write in the simulator](#trials-of-fetching-in-more-cases).
 
 With syncs of up to 3 s on B, the simulator has also lost the write in up to 5 runs of 40 where C lost a fifth of its frames or its link to A kept breaking, and in up to 14 where the syncs of C were as slow.
 Before there was any fetching, the same stories lost it in 16 to 34. These runs were not traced.
+
+## Trials of fetching in more cases
+
+B's syncs take up to 12 s, and the image cannot reach it. Each figure is how many runs of 40 lost the write. Each row has a test, `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_*`, which is expected to fail.
+
+| C | As it is | The trial | With it |
+|---|---|---|---|
+| Is a term ahead | 25 | It also fetches if both logs end in the same term, and stays in its own | 0 |
+| Is congested | 40 | It fetches regardless | 0 |
+| Is stopped as malformed | 40 | It fetches regardless | 0 |
+| Lacks 3 writes before the last | 30 | A running B lends from its WAL | 0 |
+| Lacks 300 | 40 | The same | 40 |
+
+So each can save the write. None was kept: this fetch has [once broken Raft's safety](bug-fetch-left-the-commit-behind.md) with no image about, which is worse than what it mends, and these had only the checks below.
+
+- **A term ahead** looks safe, and is the one to take up first. Two logs that end in one term are beginnings of one leader's log, so C's only grows, and all that it has told a later leader stays true.
+  It must not go further and replace entries: a later leader may have matched them, and its next ping would commit the wrong ones. A C that is a term behind was not tried.
+- **Congested** changes nothing in Raft's rule, but is not safe as tried. Congestion is what keeps a node's log and memory within bounds, and each of its shards would fetch at once. It needs a budget for the node. Nobody was elected in the 5 s while C was congested.
+- **Stopped** is not safe as tried. It goes round `refuses_entries`, which bounds what a stopped replica holds, and the model of log-only voters has no such step. We had feared that the third would then be refused for ever, but here it led within 5 s.
+- **Lending from the WAL** is as safe for Raft as a stopped lender's loan, but needs its limit of one read at a time. It cannot be complete: with 300 writes the simulator's small WAL had mostly let go of the first, and only a snapshot would do.
+
+The first two and the fetch in one round trip were run together in the search below, and broke nothing in 6,500 fetches. A stalled disk was not tried.
+
+## A search for harm that fetching does
+
+Seeds were biased to crash leaders beside slow disks and cuts, at each step of a move. Some also had replicas lend unasked, or stand in vain, and had old loans and refused pre-votes arrive again, late or never.
+No check failed in 28,000 fetches. Of these, 13,700 raised the commit index, 5,000 came from a lender in a later term, 1,200 held two changes of membership, 1,100 came in a joint step, 900 went to a critically full disk and 225 replaced entries.
+Nor did one fail in 1,400 [refusals from an earlier term](bug-refusal-from-an-earlier-term-was-ignored.md). With the lender's commit index left out again, the same search failed 7 times in 10,400 fetches.
+It had few restored images and log-only voters, and none was aimed at a fetch.
+
+The commit index is safe to take since Raft takes it only as far as the last entry that was lent. Up to there the two logs are the same, and the lender names its index while it holds those entries.
+A refusal names the entry's term too. A vote that follows a fetch waits for its sync, as it does after any append.
 
 ## Waiting longer failed
 
@@ -76,7 +108,11 @@ whose frames take up to 2.5 s, and the first write takes over 5 s.
 | 4 s | 0 | 5 | 38 | 20, at most 7.6 s | 37, at most 9.0 s |
 
 Asking and then fetching takes two round trips, so each wait only moves the limit by a few tenths of a second, and breaks the 5 s at an ordinary restart. Neither was kept.
-A fetch in one round trip was not tried. `clones::nor_does_it_when_they_are_further_apart` is expected to fail.
+`clones::nor_does_it_when_they_are_further_apart` is expected to fail.
+
+**A fetch in one round trip failed too.** The trial asked for the entries after its own last together with where the log ends. That is as safe as any fetch, since the answer is judged by the same rule.
+Alone it saved nothing: 1, 35 and 40 runs lost the write with it and without, since a voter that lags is not waited for. With the 2 s wait it lost 0, 14 and 28, where the wait alone lost 0, 28 and 40.
+So it only moves the limit, and only with a wait that breaks the 5 s.
 
 These runs also showed a stall. Beside a third whose frames take up to 1 s, a leader's restart took over 5 s in 5 runs of 40 with quick disks (at most 5.5 s), in 32 with syncs of up to 300 ms (7.3 s), and in 35 with 700 ms (19 s).
 With neither holding nor fetching, the first two were 2 and 21. It was not traced. `beside_dead::a_leader_that_restarts_resumes_beside_a_distant_voter` is expected to fail.

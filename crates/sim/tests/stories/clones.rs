@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
+use flotilla_multiraft::StopReason;
 use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
@@ -310,6 +311,30 @@ fn nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win() {
 /// C was handed the shard and cut off before it could ask for votes, so it is still a candidate when A returns.
 #[test]
 fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
+    the_other_follower_has_stood(|sim, _, [from_a, from_b, restore]| {
+        sim.run_for(secs(1));
+        [from_a, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(5));
+        sim.heal(&from_b);
+    });
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead() {
+    the_other_follower_has_stood(|sim, [a, b, c], faults| {
+        let slow = sim.inject(Fault::SlowDisk(b, secs(12)));
+        sim.inject(Fault::partition(&[a], &[b]));
+        bounce(sim, Fault::Kill(c));
+        faults.iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(6));
+        sim.heal(&slow);
+        sim.run_for(secs(10));
+    });
+}
+
+/// `then` is given A, B and C, and must heal C's cuts from A and from B, and A's restoration.
+fn the_other_follower_has_stood(then: impl Fn(&mut Sim, [NodeId; 3], [Fault; 3])) {
     for seed in 0..20 {
         let sim = &mut Sim::new(Seed(seed), Shape { sync_time: ms(10), ..Shape::plain(3, 1) });
         let [c, ..] = cast(sim, ROOM);
@@ -328,10 +353,7 @@ fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
         append(sim, ROOM, "on a and b");
         let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
         [a, b].into_iter().for_each(|node| reset(sim, node, c));
-        sim.run_for(secs(1));
-        [from_a, restore].iter().for_each(|fault| sim.heal(fault));
-        sim.run_for(secs(5));
-        sim.heal(&from_b);
+        then(sim, [a, b, c], [from_a, from_b, restore]);
         sim.run_for(secs(5));
         assert_eq!(sim.read_log(ROOM), ["on a and b"]);
     }
@@ -339,9 +361,64 @@ fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
 
 #[test]
 fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space() {
+    the_only_one_that_can_fetch_suffers(Fault::CriticalDisk);
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_congested() {
+    the_only_one_that_can_fetch_suffers(|node| Fault::CompactionDebt(node, 1.0));
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_stopped() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let faults =
-            [Fault::SlowDisk(b, secs(12)), Fault::CriticalDisk(c)].map(|it| sim.inject(it));
+            [Fault::SlowDisk(b, secs(12)), Fault::partition(&[a], &[b])].map(|it| sim.inject(it));
+        bounce(sim, Fault::Kill(c));
+        sim.run_until(ms(1), secs(1), |sim| sim.replicas(ROOM).any(|(node, _)| node == c));
+        sim.spoil(c, ROOM, StopReason::Malformed);
+        sim.stop_replica(c, ROOM, StopReason::Malformed);
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        sim.run_for(secs(6));
+        faults.iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(10));
+    });
+}
+
+/// C was congested, so B has applied three writes that C lacks, and has them in its memory no more.
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_lacks_a_few_before_it() {
+    for seed in 0..20 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [a, b, c] = cast(sim, ROOM);
+        sim.run_for(secs(5));
+        let debt = sim.inject(Fault::CompactionDebt(c, 1.0));
+        sim.run_for(secs(1));
+        append_many(sim, ROOM, 3);
+        sim.run_for(secs(2));
+        let cut = sim.inject(Fault::partition(&[a], &[c]));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        reset(sim, a, c);
+        let faults =
+            [Fault::SlowDisk(b, secs(12)), Fault::partition(&[a], &[b])].map(|it| sim.inject(it));
+        bounce(sim, Fault::Kill(c));
+        [debt, cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(6));
+        faults.iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(15));
+        assert_eq!(sim.read_log(ROOM)[3..], ["on a and b"]);
+    }
+}
+
+fn the_only_one_that_can_fetch_suffers(trouble: impl Fn(NodeId) -> Fault) {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        let faults = [Fault::SlowDisk(b, secs(12)), trouble(c)].map(|it| sim.inject(it));
         sim.inject(Fault::partition(&[a], &[b]));
         bounce(sim, Fault::Kill(c));
         sim.heal(&Fault::partition(&[a], &[c]));
