@@ -90,7 +90,7 @@ The first two and the fetch in one round trip were run together in the search be
 Seeds were biased to crash leaders beside slow disks and cuts, at each step of a move. Some also had replicas lend unasked, or stand in vain, and had old loans and refused pre-votes arrive again, late or never.
 No check failed in 28,000 fetches. Of these, 13,700 raised the commit index, 5,000 came from a lender in a later term, 1,200 held two changes of membership, 1,100 came in a joint step, 900 went to a critically full disk and 225 replaced entries.
 Nor did one fail in 1,400 [refusals from an earlier term](bug-refusal-from-an-earlier-term-was-ignored.md). With the lender's commit index left out again, the same search failed 7 times in 10,400 fetches.
-It had few restored images and log-only voters, and none was aimed at a fetch.
+Another 1,500 seeds, with 1,400 restored disks and 6,400 loans by stopped replicas, passed too: 17,700 fetches and 1,300 such refusals.
 
 The commit index is safe to take since Raft takes it only as far as the last entry that was lent. Up to there the two logs are the same, and the lender names its index while it holds those entries.
 A refusal names the entry's term too. A vote that follows a fetch waits for its sync, as it does after any append.
