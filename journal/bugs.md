@@ -123,6 +123,7 @@
 - [A search for stalls, and the four that it mended](stall-search.md)
 - [Writes that resumed late, run again](late-resumptions.md)
 - [A voter waited for an election that it had itself refused](bug-voter-waited-for-an-election-that-it-had-refused.md)
+- [The only voter that could win was slow to ask again](bug-voter-with-the-longer-log-asked-late.md)
 - [A candidate never learned that it no longer needed the voter that refused it](bug-refusal-from-an-earlier-term-was-ignored.md)
 - [A node that kept crashing spoiled every election of two slow ones](bug-crashing-node-spoiled-elections.md)
 - [A stalled leader was kept while one follower's disk was slow](bug-stalled-leader-kept-beside-a-slow-disk.md)

@@ -36,6 +36,9 @@ A leader whose checkpoints take 1.4 s under heavy load is backlogged nearly alwa
 retried can miss each short opening, and waited 5.2 s in one run of 20. Counting the backlog across its breaks would mend that, but would also move leaders about in a cluster that is
 overloaded everywhere. It is [now counted so](bug-ailing-leader-came-back.md) while the other nodes have room. The seeds draw only checkpoints of 4 s and more.
 
+Seed 77120396 showed the same with checkpoints of 4.8 s, before that change. The first handover went to a follower behind a cut that came and went, and a
+break in the backlog then began the 2 s again. It passes now, though by other timing. In 160 runs with such faults no write waited over 2.4 s.
+
 ## A half-alive leader beside a slow disk
 
 These have [since been mended](bug-ailing-leader-came-back.md), but for a hung leader beside two slow disks. A leader under load got one of seven ailments, with or without a cut from a follower or a follower's restart. Of 210 runs
