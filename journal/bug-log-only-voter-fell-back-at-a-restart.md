@@ -10,7 +10,7 @@ as the start of its gap, and asks for an early checkpoint. A rescue does nothing
 
 Test: `recover::a_log_only_voter_that_restarts_keeps_what_its_wal_has_from_before_its_rebase`.
 
-## Two more cases
+## Three more cases
 
 The commit index was logged only with entries. So if the leader had changed, a restart left out the last ones that the voter had applied. Such a voter now logs
 its commit index just before the rebase, in a record of no entries. Replay takes that as any other, and scans and salvage pass over it.
@@ -19,17 +19,24 @@ Test: `recover::it_keeps_the_last_entry_of_an_earlier_leader_too`.
 Even with no restart, a rebase dropped committed entries that waited for a slow read. They now begin the gap, at the cost of an early checkpoint.
 Test: `recover::a_rebase_keeps_entries_that_waited_for_a_slow_read`.
 
+A second rebase dropped what the first had kept, if that still waited for the read. It now keeps it, within the same room.
+Test: `recover::a_second_rebase_keeps_what_the_first_had_kept`.
+
 ## What stays open
 
 - **A large backlog is still dropped.** The entries that are kept may fill only half of the node's room for gaps, shared evenly among its lanes. Keeping all was tried.
   With 64 shards and slow reads it filled 78% of that room, and nothing bounds it there. While the room is full the node grants no catch-up, even one
   that writes wait for. The test is `recover::however_large_they_are`.
-- **A checkpoint that begins before the voter has applied all that it kept** lets go of the rest, which a restart then lacks. A second rebase drops the rest too.
+- **A checkpoint that begins before the voter has applied all that it kept** lets go of the rest, which a restart then lacks.
   Holding checkpoints back was tried. With slow reads, a write then went unanswered for 7 s in three seeds of five, against 6 ms without.
-- **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. Attempts to show this loss
-  failed: a voter that was cut off before it heard of a commit had always heard of it by its rebase. Nothing ensures that.
-- **Replay keeps nothing for a voter that its disk shows as log-only already,** as when it is rebased again before a checkpoint has saved it as complete. Nor does a
-  salvage keep what replay would. Both are known only from reading the code.
+- **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter
+  mostly hears of the commit before its rebase, but not from a later leader that has forgotten that entry's term.
+  The test is `recover::a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed`.
+- **Replay keeps nothing for a voter that its disk shows as log-only already,** as when it is rebased again before a checkpoint has saved it as complete.
+  That is known only from reading the code.
+- **A salvage does not keep what replay would,** if the rebase came before the bad batch. Undoing every rebase that no refill follows was tried, and kept those entries.
+  But it gives up the tail, which the copy could lend to another, so it was not kept. To have both, the salvage would have to apply entries, which it never does.
+  The test is `recover::a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase`.
 
 To close them all, the old log would have to be stored apart, for a rescue alone, which needs a new format. That was not tried. Nor was having `recover` read the WAL,
 which may have recycled those entries by then.

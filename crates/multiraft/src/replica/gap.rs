@@ -46,6 +46,12 @@ impl Gap {
         *self = Gap { given_up_for: self.given_up_for.or(Some(reason)), ..Gap::default() };
     }
 
+    /// All that it has yet to apply, if some of that is from its own log.
+    pub fn recovered(&self) -> Run {
+        let runs = self.unapplied.iter().filter(|_| self.is_recovered);
+        runs.flat_map(|run| run.as_slice().iter()).collect()
+    }
+
     /// The error may pass: see `reread`.
     pub fn has_met_a_failed_read(&self) -> bool {
         self.given_up_for == Some(StopReason::Damaged)

@@ -899,3 +899,76 @@ fn a_replica_whose_memory_has_altered_a_record_does_not_serve_it() {
         assert_eq!(sim.read_log(ROOM), ["the truth"]);
     });
 }
+
+/// The batch that is lost is another shard's.
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, _) = become_log_only(sim, "in a sound batch");
+        append(sim, ShardId(1), "in the bad batch");
+        append(sim, ROOM, "also in its tail");
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+#[test]
+fn a_second_rebase_keeps_what_the_first_had_kept() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, last] = cast(sim, ROOM);
+        let slow = sim.inject(Fault::SlowReads(last, secs(300)));
+        let count = Mutation::Increment { key: "never read".into(), delta: 1 };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![count]);
+        sim.call(write).unwrap();
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+        for rebases in 1..=2 {
+            let cut = sim.inject(sim.isolation(last));
+            sim.run_for(secs(3));
+            skip_to_the_leader(sim, last, cut, third);
+            assert!(sim.host(last).unwrap().counters().rebases >= rebases);
+            sim.heal(&Fault::Kill(third));
+            sim.run_for(secs(5));
+        }
+        sim.heal(&slow);
+        sim.run_for(secs(1220));
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// The write has reached it, but it is cut off before it hears that the leader has it too.
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [leader, _, last] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        let (end, write) = (report(sim, last).last_index, sim.new_append(ROOM, "unconfirmed"));
+        let slow = sim.inject(Fault::SlowDisk(leader, ms(100)));
+        sim.send_to(leader, write);
+        assert!(sim.run_until(ms(1), secs(1), |sim| report(sim, last).last_index > end));
+        let cut = sim.inject(sim.isolation(last));
+        assert!(sim.run_until(ms(1), secs(1), |sim| sim.is_acknowledged(write)));
+        // Or what waits on its links would still arrive.
+        let death = sim.inject(Fault::Kill(last));
+        let absence = sim.inject(Fault::Kill(leader));
+        [slow, cut, absence].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(5));
+        // A leader that still knew the term of that entry would say that it is committed.
+        for _ in 0..200 {
+            let put = Mutation::Put { key: "key".into(), value: vec![7; 100_000].into() };
+            let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
+            sim.call(write).unwrap();
+        }
+        let leader = sim.leader(ROOM).unwrap();
+        let third = sim.nodes().into_iter().find(|it| ![leader, last].contains(it)).unwrap();
+        sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+        skip_to_the_leader(sim, last, death, third);
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before", "unconfirmed"]);
+    });
+}
