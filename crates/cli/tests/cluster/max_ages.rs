@@ -134,7 +134,9 @@ async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
     cluster.kill([a, b, absent[0], absent[1]]);
     cluster.restart(survivor);
     let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    eventually("it is recovered", async || cluster.run(&recover).await.status == Some(0)).await;
+    // It does what it can, and fails for the shards that wait for the absent nodes.
+    let is_recovered = async || cluster.run(&recover).await.stderr.contains("were left down");
+    eventually("it is recovered", is_recovered).await;
     if let Some(line) = meanwhile {
         eventually("it is saved", async || {
             cluster.run(&format!("{line} --timeout 2s")).await;
