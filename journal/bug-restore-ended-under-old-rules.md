@@ -5,11 +5,14 @@ It returned during the loading, could not store the new map, and led some shards
 
 **Cause.** A shard ends its restore with no list, and takes its leader's. So it did not help that every shard had gone by the new list before.
 
-**Fix.** A node takes the last step only once its map has the restore's epoch, which is raised after the rules are saved. The claim always had that condition.
+**Fix.** A leader gives a shard its first list only once its map has the shard's epoch, which a restore raises after the rules are saved.
 That is also why a second run, which finds the rules saved and does not wait for them, lost nothing in a trial.
 
 **Test.** `backup::a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing`.
 
-**Cost.** The restore waits for such a leader, or times out. No format changed.
+**What failed.** At first it was the restore's last step that waited for such a map. The test then failed on a busy machine,
+where the node was handed shards just as they finished: it probably took one over between that step and the list.
 
-**Not covered,** by reading: such a node takes over in the moment between the last step and the list that follows it, or the new cluster was in that epoch before it had the rules.
+**Cost.** No rule expires anything in a restored shard while it has such a leader. No format changed.
+
+**Not covered,** by reading: the new cluster was in that epoch before it had the rules.

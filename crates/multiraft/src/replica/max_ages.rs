@@ -41,7 +41,10 @@ impl Replica {
 
     /// One at a time. A restore refuses the list, and ends without one.
     pub(super) fn follow_max_ages(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
-        let list = self.newer_max_ages(env).filter(|_| self.state.check_serving().is_ok());
+        // A map from before the restore's epoch may lack the backup's rules.
+        let is_map_too_old = self.state.max_ages().version == 0 && env.epoch() < self.state.epoch();
+        let may_take_list = self.state.check_serving().is_ok() && !is_map_too_old;
+        let list = self.newer_max_ages(env).filter(|_| may_take_list);
         let Some(list) = list else { return lead.queued_since = None };
         if self.consensus.entries().applied() < lead.max_ages_index || env.backlogged {
             return;

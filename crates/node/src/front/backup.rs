@@ -73,9 +73,8 @@ impl BackupService {
         step.check().map_err(|malformed| Error::Invalid(malformed.to_string()))?;
         let shard = ShardId(*shard);
         let context = self.context(request, shard)?;
-        if let RestoreStep::Claim(_) | RestoreStep::Finish { .. } = step {
-            // The map goes first, so that a later recovery begins above this shard. A map with the
-            // epoch also has the backup's maximum ages, and the shard takes its leader's once it finishes.
+        if let RestoreStep::Claim(epoch) = step {
+            // The map goes first, so that a later recovery begins above this shard.
             self.front.control.raise_epoch(epoch).await.or(Err(Error::NoQuorum))?;
         }
         let operation = Operation::Write(Command::restore(*backup, step));
