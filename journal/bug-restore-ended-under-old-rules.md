@@ -15,4 +15,12 @@ where the node was handed shards just as they finished: it probably took one ove
 
 **Cost.** No rule expires anything in a restored shard while it has such a leader. No format changed.
 
-**Not covered,** by reading: the new cluster was in that epoch before it had the rules.
+## A cluster that was already in that epoch
+
+After `recover --epoch 32` in the new cluster, the old map had the restore's epoch too, and the records were lost as before.
+Now a restore begins above the cluster's own epoch. A run that finds chunks loaded does not raise it again.
+It learns the epoch from the node that gives it the routes, so that node must have heard of the last `recover`.
+
+**Test.** `backup::nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore`.
+
+**Cost.** A run that is interrupted between its first claim and its first chunk uses up an epoch.

@@ -37,10 +37,15 @@ pub async fn restore(
     let epoch = archive.manifest.epoch.plus(EPOCHS_SKIPPED).max(least_epoch);
     let leaders = Leaders::connect(settings).await?;
     let sources = sources(&archive.manifest, &leaders.tokens())?;
-    let restore = Restore { archive, settings, leaders, sources, epoch };
-    if restore.pass("checking", |_| None).await?.iter().all(|shard| shard.finished) {
+    let mut restore = Restore { archive, settings, leaders, sources, epoch };
+    let found = restore.pass("checking", |_| None).await?;
+    if found.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
     }
+    // Leaders tell by the epoch whether their map has the rules, so it must rise after those are saved.
+    // It has if an earlier run got past the claims.
+    let has_risen = found.iter().any(|shard| shard.chunks > 0);
+    restore.epoch = epoch.max(restore.leaders.epoch().plus(u16::from(!has_risen)));
     restore.add_max_ages().await?;
     let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
@@ -49,7 +54,7 @@ pub async fn restore(
     let chunks = |source: ShardId| archive.manifest.shards[source.0 as usize].1.chunks;
     let finish = |shard: usize| Some(Step::Finish(chunks(restore.sources[shard])));
     restore.pass("opening", finish).await?;
-    Ok(epoch)
+    Ok(restore.epoch)
 }
 
 /// A shard is sent the whole of its source, and keeps what is in its range. It cannot take two, since

@@ -7,7 +7,7 @@ use flotilla_client::{Options, Routes};
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::Channel;
-use flotilla_types::{NodeId, ShardId, TokenMap};
+use flotilla_types::{Epoch, NodeId, ShardId, TokenMap};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::{Code, Request, Status};
@@ -76,6 +76,10 @@ impl Leaders {
 
     pub fn cluster(&self) -> flotilla_types::ClusterId {
         self.known.lock().routes.cluster()
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        Epoch(self.known.lock().routes.epoch().try_into().unwrap_or(u16::MAX))
     }
 
     pub fn shard_count(&self) -> u32 {

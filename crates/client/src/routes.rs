@@ -99,7 +99,7 @@ impl Routes {
         self.version
     }
 
-    pub(crate) fn epoch(&self) -> u32 {
+    pub fn epoch(&self) -> u32 {
         self.epoch
     }
 

@@ -271,6 +271,16 @@ async fn nor_does_a_rule_that_is_raised_and_lowered_again() {
 
 #[tokio::test]
 async fn a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing() {
+    restore_under_a_leader_that_missed_the_rules(0).await;
+}
+
+#[tokio::test]
+async fn nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore() {
+    restore_under_a_leader_that_missed_the_rules(32).await;
+}
+
+/// The new cluster is in `epoch` beforehand.
+async fn restore_under_a_leader_that_missed_the_rules(epoch: u16) {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), Cluster::start());
     let (client, rooms) = (old.client().await, (0..50).map(|it| format!("room/legal/{it}")));
@@ -279,6 +289,9 @@ async fn a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing() {
         client.append(room, "messages", vec![0; 20 << 10]).await.unwrap();
     }
     old.run(&format!("backup {}", directory.display())).await.text();
+    if epoch > 0 {
+        new.run(&format!("recover --epoch {epoch} --accept-data-loss")).await.text();
+    }
     new.run("max-age --prefix room/ 1ms").await.text();
     let disk = RealDisk::new(new.data_dir(0)).unwrap();
     let has_rule = async || !stored_map(&disk).unwrap().unwrap().max_ages().rules.is_empty();
@@ -292,7 +305,10 @@ async fn a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing() {
     let mut restore = begin(&new, &format!("restore {} --rate 300KiB", directory.display()));
     let pid = Pid::from_raw(restore.id().unwrap() as i32).unwrap();
     let disk = RealDisk::new(new.data_dir(1)).unwrap();
-    let is_claimed = async || stored_map(&disk).unwrap().unwrap().epoch().0 > 0;
+    let is_claimed = async || {
+        let map = stored_map(&disk).unwrap().unwrap();
+        map.epoch().0 > 0 && map.max_ages().rules.len() == 2
+    };
     eventually("the shards are being claimed", is_claimed).await;
     sleep(Duration::from_millis(500)).await;
     kill_process(pid, Signal::STOP).unwrap();
