@@ -41,6 +41,26 @@ It uses `recover`'s `Borrow` and `Lent`, so no format changed. An earlier build 
 **What failed.** A flag in the beat said at first that a node missed some neighbour. It made every such frame longer, and held requests in shards that had all their voters.
 Fetching only from a voter that was known to be slow missed one whose first slow sync was that of its own vote.
 
+## A replica that is a term ahead fetches too
+
+**How it showed.** C had been handed the shard and cut off, so it was in a later term than the write. It would not fetch, and beside a slow B the write was lost in 25 runs of 40.
+
+**The fix.** C also fetches if both logs end in the same term. It keeps its own term and vote. As before, it fetches nothing while it follows a leader or asks for real votes.
+
+**Why that is safe.** Both logs are beginnings of one leader's log, so C's only grows.
+
+- All that C has acknowledged to any leader stays true. The fetched entries are acknowledged to nobody, so the old leader cannot count them, and a ping commits only what was matched.
+- A vote says that the candidate holds all that the voter has acknowledged in earlier terms. That is still so. The winner may lack the fetched entries, and then replaces them, as it would on B.
+- A longer log wins no election that it should not, since B could stand with the same log.
+- The lender's commit index covers only committed entries. A leader that lacks one was deposed by a majority that C was not in, and any majority that it could count has one of those.
+
+It must not go further and replace entries: a later leader may have matched them, and its next ping would commit the wrong ones. So a C whose log ends in an earlier term than B's still fetches only in the term in which B's ends.
+
+**The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead`, and `a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log`.
+Of 3,000 seeds, two took no write within 5 s, and did the same without the fix: 1437728396 beside two slow disks and a slow link, and 1437730893 with one replica dead, one damaged and one log-only. Their causes were not found.
+
+**The cost.** Such a replica may sync entries that the next leader replaces. No format changed.
+
 ## What is left
 
 **B is silent for longer than the wait.** No fix keeps the 5 s. Take two runs:
@@ -57,8 +77,8 @@ so in the first run A and C must go on without it. `clones::nor_does_it_when_the
 
 **B answers, takes over 2 s to win, and the write is not fetched, though it could cross in time.** No proof covers this. A critically full disk was one such case, and lost the write in 20 runs of 20.
 It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what a running lender has in memory, but a stopped one lends its tail and its WAL too: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
-Nothing is fetched by a replica that is stopped, congested, on a stalled disk or in another term. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
-[Four of these lose the write in the simulator](#trials-of-fetching-in-more-cases).
+Nothing is fetched by a replica that is stopped, congested, on a stalled disk, a term behind, or a term ahead with no entry of the write's term. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
+[Three of these lose the write in the simulator](#trials-of-fetching-in-more-cases).
 
 With syncs of up to 3 s on B, the simulator has also lost the write in up to 5 runs of 40 where C lost a fifth of its frames or its link to A kept breaking, and in up to 14 where the syncs of C were as slow.
 Before there was any fetching, the same stories lost it in 16 to 34. These runs were not traced.
@@ -69,7 +89,6 @@ B's syncs take up to 12 s, and the image cannot reach it. Each figure is how man
 
 | C | As it is | The trial | With it |
 |---|---|---|---|
-| Is a term ahead | 25 | It also fetches if both logs end in the same term, and stays in its own | 0 |
 | Is congested | 40 | It fetches regardless | 0 |
 | Is stopped as malformed | 40 | It fetches regardless | 0 |
 | Lacks 3 writes before the last | 30 | A running B lends from its WAL | 0 |
@@ -77,13 +96,11 @@ B's syncs take up to 12 s, and the image cannot reach it. Each figure is how man
 
 So each can save the write. None was kept: this fetch has [once broken Raft's safety](bug-fetch-left-the-commit-behind.md) with no image about, which is worse than what it mends, and these had only the checks below.
 
-- **A term ahead** looks safe, and is the one to take up first. Two logs that end in one term are beginnings of one leader's log, so C's only grows, and all that it has told a later leader stays true.
-  It must not go further and replace entries: a later leader may have matched them, and its next ping would commit the wrong ones. A C that is a term behind was not tried.
 - **Congested** changes nothing in Raft's rule, but is not safe as tried. Congestion is what keeps a node's log and memory within bounds, and each of its shards would fetch at once. It needs a budget for the node. Nobody was elected in the 5 s while C was congested.
 - **Stopped** is not safe as tried. It goes round `refuses_entries`, which bounds what a stopped replica holds, and the model of log-only voters has no such step. We had feared that the third would then be refused for ever, but here it led within 5 s.
 - **Lending from the WAL** is as safe for Raft as a stopped lender's loan, but needs its limit of one read at a time. It cannot be complete: with 300 writes the simulator's small WAL had mostly let go of the first, and only a snapshot would do.
 
-The first two and the fetch in one round trip were run together in the search below, and broke nothing in 6,500 fetches. A stalled disk was not tried.
+The fetch by a congested replica, that by one a term ahead and the fetch in one round trip were run together in the search below, and broke nothing in 6,500 fetches. A stalled disk was not tried, nor a C that is a term behind.
 
 ## A search for harm that fetching does
 

@@ -183,8 +183,9 @@ impl Replica {
     fn may_fetch(&self, enquiries: &Enquiries, end: EntryId, env: &Env, out: &Outbox) -> bool {
         // A newcomer mostly asks because it misses a voter, and then any leader would need this disk.
         let may_fill_disk = !env.health.disk_critical || !enquiries.askers.is_empty();
+        // In a later term the log may only grow, since that term's leader may have matched any of it.
         end > self.consensus.last()
-            && end.term == self.consensus.term()
+            && (end.term == self.consensus.term() || end.term == self.consensus.last().term)
             && self.consensus.leader().is_none()
             && self.consensus.standing() != Standing::Candidate
             && self.may_lead()
@@ -221,7 +222,7 @@ impl Replica {
             let replicated = self.replicated;
             // With the lender's commit index, or it could hold two changes of membership and obey neither.
             let body = Body::Append { previous, commit, replicated, entries };
-            self.consensus.step(Message { from, to: self.id, term, body });
+            self.consensus.step(Message { from, to: self.id, term: self.consensus.term(), body });
             self.consensus.take_messages(replicated, |_, _| {});
             self.consensus.forget_leader();
             self.record_changes(env, out);

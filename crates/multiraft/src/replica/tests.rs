@@ -230,6 +230,37 @@ fn a_replica_that_fetches_two_changes_of_membership_learns_that_the_first_is_com
     assert_eq!(voter.membership, grown);
 }
 
+/// The leader of its term may have matched any of its log, and would commit that with a ping.
+#[test]
+fn a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log() {
+    let fetches = |previous_is_last: bool, lent: Term| {
+        let (host, out) = (empty_host(), &mut Outbox::default());
+        let env = &host.env();
+        let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+        let [to, leader, lender] = [0, 1, 2].map(|member| it.membership.members[member].id);
+        let run =
+            |term| std::iter::repeat_n(Entry { term, kind: EntryKind::Command, data: &[] }, 2);
+        let base = it.consensus.last();
+        let (commit, entries) = (base.index, run(Term(2)).collect());
+        let body = Body::Append { previous: base, commit, replicated: LogIndex::ZERO, entries };
+        let message = Message { from: leader, to, term: Term(4), body };
+        it.handle(Event::Message(message, Channel::Live), env, out);
+        it.advance(env, out);
+        assert_eq!(it.consensus.leader(), None);
+
+        let (vote, last, out) = (it.consensus.vote(), it.consensus.last(), &mut Outbox::default());
+        let previous = if previous_is_last { last } else { base };
+        let body = Body::Lent { previous, commit, entries: run(lent).collect() };
+        let message = Message { from: lender, to, term: lent, body };
+        it.handle(Event::Message(message, Channel::Live), env, out);
+        assert_eq!((it.consensus.vote(), it.consensus.leader()), (vote, None));
+        assert!(it.consensus.holds(last));
+        it.consensus.last() > last
+    };
+    assert!(fetches(true, Term(2)));
+    assert!(!fetches(false, Term(3)) && !fetches(true, Term(3)));
+}
+
 /// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.
 #[test]
 fn a_snapshot_that_the_log_has_overtaken_does_not_shorten_it() {

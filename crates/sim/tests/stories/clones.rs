@@ -320,7 +320,6 @@ fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
 }
 
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead() {
     the_other_follower_has_stood(|sim, [a, b, c], faults| {
         let slow = sim.inject(Fault::SlowDisk(b, secs(12)));
