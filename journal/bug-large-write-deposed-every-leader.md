@@ -47,3 +47,10 @@ and to let other shards pass, frames would have to be cut up and interleaved. Ei
 **Nor has a narrow link that moves with the leadership.** Take two histories. In one every link is narrow. In the other only the leader's is, and just after each election the narrowness moves to the new leader.
 The same frames arrive at the same times, until the links that are no longer narrow carry a large one. In the first, some leader must in the end be left to finish, or the write never succeeds.
 In the second, that leader keeps a sound majority waiting. Only large frames that are sent just to measure could tell the two apart, and on narrow links they would be the very stall that is to be avoided.
+
+## A run of large writes
+
+This is open, and no fix was tried. In seed 1437728396 the leader's links carry 1 MiB/s, and syncs of up to 400 ms come and go on its disk. Writes of up to 0.9 MB keep those links full, so its followers are over 2 s behind.
+They give up on it, and one stands with a log that the other has just overtaken. That deposes the leader and elects nobody. The old leader has the longest log and wins again.
+It sends again what the followers refused meanwhile, and takes 1.8 MB of new writes. Its opening entry has reached neither follower's log 2 s later, when a write has waited 5 s.
+`seeds::a_leader_whose_narrow_link_is_full_of_large_writes_and_whose_disk_flickers_is_replaced` is expected to fail.

@@ -58,7 +58,7 @@ It must not go further and replace entries: a later leader may have matched them
 
 **The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead`, and `a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log`.
 Of 3,000 seeds, two took no write within 5 s, and did the same without the fix: 1437728396 beside two slow disks and a slow link, and 1437730893 with one replica dead, one damaged and one log-only.
-The first was not traced to a cause. In the second the log-only voter lacks entries 41 to 44 and the damaged one has logged only from 45, so [no current state is in reach](bug-writes-wait-for-a-catch-up.md).
+In the first [large writes fill the leader's link](bug-large-write-deposed-every-leader.md#a-run-of-large-writes). In the second the log-only voter lacks entries 41 to 44 and the damaged one has logged only from 45, so [no current state is in reach](bug-writes-wait-for-a-catch-up.md).
 
 **The cost.** Such a replica may sync entries that the next leader replaces. No format changed.
 

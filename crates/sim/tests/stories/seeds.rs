@@ -30,3 +30,10 @@ fn a_seed_replays_exactly_whether_or_not_it_is_traced() {
 fn a_leader_with_slow_checkpoints_and_a_distant_follower_is_replaced() {
     run_seed(Seed(731_550_977), Detail::Nothing);
 }
+
+/// So may any change of timing here.
+#[test]
+#[known_issue("A large write on narrow links holds up other writes", sometimes)]
+fn a_leader_whose_narrow_link_is_full_of_large_writes_and_whose_disk_flickers_is_replaced() {
+    run_seed(Seed(1_437_728_396), Detail::Nothing);
+}
