@@ -80,6 +80,7 @@ so in the first run A and C must go on without it. `clones::nor_does_it_when_the
 It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what a running lender has in memory, but a stopped one lends its tail and its WAL too: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
 Nothing is fetched by a replica that is stopped, congested, on a stalled disk, a term behind, or a term ahead with no entry of the write's term. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
 [Three of these lose the write in the simulator](#trials-of-fetching-in-more-cases).
+So does a C that is a term ahead with no entry of the write's term: `clones::nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term` is expected to fail. The same story passes if C has one.
 
 With syncs of up to 3 s on B, the simulator has also lost the write in up to 5 runs of 40 where C lost a fifth of its frames or its link to A kept breaking, and in up to 14 where the syncs of C were as slow.
 Before there was any fetching, the same stories lost it in 16 to 34. These runs were not traced.

@@ -65,3 +65,19 @@ heard the leader 12 ms later, followed it again, and so ignored the request for 
 
 With 90 shards, some shard took over 5 s in 2 runs of 100 at 512 ms, and as many at 560 ms. None did at 450, 620, 700 or 800 ms. Those runs were not traced.
 `slow_nodes::a_leader_whose_links_are_on_the_edge_of_too_slow_stalls_no_shard` is expected to fail.
+
+## A hung leader beside long or lossy links
+
+These are open. No fix has been tried, and the runs were not traced. In both the leader's disk hangs as it is cut from one follower.
+
+With up to 500 ms between the followers, about 25 runs of 40 took over 5 s. The worst took 13.4 s, and 15.5 s in another such story. It was much the same before
+a voter that refuses a shorter log asked again at once. `distant_followers_replace_a_hung_leader_that_is_cut_from_one_of_them` is expected to fail.
+
+With a fifth of both followers' frames lost, it depends on how long frames take. Each figure is how many runs of 100 took over 5 s.
+
+| Frames take up to | 100 ms | 150 ms | 200 ms | 300 ms |
+|---|---|---|---|---|
+| With the cut | 0 | 2 | 4 | 14 |
+| Without it | 0 | 0 | 0 | 1 |
+
+`followers_on_lossy_links_replace_a_hung_leader_that_is_cut_from_one_of_them` has the cut and 200 ms, and is expected to fail.

@@ -415,6 +415,58 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_lacks_a_few_before_it(
     }
 }
 
+#[test]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_voted_for_its_holder() {
+    the_other_follower_has_voted(true);
+}
+
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term() {
+    the_other_follower_has_voted(false);
+}
+
+/// C is congested until B's request for its vote has put it a term ahead of the write.
+fn the_other_follower_has_voted(has_an_entry_of_the_term: bool) {
+    for seed in 0..20 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [first, second, c] = cast(sim, ROOM);
+        let debt = Fault::CompactionDebt(c, 1.0);
+        sim.run_for(secs(5));
+        (!has_an_entry_of_the_term).then(|| sim.inject(debt.clone()));
+        sim.run_for(secs(2));
+        let absence = sim.inject(Fault::Kill(first));
+        let cut = sim.inject(sim.isolation(c));
+        sim.run_for(secs(2));
+        sim.heal(&absence);
+        sim.run_for(secs(5));
+        sim.heal(&cut);
+        sim.run_for(secs(20));
+        has_an_entry_of_the_term.then(|| sim.inject(debt.clone()));
+        sim.run_for(secs(2));
+        let a = sim.leader(ROOM).unwrap();
+        let b = if a == first { second } else { first };
+        let term = |sim: &Sim| Some(sim.host(c)?.shard_report(ROOM)?.term);
+        let before = term(sim);
+        let cut = sim.inject(Fault::partition(&[a], &[c]));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        reset(sim, a, c);
+        let faults =
+            [Fault::SlowDisk(b, secs(12)), Fault::partition(&[a], &[b])].map(|it| sim.inject(it));
+        assert!(sim.run_until(ms(1), secs(40), |sim| term(sim) > before));
+        sim.run_for(ms(20));
+        sim.heal(&debt);
+        bounce(sim, Fault::Kill(c));
+        [cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(6));
+        faults.iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(15));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
+}
+
 fn the_only_one_that_can_fetch_suffers(trouble: impl Fn(NodeId) -> Fault) {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let faults = [Fault::SlowDisk(b, secs(12)), trouble(c)].map(|it| sim.inject(it));
