@@ -9,6 +9,9 @@ timed out at 30 s in the other three. With one link for all three nodes it took 
 
 **Test.** `a_large_write_stays_with_a_node_only_while_that_is_taking_it_in`.
 
+**What failed.** At first the answers to pings counted too. With many calls on a connection they come every second, so 40 calls stayed for 20 s with a deposed node that sat on them.
+Now a ping counts as a pause. Test: `many_large_writes_leave_a_node_that_sits_on_them`.
+
 **Cost.** A large call leaves a node that has stopped, or sits on it, up to about a second later.
 
 ## What stays open

@@ -30,7 +30,7 @@ const BULK_BYTES: usize = 8 << 20;
 /// Their connection is pinged after one step without a byte, and given up after so many.
 const BULK_STEP: Duration = Duration::from_secs(1);
 const BULK_SILENT_STEPS: u32 = 3;
-/// It counts as flowing through a pause this long. Answers to its pings alone are further apart.
+/// It counts as flowing through a pause this long.
 const BULK_PAUSE: Duration = Duration::from_millis(900);
 /// Its first byte takes up to three round trips, and the stream puts up with 2 s for one.
 const BULK_HANDSHAKE_STEPS: u32 = 6;
@@ -46,6 +46,8 @@ pub struct Bulk {
     pinged_at: Arc<AtomicU64>,
     /// The count that `is_flowing` last saw, and since when.
     seen: Option<(u64, Instant)>,
+    /// The `pinged_at` that it last saw.
+    seen_ping: Option<u64>,
 }
 
 impl Bulk {
@@ -59,6 +61,7 @@ impl Bulk {
             received,
             pinged_at,
             seen: None,
+            seen_ping: None,
         }
     }
 
@@ -66,7 +69,11 @@ impl Bulk {
     pub fn is_flowing(&mut self, now: Instant) -> bool {
         let received = self.received.load(Relaxed);
         self.seen.take_if(|&mut (seen, _)| seen != received);
-        received > 0 && now < self.seen.get_or_insert((received, now)).1 + BULK_PAUSE
+        let since = self.seen.get_or_insert((received, now)).1;
+        // A ping shows a longer pause, which its answer could hide between two looks.
+        let pinged_at = self.pinged_at.load(Relaxed);
+        let has_paused = self.seen_ping.replace(pinged_at).is_some_and(|seen| seen != pinged_at);
+        received > 0 && !has_paused && now < since + BULK_PAUSE
     }
 
     /// Returns once the connection seems to have died without a word.

@@ -63,6 +63,26 @@ async fn a_large_write_stays_with_a_node_only_while_that_is_taking_it_in() {
 }
 
 #[tokio::test]
+async fn many_large_writes_leave_a_node_that_sits_on_them() {
+    let cluster = Cluster::start();
+    cluster.state().delay_if_forwarded = Duration::from_secs(25);
+    let client = cluster.client(Duration::from_secs(30)).await;
+    // Spread over a second, so that one of them is always ready to ping.
+    let write = async |number: u32| {
+        tokio::time::sleep(Duration::from_millis(25) * number).await;
+        client.append("room", "log", vec![0; 200_000]).await.unwrap();
+    };
+    let depose = async {
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        cluster.state().delay_if_forwarded = Duration::ZERO;
+        cluster.state().leader = 2;
+        std::time::Instant::now()
+    };
+    let (deposed_at, _) = tokio::join!(depose, futures::future::join_all((0..40).map(write)));
+    assert!(deposed_at.elapsed() < Duration::from_secs(5), "{:?}", deposed_at.elapsed());
+}
+
+#[tokio::test]
 async fn a_large_write_outwaits_a_handshake_of_several_long_round_trips() {
     let cluster = Cluster::start();
     let client = cluster.client(Duration::from_secs(30)).await;
