@@ -24,3 +24,9 @@ It learns the epoch from the node that gives it the routes, so that node must ha
 **Test.** `backup::nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore`.
 
 **Cost.** A run that is interrupted between its first claim and its first chunk uses up an epoch.
+
+## What stays open
+
+A directory that is recovered from before the restore stays below the shards' epoch. A shard that has no list yet then never takes one, until `recover --epoch` raises the map's.
+It cannot tell that map from one that lacks the backup's rules, and keeping records is the safer mistake. Having the directory learn the epoch from the shards was not tried.
+Test: `backup::a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore`.

@@ -8,9 +8,10 @@ use std::time::Duration;
 use flotilla_client::Client;
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
-use flotilla_types::{Mutation, RequestId, TokenMap, WallTime, Write, limits};
+use flotilla_types::{Mutation, NodeId, RequestId, ShardId, TokenMap, WallTime, Write, limits};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
@@ -426,4 +427,32 @@ async fn a_backup_learns_to_avoid_a_paused_node() {
     let (mut cluster, (_parent, directory)) = (new_cluster(3, 2400).await, new_directory());
     cluster.signal(0, Signal::STOP);
     cluster.run(&format!("backup {}", directory.display())).await.text();
+}
+
+#[tokio::test]
+#[known_issue("Rules may never apply after a recovery that forgot a restore")]
+async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore() {
+    let (_parent, directory) = new_directory();
+    let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), new_cluster(5, 40));
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let map = stored_map(&RealDisk::new(new.data_dir(0)).unwrap()).unwrap().unwrap();
+    let holds = |node: &usize| map.replicas(ShardId::DIRECTORY).contains(&NodeId(*node as u32 + 1));
+    let (holders, absent): (Vec<_>, Vec<_>) = (0..5).partition(holds);
+    let [a, b, survivor] = holders.try_into().unwrap();
+    new.kill([survivor]);
+    new.run(&format!("restore {}", directory.display())).await.text();
+    new.kill([a, b, absent[0], absent[1]]);
+    new.restart(survivor);
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    let is_recovered = async || new.run(&recover).await.stderr.contains("were left down");
+    eventually("it is recovered", is_recovered).await;
+    absent.iter().for_each(|&node| new.restart(node));
+    eventually("every shard is back", async || {
+        new.run(&recover).await.status == Some(0) && new.status().await.leaderless == 0
+    })
+    .await;
+    let first = new.run("max-age --prefix room/ 1day --timeout 3s").await;
+    new.run("recover --epoch 32 --accept-data-loss").await.text();
+    new.run("max-age --prefix room/ 1day").await.text();
+    assert_eq!(first.status, Some(0), "it was taken only once the map had the restore's epoch");
 }
