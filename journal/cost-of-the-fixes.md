@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's entry](bugs.md) says what its own fix cost. This is the sum, for `4f0c660` against `9b97dd3`.
+Each [bug's entry](bugs.md) says what its own fix cost. This is the sum, for `034fd70` against `9b97dd3`.
 
 ## Speed
 
@@ -13,16 +13,17 @@ python3 benchmarks/compare/versus.py old/flotilla new/flotilla --cores 0-13 --ra
 
 | Writes/s | Build | CPU for a write, us | p50, ms | p99, ms |
 |---|---|---|---|---|
-| 60,000 | Before | 49.5 (49.1-51.1) | 2.10 (2.06-2.30) | 6.1 (5.8-12.1) |
-| | After | 53.5 (51.5-55.1) | 2.33 (2.19-2.58) | 6.3 (6.3-8.3) |
-| 120,000 | Before | 29.5 (28.1-29.7) | 3.02 (2.65-3.13) | 10.0 (7.9-18.0) |
-| | After | 30.8 (30.2-31.0) | 3.49 (3.34-3.77) | 14.7 (13.5-15.6) |
+| 60,000 | Before | 48.4 (46.8-51.2) | 2.08 (1.98-2.22) | 6.3 (5.4-10.6) |
+| | After | 56.5 (54.2-57.0) | 2.69 (2.37-2.77) | 8.0 (7.1-8.8) |
+| 120,000 | Before | 28.9 (28.7-29.0) | 2.90 (2.77-2.93) | 10.0 (9.4-16.3) |
+| | After | 31.6 (31.5-31.8) | 4.06 (4.05-4.25) | 19.3 (13.5-28.8) |
 
-So a write takes 8% more CPU at the lower rate and 4% more at the higher, where p50 is 16% longer. At `aff84d3` it was 3% and 1%, with p50 unchanged.
-The stamp outside the data directory takes 1 us of that at the lower rate. Most of the rest is on the host's thread, perhaps because nodes
+So a write takes 17% more CPU at the lower rate and 9% more at the higher, and p50 is 29% and 40% longer. One run at the higher rate missed the
+bench's limit on latency. At `aff84d3` it was 3% and 1% more CPU, with p50 unchanged, and at `4f0c660` 8% and 4%. What was added since has not been traced. Of the cost until then:
+the stamp outside the data directory takes 1 us at the lower rate. Most of the rest is on the host's thread, perhaps because nodes
 [no longer keep huge pages](bug-surge-took-the-rows-memory.md). It has not been profiled. Each sync also writes 4 KiB of parity, which a disk with little bandwidth would feel more.
 
-With `--fault pause --fault-at 5 --fault-for 2` at 60,000 writes/s, the longest stall was 1.06 s before (1.04-1.12) and 1.09 s after (1.07-1.25).
+With `--fault pause --fault-at 5 --fault-for 2` at 60,000 writes/s, the longest stall was 1.06 s before (1.04-1.10) and 1.10 s after (1.06-1.22).
 
 ## Formats
 
