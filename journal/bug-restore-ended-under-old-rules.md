@@ -19,11 +19,20 @@ where the node was handed shards just as they finished: it probably took one ove
 
 After `recover --epoch 32` in the new cluster, the old map had the restore's epoch too, and the records were lost as before.
 Now a restore begins above the cluster's own epoch. A run that finds chunks loaded does not raise it again.
-It learns the epoch from the node that gives it the routes, so that node must have heard of the last `recover`.
 
 **Test.** `backup::nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore`.
 
 **Cost.** A run that is interrupted between its first claim and its first chunk uses up an epoch.
+
+## Routes from a node that had missed that epoch
+
+The restore learnt the cluster's epoch from the first node to give it the routes. If that node had missed the last `recover`, the epoch did not rise, and the records were lost again.
+Now the restore asks the directory for the version of its map once the rules are saved, and takes the epoch from routes that are at least that new. So every map with a later epoch has the rules.
+It reads the cluster's own rules in the same way, since a node that was cut off could have shown it one that had been removed.
+
+**Test.** `backup::nor_does_it_if_the_node_that_gives_the_routes_has_missed_that_epoch`.
+
+**Cost.** A restore takes up to a second longer, and a second run needs the directory too. No format changed.
 
 ## What stays open
 

@@ -42,11 +42,12 @@ pub async fn restore(
     if found.iter().all(|shard| shard.finished) {
         return Err(Error::AlreadyRestored);
     }
-    // Leaders tell by the epoch whether their map has the rules, so it must rise after those are saved.
+    let with_rules = restore.add_max_ages().await?;
+    // Leaders tell by the epoch whether their map has the rules, so it must rise above that of one that has.
     // It has if an earlier run got past the claims.
+    restore.leaders.learn_routes(settings.addrs, with_rules).await?;
     let has_risen = found.iter().any(|shard| shard.chunks > 0);
     restore.epoch = epoch.max(restore.leaders.epoch().plus(u16::from(!has_risen)));
-    restore.add_max_ages().await?;
     let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
@@ -80,16 +81,18 @@ impl Restore<'_> {
     }
 
     /// Before any record comes, since a longer age may be what spares it from a shorter one. A rule
-    /// that the new cluster has for the very same logs stands.
-    async fn add_max_ages(&self) -> Result<(), Error> {
+    /// that the new cluster has for the very same logs stands. Returns a version of the map that has them all.
+    async fn add_max_ages(&self) -> Result<u64, Error> {
         let admin = self.settings.admin();
-        let own: Vec<_> = admin.max_ages().await?.rules.into_iter().map(MaxAgeRule::from).collect();
+        let before = admin.latest_max_ages().await?;
+        let own: Vec<_> = before.rules.into_iter().map(MaxAgeRule::from).collect();
         let mut rules = self.archive.manifest.max_ages.rules.clone();
         rules.retain(|rule| !own.iter().any(|own| own.has_scope_of(rule)));
-        if !rules.is_empty() {
-            admin.set_max_ages(&rules).await?;
+        if rules.is_empty() {
+            return Ok(before.map_version);
         }
-        Ok(())
+        admin.set_max_ages(&rules).await?;
+        Ok(admin.latest_max_ages().await?.map_version)
     }
 
     async fn pass(

@@ -82,6 +82,21 @@ impl Leaders {
         Epoch(self.known.lock().routes.epoch().try_into().unwrap_or(u16::MAX))
     }
 
+    /// Returns once the routes, and so the epoch, are of `version` or later. One of `addrs` has had it.
+    pub async fn learn_routes(&self, addrs: &[String], version: u64) -> Result<(), Error> {
+        let (mut addrs, deadline) = (addrs.to_vec(), Instant::now() + self.options.timeout);
+        while self.known.lock().routes.version() < version {
+            if Instant::now() >= deadline {
+                return Err(Error::StaleRoutes);
+            }
+            self.take_routes(Routes::discover(&addrs, &self.options).await?);
+            // The first is asked first, and may stay behind.
+            addrs.rotate_left(1);
+            sleep(RETRY_PAUSE).await;
+        }
+        Ok(())
+    }
+
     pub fn shard_count(&self) -> u32 {
         self.known.lock().routes.shard_count()
     }
@@ -169,11 +184,15 @@ impl Leaders {
         };
         let options = Options { timeout: REFRESH_INTERVAL, ..self.options.clone() };
         if let Ok(routes) = Routes::discover(&addrs, &options).await {
-            let known = &mut *self.known.lock();
-            // A node that is behind may not know every shard that we are working on.
-            if routes.version() > known.routes.version() {
-                known.routes = routes;
-            }
+            self.take_routes(routes);
+        }
+    }
+
+    fn take_routes(&self, routes: Routes) {
+        let known = &mut *self.known.lock();
+        // A node that is behind may not know every shard that we are working on.
+        if routes.version() > known.routes.version() {
+            known.routes = routes;
         }
     }
 }

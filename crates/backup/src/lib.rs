@@ -54,6 +54,8 @@ pub enum Error {
     Connect(#[from] ConnectError),
     #[error("cannot copy the maximum ages")]
     MaxAges(#[from] AdminError),
+    #[error("no node that answers has the cluster's latest map. It is safe to run this again")]
+    StaleRoutes,
     #[error("shard {0}: {1}")]
     Shard(ShardId, String),
     #[error("{} is not empty. Give each backup a new directory", .0.display())]

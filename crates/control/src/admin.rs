@@ -94,6 +94,17 @@ impl Admin {
         self.ask(|mut node| async move { node.max_ages(v1::MaxAgesRequest {}).await }).await
     }
 
+    /// From a map that has every change made before this call. It needs the directory.
+    pub async fn latest_max_ages(&self) -> Result<v1::MaxAgesReply, AdminError> {
+        let read = |mut node: AdminClient<Channel>| async move {
+            // It changes nothing, but the node answers only once it has the directory's map.
+            let nothing = v1::ChangeNodesRequest { action: Action::Resume.into(), nodes: vec![] };
+            node.change_nodes(nothing).await?;
+            node.max_ages(v1::MaxAgesRequest {}).await
+        };
+        self.ask(read).await
+    }
+
     /// Sets all of `rules` together, and waits until every shard goes by them. An age of zero removes
     /// a rule. After a timeout they may still be set.
     pub async fn set_max_ages(&self, rules: &[MaxAgeRule]) -> Result<(), AdminError> {

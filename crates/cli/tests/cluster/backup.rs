@@ -272,16 +272,29 @@ async fn nor_does_a_rule_that_is_raised_and_lowered_again() {
 
 #[tokio::test]
 async fn a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing() {
-    restore_under_a_leader_that_missed_the_rules(0).await;
+    restore_under_a_leader_that_missed_the_rules(0, false).await;
 }
 
 #[tokio::test]
 async fn nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore() {
-    restore_under_a_leader_that_missed_the_rules(32).await;
+    restore_under_a_leader_that_missed_the_rules(32, false).await;
 }
 
-/// The new cluster is in `epoch` beforehand.
-async fn restore_under_a_leader_that_missed_the_rules(epoch: u16) {
+#[tokio::test]
+async fn nor_does_it_if_the_node_that_gives_the_routes_has_missed_that_epoch() {
+    restore_under_a_leader_that_missed_the_rules(32, true).await;
+}
+
+/// Keeps the node from storing a new map, until the folder that it returns is removed.
+fn obstruct_maps(cluster: &Cluster, node: usize) -> PathBuf {
+    let obstacle = cluster.data_dir(node).join("membership.new");
+    fs::remove_file(&obstacle).ok();
+    fs::create_dir(&obstacle).unwrap();
+    obstacle
+}
+
+/// The new cluster is in `epoch` beforehand. The first node to answer the restore may have missed that.
+async fn restore_under_a_leader_that_missed_the_rules(epoch: u16, are_routes_stale: bool) {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), Cluster::start());
     let (client, rooms) = (old.client().await, (0..50).map(|it| format!("room/legal/{it}")));
@@ -290,6 +303,15 @@ async fn restore_under_a_leader_that_missed_the_rules(epoch: u16) {
         client.append(room, "messages", vec![0; 20 << 10]).await.unwrap();
     }
     old.run(&format!("backup {}", directory.display())).await.text();
+    if are_routes_stale {
+        new.run(&format!("drain {}", new.id(1).await)).await.text();
+        eventually("it knows that it is drained", async || {
+            let status = new.status().await;
+            status.nodes.iter().all(|node| node.map_version > 1)
+        })
+        .await;
+        obstruct_maps(&new, 1);
+    }
     if epoch > 0 {
         new.run(&format!("recover --epoch {epoch} --accept-data-loss")).await.text();
     }
@@ -300,12 +322,10 @@ async fn restore_under_a_leader_that_missed_the_rules(epoch: u16) {
 
     // It is away while the rules spread, and cannot store a new map when it returns.
     new.kill([0]);
-    let obstacle = new.data_dir(0).join("membership.new");
-    fs::remove_file(&obstacle).ok();
-    fs::create_dir(&obstacle).unwrap();
+    let obstacle = obstruct_maps(&new, 0);
     let mut restore = begin(&new, &format!("restore {} --rate 300KiB", directory.display()));
     let pid = Pid::from_raw(restore.id().unwrap() as i32).unwrap();
-    let disk = RealDisk::new(new.data_dir(1)).unwrap();
+    let disk = RealDisk::new(new.data_dir(if are_routes_stale { 2 } else { 1 })).unwrap();
     let is_claimed = async || {
         let map = stored_map(&disk).unwrap().unwrap();
         map.epoch().0 > 0 && map.max_ages().rules.len() == 2
