@@ -133,7 +133,6 @@
 - [A leader with slow reads kept leading if both its followers were leaving](bug-slow-leader-stayed-beside-leaving-followers.md)
 - [A leader whose disk ailed kept its shard, or won it back](bug-ailing-leader-came-back.md)
 - [A node that wakes after another has restarted could cause an election](bug-woken-witness-caused-an-election.md)
-- [A group that has just grown can need its old voters after a crash (open)](bug-grown-group-forgot-its-third-voter.md)
 - [A log-only voter that restarted fell back to its last checkpoint (partly open)](bug-log-only-voter-fell-back-at-a-restart.md)
 
 ## Earlier ones
