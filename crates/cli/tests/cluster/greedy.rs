@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
 use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status};
@@ -423,6 +424,25 @@ async fn messages_that_a_client_never_finishes_do_not_pile_up() {
         sockets.push(socket);
     }
     assert_unharmed(&cluster, node).await;
+}
+
+/// An unsecured node takes every caller to have credentials.
+#[tokio::test]
+#[known_issue("A client with credentials can take a node past its memory", sometimes)]
+async fn streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections() {
+    let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
+    cluster.found(1, 1).await;
+    let calls = vec![v1::Call { tag: 0, request: Some(call::Request::Get(get())) }; 1000];
+    let message = v1::StreamRequest { timeout_ms: 60_000, calls };
+    let mut streams = Vec::new();
+    for _ in 0..100 {
+        let mut deaf = stub(endpoint(&cluster, 0).initial_stream_window_size(1)).await;
+        for _ in 0..2 {
+            streams.push(deaf.stream(futures::stream::repeat(message.clone())).await);
+        }
+        let peak = cluster.peak_memory_bytes(0);
+        assert!(peak < 128 << 20, "{} streams took {} MiB", streams.len(), peak >> 20);
+    }
 }
 
 #[tokio::test]

@@ -3,11 +3,12 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
+use flotilla_known_issue::known_issue;
 use futures::StreamExt;
 use rustix::process::Signal;
 
 use super::*;
-use crate::harness::{Load, eventually, flotilla, run};
+use crate::harness::{Load, eventually, finish, flotilla, run};
 
 #[tokio::test]
 async fn a_revoked_user_loses_its_open_streams_and_others_keep_theirs() {
@@ -112,6 +113,36 @@ async fn cert_says_which_step_is_missing() {
     cluster.secure().await;
     let revoked = run(&format!("cert revoke admin {dir}")).await;
     assert!(revoked.stderr.contains("once it has a copy of"), "{revoked:?}");
+}
+
+/// Names on stderr each file or folder that a process syncs.
+const SYNC_TRACER: &str = r#"
+#include <stdio.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+int fsync(int file) {
+    char link[32], path[4096] = {0};
+    snprintf(link, sizeof link, "/proc/self/fd/%d", file);
+    if (readlink(link, path, sizeof path - 1) > 0) fprintf(stderr, "synced %s\n", path);
+    return syscall(SYS_fsync, file);
+}
+"#;
+
+/// Until the folder is synced, a power loss can take back the rename of the new list of users.
+#[tokio::test]
+#[known_issue("A power loss can undo what `cert` has just done")]
+async fn a_revocation_is_on_disk_when_cert_returns() {
+    let mut cluster = Cluster::stopped(0, "");
+    cluster.secure().await;
+    let certs = cluster.certs().canonicalize().unwrap();
+    fs::write(certs.with_file_name("tracer.c"), SYNC_TRACER).unwrap();
+    cluster.shell("cc -shared -fPIC -o tracer.so tracer.c").await;
+    let mut revoke = flotilla(&format!("cert revoke admin --dir {}", certs.display()));
+    revoke.env("LD_PRELOAD", certs.with_file_name("tracer.so"));
+    let said = finish(revoke).await.stderr;
+    let last = said.lines().filter_map(|line| line.strip_prefix("synced ")).next_back();
+    assert_eq!(last, certs.to_str());
 }
 
 #[tokio::test]
