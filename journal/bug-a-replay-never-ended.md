@@ -46,5 +46,9 @@ they had ended after 18 s, and now had not after 80. So [a replay that is slower
 
 **Test.** `replays_that_writes_wait_for_are_not_held_to_their_share_of_memory`.
 
-**Cost.** Such replicas can again hold four times `checkpoint_bytes` between them, which is up to a quarter of `memory`. The wait still grows with the tail and the disk's slowness: with reads of 900 ms it is 7.2 s, and was 6.6 before either change.
+**Cost.** Such replicas can again hold four times `checkpoint_bytes` between them, which is up to a quarter of `memory`. In that story they held 960 KiB with checkpoints of 256.
+No real node has been seen to pass `memory` for it, but the shares allow that. So it is a known issue, whose test is `replays_that_writes_wait_for_take_no_more_memory_than_starts_a_checkpoint`.
+Keeping both promises would need the other shares to give way meanwhile, and only the row cache can.
+
+The wait still grows with the tail and the disk's slowness: with reads of 900 ms it is 7.2 s, and was 6.6 before either change.
 That is a known issue, whose test is `writes_do_not_wait_for_a_slow_replay_when_the_leader_dies`.
