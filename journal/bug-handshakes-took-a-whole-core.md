@@ -27,3 +27,11 @@ Test: `a_flood_from_many_addresses_does_not_keep_out_the_peers_of_a_node_that_ha
 
 **What is left.** A client that looks like the flood is a known issue: before its handshake, nothing but the address tells a client from the flood. And a thread can still be kept busy with accepting and hanging up, 17,000 times
 a second, though connected clients get their turns between those.
+
+## Health probes
+
+The `--http` port keeps 128 connections, and the address that has the most loses its oldest. So a probe from a flood's own address is pushed out if 128 more arrive before it is answered, with or without TLS.
+Beside 300 silent connections that came again whenever they were hung up on, 15 to 20 probes of 50 failed in each of four runs on busy cores. From another address none did.
+
+Until its request has come, nothing tells a probe from such a flood, and more room would only need a larger one. So it stays open.
+The tests are `strangers::a_flood_on_the_http_port_from_another_address_fails_no_health_probe`, and the one after it, which is expected to fail.

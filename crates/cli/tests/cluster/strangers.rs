@@ -254,6 +254,35 @@ async fn nor_does_one_from_its_own_address() {
     assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 1], "5s").await;
 }
 
+/// The flood says nothing, and connects again when it is hung up on.
+async fn assert_health_probes_get_in_during_a_flood_from(address: [u8; 4]) {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    let tries = Cell::new(0);
+    let attack = async |_| flood(address, &cluster.http(0), &[], &tries).await;
+    let probes = async {
+        eventually("the flood has been hung up on", async || tries.get() > 1000).await;
+        for _ in 0..20 {
+            assert!(cluster.http_get(0, "/healthz").await.contains("200 OK"));
+        }
+    };
+    tokio::select! {
+        _ = join_all((0..300).map(attack)) => {}
+        () = probes => {}
+    }
+}
+
+#[tokio::test]
+async fn a_flood_on_the_http_port_from_another_address_fails_no_health_probe() {
+    assert_health_probes_get_in_during_a_flood_from([127, 0, 0, 2]).await;
+}
+
+#[tokio::test]
+#[known_issue("A flood of handshakes keeps out new connections that look like it", sometimes)]
+async fn nor_does_one_from_the_probers_own_address() {
+    assert_health_probes_get_in_during_a_flood_from([127, 0, 0, 1]).await;
+}
+
 /// The node has had no credentials from anywhere since it started. We link in a peer's place.
 #[tokio::test]
 async fn a_flood_from_many_addresses_does_not_keep_out_the_peers_of_a_node_that_has_restarted() {
