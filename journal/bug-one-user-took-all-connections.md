@@ -37,3 +37,11 @@ Provisional connections now stop when both kinds have 3/5. Test: `greedy::client
 At that limit, 128 idle connections to the `--http` port still took the rest. That port now keeps at most a sixteenth of the limit, 64 there, and the same test shows it. Below about 900 files the two can still add up to three quarters.
 
 **Cost.** Where files run out before memory, users together get 3/7 of the limit and an unsecured node's clients half, where both got nearly three quarters. With a hard limit of 1,024 that is 436 and 511 connections, where it was 725.
+
+## Under a lower limit
+
+One of three unsecured nodes, with about 47 files of its own, was given eleven limits from 64 to 1,024, and idle connections on both ports. At 900 and at each limit below, they reached three quarters,
+and a health probe was hung up on. At 1,024 they stopped 20 short. Storage was never starved: at every limit the cluster then took 30 MB with checkpoints of 256 KiB, and the node opened at most 9 more files and stayed up.
+
+Refusing to start under a low limit would not mend it. A node keeps a file for each link and each 256 MiB of data, so a larger one meets the same at a higher limit.
+The shares would have to be of what its own files leave, and nothing counts those. It is a known issue, whose test is `greedy::nor_do_they_under_a_lower_limit`.

@@ -342,14 +342,13 @@ async fn clients_are_refused_while_there_are_still_files_for_a_node_that_forward
 }
 
 /// There is memory for all of them.
-#[tokio::test]
-async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
+async fn assert_connections_leave_some_of(limit: u64) {
     let mut cluster = Cluster::stopped(1, "memory = '4 GiB'");
     cluster.found(1, 1).await;
-    let files = Rlimit { current: Some(1000), maximum: Some(1000) };
+    let files = Rlimit { current: Some(limit), maximum: Some(limit) };
     prlimit(Some(cluster.pid(0)), Resource::Nofile, files).unwrap();
     let mut idle = fill_with_connections(&cluster, 0).await;
-    while idle.len() < 800 {
+    while idle.len() < limit as usize / 5 * 4 {
         let mut late = stub(endpoint(&cluster, 0)).await;
         let refusal = late.routes(v1::RoutesRequest::default()).await.unwrap_err();
         assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
@@ -365,6 +364,17 @@ async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
     }
     let mut health = HealthClient::new(endpoint(&cluster, 0).connect().await.unwrap());
     health.check(HealthCheckRequest::default()).await.unwrap();
+}
+
+#[tokio::test]
+async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
+    assert_connections_leave_some_of(1000).await;
+}
+
+#[tokio::test]
+#[known_issue("Under a low limit on open files, idle connections can keep out all new ones")]
+async fn nor_do_they_under_a_lower_limit() {
+    assert_connections_leave_some_of(500).await;
 }
 
 #[tokio::test]
