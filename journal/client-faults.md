@@ -121,3 +121,18 @@ Rust's cost did not change: 1.35-1.56 s of CPU for 300,000 puts before, and 1.32
   So the first eight followers of a node now use the connection that is pinged, as in Go and Python: 1.2 to 3.2 s in eight runs. Any beyond those are as before.
 - A follow that is refused tries again every 250 ms until its timeout, outside the retry budget.
 - `backup` and `restore` dial leaders themselves, so they do not work through a port-forward.
+
+## Python calls on overloaded cores
+
+In 11 runs of the independent check on overloaded cores, Python calls took over 13 s with a timeout of 10. That judge times a call from before it writes it to a pipe.
+A driver reads the pipe, and starts a thread for each call in turn. We timed the parts, through 35 s without a majority, with the nodes, the judge and the driver on one core. These are the longest of each, in seconds, from one run a row.
+
+| Busy loops on that core | As the judge saw it | Before the driver called the client | In the client |
+|---|---|---|---|
+| 0 | 10.1 | 0.0 | 10.1 |
+| 8 | 10.3 | 0.3 | 10.2 |
+| 24 | 12.3 | 2.2 | 10.9 |
+| 60 | 18.7 | 11.5 | 11.9 |
+
+The last run failed as those 11 had, and no call spent 13 s in the client. What it did spend beyond 10 s grew with the wait for the core.
+Nor did we find a wait that the deadline does not bound: one task ends every call that is overdue, wherever it is, and itself waits only for a timer. So nothing was changed. The first runs' records had not been kept.
