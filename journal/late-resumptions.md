@@ -12,6 +12,24 @@ The runs that first showed each were repeated. No code was changed for them.
 In the last, silence took 0.8 s to notice, and the survivor then needed 2.6 s for 20,000 elections. A shard whose follower is behind also waits up to 2 s for its rebase.
 Together those can pass 5 s. Counting that wait from the silence would bound it, but would rebase more shards at the worst moment, and was not tried.
 
+## A power loss on all, with one behind
+
+In the independent check, one of three nodes missed 120 MiB in 400 shards. Then the others lost power, and one of them stayed away. On idle cores that once cost 5.1 s.
+That run's record was not kept, and it did not come again: the worst of three such faults was 3.0 s in one run on idle cores, and 3.1 s in another. On busy cores it was 3.6, 4.5 and 6.5 s.
+
+No single wait is to blame. These come one after another:
+
+| Wait | On idle cores |
+|---|---|
+| The nodes recover their logs | 0.2 to 0.6 s. It was 4.4 s in the run that took 6.5 |
+| [The gate](../docs/disks.md) waits for the absent node | 1 s |
+| The new leader waits for the catch-up, before a rebase | 0.5 s |
+| The election, the rebase and the write, beside a catch-up that is already running | About 1 s |
+
+Without the 120 MiB, writes resumed about 1.3 s after the recovery, on busy cores too. The two fixed waits were left alone: the gate lets a witness expose an old disk, and the other spares snapshots.
+In the simulator, where a start takes no time, writes resume after 1.6 s. With syncs of up to 300 ms it is up to 3.6 s, and with 600 ms over 5 s in 3 runs of 60.
+`late_resumptions::so_they_do_on_slower_disks` allows a second for the start, and is expected to fail.
+
 ## In the simulator
 
 The simulator charges no time for work, so these faults alone do not make it late. We left a node behind, then paused a second or cut its power, then cut the power of all

@@ -87,3 +87,34 @@ fn writes_resume_after_a_power_loss_on_all_whichever_node_stays_away_beside_a_lo
         });
     }
 }
+
+/// The survivor and one that is behind return after a power loss on all, and take `start` to recover.
+fn all_lose_power_with_one_behind(start: Duration, sync: Duration) {
+    tell(shape(), |sim| {
+        let [away, survivor, behind] = cast(sim, ROOM);
+        sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
+        let absence = sim.inject(Fault::PowerLoss(behind));
+        (0..5).for_each(|_| write_to_every_shard_within(sim, secs(5)));
+        sim.run_for(secs(2));
+        sim.inject(Fault::PowerLoss(away));
+        let loss = sim.inject(Fault::PowerLoss(survivor));
+        sim.inject(Fault::SlowDisk(survivor, sync));
+        sim.inject(Fault::SlowDisk(behind, sync));
+        sim.run_for(start);
+        [absence, loss].iter().for_each(|fault| sim.heal(fault));
+        write_to_every_shard_within(sim, secs(5) - start);
+        assert!(sim.coverage().count(Rare::Rebased) > 0);
+    });
+}
+
+#[test]
+fn writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stays_away() {
+    all_lose_power_with_one_behind(secs(1), ms(100));
+}
+
+/// The start, the gate, an election and the wait for a rebase come one after another.
+#[test]
+#[known_issue("A restart of every node uses most of the 5 s")]
+fn so_they_do_on_slower_disks() {
+    all_lose_power_with_one_behind(secs(1), ms(700));
+}
