@@ -39,6 +39,12 @@ impl Replica {
         (is_newer && self.shard != ShardId::DIRECTORY).then_some(list)
     }
 
+    /// A shard that is being restored will end without a list, whatever version it has meanwhile.
+    pub(super) fn has_yet_to_take_max_ages(&self, env: &Env) -> bool {
+        let has_list = env.map.is_some_and(|map| map.max_ages().version > 0);
+        self.newer_max_ages(env).is_some() || has_list && self.max_ages().is_none()
+    }
+
     /// One at a time. A restore refuses the list, and ends without one.
     pub(super) fn follow_max_ages(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
         // A map from before the restore's epoch may lack the backup's rules.

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found};
-use flotilla_shard::{Command, Engine, MemEngine, Shard, Slot};
+use flotilla_shard::{Command, Engine, MemEngine, RestoreStep, Shard, Slot};
 use flotilla_types::{
-    BatchNo, ClusterId, Life, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
+    BatchNo, ClusterId, Epoch, Life, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
 };
 
 use super::fast_path::Sent;
@@ -20,7 +20,8 @@ use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{
-    Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Request, Ticket,
+    Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Report, Request,
+    Ticket,
 };
 
 fn empty_host() -> Host {
@@ -367,6 +368,25 @@ fn nor_does_a_new_leader_count_its_own_wait_to_propose_that_list() {
     apply_all(&mut leader, &at(105));
     assert_eq!(leader.state.max_ages(), map.max_ages());
     assert_eq!([leader.state.time().0, tick(&mut leader, &at(106))], [0, 1000]);
+}
+
+/// Or a raise would be acknowledged, and a leader that had missed it would then give the shard the old age.
+#[test]
+fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
+    let (host, map) = (empty_host(), map_with_long_ages());
+    let (env, mut leader) = (&env_at(0, &host, &map), leader_of(three_voters(), &host.env()));
+    let is_behind_after = |command| {
+        let (wall, mut report) = (leader.wall_bounds(env), Report::default());
+        leader.as_leader(|it, lead| it.propose_commands(lead, [command], wall, env));
+        apply_all(&mut leader, env);
+        leader.add_to_report(env, &mut report);
+        !report.stale_max_ages.is_empty()
+    };
+    let list = Command::set_max_ages(map.max_ages());
+    let [claim, finish] = [RestoreStep::Claim(Epoch(0)), RestoreStep::Finish { chunks: 0 }]
+        .map(|step| Command::restore(1, step));
+    let commands = [list.clone(), claim, finish, list];
+    assert_eq!(commands.map(is_behind_after), [false, true, true, false]);
 }
 
 /// That commit may be the end of a joint step, after which it no longer needs the one that refuses.
