@@ -135,3 +135,24 @@ pub fn log_failed_read(ReadFailure { shard, error, .. }: &ReadFailure) {
 pub fn spawn(name: &str, body: impl FnOnce() + Send + 'static) {
     std::thread::Builder::new().name(name.into()).spawn(body).unwrap_or_else(|error| stop(error));
 }
+
+#[cfg(test)]
+mod tests {
+    use flotilla_wal::WriteError;
+
+    use super::*;
+
+    #[test]
+    fn an_error_of_the_log_says_once_what_failed() {
+        let cause = || io::Error::other("the cause");
+        let failures: [Failure; 3] = [
+            OpenError::Io(cause()).into(),
+            OpenError::Damaged(Damage::Missing("the cause".into())).into(),
+            WriteError(cause()).into(),
+        ];
+        for message in failures.map(|it| it.to_string()) {
+            let counts = ["the shared log", "the cause"].map(|it| message.matches(it).count());
+            assert_eq!(counts, [1, 1], "{message}");
+        }
+    }
+}
