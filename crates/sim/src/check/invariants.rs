@@ -73,7 +73,7 @@ impl Sim {
                 }
             }
             let data = &mut self.machines[node].data;
-            data.wal_model.write(node, data.life, *no, records);
+            data.wal_model.write(node, data.life, data.tainted, *no, records);
         }
         for sent in sent {
             active.insert(sent.shard);
@@ -180,7 +180,7 @@ impl Sim {
         self.note_synced(node, last);
         let wal = &mut self.machines[node].data.wal_model;
         wal.lose_unsynced();
-        wal.take_over_salvaged(self.map.shards(), host);
+        wal.take_over_salvaged(node, self.map.shards(), host);
         wal.check_recovered(node, |shard| host.pledge(shard));
         for (&shard, group) in &mut self.groups.models {
             group.on_restart(node);

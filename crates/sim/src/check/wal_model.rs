@@ -31,8 +31,12 @@ pub(super) struct ReplicaLog {
     pub serial: Serial,
     removed: bool,
     quarantined: bool,
+    /// The disk that its group had admitted when it started.
+    admitted: Option<Life>,
     /// It has been, at least, since it last started.
     is_log_only: bool,
+    /// Since it last became log-only.
+    is_refilled: bool,
     hard_state: HardState,
     /// The last entry of the snapshot that it began from.
     pub start: EntryId,
@@ -53,14 +57,33 @@ impl ReplicaLog {
         EntryId { term, index: self.start.index + self.entries.len() as u64 }
     }
 
-    /// A rescue starts a log-only replica again, without its tail and in whatever life it had. That is
-    /// sound only if the rescue's leap of terms is in the `rest` of the same batch.
-    fn gives_up_tail(&self, start: &Logged, rest: &[Logged]) -> bool {
-        let leaps = |it: &Logged| {
-            (it.shard, it.serial) == (start.shard, start.serial)
-                && matches!(it.change, Change::HardState(next) if next.term >= self.term() + RESCUE_TERMS)
+    /// A replay that meets damage is left without a state again, and logs nothing of that.
+    fn may_lack_state(&self, is_tainted: bool) -> bool {
+        self.is_log_only && (!self.is_refilled || is_tainted)
+    }
+
+    /// A rescue starts a log-only replica again, from an entry of its log and without the later ones.
+    /// That is sound only if the `rest` of the same batch goes on from there with the rescue's leap of
+    /// terms, and leaves it the only voter. To hear from a rescued leader is not enough.
+    fn gives_up_tail(&self, start: &Logged, rest: &[Logged], life: Life) -> bool {
+        let Change::Start { after, admitted, .. } = start.change else { return false };
+        let own = rest.iter().filter(|it| (it.shard, it.serial) == (start.shard, start.serial));
+        let has_leapt = |term| term >= self.term() + RESCUE_TERMS;
+        let leaps = |it: &Logged| matches!(it.change, Change::HardState(it) if has_leapt(it.term));
+        let goes_on_alone = |it: &Logged| {
+            let Change::Entries { first, entries } = &it.change else { return false };
+            let voters = entries.last().and_then(|it| it.voters.as_deref());
+            *first == after.index + 1
+                && entries.iter().all(|it| has_leapt(it.term))
+                && voters.is_some_and(|it| it.old == [self.serial] && it.new == it.old)
         };
-        self.is_log_only && !self.removed && self.serial == start.serial && rest.iter().any(leaps)
+        !self.removed
+            && self.serial == start.serial
+            && (admitted == Some(life) || self.quarantined && admitted == self.admitted)
+            && after.index >= self.start.index
+            && (self.quarantined || self.holds(after))
+            && own.clone().any(leaps)
+            && own.clone().any(goes_on_alone)
     }
 
     /// A snapshot holds only committed entries, which every later leader has too.
@@ -71,12 +94,20 @@ impl ReplicaLog {
 
 impl WalModel {
     /// The host has handed out a batch.
-    pub(super) fn write(&mut self, node: NodeId, life: Life, no: BatchNo, records: Vec<Logged>) {
+    pub(super) fn write(
+        &mut self,
+        node: NodeId,
+        life: Life,
+        is_tainted: bool,
+        no: BatchNo,
+        records: Vec<Logged>,
+    ) {
         for (place, record) in records.iter().enumerate() {
             let log = self.written.get(&record.shard);
             let checked = match (&record.change, log) {
                 (Change::Start { hard_state, .. }, Some(log))
-                    if log.gives_up_tail(record, &records[place + 1..]) =>
+                    if log.may_lack_state(is_tainted)
+                        && log.gives_up_tail(record, &records[place + 1..], life) =>
                 {
                     check_hard_state(log.hard_state, *hard_state)
                 }
@@ -112,6 +143,7 @@ impl WalModel {
     /// A new life's WAL follows on from the replicas that were salvaged, all of them quarantined.
     pub(super) fn take_over_salvaged(
         &mut self,
+        node: NodeId,
         shards: impl Iterator<Item = ShardId>,
         host: &Host,
     ) {
@@ -131,7 +163,9 @@ impl WalModel {
                 serial,
                 removed: false,
                 quarantined: true,
+                admitted: member(node).map(|it| it.life),
                 is_log_only: report.log_only.is_some(),
+                is_refilled: false,
                 hard_state: HardState { term: pledge.term, vote },
                 start: EntryId { term, index: report.applied },
                 entries: vec![unknown; (report.last_index - report.applied) as usize],
@@ -261,12 +295,14 @@ fn check_hard_state(old: HardState, new: HardState) -> Result<(), String> {
 }
 
 fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
-    if let Change::Start { after, hard_state, entries, .. } = change.clone() {
+    if let Change::Start { after, admitted, hard_state, entries, .. } = change.clone() {
         let log = ReplicaLog {
             serial: *serial,
             removed: false,
             quarantined: false,
+            admitted,
             is_log_only: false,
+            is_refilled: false,
             hard_state,
             start: after,
             entries,
@@ -283,9 +319,73 @@ fn apply(replicas: &mut Replicas, Logged { shard, serial, change }: &Logged) {
             log.entries.extend_from_slice(entries);
         }
         Change::Removed => log.removed = true,
-        Change::Refilled { .. } => {}
+        Change::Refilled { .. } => log.is_refilled = true,
         Change::Rebased { base } => {
-            (log.start, log.entries, log.is_log_only) = (*base, Vec::new(), true)
+            (log.start, log.entries) = (*base, Vec::new());
+            (log.is_log_only, log.is_refilled) = (true, false);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use flotilla_multiraft::inspect::Voters;
+
+    use super::*;
+
+    const BASE: EntryId = EntryId { term: 2, index: 10 };
+    const LEAPT: u64 = 2 + RESCUE_TERMS;
+
+    fn voters(serials: &[Serial]) -> Voters {
+        Voters { old: serials.into(), new: serials.into() }
+    }
+
+    fn start(after: EntryId, life: Life) -> Change {
+        let (hard_state, admitted) = (HardState { term: 2, vote: None }, Some(life));
+        Change::Start { after, voters: voters(&[1, 2, 3]), admitted, hard_state, entries: vec![] }
+    }
+
+    fn entry(term: u64, serials: &[Serial]) -> Change {
+        let (data, voters) = (Default::default(), Some(voters(serials).into()));
+        Change::Entries { first: BASE.index + 1, entries: vec![Entry { term, data, voters }] }
+    }
+
+    /// A log-only replica has a tail of one entry, and is rescued without it.
+    fn judge(doctor: impl FnOnce(&mut Vec<Change>)) {
+        let mut changes = vec![
+            start(EntryId::default(), Life(0)),
+            Change::Rebased { base: BASE },
+            entry(2, &[1, 2, 3]),
+            start(BASE, Life(0)),
+            Change::HardState(HardState { term: LEAPT, vote: None }),
+            entry(LEAPT, &[1]),
+        ];
+        doctor(&mut changes);
+        let logged = |change| Logged { shard: ShardId(0), serial: 1, change };
+        let records = changes.into_iter().map(logged).collect();
+        WalModel::default().write(NodeId(1), Life(0), false, BatchNo(1), records);
+    }
+
+    #[test]
+    fn a_rescue_may_give_up_a_tail() {
+        judge(|_| {});
+    }
+
+    #[test]
+    #[should_panic(expected = "a log that went past it")]
+    fn a_follower_of_a_rescued_leader_may_not() {
+        judge(|changes| changes[5] = entry(LEAPT, &[1, 2]));
+    }
+
+    #[test]
+    #[should_panic(expected = "a log that went past it")]
+    fn nor_may_a_replica_that_has_been_refilled() {
+        judge(|changes| changes.insert(3, Change::Refilled { applied: BASE }));
+    }
+
+    #[test]
+    #[should_panic(expected = "belongs to another disk")]
+    fn a_rescue_takes_over_no_replica_of_another_disk() {
+        judge(|changes| changes[3] = start(BASE, Life(7)));
     }
 }
