@@ -60,6 +60,7 @@ impl Sim {
             map: data.map.clone(),
             pledges: data.pledges.clone(),
             wal_model: data.wal_model.clone(),
+            orders_to_keep: data.orders_to_keep.clone(),
             ..*data
         });
     }

@@ -103,8 +103,15 @@ impl Sim {
         if let Input::Rescue(shard, ..) | Input::StartAfresh(shard, _) = input {
             self.allow_divergence(shard);
         }
+        if let Input::KeepLog(shard) = input {
+            self.machines[node].data.orders_to_keep.give(shard);
+        }
         let now = self.read_beats(node);
+        let before = matches!(input, Input::Done(_)).then(|| self.lenders_checkpoints(node));
         self.machines[node].running().host.handle(now, input);
+        if before.is_some_and(|before| before < self.lenders_checkpoints(node)) {
+            self.review_orders_to_keep(node);
+        }
         let when = self.now() + self.dice.span(SHORTEST_TURN, self.shape.turn_time);
         self.wake(node, when);
     }
@@ -166,6 +173,7 @@ impl Sim {
         }
         self.start_sync(node);
         if let Some(release) = out.release {
+            self.check_cap(node, release.lifts_cap);
             self.machines[node].running().log.release(release);
         }
         for job in out.jobs {

@@ -17,7 +17,7 @@ use flotilla_wal::{OpenError, Wal};
 use flotilla_witness::{Custody, Place, Safeguards, StampFiles};
 
 use crate::admission::FrontEnd;
-use crate::check::{Pledges, Tick, WalModel};
+use crate::check::{OrdersToKeep, Pledges, Tick, WalModel};
 use crate::clients::Attempt;
 use crate::clones::{CLONE, ClonedNode};
 use crate::coverage::Rare;
@@ -45,8 +45,8 @@ pub(crate) struct DataDirectory {
     pub last_handed_out: BatchNo,
     pub checkpoints: u64,
     pub starts_since_checkpoint: u64,
-    /// `recover` has told it to keep its WAL, and whether its last release did so.
-    pub is_lender: bool,
+    pub orders_to_keep: OrdersToKeep,
+    /// By its start, or its last release since.
     pub is_cap_lifted: bool,
     /// It has been restored or damaged, so the node may give it up at any time.
     pub tainted: bool,
@@ -72,7 +72,7 @@ impl DataDirectory {
             last_handed_out: BatchNo(0),
             checkpoints: 0,
             starts_since_checkpoint: 0,
-            is_lender: false,
+            orders_to_keep: OrdersToKeep::default(),
             is_cap_lifted: false,
             tainted: false,
             condemned: false,
@@ -303,6 +303,7 @@ impl Sim {
         let from = recovery.replay_from();
         let must_reach = recovery.must_reach().max(custody.must_reach());
         let (disk, options, lifts_cap) = (data.disk.clone(), self.shape.log, recovery.lifts_cap());
+        self.check_cap_at_start(node, lifts_cap);
         let replay = |no, payload| recovery.replay(no, payload);
         let wal = match Wal::open_lifting_cap(disk, options, lifts_cap, from, must_reach, replay) {
             _ if self.machines[node].disk_has_failed() => return Err("a trap".into()),

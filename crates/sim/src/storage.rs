@@ -93,10 +93,6 @@ impl Sim {
         self.limit_space(node);
         let machine = &mut self.machines[node];
         if let Some(Release { lifts_cap, .. }) = machine.running().log.release {
-            assert!(
-                !lifts_cap || machine.data.is_lender,
-                "node {node} lifts its log's cap unasked"
-            );
             machine.data.is_cap_lifted = lifts_cap;
             machine.data.starts_since_checkpoint = 0;
         }
