@@ -135,7 +135,11 @@ async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
     cluster.restart(survivor);
     let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
     // It does what it can, and fails for the shards that wait for the absent nodes.
-    let is_recovered = async || cluster.run(&recover).await.stderr.contains("were left down");
+    let is_recovered = async || {
+        let run = cluster.run(&recover).await;
+        let awaited = format!("left down, since nodes [{}, {}] did", absent[0] + 1, absent[1] + 1);
+        run.status == Some(1) && run.stderr.contains(&awaited)
+    };
     eventually("it is recovered", is_recovered).await;
     if let Some(line) = meanwhile {
         eventually("it is saved", async || {
