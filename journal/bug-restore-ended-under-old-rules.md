@@ -34,8 +34,23 @@ It reads the cluster's own rules in the same way, since a node that was cut off 
 
 **Cost.** A restore takes up to a second longer, and a second run needs the directory too. No format changed.
 
+## A rule that was raised during the restore
+
+**How it showed.** A restore was paused while loading, and a node stopped. The new cluster's rule for `room/` was raised from 1 ms to ten years, and the command succeeded.
+The node returned, could not store the new map, and led some shards. When the restore had finished, 24 records of 50 were gone.
+
+**Cause.** While it loads, a shard has the backup's list. That had a higher version than the map's, so the shard counted as having taken the raise. The node's map had the restore's epoch.
+
+**Fix.** A shard that is being restored counts as having yet to take the map's list. The command then times out, as it already did if the backup's version was the lower.
+As after any raise that timed out, the old age may still expire records, and in the same run it did.
+
+**Test.** `a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages`, in `multiraft`.
+
+**Cost.** No change of rules succeeds until a restore has finished. No format changed.
+
 ## What stays open
 
 A directory that is recovered from before the restore stays below the shards' epoch. A shard that has no list yet then never takes one, until `recover --epoch` raises the map's.
+The same has been seen with no restore, when the directory went back to before a `recover --epoch 20`.
 It cannot tell that map from one that lacks the backup's rules, and keeping records is the safer mistake. Having the directory learn the epoch from the shards was not tried.
 Test: `backup::a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore`.
