@@ -71,6 +71,20 @@ fn two_replicas_whose_syncs_take_up_to_two_seconds_resume() {
     resumes_in_time(|sim, slow| _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, secs(2)))));
 }
 
+#[test]
+#[known_issue("A very lossy link beside a dead node delays writes")]
+fn two_replicas_whose_link_loses_half_its_frames_resume() {
+    let quality = Quality { live_delay: ms(5), bulk_delay: ms(5), loss: 0.5 };
+    for seed in 0..40 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1).with_checkpoints_of(4 << 20));
+        let [leader, lossy, _] = cast(sim, ROOM);
+        sim.inject(Fault::BadNetwork(lossy, quality));
+        sim.run_for(secs(10));
+        sim.inject(Fault::Kill(leader));
+        write_in_time(sim);
+    }
+}
+
 /// Either alone leaves time to spare.
 #[test]
 #[known_issue("Delays add up beside a node that is dead or keeps crashing")]
