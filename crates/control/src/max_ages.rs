@@ -7,10 +7,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use flotilla_placement::ClusterMap;
+use bytes::Bytes;
+use flotilla_placement::{ClusterMap, is_leap};
 use flotilla_proto::v1;
 use flotilla_types::limits::MAX_AGE_HISTORY_BYTES;
-use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardId};
+use flotilla_types::{MaxAgeRule, MaxAgeRules, Query, ShardId};
 use tonic::{Code, Status};
 
 use crate::control::Shared;
@@ -20,6 +21,7 @@ use crate::{LocalNode, controller, longer_ages, spread};
 
 /// Of a change that others keep overtaking.
 const MOST_TRIES: u32 = 8;
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How much every shard may keep of past and present rules.
 #[derive(Clone, Copy)]
@@ -73,12 +75,39 @@ pub(crate) fn amend(
 /// each log the longer of its two ages. None is shortened, since a log's own age may have been lost too.
 pub(crate) fn reinstate(map: &ClusterMap, seen: &MaxAgeRules) -> Option<v1::SetMaxAgesRequest> {
     let list = map.max_ages();
-    (list.version < seen.version && seen.version <= map.version()).then(|| {
-        let removals =
-            list.rules.iter().map(|it| MaxAgeRule { max_age: Duration::ZERO, ..it.clone() });
-        let rules = removals.chain(longer_ages(list, seen).rules).map(Into::into).collect();
-        v1::SetMaxAgesRequest { rules, if_version: Some(list.version) }
-    })
+    (list.version < seen.version && seen.version <= map.version()).then(|| lengthen(list, seen))
+}
+
+fn lengthen(list: &MaxAgeRules, seen: &MaxAgeRules) -> v1::SetMaxAgesRequest {
+    let removals = list.rules.iter().map(|it| MaxAgeRule { max_age: Duration::ZERO, ..it.clone() });
+    let rules = removals.chain(longer_ages(list, seen).rules).map(Into::into).collect();
+    v1::SetMaxAgesRequest { rules, if_version: Some(list.version) }
+}
+
+/// The same change, for a shard whose leader holds back the list of `map`.
+pub(crate) async fn reinstate_held(
+    map: &ClusterMap,
+    local: &impl LocalNode,
+) -> Option<v1::SetMaxAgesRequest> {
+    let (shard, _) = local.max_ages_to_keep().await.filter(|it| it.0.0 < map.shard_count())?;
+    // A leader that was deposed, or has yet to apply its log, could undo a shortening that was meant.
+    let partition = map.range(shard).any_partition().to_vec().into();
+    local.read(shard, Query::Get { partition, key: Bytes::new() }, READ_TIMEOUT).await.ok()?;
+    let (_, own) = local.max_ages_to_keep().await.filter(|it| it.0 == shard)?;
+    let list = map.max_ages();
+    let is_older = own.version > 0 && is_leap(own.version, list.version);
+    (is_older && list.shortens(&own)).then(|| lengthen(list, &own))
+}
+
+/// A shard with a list from before a recovery would take a shortening for a lost raise, and undo it.
+pub(crate) fn check_shortening(map: &ClusterMap, survey: &Survey) -> Result<(), Status> {
+    if is_leap(map.max_ages().version, map.version() + 1) || shards_behind(map, survey) > 0 {
+        return Err(Status::aborted(
+            "the directory has been recovered, so an age can be shortened only while every shard has a \
+             leader and the present rules. Bring back the nodes that are down, or finish `recover`",
+        ));
+    }
+    Ok(())
 }
 
 /// Submits a change within `limit`. `bytes_with` gives what counts against that under a list.

@@ -136,6 +136,13 @@ async fn report_lost_max_ages<L: LocalNode>(node: &Shared<L>) {
             && let Some(change) = max_ages::reinstate(&map, &seen)
         {
             tell(node, Kind::MaxAges(change)).await;
+        } else if map.has_leapt()
+            && let Some(change) = max_ages::reinstate_held(&map, &node.local).await
+        {
+            tracing::warn!(
+                "a shard has longer maximum ages than the recovered directory: keeping them"
+            );
+            tell(node, Kind::MaxAges(change)).await;
         }
     }
 }

@@ -16,6 +16,11 @@ pub const REPLICAS: usize = 3;
 /// In versions.
 const LEAP: u64 = 1_000_000;
 
+/// Whether a [leap](ClusterMap::leap) may lie between two versions. One that was lost is a little past its start.
+pub fn is_leap(earlier: u64, later: u64) -> bool {
+    later.saturating_sub(earlier) >= LEAP / 2
+}
+
 /// A seat in the cluster.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeInfo {
@@ -249,6 +254,11 @@ impl ClusterMap {
     /// They keep those until the map's list changes.
     pub fn may_have_lost_max_ages(&self) -> bool {
         self.version.saturating_sub(self.max_ages.version) >= LEAP
+    }
+
+    /// Whether its directory may ever have been recovered.
+    pub fn has_leapt(&self) -> bool {
+        is_leap(0, self.version + 1)
     }
 
     /// Advances to the next version. After an error nothing has changed.

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use flotilla_client::Client;
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_types::{MaxAgeRule, NodeId, ShardId};
@@ -109,8 +108,8 @@ async fn a_backup_keeps_the_settings_but_those_of_the_new_cluster_stand() {
 }
 
 /// The directory is recovered from a node that missed the raising of a rule. Two that know of it
-/// return later, and `meanwhile` is run before they do.
-async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
+/// return later, and other rules may be changed before they do.
+async fn recover_from_before_a_raise(are_others_changed: bool) {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 40).await;
     let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
@@ -121,10 +120,11 @@ async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
         absent.iter().all(|&node| holds(map.tokens().shard_of(room.as_bytes()), node))
     };
     let room = rooms("room/").find(is_spared).unwrap();
+    cluster.run("max-age --prefix other/ 1day").await.text();
     cluster.run("max-age --prefix room/ 1ms").await.text();
     let has_rule = async || {
         let map = stored_map(&RealDisk::new(cluster.data_dir(survivor)).unwrap()).unwrap();
-        !map.unwrap().max_ages().rules.is_empty()
+        map.unwrap().max_ages().rules.len() == 2
     };
     eventually("the survivor has the rule", has_rule).await;
 
@@ -141,10 +141,19 @@ async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
         run.status == Some(1) && run.stderr.contains(&awaited)
     };
     eventually("it is recovered", is_recovered).await;
-    if let Some(line) = meanwhile {
-        eventually("it is saved", async || {
-            cluster.run(&format!("{line} --timeout 2s")).await;
-            cluster.admin().max_ages().await.unwrap().rules.len() == 2
+    let shown = async |cluster: &Cluster, prefix| {
+        cluster.run(&format!("max-age --prefix {prefix}")).await.text()
+    };
+    if are_others_changed {
+        eventually("a raise is saved", async || {
+            cluster.run("max-age --prefix other/ 2days --timeout 2s").await;
+            shown(&cluster, "other/").await.starts_with("2days")
+        })
+        .await;
+        eventually("a new rule is saved or put off", async || {
+            let outcome = cluster.run("max-age --prefix new/ 1day --timeout 2s").await;
+            outcome.stderr.contains("has been recovered")
+                || shown(&cluster, "new/").await.starts_with("1day")
         })
         .await;
     }
@@ -159,21 +168,23 @@ async fn recover_from_before_a_raise(meanwhile: Option<&str>) {
         cluster.run(&format!("read {room} messages")).await.text().contains("kept")
     };
     assert!(is_kept().await, "the record has expired");
-    let shown = async || cluster.run("max-age --prefix room/").await.text();
-    eventually("the map has the raise", async || shown().await.starts_with("10years")).await;
+    let has_raise = async || shown(&cluster, "room/").await.starts_with("10years");
+    eventually("the map has the raise", has_raise).await;
     cluster.run("max-age --prefix third/ 1day").await.text();
     assert!(is_kept().await, "the next change has expired it");
+    assert!(shown(&cluster, "third/").await.starts_with("1day"), "that change was undone");
+    let other = if are_others_changed { "2days" } else { "1day" };
+    assert!(shown(&cluster, "other/").await.starts_with(other));
 }
 
 #[tokio::test]
 async fn a_recovered_directory_learns_of_a_raised_rule_from_the_shards() {
-    recover_from_before_a_raise(None).await;
+    recover_from_before_a_raise(false).await;
 }
 
 #[tokio::test]
-#[known_issue("A rule that is changed just after `recover` can undo a raise")]
 async fn it_does_so_even_if_another_rule_is_set_first() {
-    recover_from_before_a_raise(Some("max-age --prefix other/ 1day")).await;
+    recover_from_before_a_raise(true).await;
 }
 
 #[tokio::test]

@@ -134,6 +134,12 @@ impl Host {
         lists.max_by_key(|list| list.version).cloned()
     }
 
+    /// One shard that is led here and holds back the map's list, with its own.
+    pub fn max_ages_to_keep(&self) -> Option<(ShardId, MaxAgeRules)> {
+        let mut replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
+        replicas.find_map(|(shard, replica)| Some((shard, replica.max_ages_to_keep()?.clone())))
+    }
+
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {
         self.lanes[lane_of(shard)].replica(shard).map(|replica| replica.pledge())
     }

@@ -389,6 +389,47 @@ fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
     assert_eq!(commands.map(is_behind_after), [false, true, true, false]);
 }
 
+/// The raise is in the log of a new leader, whose state has yet to show it.
+#[test]
+fn a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age() {
+    let (host, mut map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
+    let set = |map: &mut ClusterMap, seconds| {
+        let max_age = Duration::from_secs(seconds);
+        let rules = vec![MaxAgeRule { prefix: "".into(), log: None, max_age }];
+        map.apply(&Delta { max_ages: Some(rules), ..map.next_delta() }).unwrap();
+    };
+    let mut lost = map.clone();
+    set(&mut lost, 90);
+    let (mut leader, env) = (leader_of(three_voters(), &host.env()), &host.env());
+    let (raise, wall) = (Command::set_max_ages(lost.max_ages()), leader.wall_bounds(env));
+    leader.as_leader(|it, lead| it.propose_commands(lead, [raise], wall, env));
+    leader.consensus.on_durable(leader.consensus.last());
+    leader.consensus.enter_term_without_vote(Term(3));
+    leader.track_leadership(env, out);
+    leader.consensus.campaign();
+    let (commit, term) = (leader.committed_id(), Term(4));
+    let (from, to) = (leader.membership.members[1].id, leader.id);
+    for ballot in [Ballot::Trial, Ballot::Election] {
+        let body = Body::Voted { ballot, granted: true, commit };
+        leader.consensus.step(Message { from, to, term, body });
+    }
+    leader.track_leadership(env, out);
+
+    map.leap();
+    for (seconds, is_taken) in [(60, false), (89, false), (90, true)] {
+        set(&mut map, seconds);
+        let env = &Env { map: Some(&map), ..host.env() };
+        leader.as_leader(|it, lead| it.follow_max_ages(lead, env, out));
+        let last = leader.consensus.last();
+        let body = Body::Appended { index: last.index, commit: leader.consensus.commit() };
+        leader.consensus.step(Message { from, to, term, body });
+        leader.consensus.on_durable(last);
+        leader.apply_committed(env, out);
+        assert_eq!(leader.state.max_ages(), if is_taken { &map } else { &lost }.max_ages());
+        assert_eq!(leader.max_ages_to_keep(), (!is_taken).then_some(lost.max_ages()));
+    }
+}
+
 /// That commit may be the end of a joint step, after which it no longer needs the one that refuses.
 #[test]
 fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
