@@ -19,24 +19,58 @@ Test: `recover::it_keeps_the_last_entry_of_an_earlier_leader_too`.
 Even with no restart, a rebase dropped committed entries that waited for a slow read. They now begin the gap, at the cost of an early checkpoint.
 Test: `recover::a_rebase_keeps_entries_that_waited_for_a_slow_read`.
 
-A second rebase dropped what the first had kept, if that still waited for the read. It now keeps it, within the same room.
+A second rebase dropped what the first had kept, if that still waited for the read. It now keeps it.
 Test: `recover::a_second_rebase_keeps_what_the_first_had_kept`.
+
+## A large backlog
+
+What a rebase kept counted against the node's room for gaps. While that is full the node grants no catch-up, even one that writes wait for, so a backlog of over
+half a lane's share was dropped. It now counts as it did before the rebase, among the entries that wait for reads, and all of it is kept. So the bounds that held it then still do.
+
+The cost is that a rebase no longer frees that memory, and the node's other slow followers are held to their share for longer. With 64 shards, checkpoints of 1 MiB and reads
+of up to 20 s, the backlog peaked at 5.3 to 5.4 MB in five seeds, and no higher once every shard had been rebased. None of it took room for gaps, and every write was answered.
+Tests: `recover::however_large_they_are`, `recover::a_backlog_that_a_rebase_keeps_takes_none_of_the_room_for_gaps`.
+
+## Two rebases between checkpoints
+
+Replay kept nothing for a voter that its disk showed as log-only already. So one that became complete and was rebased again, with no checkpoint written in between, restarted
+with only its snapshot. Replay now keeps the entries unless the voter's tail began beyond its state.
+Test: `recover::a_restart_keeps_what_a_voter_had_between_two_rebases`.
 
 ## What stays open
 
-- **A large backlog is still dropped.** The entries that are kept may fill only half of the node's room for gaps, shared evenly among its lanes. Keeping all was tried.
-  With 64 shards and slow reads it filled 78% of that room, and nothing bounds it there. While the room is full the node grants no catch-up, even one
-  that writes wait for. The test is `recover::however_large_they_are`.
-- **A checkpoint that begins before the voter has applied all that it kept** lets go of the rest, which a restart then lacks.
-  Holding checkpoints back was tried. With slow reads, a write then went unanswered for 7 s in three seeds of five, against 6 ms without.
 - **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter
   mostly hears of the commit before its rebase, but not from a later leader that has forgotten that entry's term.
   The test is `recover::a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed`.
-- **Replay keeps nothing for a voter that its disk shows as log-only already,** as when it is rebased again before a checkpoint has saved it as complete.
-  That is known only from reading the code.
-- **A salvage does not keep what replay would,** if the rebase came before the bad batch. Undoing every rebase that no refill follows was tried, and kept those entries.
-  But it gives up the tail, which the copy could lend to another, so it was not kept. To have both, the salvage would have to apply entries, which it never does.
+- **A voter that is rebased while it is stopped** drops what it has not applied: the rest of a tail that it was replaying, or what followed a failed read. A read that fails
+  later makes it give up its gap, with what it had kept. The tests are `recover::a_voter_that_is_rebased_while_it_replays_keeps_its_tail`
+  and `recover::a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept`.
+- **A checkpoint that begins before the voter has applied all that it kept** lets go of the rest, which a restart then lacks.
+  The test is `recover::a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply`.
+- **A salvage does not keep what replay would,** if the rebase came before the bad batch.
   The test is `recover::a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase`.
 
-To close them all, the old log would have to be stored apart, for a rescue alone, which needs a new format. That was not tried. Nor was having `recover` read the WAL,
-which may have recycled those entries by then.
+## Trials
+
+**Putting off the rebase** until there is nothing to drop turns a loss that takes both other disks into a stall that takes one absent node.
+
+| The voter refuses while | What came of it |
+|---|---|
+| Committed entries wait for a read | With reads of 200 ms, writes waited 6.8 s, where the story allows 2. With reads of minutes they timed out, so three stories that pass without it failed |
+| Its state is not saved, and it asks for a checkpoint | The salvage's test passed, but writes waited 6.7 s in the same story |
+| It holds an entry that is not known to be committed | Its test still failed, as did seed 77. Only the catch-up that the rebase was to cut short can end that wait |
+
+**Holding checkpoints back** left a write unanswered for 7 s in three seeds of five with slow reads, against 6 ms without.
+
+**Undoing in a salvage every rebase that no refill follows** kept the entries, but gave up the tail, which the copy could lend to another.
+
+**Storing the committed entries apart** worked. The checkpoint after a rebase, or a salvage, wrote what was not yet applied as segments before the tail, where a second rebase leaves
+the old tail anyway, so no format changed. A voter with a gap looked there for the entry after its state, once it had restarted or been rebased again, and a rescue waited for that.
+All but the first of the tests above passed, as did every other story. It costs each such voter one read at a start. It takes some 200 lines in the paths of restart, checkpoint and salvage, and
+has not been reviewed or run on real processes, so it was not merged.
+
+**Storing the other entries too,** under indexes that no log reaches, made the first test pass, also after a checkpoint. Only a rescue used them. It committed those that followed on from the
+state, as it would have with no rebase. That takes 80 lines more and adds to the format, and the trial neither bounded their memory nor covered a salvage.
+
+Two ways were not tried, since the last two trials make them needless. Having `recover` read the WAL would pin it for as long as a voter is log-only, for all of the node's shards.
+A salvage that applied the entries itself would read a condemned disk for each, and hold all their effects in memory.

@@ -282,7 +282,8 @@ impl LaneReplay {
                 (image.log_only, image.slot) = (Some(image.as_log_only().refilled(applied)), slot);
             }
             Record::Rebased(base, membership) => {
-                if image.log_only.is_none() {
+                // A tail that begins beyond the state is of no use to it.
+                if !image.as_log_only().has_gap() {
                     let (saved, kept) = image.entries.committed_before(base, image.commit);
                     self.emptied.insert(shard, (saved, kept.iter().collect()));
                 }

@@ -41,6 +41,11 @@ impl LogOnly {
         LogOnly { reason, base: applied, state: applied, tail: slot }
     }
 
+    /// Whether its tail begins beyond its state.
+    pub fn has_gap(self) -> bool {
+        self.state.index < self.base.index
+    }
+
     pub fn rebased(self, base: EntryId) -> LogOnly {
         let is_damaged = self.reason == StopReason::Damaged;
         LogOnly { base, reason: if is_damaged { self.reason } else { StopReason::Behind }, ..self }

@@ -33,6 +33,8 @@ pub struct Gap {
     /// They follow on from its state. The node grants no catch-up while it holds too many.
     unapplied: VecDeque<Run>,
     pub unapplied_bytes: usize,
+    /// The size of the first of them, if that is from its own log. It counts as a backlog instead.
+    pub own_bytes: usize,
     /// The last that it has taken.
     taken: EntryId,
     given_up_for: Option<StopReason>,
@@ -46,10 +48,9 @@ impl Gap {
         *self = Gap { given_up_for: self.given_up_for.or(Some(reason)), ..Gap::default() };
     }
 
-    /// All that it has yet to apply, if some of that is from its own log.
+    /// What it has yet to apply of its own log.
     pub fn recovered(&self) -> Run {
-        let runs = self.unapplied.iter().filter(|_| self.is_recovered);
-        runs.flat_map(|run| run.as_slice().iter()).collect()
+        self.unapplied.front().filter(|_| self.own_bytes > 0).cloned().unwrap_or_default()
     }
 
     /// The error may pass: see `reread`.
@@ -87,7 +88,14 @@ impl Replica {
         self.take_into_gap(previous, entries);
         if let Some(stopped) = &mut self.stopped {
             stopped.gap.is_recovered = !stopped.gap.unapplied.is_empty();
+            stopped.gap.own_bytes = stopped.gap.unapplied_bytes;
         }
+    }
+
+    /// They take the memory that they did before the rebase, and wait for the same reads.
+    #[inline]
+    pub fn own_gap_bytes(&self) -> usize {
+        self.stopped.as_ref().map_or(0, |it| it.gap.own_bytes)
     }
 
     pub(super) fn is_recovering_gap(&self) -> bool {
@@ -115,6 +123,7 @@ impl Replica {
             let gap = &mut self.stopped.as_mut().expect("it is log-only").gap;
             if gap.unapplied.pop_front().is_some() {
                 gap.unapplied_bytes -= read;
+                gap.own_bytes = gap.own_bytes.saturating_sub(read);
                 if rest.as_slice().len() > 0 {
                     gap.unapplied.push_front(rest);
                 }

@@ -76,7 +76,7 @@ impl Stopped {
 
     /// Whether its tail begins beyond its state.
     pub fn has_gap(&self) -> bool {
-        self.log_only.is_some_and(|it| it.state.index < it.base.index)
+        self.log_only.is_some_and(LogOnly::has_gap)
     }
 
     /// Whether its entries go to the engine, so that it can take any number.

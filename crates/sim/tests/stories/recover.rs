@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
-use flotilla_multiraft::StopReason::{Damaged, Malformed};
+use flotilla_multiraft::StopReason::{Damaged, Malformed, Replaying};
 use flotilla_multiraft::{HighWater, Host, ShardReport};
 use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Shape, Sim, Trap, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
@@ -663,7 +663,6 @@ fn a_rebase_keeps_entries_that_waited_for_a_slow_read() {
 }
 
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn however_large_they_are() {
     rebase_with_a_backlog(200_000);
 }
@@ -970,5 +969,137 @@ fn a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_commit
         skip_to_the_leader(sim, last, death, third);
         restart_and_recover_alone(sim, last);
         assert_eq!(sim.read_log(ROOM), ["before", "unconfirmed"]);
+    });
+}
+
+/// Leaves "before" unapplied on a follower, behind a read that takes minutes.
+fn hold_up_a_follower(sim: &mut Sim, node: NodeId) -> Fault {
+    let slow = sim.inject(Fault::SlowReads(node, secs(300)));
+    let count = Mutation::Increment { key: "never read".into(), delta: 1 };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![count]);
+    sim.call(write).unwrap();
+    append(sim, ROOM, "before");
+    sim.run_for(ms(200));
+    slow
+}
+
+/// Returns the fault that keeps its snapshot back.
+fn fall_behind_and_skip(sim: &mut Sim, last: NodeId, third: NodeId) -> Fault {
+    let slow = sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+    let rebases = sim.host(last).unwrap().counters().rebases;
+    let cut = sim.inject(sim.isolation(last));
+    sim.run_for(secs(3));
+    skip_to_the_leader(sim, last, cut, third);
+    assert!(sim.host(last).unwrap().counters().rebases > rebases);
+    slow
+}
+
+/// Enough for a checkpoint on each node that is up.
+fn fill_the_tail(sim: &mut Sim) {
+    for _ in 0..15 {
+        let put = Mutation::Put { key: "key".into(), value: vec![7; 100_000].into() };
+        let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
+        sim.call(write).unwrap();
+    }
+    sim.run_for(secs(1));
+}
+
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, last] = cast(sim, ROOM);
+        hold_up_a_follower(sim, last);
+        fall_behind_and_skip(sim, last, third);
+        fill_the_tail(sim);
+        assert!(sim.stores_a_tail(last, ROOM));
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// It was complete again in between, but no checkpoint has said so.
+#[test]
+fn a_restart_keeps_what_a_voter_had_between_two_rebases() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, _] = cast(sim, ROOM);
+        let (last, slow) = become_log_only(sim, "in a sound batch");
+        [slow, Fault::Kill(third)].iter().for_each(|fault| sim.heal(fault));
+        assert!(sim.run_until(ms(10), secs(20), |sim| report(sim, last).stopped.is_none()));
+        sim.inject(Fault::SlowCheckpoints(last, secs(300)));
+        sim.run_for(secs(5));
+        append(sim, ROOM, "between");
+        sim.run_for(ms(200));
+        fall_behind_and_skip(sim, last, third_beside(sim, last));
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "between"]);
+    });
+}
+
+/// Returns a voter that has its snapshot, and the fault that holds up its replay.
+fn leave_a_voter_replaying(sim: &mut Sim) -> (NodeId, Fault) {
+    let [_, third, _] = cast(sim, ROOM);
+    let (last, slow) = become_log_only(sim, "in a sound batch");
+    fill_the_tail(sim);
+    [slow, Fault::Kill(third)].iter().for_each(|fault| sim.heal(fault));
+    assert!(
+        sim.run_until(ms(1) / 20, secs(20), |sim| report(sim, last).stopped == Some(Replaying))
+    );
+    let slow = hold_up_a_follower(sim, last);
+    fill_the_tail(sim);
+    (last, slow)
+}
+
+fn rebase_it_again(sim: &mut Sim, last: NodeId) {
+    append(sim, ROOM, "in memory");
+    sim.run_for(secs(5));
+    assert_eq!(report(sim, last).stopped, Some(Replaying));
+    fall_behind_and_skip(sim, last, third_beside(sim, last));
+}
+
+fn third_beside(sim: &Sim, last: NodeId) -> NodeId {
+    let leader = sim.leader(ROOM).unwrap();
+    sim.nodes().into_iter().find(|it| ![leader, last].contains(it)).unwrap()
+}
+
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_voter_that_is_rebased_while_it_replays_keeps_its_tail() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, _) = leave_a_voter_replaying(sim);
+        rebase_it_again(sim, last);
+        fill_the_tail(sim);
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "before", "in memory"]);
+    });
+}
+
+/// The node grants no catch-up while its room for gaps is full.
+#[test]
+fn a_backlog_that_a_rebase_keeps_takes_none_of_the_room_for_gaps() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, last] = cast(sim, ROOM);
+        hold_up_a_follower(sim, last);
+        fall_behind_and_skip(sim, last, third);
+        let counters = sim.host(last).unwrap().counters();
+        assert_eq!(counters.gap_bytes, 0);
+        assert!(counters.read_backlog_bytes > 0);
+    });
+}
+
+/// The error has passed by the time that it reads its state again.
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, last] = cast(sim, ROOM);
+        let slow = hold_up_a_follower(sim, last);
+        fall_behind_and_skip(sim, last, third);
+        sim.stop_replica(last, ROOM, Damaged);
+        sim.heal(&slow);
+        // Time enough to have applied them, and saved the state.
+        sim.run_for(secs(320));
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
     });
 }
