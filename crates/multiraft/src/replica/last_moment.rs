@@ -35,8 +35,8 @@ const TIME_TO_WIN: Duration = Duration::from_millis(300);
 pub struct Enquiries {
     /// Where each voter's log ended, and when it said so.
     log_ends: Vec<(ReplicaId, EntryId, Moment)>,
-    /// A voter that holds more, and when to fetch that.
-    later_log: Option<(ReplicaId, EntryId, Moment)>,
+    /// The voters that hold more, and when to fetch that. Never, until a newcomer is about.
+    later_logs: Vec<(ReplicaId, EntryId, Moment)>,
     /// The voters that have asked where this log ends.
     askers: Vec<ReplicaId>,
     /// Whether its last request for pre-votes came with that question.
@@ -47,7 +47,7 @@ pub struct Enquiries {
 
 impl Enquiries {
     pub fn wake_at(&self) -> Option<Moment> {
-        self.held.iter().map(|it| it.1).chain(self.later_log.map(|it| it.2)).min()
+        self.held.iter().map(|it| it.1).chain(self.later_logs.iter().map(|it| it.2)).min()
     }
 
     pub fn log_end(&self, voter: ReplicaId, since: Moment) -> Option<EntryId> {
@@ -79,6 +79,20 @@ impl Replica {
             for voter in self.membership.voters().filter(|it| is_newcomer(it, env)) {
                 self.ask_for_later_entries(enquiries, voter.id, None, env, out);
             }
+        }
+    }
+
+    /// A candidate that gets no pre-vote at all may be the only one that can fetch what `voter` holds.
+    pub(super) fn ask_silent_voter(
+        &self,
+        enquiries: &Enquiries,
+        voter: &Member,
+        env: &Env,
+        out: &mut Outbox,
+    ) {
+        let has_been_led = self.consensus.term() > Term::FIRST;
+        if has_been_led && may_answer(voter, env) && self.may_be_overtaken(voter.id, env) {
+            self.ask_for_later_entries(enquiries, voter.id, None, env, out);
         }
     }
 
@@ -136,11 +150,7 @@ impl Replica {
         }
         let mut held = None;
         self.as_candidate(|this, Election { enquiries, .. }| {
-            if let Some((voter, end, _)) = enquiries.later_log.take_if(|it| it.2 <= env.now)
-                && this.membership.voters().any(|it| it.id != voter && is_newcomer(it, env))
-            {
-                this.ask_for_later_entries(enquiries, voter, Some(end), env, out);
-            }
+            this.fetch_when_due(enquiries, env, out);
             held = enquiries.held.take_if(|it| has_news || it.1 <= env.now);
         });
         if let Some((request, _)) = held
@@ -151,11 +161,33 @@ impl Replica {
         }
     }
 
+    /// Again and again, since a frame may be lost, or the newcomer's link be down just then.
+    fn fetch_when_due(&self, enquiries: &mut Enquiries, env: &Env, out: &mut Outbox) {
+        let mut later_logs = std::mem::take(&mut enquiries.later_logs);
+        later_logs.retain(|it| it.1 > self.consensus.last());
+        for (voter, end, due) in &mut later_logs {
+            if !self.may_be_overtaken(*voter, env) {
+                *due = if *due <= env.now { Moment::NEVER } else { *due };
+            } else if *due <= env.now || *due == Moment::NEVER {
+                self.ask_for_later_entries(enquiries, *voter, Some(*end), env, out);
+                *due = env.now + TIME_TO_WIN;
+            }
+        }
+        enquiries.later_logs = later_logs;
+    }
+
+    fn may_be_overtaken(&self, voter: ReplicaId, env: &Env) -> bool {
+        self.membership.voters().any(|it| it.id != voter && is_newcomer(it, env))
+    }
+
     /// The log of `voter` ends at `end`. If it is slow to win with that, a newcomer may overtake it.
     pub(super) fn note_log_end(&mut self, voter: ReplicaId, end: EntryId, env: &Env) {
         if end > self.consensus.last() {
-            self.as_candidate(|_, it| {
-                it.enquiries.later_log.get_or_insert((voter, end, env.now + TIME_TO_WIN));
+            self.as_candidate(|_, Election { enquiries, .. }| {
+                match enquiries.later_logs.iter_mut().find(|it| it.0 == voter) {
+                    Some(known) => known.1 = end,
+                    None => enquiries.later_logs.push((voter, end, env.now + TIME_TO_WIN)),
+                }
             });
         }
     }

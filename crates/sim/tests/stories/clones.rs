@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason;
-use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Quality, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
@@ -308,6 +308,54 @@ fn nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win() {
     }
 }
 
+/// A returns to a B whose syncs take up to 3 s, and `then` is given A, B and C.
+fn the_image_returns_beside_a_slow_holder(then: impl Fn(&mut Sim, [NodeId; 3])) {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        sim.inject(Fault::SlowDisk(b, secs(3)));
+        then(sim, [a, b, c]);
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        sim.run_for(secs(6));
+        sim.heal_all();
+    });
+}
+
+#[test]
+fn nor_does_it_when_the_other_follower_loses_a_fifth_of_its_frames() {
+    let lossy = Quality { live_delay: ms(1), bulk_delay: ms(1), loss: 0.2 };
+    for is_cut_off in [false, true] {
+        the_image_returns_beside_a_slow_holder(|sim, [a, b, c]| {
+            is_cut_off.then(|| sim.inject(Fault::partition(&[a], &[b])));
+            sim.inject(Fault::BadNetwork(c, lossy));
+        });
+    }
+}
+
+#[test]
+fn nor_does_it_when_its_link_to_the_other_follower_keeps_breaking() {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        sim.inject(Fault::SlowDisk(b, secs(3)));
+        bounce(sim, Fault::Kill(c));
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        for _ in 0..20 {
+            sim.run_for(ms(300));
+            reset(sim, a, c);
+        }
+        sim.heal_all();
+        sim.run_for(secs(10));
+    });
+}
+
+/// C cannot fetch the write. It withholds its pre-vote, and B's refusal waits for a sync.
+#[test]
+fn nor_does_it_when_only_the_image_can_fetch_the_write_and_nobody_answers_it() {
+    the_image_returns_beside_a_slow_holder(|sim, [_, _, c]| {
+        sim.spoil(c, ROOM, StopReason::Malformed);
+        sim.stop_replica(c, ROOM, StopReason::Malformed);
+    });
+}
+
 /// C was handed the shard and cut off before it could ask for votes, so it is still a candidate when A returns.
 #[test]
 fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
@@ -341,7 +389,6 @@ fn the_other_follower_has_stood(then: impl Fn(&mut Sim, [NodeId; 3], [Fault; 3])
         sim.run_for(secs(5));
         let a = sim.leader(ROOM).unwrap();
         let b = sim.nodes().into_iter().find(|it| ![a, c].contains(it)).unwrap();
-        let term = |sim: &Sim, node| Some(sim.host(node)?.shard_report(ROOM)?.term);
         let before = term(sim, a);
         sim.heal(&absence);
         assert!(sim.run_until(ms(1), secs(20), |sim| term(sim, c) > before));
@@ -367,6 +414,10 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space() {
 #[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_congested() {
     the_only_one_that_can_fetch_suffers(|node| Fault::CompactionDebt(node, 1.0));
+}
+
+fn term(sim: &Sim, node: NodeId) -> Option<u64> {
+    Some(sim.host(node)?.shard_report(ROOM)?.term)
 }
 
 #[test]
@@ -420,6 +471,7 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_voted_for_its_hold
     the_other_follower_has_voted(true);
 }
 
+/// B has applied the first entry of the write's term, and has it in its memory no more.
 #[test]
 #[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term() {
