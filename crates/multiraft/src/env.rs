@@ -37,6 +37,8 @@ pub struct Env<'a> {
     /// The node has just started, and a neighbour may yet prove its disk old.
     pub awaits_witnesses: bool,
     pub health: Health,
+    /// It is congested by what waits for a checkpoint or a sync, and not only by its compaction debt.
+    pub log_congested: bool,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,
     /// What is left of the [ration](crate::ration).

@@ -294,6 +294,7 @@ impl Host {
             backlogged: self.is_backlogged(),
             ration_bytes: self.vitals.ration.bytes(),
             buffers_full: self.vitals.buffers_full,
+            log_congested: self.vitals.log_congested,
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             ahead_id_bytes: self.vitals.ahead_id_bytes,
             replay_share_bytes: self.vitals.replay_share_bytes,

@@ -28,6 +28,7 @@ pub struct Vitals {
     pub health: Health,
     pub buffers_full: bool,
     pub stopped_backlog_full: bool,
+    pub log_congested: bool,
     pub ahead_id_bytes: usize,
     pub read_backlog_share_bytes: Option<usize>,
     pub replay_share_bytes: usize,
@@ -66,6 +67,7 @@ impl Vitals {
             health: Health::default(),
             buffers_full: false,
             stopped_backlog_full: false,
+            log_congested: false,
             ahead_id_bytes: 0,
             read_backlog_share_bytes: None,
             replay_share_bytes: 0,
@@ -128,7 +130,9 @@ impl Host {
         self.vitals.ration.settle(self.vitals.now.moment, rationed.sum());
 
         self.note_ailments(awake);
-        let health = self.assess_health(awake, unflushed_bytes);
+        self.vitals.log_congested = unflushed_bytes >= self.config.congested_bytes()
+            || self.syncs.unsynced_bytes >= self.config.unsynced_bytes;
+        let health = self.assess_health(awake);
         let before = std::mem::replace(&mut self.vitals.health, health);
         self.needs_review |= health.calls_for_review(before);
         self.note_trouble(awake);
@@ -160,7 +164,7 @@ impl Host {
         }
     }
 
-    fn assess_health(&self, awake: Moment, unflushed_bytes: usize) -> Health {
+    fn assess_health(&self, awake: Moment) -> Health {
         let (config, was) = (&self.config, self.vitals.health);
         let state = self.map.as_ref().and_then(|map| map.node(self.me.node)).map(|node| node.state);
         // A disk must gain a little more than it lacked, or it would flap at the threshold.
@@ -184,9 +188,7 @@ impl Host {
                 config.critical_disk_bytes(),
                 was.disk_critical,
             ),
-            congested: unflushed_bytes >= config.congested_bytes()
-                || self.vitals.pressure.compaction >= 1.0
-                || self.syncs.unsynced_bytes >= config.unsynced_bytes,
+            congested: self.vitals.log_congested || self.vitals.pressure.compaction >= 1.0,
             keeps_room: (pressure.checkpoints > 0.0 || pressure.compaction > THROTTLED)
                 && (was.keeps_room || config.is_slow_sync(self.syncs.usual_wait)),
             catching_up: self.intake.is_active() || awake < self.vitals.fetches.backlog_until,

@@ -20,6 +20,7 @@ use crate::entries::EntryId;
 use crate::env::Env;
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
+use crate::health::Health;
 use crate::membership::{Member, ReplicaId};
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
@@ -214,7 +215,9 @@ impl Replica {
     /// Only a replica that could then lead, or the entries would be no nearer to winning.
     fn may_fetch(&self, enquiries: &Enquiries, end: EntryId, env: &Env, out: &Outbox) -> bool {
         // A newcomer mostly asks because it misses a voter, and then any leader would need this disk.
-        let may_fill_disk = !env.health.disk_critical || !enquiries.askers.is_empty();
+        let Health { disk_critical, disk_stalled, congested, .. } = env.health;
+        let is_strained = disk_critical || disk_stalled || congested;
+        let may_use_disk = !is_strained || !enquiries.askers.is_empty();
         // In a later term the log may only grow, since that term's leader may have matched any of it.
         end > self.consensus.last()
             && (end.term == self.consensus.term() || end.term == self.consensus.last().term)
@@ -222,9 +225,9 @@ impl Replica {
             && self.consensus.standing() != Standing::Candidate
             && self.may_lead()
             && self.stopped.is_none()
-            && !env.health.disk_stalled
-            && may_fill_disk
-            && self.has_room_for_entries(env, out)
+            && may_use_disk
+            && !env.log_congested
+            && self.has_room_in_batch(env, out)
     }
 
     /// An answer to [`Self::ask_for_later_entries`].

@@ -411,9 +411,52 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space() {
 }
 
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
 fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_congested() {
     the_only_one_that_can_fetch_suffers(|node| Fault::CompactionDebt(node, 1.0));
+}
+
+#[test]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_on_a_stalled_disk() {
+    the_last_write_outlasts_the_image(|sim, [a, b, c]| {
+        sim.inject(Fault::SlowDisk(b, secs(12)));
+        sim.inject(Fault::partition(&[a], &[b]));
+        bounce(sim, Fault::Kill(c));
+        sim.run_for(ms(100));
+        let hang = sim.inject(Fault::HungDisk(c));
+        sim.run_for(ms(2500));
+        sim.heal(&Fault::partition(&[a], &[c]));
+        sim.heal(&Fault::Restore(a, Restore::Blocks));
+        sim.run_for(secs(4));
+        sim.heal(&hang);
+        sim.run_for(secs(3));
+        sim.heal_all();
+    });
+}
+
+/// Another shard's writes have filled C's log, and its checkpoint takes long.
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_a_full_log() {
+    for seed in 0..5 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 2));
+        let [a, b, c] = cast(sim, ROOM);
+        sim.inject(Fault::SlowCheckpoints(c, secs(20)));
+        (0..30).for_each(|_| append(sim, ShardId(1), &"x".repeat(10_000)));
+        sim.run_for(secs(5));
+        assert_eq!(sim.leader(ROOM), Some(a));
+        let cut = sim.inject(Fault::partition(&[a], &[c]));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        reset(sim, a, c);
+        sim.inject(Fault::SlowDisk(b, secs(12)));
+        sim.inject(Fault::partition(&[a], &[b]));
+        [cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(6));
+        sim.heal_all();
+        sim.run_for(secs(30));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
 }
 
 fn term(sim: &Sim, node: NodeId) -> Option<u64> {
