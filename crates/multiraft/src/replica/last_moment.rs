@@ -14,6 +14,7 @@ use flotilla_types::Moment;
 
 use super::Replica;
 use super::election::Election;
+use super::rescue::RESCUE_TERMS;
 use super::transfer::{STEADY_TIME, has_stayed};
 use crate::consensus::Standing;
 use crate::entries::EntryId;
@@ -203,6 +204,7 @@ impl Replica {
         out: &mut Outbox,
     ) {
         let last = self.consensus.last();
+        // After an entry that both must hold, or a late answer could pass for the end of a rescue's loan.
         let after = match end {
             None => BEYOND_ANY_LOG,
             Some(end) if !self.may_fetch(enquiries, end, env, out) => return,
@@ -218,12 +220,15 @@ impl Replica {
         let Health { disk_critical, disk_stalled, congested, .. } = env.health;
         let is_strained = disk_critical || disk_stalled || congested;
         let may_use_disk = !is_strained || !enquiries.askers.is_empty();
-        // In a later term the log may only grow, since that term's leader may have matched any of it.
-        end > self.consensus.last()
-            && (end.term == self.consensus.term() || end.term == self.consensus.last().term)
+        let last = self.consensus.last();
+        // A rescue removes every other replica, though they may not know it yet.
+        let is_past_rescue = end.term >= last.term + RESCUE_TERMS / 2;
+        end > last
+            && !is_past_rescue
             && self.consensus.leader().is_none()
             && self.consensus.standing() != Standing::Candidate
             && self.may_lead()
+            && !self.is_quarantined()
             && self.stopped.is_none()
             && may_use_disk
             && !env.log_congested
@@ -250,14 +255,21 @@ impl Replica {
         let is_sound = self.diverged() != Some(from);
         let may_fetch =
             self.role.election().is_some_and(|it| self.may_fetch(&it.enquiries, end, env, out));
-        if is_sound && may_fetch && self.consensus.holds(previous) {
+        let last = self.consensus.last();
+        let ids = entries.as_slice().iter().zip(previous.index.next().onwards());
+        let ids = ids.map(|(entry, index)| EntryId { term: entry.term, index });
+        let only_grows = ids.chain([previous]).any(|it| it == last);
+        // In a later term the log may only grow, since that term's leader may have matched any of it.
+        let fits = self.consensus.holds(previous) && (only_grows || term >= self.consensus.term());
+        if is_sound && may_fetch && fits {
             // Only what this step says is dropped, since the sender is no leader.
             self.record_changes(env, out);
             self.send_messages(env, out);
             let replicated = self.replicated;
             // With the lender's commit index, or it could hold two changes of membership and obey neither.
             let body = Body::Append { previous, commit, replicated, entries };
-            self.consensus.step(Message { from, to: self.id, term: self.consensus.term(), body });
+            let term = self.consensus.term().max(end.term);
+            self.consensus.step(Message { from, to: self.id, term, body });
             self.consensus.take_messages(replicated, |_, _| {});
             self.consensus.forget_leader();
             self.record_changes(env, out);

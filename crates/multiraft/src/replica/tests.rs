@@ -9,6 +9,7 @@ use flotilla_types::{
 };
 
 use super::fast_path::Sent;
+use super::rescue::RESCUE_TERMS;
 use super::{Event, Outcome, Replica, Step};
 use crate::entries::EntryId;
 use crate::env::{Env, Review};
@@ -258,8 +259,32 @@ fn a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log() {
         assert!(it.consensus.holds(last));
         it.consensus.last() > last
     };
-    assert!(fetches(true, Term(2)));
-    assert!(!fetches(false, Term(3)) && !fetches(true, Term(3)));
+    assert!(fetches(true, Term(2)) && fetches(true, Term(3)));
+    assert!(!fetches(false, Term(3)));
+}
+
+#[test]
+fn a_replica_that_is_a_term_behind_enters_the_term_of_what_it_fetches_unless_a_rescue_began_that() {
+    let terms_after = |lent: Term| {
+        let (host, out) = (empty_host(), &mut Outbox::default());
+        let env = &host.env();
+        let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+        let [to, _, from] = [0, 1, 2].map(|member| it.membership.members[member].id);
+        it.advance(env, out);
+        let (previous, entry) =
+            (it.consensus.last(), Entry { term: lent, kind: EntryKind::Command, data: &[] });
+        let body =
+            Body::Lent { previous, commit: previous.index, entries: [entry].into_iter().collect() };
+        it.handle(
+            Event::Message(Message { from, to, term: lent + 1, body }, Channel::Live),
+            env,
+            out,
+        );
+        assert_eq!((it.consensus.vote().candidate, it.consensus.leader()), (None, None));
+        [it.consensus.term(), it.consensus.last().term]
+    };
+    assert_eq!(terms_after(Term(3)), [Term(3); 2]);
+    assert_eq!(terms_after(Term::FIRST + RESCUE_TERMS), [Term::FIRST; 2]);
 }
 
 /// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.

@@ -459,8 +459,100 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_a_full_log() {
     }
 }
 
+#[test]
+fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_behind() {
+    for (wait, restarts) in [(0, false), (0, true), (1000, false), (1000, true)] {
+        the_other_follower_has_missed_the_election(|sim, [_, _, c], _| {
+            sim.run_for(ms(wait));
+            restarts.then(|| bounce(sim, Fault::Kill(c)));
+        });
+    }
+}
+
+/// B asks for C's vote, and restarts before it has won.
+#[test]
+fn nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term() {
+    the_other_follower_has_missed_the_election(|sim, [_, b, c], cut| {
+        sim.heal(cut);
+        let before = term(sim, b);
+        assert!(sim.run_until(Duration::from_micros(50), secs(20), |sim| term(sim, c) > before));
+        let absence = sim.inject(Fault::Kill(b));
+        sim.run_for(ms(100));
+        sim.heal(&absence);
+    });
+}
+
 fn term(sim: &Sim, node: NodeId) -> Option<u64> {
     Some(sim.host(node)?.shard_report(ROOM)?.term)
+}
+
+/// C was cut off just as B handed the shard to A. `then` is given A, B and C, and that cut.
+fn the_other_follower_has_missed_the_election(then: impl Fn(&mut Sim, [NodeId; 3], &Fault)) {
+    for seed in 0..5 {
+        let sim = &mut Sim::new(Seed(seed), Shape { sync_time: ms(10), ..Shape::plain(3, 1) });
+        let [a, ..] = cast(sim, ROOM);
+        let absence = sim.inject(Fault::Kill(a));
+        sim.run_for(secs(5));
+        let b = sim.leader(ROOM).unwrap();
+        let c = sim.nodes().into_iter().find(|it| ![a, b].contains(it)).unwrap();
+        let before = term(sim, b);
+        sim.heal(&absence);
+        assert!(sim.run_until(Duration::from_micros(50), secs(20), |sim| term(sim, a) > before));
+        let cut = sim.inject(Fault::partition(&[a, b], &[c]));
+        sim.run_for(ms(100));
+        assert_eq!((sim.leader(ROOM), term(sim, c)), (Some(a), before));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        [a, b].into_iter().for_each(|node| reset(sim, node, c));
+        sim.inject(Fault::partition(&[a], &[b]));
+        then(sim, [a, b, c], &cut);
+        sim.inject(Fault::SlowDisk(b, secs(12)));
+        [cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(6));
+        sim.heal_all();
+        sim.run_for(secs(15));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
+}
+
+/// C led, and its log ends in an entry that nobody else has. It is congested until it has voted for B,
+/// which restarts before it has won.
+#[test]
+#[known_issue("An image from a leader's last moment can pass for honest")]
+fn nor_does_it_when_that_one_is_a_term_ahead_and_would_have_to_replace_an_entry() {
+    for seed in 0..5 {
+        let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
+        let [c, ..] = cast(sim, ROOM);
+        let (cut, stray) = (sim.inject(sim.isolation(c)), sim.new_append(ROOM, "on c"));
+        sim.send_to(c, stray);
+        sim.run_for(ms(50));
+        sim.nodes().into_iter().filter(|&it| it != c).for_each(|node| reset(sim, node, c));
+        let debt = sim.inject(Fault::CompactionDebt(c, 1.0));
+        sim.run_for(secs(5));
+        sim.heal(&cut);
+        sim.run_for(secs(20));
+        let a = sim.leader(ROOM).unwrap();
+        let b = sim.nodes().into_iter().find(|it| ![a, c].contains(it)).unwrap();
+        let before = term(sim, a);
+        let cut = sim.inject(Fault::partition(&[a], &[c]));
+        sim.back_up(a);
+        append(sim, ROOM, "on a and b");
+        let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
+        reset(sim, a, c);
+        sim.inject(Fault::partition(&[a], &[b]));
+        assert!(sim.run_until(Duration::from_micros(50), secs(20), |sim| term(sim, c) > before));
+        let absence = sim.inject(Fault::Kill(b));
+        sim.heal(&debt);
+        sim.run_for(ms(100));
+        sim.heal(&absence);
+        sim.inject(Fault::SlowDisk(b, secs(12)));
+        [cut, restore].iter().for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(6));
+        sim.heal_all();
+        sim.run_for(secs(15));
+        assert_eq!(sim.read_log(ROOM), ["on a and b"]);
+    }
 }
 
 #[test]
@@ -517,7 +609,7 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_voted_for_its_hold
 /// B has applied the first entry of the write's term, and has it in its memory no more.
 #[test]
 #[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term() {
+fn nor_does_it_when_that_one_is_a_term_ahead_and_lacks_an_entry_that_is_evicted() {
     the_other_follower_has_voted(false);
 }
 
