@@ -54,13 +54,58 @@ Fetching only from a voter that was known to be slow missed one whose first slow
 - A longer log wins no election that it should not, since B could stand with the same log.
 - The lender's commit index covers only committed entries. A leader that lacks one was deposed by a majority that C was not in, and any majority that it could count has one of those.
 
-It must not go further and replace entries: a later leader may have matched them, and its next ping would commit the wrong ones. So a C whose log ends in an earlier term than B's still fetches only in the term in which B's ends.
+It must not go further and replace entries: a later leader may have matched them, and its next ping would commit the wrong ones. A C whose log ends in an earlier term than B's [came later](#a-replica-fetches-whatever-its-term).
 
 **The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead`, and `a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log`.
 Of 3,000 seeds, two took no write within 5 s, and did the same without the fix: 1437728396 beside two slow disks and a slow link, and 1437730893 with one replica dead, one damaged and one log-only.
 In the first [large writes fill the leader's link](bug-large-write-deposed-every-leader.md#a-run-of-large-writes). In the second the log-only voter lacks entries 41 to 44 and the damaged one has logged only from 45, so [no current state is in reach](bug-writes-wait-for-a-catch-up.md).
 
 **The cost.** Such a replica may sync entries that the next leader replaces. No format changed.
+
+## The fetch is asked for again
+
+**How it showed.** With syncs of up to 3 s on B, the write was lost in 19 runs of 160 where C lost a fifth of its frames, and in 13 of 800 where its link to A kept breaking.
+
+**The causes.**
+
+- A replica asked for the entries once, 300 ms after it had learnt of them. If a frame was lost, or the newcomer was not up at that instant, it never asked again. Having made way for B, it stood only when the 2 s were over.
+- It remembered only one later log. If that was the image's, it fetched from the image and not from B.
+- A candidate asked B only once somebody had granted it a pre-vote. C withholds its own from a newcomer, and B's refusal waits for a sync. So the image did not fetch, though it reached B. That lost the write if C could not fetch either.
+
+**The fix.** It remembers each voter's later log, and asks every 300 ms while a newcomer is about. A candidate that has no pre-vote by its third try asks the voters where their logs end. What is taken, and how, did not change.
+Those runs now lose nothing, and nor did 1,600 with the lossy link and 9,600 with links that broke.
+
+**The tests.** `clones::nor_does_it_when_the_other_follower_loses_a_fifth_of_its_frames`, and the two after it.
+
+**The cost.** While a newcomer is about, two small messages to each voter with such a try. An answer that takes over 300 ms, or that is not taken, is sent again.
+
+**What failed.** Remembering only the latest log lost about as many writes as it saved. A C that has restarted may need the image's entries first, which B has evicted.
+
+## A strained disk fetches too
+
+**How it showed.** Where the syncs of C took up to 3 s too, or its disk had hung, it would not fetch: 22 runs of 320 lost the write. In compaction debt, and with the image cut off from B, it lost it in every run.
+
+**The fix.** Both now fetch once a newcomer has asked where their log ends, as a critically full disk does. Raft cannot tell this from a disk that stalls just after a fetch.
+The node's budget is the two other bounds of congestion, on what waits for a checkpoint and on what waits for a sync. They still hold. None of those runs loses the write now, nor did 3,200 with a slow or hung disk.
+
+**The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_on_a_stalled_disk`, and `..._is_congested`.
+
+**The cost.** A node in debt takes in some entries all the same. If B then fails, it is C that must win, however slow its disk.
+
+## A replica fetches whatever its term
+
+**How it showed.** C was cut off as A was elected, so it was a term behind, and the image could not reach B. Or it had since voted for B, and was a term ahead with no entry of the write's term. With syncs of up to 12 s on B, each lost the write in 40 runs of 40. Now neither does in any.
+
+**The fix, and why it is safe.**
+
+- A C that is behind enters the term of the last entry that it takes, with no vote. That is exactly what a late append from that term's leader would do.
+- A C that is ahead takes entries if they pass through its own last one, so its log only grows. The [four reasons above](#a-replica-that-is-a-term-ahead-fetches-too) need no more than that.
+- Nobody fetches across a rescue, which has removed it, nor while it is quarantined.
+
+**The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_behind`, the one after it, and `a_replica_that_is_a_term_behind_enters_the_term_of_what_it_fetches_unless_a_rescue_began_that`.
+`a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log` had demanded that an extension by a later term be refused. It now demands that it be taken, and still that nothing be replaced.
+
+**What was dropped.** Asking for what follows its own last entry, whatever its term, would spare it entries that B has evicted. But a late answer that does not follow on would pass for the end of a rescue's loan.
 
 ## What is left
 
@@ -78,31 +123,36 @@ so in the first run A and C must go on without it. `clones::nor_does_it_when_the
 
 **B answers, takes over 2 s to win, and the write is not fetched, though it could cross in time.** No proof covers this. A critically full disk was one such case, and lost the write in 20 runs of 20.
 It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what a running lender has in memory, but a stopped one lends its tail and its WAL too: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
-Nothing is fetched by a replica that is stopped, congested, on a stalled disk, a term behind, or a term ahead with no entry of the write's term. And a running B lends only what is in its memory, so not to one that also lacks entries that B has applied and evicted.
-[Three of these lose the write in the simulator](#trials-of-fetching-in-more-cases).
-So does a C that is a term ahead with no entry of the write's term: `clones::nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term` is expected to fail. The same story passes if C has one.
-
-With syncs of up to 3 s on B, the simulator has also lost the write in up to 5 runs of 40 where C lost a fifth of its frames or its link to A kept breaking, and in up to 14 where the syncs of C were as slow.
-Before there was any fetching, the same stories lost it in 16 to 34. These runs were not traced.
+Nothing is fetched by a replica that is stopped, whose log is congested, or that is a term ahead and would have to replace an entry. And a running B lends only what is in its memory, so not to one that asks for entries that B has applied and evicted.
+If the image reaches B it fetches the write itself. Otherwise [each of these loses the write in the simulator](#trials-of-fetching-in-more-cases).
 
 ## Trials of fetching in more cases
 
-B's syncs take up to 12 s, and the image cannot reach it. Each figure is how many runs of 40 lost the write. Each row has a test, `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_*`, which is expected to fail.
+B's syncs take up to 12 s, and the image cannot reach it. Each figure is how many runs of 40 lost the write. Each case has a test in `clones` that is expected to fail, and the README names them.
 
 | C | As it is | The trial | With it |
 |---|---|---|---|
-| Is congested | 40 | It fetches regardless | 0 |
+| Has a congested log | 30 | It fetches regardless | 0 |
+| | | It fetches within half a checkpoint more, for the node | 30 |
+| | | It withholds its pre-vote until it has fetched | 5 |
 | Is stopped as malformed | 40 | It fetches regardless | 0 |
-| Lacks 3 writes before the last | 30 | A running B lends from its WAL | 0 |
-| Lacks 300 | 40 | The same | 40 |
+| Lacks 3 writes before the last | 40, or 24 if it restarts | A running B lends from its WAL, one read at a time | 6, or 0 |
+| Lacks 30 | 39 | The same | 8, or 0 |
+| Lacks 300 | 40 | The same, with no limit on reads | 40 |
+| Is a term ahead, and would have to replace an entry | 40 | The same loan, and it enters yet another term to replace it | 0 |
 
-So each can save the write. None was kept: this fetch has [once broken Raft's safety](bug-fetch-left-the-commit-behind.md) with no image about, which is worse than what it mends, and these had only the checks below.
+None was kept: this fetch has [once broken Raft's safety](bug-fetch-left-the-commit-behind.md) with no image about, which is worse than what it mends.
 
-- **Congested** changes nothing in Raft's rule, but is not safe as tried. Congestion is what keeps a node's log and memory within bounds, and each of its shards would fetch at once. It needs a budget for the node. Nobody was elected in the 5 s while C was congested.
+- **A congested log.** Congestion is what keeps a node's log and memory within bounds, and each of its shards would fetch at once. A small budget beyond it saved none of these runs, and a larger one would eat into the room that the log's cap leaves for a checkpoint.
+  Withholding changes nothing in Raft's rule. But it has no end while the congestion lasts, and C itself then stood with the image's vote before it had fetched.
 - **Stopped** is not safe as tried. It goes round `refuses_entries`, which bounds what a stopped replica holds, and the model of log-only voters has no such step. We had feared that the third would then be refused for ever, but here it led within 5 s.
-- **Lending from the WAL** is as safe for Raft as a stopped lender's loan, but needs its limit of one read at a time. It cannot be complete: with 300 writes the simulator's small WAL had mostly let go of the first, and only a snapshot would do.
+- **Lending from the WAL** is as safe for Raft as a stopped lender's loan. But that lender's limit is one read for each replica, which bounds nothing for a node: each shard searches the shared WAL by itself, on the threads that catch-ups need.
+  When two honest nodes of three restarted with 300 shards, one of them behind, it began 136 searches that fetched nothing, and the elections took 1.03 s where they took 0.75.
+  The reads also wait for B's slow disk, so some writes were still lost. And it cannot be complete: with 300 writes the simulator's small WAL had mostly let go of the first, and only a snapshot would do.
+  It would need one search for all shards, as a catch-up has. That was not tried.
+- **Replacing an entry** from a new term keeps any leader from committing it by a ping. But it ends whatever ballot is under way, it saved nothing without the loan from the WAL, and it had no search for harm.
 
-The fetch by a congested replica, that by one a term ahead and the fetch in one round trip were run together in the search below, and broke nothing in 6,500 fetches. A stalled disk was not tried, nor a C that is a term behind.
+The fetch by a congested replica, that by one a term ahead and the fetch in one round trip were run together in the search below, and broke nothing in 6,500 fetches.
 
 ## A search for harm that fetching does
 
@@ -110,6 +160,10 @@ Seeds were biased to crash leaders beside slow disks and cuts, at each step of a
 No check failed in 28,000 fetches. Of these, 13,700 raised the commit index, 5,000 came from a lender in a later term, 1,200 held two changes of membership, 1,100 came in a joint step, 900 went to a critically full disk and 225 replaced entries.
 Nor did one fail in 1,400 [refusals from an earlier term](bug-refusal-from-an-earlier-term-was-ignored.md). With the lender's commit index left out again, the same search failed 7 times in 10,400 fetches.
 Another 1,500 seeds, with 1,400 restored disks and 6,400 loans by stopped replicas, passed too: 17,700 fetches and 1,300 such refusals.
+
+Such a search was run again once replicas fetched on strained disks and in any term. In half of it they also entered later terms for no reason, and there some seeds ended early with a needless election.
+No other check failed in about 2,000 seeds and 43,000 fetches: 25,000 a term ahead with no entry of that term, 2,900 a term behind, 1,300 in compaction debt, 700 on a stalled disk and 1,100 with two changes of membership.
+With the commit index left out it failed 4 times in 1,400 fetches. But it did not catch a replica that replaced entries in a later term, so that rule rests on its argument and its own test.
 
 The commit index is safe to take since Raft takes it only as far as the last entry that was lent. Up to there the two logs are the same, and the lender names its index while it holds those entries.
 A refusal names the entry's term too. A vote that follows a fetch waits for its sync, as it does after any append.
