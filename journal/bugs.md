@@ -107,6 +107,7 @@
 - [`init` accepted nodes that advertised one address](bug-init-accepted-a-shared-address.md)
 - [A slip in a setting crashed the node at its first write](bug-a-setting-crashed-the-node.md)
 - [A very long duration crashed a command](bug-a-long-duration-crashed-a-command.md)
+- [A power loss could undo what `cert` had just done](bug-cert-did-not-sync-its-folder.md)
 - [`init` founded a new cluster on top of old data](bug-init-founded-over-old-data.md)
 - [`recover --lost` gave up nodes that were only frozen, and they answered when they thawed](bug-recover-gave-up-frozen-nodes.md)
 - [A dead node that returned could stay dead for good](bug-returned-node-stayed-dead.md)

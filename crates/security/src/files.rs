@@ -1,7 +1,7 @@
 //! The files of a certificate directory.
 
 use std::fs::OpenOptions;
-use std::io::Write;
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
@@ -51,17 +51,35 @@ impl File {
     }
 }
 
-/// Replaces the file in one step, so that a running node never reads half of it.
+/// Replaces the file in one step, so that a running node never reads half of it. Once this
+/// has returned, a power loss does not bring back the old one.
 pub fn write(path: &Path, text: &str, mode: u32) -> Result<(), SetupError> {
     let draft = path.with_added_extension("new");
+    // The parent of a bare name is empty, and so cannot be opened.
+    let dotted = Path::new(".").join(path);
+    let folder = dotted.parent().unwrap_or(&dotted);
     let attempt = || {
-        std::fs::create_dir_all(path.parent().unwrap_or(path))?;
+        let new_folders = folder.ancestors().take_while(|it| !it.exists()).count();
+        std::fs::create_dir_all(folder)?;
         // A draft that is left over would keep its own mode.
         _ = std::fs::remove_file(&draft);
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(&draft)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()?;
-        std::fs::rename(&draft, path)
+        std::fs::rename(&draft, path)?;
+        folder.ancestors().take(1 + new_folders).try_for_each(|it| sync_folder(it, &file))
     };
     attempt().map_err(|error| SetupError::new(path, error))
+}
+
+/// One may be allowed to write in a folder and not to open it, and some file systems cannot sync a
+/// folder by itself. Then all of the file system is synced, by way of a `file` that is on it.
+fn sync_folder(folder: &Path, file: &std::fs::File) -> io::Result<()> {
+    match std::fs::File::open(folder).and_then(|folder| folder.sync_all()) {
+        #[cfg(target_os = "linux")]
+        Err(it) if matches!(it.kind(), ErrorKind::PermissionDenied | ErrorKind::InvalidInput) => {
+            Ok(rustix::fs::syncfs(file)?)
+        }
+        outcome => outcome,
+    }
 }

@@ -3,7 +3,6 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
-use flotilla_known_issue::known_issue;
 use futures::StreamExt;
 use rustix::process::Signal;
 
@@ -131,7 +130,6 @@ int fsync(int file) {
 
 /// Until the folder is synced, a power loss can take back the rename of the new list of users.
 #[tokio::test]
-#[known_issue("A power loss can undo what `cert` has just done")]
 async fn a_revocation_is_on_disk_when_cert_returns() {
     let mut cluster = Cluster::stopped(0, "");
     cluster.secure().await;
@@ -143,6 +141,22 @@ async fn a_revocation_is_on_disk_when_cert_returns() {
     let said = finish(revoke).await.stderr;
     let last = said.lines().filter_map(|line| line.strip_prefix("synced ")).next_back();
     assert_eq!(last, certs.to_str());
+
+    // A new folder is itself an entry in the one above, whether or not that is named.
+    let above = certs.parent().unwrap();
+    for (dir, folders) in [("new/ca", vec!["new/ca", "new", ""]), (".", vec![""])] {
+        let mut create = flotilla(&format!("cert ca --dir {dir}"));
+        create.current_dir(above).env("LD_PRELOAD", above.join("tracer.so"));
+        let said = finish(create).await.stderr;
+        assert!(said.contains("made an authority"), "{said}");
+        let synced = Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix("synced ")));
+        for folder in folders {
+            assert!(
+                synced.iter().any(|it| above.join(folder) == std::path::Path::new(it)),
+                "{said}"
+            );
+        }
+    }
 }
 
 #[tokio::test]
