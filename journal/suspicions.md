@@ -22,7 +22,7 @@ These came from reviews of `9b97dd3`. Where a fix is named, it has not been trie
 |---|---|---|
 | Batches that each guard 16 MiB stall a shard | Real, and [fixed](bug-guards-stalled-a-shard.md) | `a_flood_of_batches_that_read_much_holds_up_no_other_write` |
 | A new connection is adopted while the old session's frames are held | Real, and [fixed](bug-distant-nodes-closed-each-others-links.md) | `frames_of_an_old_session_are_not_sent_on_a_new_connection` |
-| `backup` times out on gigabytes of trimmed records | Real, and **open**. A chunk ends only when it is full, and `backup` waits 3 s for each. The node could send a sign of life meanwhile | One log of 6 GB, on a disk in memory, was trimmed to ten records. Its backup took 1.8 to 2.8 s. With two busy loops on the node's one core it failed twice of twice, after 35 s each. Once compaction had run it took 0.2 s. The marked `a_chunk_of_a_snapshot_does_not_wait_for_all_that_was_trimmed_to_be_read` counts what one chunk reads |
+| `backup` times out on gigabytes of trimmed records | Real, and [fixed](bug-backup-timed-out-on-trimmed-records.md) | `a_chunk_of_a_snapshot_does_not_wait_for_all_that_was_trimmed_to_be_read` |
 | `cert` does not sync its folder | Real, and [fixed](bug-cert-did-not-sync-its-folder.md) | `a_revocation_is_on_disk_when_cert_returns` |
 | Some changes to the map leave a shard's target short of three nodes | Not reproduced | It showed in 3 of 106,000 random histories, which were not kept. In 150,000 new ones, from up to seven founders and with no limit on disks, every target had three nodes that hold replicas, or all that there were |
 | Two compactions of a gigabyte keep the small ones waiting during a refill, until writes are refused | **Not tried.** It needs a store of about 32 GB, on a node of under twelve cores, which has two threads for them | |

@@ -22,6 +22,9 @@ use crate::{Direction, EngineError, Shard, SlotRange, View};
 const SPACES: [Space; 3] = [Space::Ids, Space::Items, Space::Records];
 /// Each can take over 4 KiB, and a chunk is limited. The rest follow as entries.
 const LAPSED_IN_FIRST_CHUNK: usize = 128;
+/// A chunk ends once this much garbage has been passed over, since whoever waits for it takes a long
+/// silence for a failure.
+const GARBAGE_BYTES_PER_CHUNK: usize = 4 << 20;
 
 /// A shard as it was at one moment. While it exists, the engine keeps what it needs, unless the disk
 /// has no room for that. Reads then fail with [`EngineError::Withdrawn`].
@@ -92,6 +95,7 @@ impl Shard {
 impl SnapshotReader {
     /// May wait for the disk. A chunk ends with the entry, or pack of ids, that takes it past
     /// `max_bytes`, so it is longer by little more than the largest value. There is always one.
+    /// Amid much garbage a chunk ends sooner, even with no entry. Only `None` is the end.
     pub fn next_chunk(&mut self, max_bytes: usize) -> Result<Option<Bytes>, EngineError> {
         let mut chunk = self.begin_chunk();
         let empty = chunk.len();
@@ -99,7 +103,7 @@ impl SnapshotReader {
             chunk.extend_from_slice(entry);
             chunk.len() < max_bytes
         })?;
-        if chunk.len() == empty && self.chunks_read > 0 {
+        if chunk.len() == empty && self.chunks_read > 0 && self.space == SPACES.len() {
             return Ok(None);
         }
         self.chunks_read += 1;
@@ -148,7 +152,8 @@ impl SnapshotReader {
         chunk
     }
 
-    /// Hands entries to `take` until it has had enough or none is left.
+    /// Hands entries to `take` until it has had enough or none is left. For a chunk it also stops amid
+    /// much garbage, but only while some of `SPACES` is left.
     fn read_entries(&mut self, packing: Packing, take: &mut Take) -> Result<(), EngineError> {
         let (view, mut entry) = (self.view.clone(), Vec::new());
         while let Some(lapsed) =
@@ -162,16 +167,25 @@ impl SnapshotReader {
                 return Ok(());
             }
         }
+        let mut garbage_bytes = 0;
         while let Some(&space) = SPACES.get(self.space) {
             let mut range = self.replica.keys(space);
             range.start = range.start.max(self.next_key.clone());
             let mut going = true;
             view.scan(&range, Direction::Forward, &mut |key, value| {
-                let take = &mut |entry: &[u8]| going &= take(entry);
+                let mut is_garbage = true;
+                let take = &mut |entry: &[u8]| {
+                    is_garbage = false;
+                    going &= take(entry);
+                };
                 match space {
                     Space::Ids => self.read_ids(key, value, &mut entry, take)?,
                     Space::Items => self.read_item_or_mark(key, value, &mut entry, take)?,
                     _ => self.read_pack(key, value, packing, &mut entry, take)?,
+                }
+                if is_garbage && packing == Packing::AsStored {
+                    garbage_bytes += key.len() + value.len();
+                    going &= garbage_bytes < GARBAGE_BYTES_PER_CHUNK;
                 }
                 if !going {
                     self.next_key = keys::successor(key);
