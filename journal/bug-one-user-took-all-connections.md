@@ -44,4 +44,19 @@ One of three unsecured nodes, with about 47 files of its own, was given eleven l
 and a health probe was hung up on. At 1,024 they stopped 20 short. Storage was never starved: at every limit the cluster then took 30 MB with checkpoints of 256 KiB, and the node opened at most 9 more files and stayed up.
 
 Refusing to start under a low limit would not mend it. A node keeps a file for each link and each 256 MiB of data, so a larger one meets the same at a higher limit.
-The shares would have to be of what its own files leave, and nothing counts those. It is a known issue, whose test is `greedy::nor_do_they_under_a_lower_limit`.
+The shares would have to be of what its own files leave, and nothing counts those.
+
+**Partly fixed.** Where a node would have hung up, it now evicts half of the main port's provisional connections, if there are 16 or more. It waits up to a second for one to close, and moves the newcomer to that file's number. So it still keeps no connection
+in the last quarter, and nothing changes below it. Test: `greedy::nor_do_they_under_a_lower_limit`.
+
+A node with 43 files of its own was given idle clients to four fifths of its limit, and then 150 health probes that stayed open. So many probes were hung up on:
+
+| Limit | 900 | 700 | 500 | 400 | 350 | 300 | 256 | 128 |
+|---|---|---|---|---|---|---|---|---|
+| Before | 94 | 146 | 150 | 150 | 150 | 150 | 150 | 150 |
+| After | 0 | 0 | 0 | 0 | 0 | 0 | 136 | 150 |
+
+**Cost.** At that point provisional connections, which include monitors' and those still in a handshake, are evicted sooner than they were.
+
+**What stays open.** Admitted clients may have half of the limit, and the `--http` port a sixteenth. If the node's own files take most of the other three sixteenths, nothing is left to shed.
+The marked test is `greedy::nor_under_one_of_which_the_nodes_own_files_take_a_quarter`.

@@ -11,7 +11,6 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::{Next, from_fn};
 use axum::response::IntoResponse;
 use axum::routing::get;
-use axum::serve::Listener;
 use bytes::Bytes;
 use flotilla_control::{Coalescer, Control};
 use flotilla_security::Security;
@@ -22,6 +21,7 @@ use prometheus_client::registry::Registry;
 
 use crate::front::Front;
 use crate::host::HostHandle;
+use crate::limits::connections::ConnectionBudget;
 use crate::limits::handshakes::Handshakes;
 use crate::limits::provisional::ProvisionalPool;
 use crate::listener::Door;
@@ -79,10 +79,11 @@ pub async fn serve(
     router: Router,
     security: Option<Arc<Security>>,
     handshakes: Arc<Handshakes>,
+    connections: Arc<ConnectionBudget>,
 ) {
     let pool = Arc::new(ProvisionalPool::for_http());
     loop {
-        let (socket, from) = door.accept().await;
+        let (socket, from) = door.accept(&connections).await;
         let handshake = handshakes.begin(from.ip());
         let provisional = pool.add(0, handshake.source, handshake.has_right_of_way);
         let (router, security) = (router.clone(), security.clone());

@@ -6,9 +6,8 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use axum::serve::Listener as _;
 use flotilla_multiraft::admission::Admission;
 use flotilla_security::{Peer, Port, Security, Stream, is_link};
 use hyper_util::service::TowerToHyperService;
@@ -33,6 +32,8 @@ use crate::security::{self, Caller};
 
 /// How long a new connection may take to show what it is.
 pub const OPENING: Duration = Duration::from_secs(10);
+/// How long a new connection waits for evicted ones to close, which their own threads must do.
+const SHEDDING: Duration = Duration::from_secs(1);
 /// Room for all of a large cluster's nodes or clients to connect at once.
 const BACKLOG: u32 = 4096;
 
@@ -40,17 +41,15 @@ const BACKLOG: u32 = 4096;
 /// checkpoint the node would stop, and connecting needs no credentials.
 pub struct Door(TcpListener);
 
-impl axum::serve::Listener for Door {
-    type Io = TcpStream;
-    type Addr = SocketAddr;
-
-    async fn accept(&mut self) -> (TcpStream, SocketAddr) {
+impl Door {
+    pub async fn accept(&mut self, connections: &ConnectionBudget) -> (TcpStream, SocketAddr) {
         loop {
             match self.0.accept().await {
                 Ok((stream, from)) if process::can_spare(&stream) => return (stream, from),
-                Ok((_, from)) => {
-                    tracing::warn!(%from, "hanging up: too near the limit on open files")
-                }
+                Ok((stream, from)) => match make_room(stream, connections).await {
+                    Some(stream) => return (stream, from),
+                    None => tracing::warn!(%from, "hanging up: too near the limit on open files"),
+                },
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(Duration::from_millis(200)).await;
@@ -58,10 +57,21 @@ impl axum::serve::Listener for Door {
             }
         }
     }
+}
 
-    fn local_addr(&self) -> io::Result<SocketAddr> {
-        self.0.local_addr()
+/// Sheds provisional connections, and moves `stream` to a file that one of them has given up.
+async fn make_room(stream: TcpStream, connections: &ConnectionBudget) -> Option<TcpStream> {
+    if !connections.shed_provisional() {
+        return None;
     }
+    let (stream, began) = (stream.into_std().ok()?, Instant::now());
+    while began.elapsed() < SHEDDING {
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        if let Some(moved) = stream.try_clone().ok().filter(process::can_spare) {
+            return TcpStream::from_std(moved).ok();
+        }
+    }
+    None
 }
 
 pub fn bind(address: SocketAddr) -> io::Result<Door> {
@@ -97,7 +107,9 @@ enum Arrival {
 impl Listener {
     pub async fn run(self, mut door: Door) {
         let listener = Arc::new(self);
-        while let Some((stream, from)) = listener.closing.run_until_cancelled(door.accept()).await {
+        while let Some((stream, from)) =
+            listener.closing.run_until_cancelled(door.accept(&listener.connections)).await
+        {
             // Not in turn, as clients that each open two connections would then load one thread.
             let thread = listener.threads.choose(&mut rand::rng()).expect("there is a thread");
             // Here, or earlier connections whose thread is late would push this one out.

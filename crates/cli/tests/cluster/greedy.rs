@@ -372,9 +372,14 @@ async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
 }
 
 #[tokio::test]
-#[known_issue("Under a low limit on open files, idle connections can keep out all new ones")]
 async fn nor_do_they_under_a_lower_limit() {
     assert_connections_leave_some_of(500).await;
+}
+
+#[tokio::test]
+#[known_issue("Under a low limit on open files, idle connections can keep out all new ones")]
+async fn nor_under_one_of_which_the_nodes_own_files_take_a_quarter() {
+    assert_connections_leave_some_of(128).await;
 }
 
 #[tokio::test]

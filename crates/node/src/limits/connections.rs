@@ -125,6 +125,11 @@ impl ConnectionBudget {
         self.provisional.add(room, handshake.source, handshake.has_right_of_way)
     }
 
+    /// For when files run short, as they can: the shares above leave out the node's own.
+    pub fn shed_provisional(&self) -> bool {
+        self.provisional.shed()
+    }
+
     fn provisional_room(&self) -> usize {
         self.budget.room().bytes / PROVISIONAL_BYTES
     }

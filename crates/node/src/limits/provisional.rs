@@ -21,6 +21,8 @@ use crate::process;
 
 /// So many may stay even on a node that is full.
 const LEAST_ROOM: usize = 128;
+/// Fewer are not shed for want of files, or each newcomer would push out one that is nearly done.
+const LEAST_SHED: usize = 8;
 /// So many connections from an address that is known count as one from a stranger's.
 const KNOWN_PER_STRANGER: usize = 16;
 const SHELTERED_FOR: Duration = Duration::from_secs(3);
@@ -117,6 +119,16 @@ impl ProvisionalPool {
 
     pub fn shrink_to(&self, room: usize) {
         self.open.lock().keep_at_most(room.max(LEAST_ROOM));
+    }
+
+    /// Evicts half of them, unless they are few. Returns whether it did.
+    pub fn shed(&self) -> bool {
+        let mut open = self.open.lock();
+        let half = (open.count + open.sheltered.len()) / 2;
+        if half >= LEAST_SHED {
+            open.keep_at_most(half);
+        }
+        half >= LEAST_SHED
     }
 }
 

@@ -210,7 +210,8 @@ impl Node {
             );
             let router =
                 if doors.may_expose { router } else { http::for_loopback_names_only(router) };
-            tokio::spawn(http::serve(door, router, security, self.handshakes.clone()));
+            let (handshakes, connections) = (self.handshakes.clone(), self.connections.clone());
+            tokio::spawn(http::serve(door, router, security, handshakes, connections));
         }
         (front, clients)
     }
