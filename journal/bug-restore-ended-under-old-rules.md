@@ -48,9 +48,17 @@ As after any raise that timed out, the old age may still expire records, and in 
 
 **Cost.** No change of rules succeeds until a restore has finished. No format changed.
 
-## What stays open
+## A directory that had forgotten the restore
 
-A directory that is recovered from before the restore stays below the shards' epoch. A shard that has no list yet then never takes one, until `recover --epoch` raises the map's.
-The same has been seen with no restore, when the directory went back to before a `recover --epoch 20`.
-It cannot tell that map from one that lacks the backup's rules, and keeping records is the safer mistake. Having the directory learn the epoch from the shards was not tried.
-Test: `backup::a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore`.
+**How it showed.** A directory that was recovered from before the restore stayed below the shards' epoch. A shard that had no list yet then never took one, until `recover --epoch` raised the map's.
+The same was seen with no restore, when the directory went back to before a `recover --epoch 20`.
+
+**Fix.** A node that leads such a shard fetches the directory's map. If that is still in an earlier epoch, it has the directory remove every rule, and then take the shard's epoch.
+The rules go first because the backup's were lost with the epoch, and may have spared logs from those that are left.
+
+**Tests.** `backup::a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore`, and `backup::a_rule_from_before_that_restore_expires_nothing_that_the_backup_spared`.
+The first used to give the command 3 s, so that it failed quickly, and then ran `recover --epoch`. Now it has the usual timeout and no such help.
+
+**What failed.** Taking the epoch and keeping the rules passed the first test, and lost the record in the second.
+
+**Cost.** The rules must then be set again, which the node logs. In a cluster whose directory has been recovered, each node looks through its replicas once more each second. No format changed.

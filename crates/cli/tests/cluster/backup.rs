@@ -8,9 +8,9 @@ use std::time::Duration;
 use flotilla_client::Client;
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
+use flotilla_proto::v1::import_request::Step;
 use flotilla_types::{Mutation, NodeId, RequestId, ShardId, TokenMap, WallTime, Write, limits};
 use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
@@ -449,30 +449,75 @@ async fn a_backup_learns_to_avoid_a_paused_node() {
     cluster.run(&format!("backup {}", directory.display())).await.text();
 }
 
+/// Of five nodes: two of the directory's, its third, and the other two.
+fn roles(cluster: &Cluster) -> [usize; 5] {
+    let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
+    let mut nodes = [0, 1, 2, 3, 4];
+    nodes.sort_by_key(|&it| !map.replicas(ShardId::DIRECTORY).contains(&NodeId(it as u32 + 1)));
+    nodes
+}
+
+/// The survivor is down, and the directory goes back to its map.
+async fn recover_the_directory(cluster: &mut Cluster, [a, b, survivor, c, d]: [usize; 5]) {
+    cluster.kill([a, b, c, d]);
+    cluster.restart(survivor);
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    let is_recovered = async || cluster.run(&recover).await.stderr.contains("were left down");
+    eventually("it is recovered", is_recovered).await;
+    [c, d].into_iter().for_each(|node| cluster.restart(node));
+    eventually("every shard is back", async || {
+        cluster.run(&recover).await.status == Some(0) && cluster.status().await.leaderless == 0
+    })
+    .await;
+}
+
 #[tokio::test]
-#[known_issue("Rules may never apply after a recovery that forgot a restore")]
 async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore() {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), new_cluster(5, 40));
     old.run(&format!("backup {}", directory.display())).await.text();
-    let map = stored_map(&RealDisk::new(new.data_dir(0)).unwrap()).unwrap().unwrap();
-    let holds = |node: &usize| map.replicas(ShardId::DIRECTORY).contains(&NodeId(*node as u32 + 1));
-    let (holders, absent): (Vec<_>, Vec<_>) = (0..5).partition(holds);
-    let [a, b, survivor] = holders.try_into().unwrap();
+    let roles @ [_, _, survivor, ..] = roles(&new);
     new.kill([survivor]);
     new.run(&format!("restore {}", directory.display())).await.text();
-    new.kill([a, b, absent[0], absent[1]]);
-    new.restart(survivor);
-    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    let is_recovered = async || new.run(&recover).await.stderr.contains("were left down");
-    eventually("it is recovered", is_recovered).await;
-    absent.iter().for_each(|&node| new.restart(node));
-    eventually("every shard is back", async || {
-        new.run(&recover).await.status == Some(0) && new.status().await.leaderless == 0
-    })
-    .await;
-    let first = new.run("max-age --prefix room/ 1day --timeout 3s").await;
-    new.run("recover --epoch 32 --accept-data-loss").await.text();
+    recover_the_directory(&mut new, roles).await;
     new.run("max-age --prefix room/ 1day").await.text();
-    assert_eq!(first.status, Some(0), "it was taken only once the map had the restore's epoch");
+}
+
+/// One shard ends its restore only afterwards, so it never has the list that spares its room.
+#[tokio::test]
+async fn a_rule_from_before_that_restore_expires_nothing_that_the_backup_spared() {
+    let mut new = new_cluster(5, 40).await;
+    let roles @ [_, _, survivor, c, d] = roles(&new);
+    new.run("max-age --prefix room/ 1ms").await.text();
+    let disk = RealDisk::new(new.data_dir(survivor)).unwrap();
+    let map = || stored_map(&disk).unwrap().unwrap();
+    eventually("the survivor has the rule", async || !map().max_ages().rules.is_empty()).await;
+    let founded = map();
+    let shard_of = |room: &String| founded.tokens().shard_of(room.as_bytes());
+    let holds =
+        |room: &_, node| founded.replicas(shard_of(room)).contains(&NodeId(node as u32 + 1));
+    let mut rooms = (0..1000).map(|it| format!("room/legal/{it}"));
+    let room = rooms.find(|it| holds(it, c) && holds(it, d)).unwrap();
+    let import = async |cluster: &Cluster, step: Step| {
+        let (shard, step) = (shard_of(&room).0, Some(step));
+        let request = ImportRequest { shard, backup: 1, step, epoch: 32 };
+        eventually("the step is taken", async || {
+            let location = cluster.admin().locate(room.clone().into()).await.unwrap();
+            let Some(leader) = location.leader else { return false };
+            let leader = cluster.addr(leader as usize - 1);
+            let mut leader = BackupClient::connect(format!("http://{leader}")).await.unwrap();
+            leader.import(request.clone()).await.is_ok()
+        })
+        .await
+    };
+
+    new.kill([survivor]);
+    import(&new, Step::Claim(true)).await;
+    recover_the_directory(&mut new, roles).await;
+    import(&new, Step::Finish(0)).await;
+    new.run(&format!("append {room} messages kept")).await.text();
+    eventually("the map has the epoch", async || map().epoch().0 >= 32).await;
+    new.run("max-age --prefix other/ 1day").await.text();
+    new.run(&format!("put {room} key value")).await.text();
+    assert!(new.run(&format!("read {room} messages")).await.text().contains("kept"));
 }
