@@ -1097,8 +1097,9 @@ fn a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept() {
         fall_behind_and_skip(sim, last, third);
         sim.stop_replica(last, ROOM, Damaged);
         sim.heal(&slow);
-        // Time enough to have applied them, and saved the state.
+        // Time enough to have applied them. Until a checkpoint, a restart finds them in the WAL.
         sim.run_for(secs(320));
+        fill_the_tail(sim);
         restart_and_recover_alone(sim, last);
         assert_eq!(sim.read_log(ROOM), ["before"]);
     });
