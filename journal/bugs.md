@@ -116,6 +116,7 @@
 - [A rebuild put a shard on two nodes that were "safe to stop"](bug-rebuild-put-a-shard-on-two-drained-nodes.md)
 - [Rules for maximum ages ended all backups, and filled a node's memory](bug-removed-rules-ended-backups.md)
 - [A backup failed just after a large trim](bug-backup-timed-out-on-trimmed-records.md)
+- [A fast refill can outrun compaction (open)](bug-refill-outran-compaction.md)
 - [A client whose clock was fast ran every replica out of memory](bug-ids-ahead-filled-memory.md)
 - [Changing the maximum ages stalled every shard](bug-changing-rules-stalled-every-shard.md)
 - [A second restore or recovery handed out the same positions again](bug-second-restore-reused-positions.md)

@@ -1,5 +1,8 @@
 //! Nodes that are short of space or bandwidth, and values as large as they come.
 
+use std::time::Duration;
+
+use flotilla_known_issue::known_issue;
 use flotilla_sim::{Fault, Rare, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{Answer, Error, Limit, Mutation, ShardId, limits};
 
@@ -76,6 +79,34 @@ fn a_node_that_is_alone_in_its_debt_lets_the_others_lead() {
         sim.run_for(secs(5));
         assert_eq!(leaders_on(sim, node), 0);
     });
+}
+
+/// Each checkpoint of a refill adds a run, and at a debt of 1 the node takes no entries for any shard.
+fn a_refill_waits_for_compaction(sync: Duration) {
+    let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
+    let [.., follower] = cast(&sim, ROOM);
+    let absence = sim.inject(Fault::Kill(follower));
+    (0..400).for_each(|_| append(&mut sim, ROOM, &".".repeat(10_000)));
+    sim.inject(Fault::SlowDisk(follower, sync));
+    let debt = sim.inject(Fault::CompactionDebt(follower, 0.9));
+    sim.heal(&absence);
+    let received =
+        |sim: &Sim| sim.host(follower).map_or(0, |it| it.counters().catch_up_bytes_received);
+    sim.run_for(secs(60));
+    assert!(received(&sim) < 1_000_000, "it took {} bytes", received(&sim));
+    sim.heal(&debt);
+    assert!(sim.run_until(secs(1), secs(120), |sim| received(sim) > 4_000_000));
+}
+
+#[test]
+fn a_refill_on_a_slow_disk_waits_while_compaction_is_far_behind() {
+    a_refill_waits_for_compaction(ms(300));
+}
+
+#[test]
+#[known_issue("A fast refill can outrun compaction")]
+fn so_does_one_on_a_quick_disk() {
+    a_refill_waits_for_compaction(ms(1));
 }
 
 #[test]
