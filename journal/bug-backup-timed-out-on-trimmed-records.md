@@ -9,5 +9,6 @@ A chunk with no entry was always allowed, so no format has changed, and the prog
 
 **Tests.** `a_chunk_of_a_snapshot_does_not_wait_for_all_that_was_trimmed_to_be_read` counts what one chunk reads. `a_snapshot_misses_nothing_that_lies_beyond_or_amid_much_garbage` installs such chunks and compares digests.
 With 3.5 GB trimmed and twelve busy loops on the node's core, a backup failed after 34 s before the fix. With it, one took 13 s, and restored every record that was left.
+With the 4 MiB lowered to one byte, real nodes backed up, restored into more shards and into the older program, moved replicas and scrubbed them, and nothing differed.
 
 **Cost.** A header and a checksum for each 4 MiB of garbage, in snapshots for other replicas too: 18 KB more in a backup over 1.5 GB of it. Each is also a step of a restore.

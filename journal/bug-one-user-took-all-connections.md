@@ -59,4 +59,5 @@ A node with 43 files of its own was given idle clients to four fifths of its lim
 **Cost.** At that point provisional connections, which include monitors' and those still in a handshake, are evicted sooner than they were.
 
 **What stays open.** Admitted clients may have half of the limit, and the `--http` port a sixteenth. If the node's own files take most of the other three sixteenths, nothing is left to shed.
+A flood can also empty the pool before the evicted have closed. With 2,500 new connections a second on busy cores, and a limit of 500, 2% of health probes were hung up on, where 96% had been. At 340 it was 6%. No admitted client was closed.
 The marked test is `greedy::nor_under_one_of_which_the_nodes_own_files_take_a_quarter`.
