@@ -48,17 +48,21 @@ As after any raise that timed out, the old age may still expire records, and in 
 
 **Cost.** No change of rules succeeds until a restore has finished. No format changed.
 
-## A directory that had forgotten the restore
+## What stays open
 
-**How it showed.** A directory that was recovered from before the restore stayed below the shards' epoch. A shard that had no list yet then never took one, until `recover --epoch` raised the map's.
-The same was seen with no restore, when the directory went back to before a `recover --epoch 20`.
+A directory that is recovered from before the restore stays below the shards' epoch. A shard that has no list yet then never takes one, until `recover --epoch` raises the map's.
+The same has been seen with no restore, when the directory went back to before a `recover --epoch 20`.
+It cannot tell that map from one that lacks the backup's rules, and keeping records is the safer mistake.
+Test: `backup::a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore`.
 
-**Fix.** A node that leads such a shard fetches the directory's map. If that is still in an earlier epoch, it has the directory remove every rule, and then take the shard's epoch.
-The rules go first because the backup's were lost with the epoch, and may have spared logs from those that are left.
+A backup records the map's epoch, and not the shards'. So one of a cluster with shards in epoch 64 and a map in epoch 2 was restored "in epoch 34", and 37 shards of 40 took no rule there.
 
-**Tests.** `backup::a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore`, and `backup::a_rule_from_before_that_restore_expires_nothing_that_the_backup_spared`.
-The first used to give the command 3 s, so that it failed quickly, and then ran `recover --epoch`. Now it has the usual timeout and no such help.
+**What failed.** Having the directory learn the epoch from the shards was tried in two ways.
 
-**What failed.** Taking the epoch and keeping the rules passed the first test, and lost the record in the second.
+- It took the epoch and kept its rules. A short one then expired a record that the backup's forgotten rule had spared.
+- It removed every rule first. That was merged, and undone, since it also removes rules that nothing had forgotten. A cluster whose directory had once been recovered was given ten years for `room/legal/`,
+  and then the backup above. The restore succeeded, and seconds later no rule was left, with only a line in a node's log to say so. A short rule for `room/` then expired all 40 records under `room/legal/`.
+  It also mended nothing in a new cluster that was given that backup.
 
-**Cost.** The rules must then be set again, which the node logs. In a cluster whose directory has been recovered, each node looks through its replicas once more each second. No format changed.
+A rule that does not apply keeps records, and the next `max-age` fails. One that vanishes can lose them.
+`backup::a_rule_from_before_that_restore_stays_and_expires_nothing_that_the_backup_spared` guards against both.

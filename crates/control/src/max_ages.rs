@@ -11,7 +11,7 @@ use bytes::Bytes;
 use flotilla_placement::{ClusterMap, is_leap};
 use flotilla_proto::v1;
 use flotilla_types::limits::MAX_AGE_HISTORY_BYTES;
-use flotilla_types::{Epoch, MaxAgeRule, MaxAgeRules, Query, ShardId};
+use flotilla_types::{MaxAgeRule, MaxAgeRules, Query, ShardId};
 use tonic::{Code, Status};
 
 use crate::control::Shared;
@@ -97,21 +97,6 @@ pub(crate) async fn reinstate_held(
     let list = map.max_ages();
     let is_older = own.version > 0 && is_leap(own.version, list.version);
     (is_older && list.shortens(&own)).then(|| lengthen(list, &own))
-}
-
-/// The next step towards an epoch that the directory has lost, and without which a shard takes no list.
-///
-/// A restore's rules were lost with it, and may have spared logs from those that are left. So these go first.
-pub(crate) async fn regain_epoch<L: LocalNode>(node: &Shared<L>) -> Option<Kind> {
-    let is_ahead = |epoch: &Epoch| *epoch > node.member().map.epoch();
-    let epoch = node.local.epoch_for_max_ages().await.filter(is_ahead)?;
-    // This changes nothing, but fetches the map. The directory has each epoch before any shard does.
-    controller::submit(node, Kind::Epoch(0)).await.ok()?;
-    let map = node.member().map;
-    (epoch > map.epoch()).then(|| match map.max_ages().rules.is_empty() {
-        true => Kind::Epoch(epoch.0.into()),
-        false => Kind::MaxAges(lengthen(map.max_ages(), &MaxAgeRules::default())),
-    })
 }
 
 /// A shard with a list from before a recovery would take a shortening for a lost raise, and undo it.

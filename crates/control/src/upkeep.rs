@@ -143,13 +143,6 @@ async fn report_lost_max_ages<L: LocalNode>(node: &Shared<L>) {
                 "a shard has longer maximum ages than the recovered directory: keeping them"
             );
             tell(node, Kind::MaxAges(change)).await;
-        } else if map.has_leapt()
-            && let Some(change) = max_ages::regain_epoch(node).await
-        {
-            tracing::warn!(
-                "the directory has missed a restore or a recovery: set the rules for maximum ages again"
-            );
-            tell(node, change).await;
         }
     }
 }

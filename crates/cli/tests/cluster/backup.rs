@@ -8,6 +8,7 @@ use std::time::Duration;
 use flotilla_client::Client;
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
+use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::import_request::Step;
@@ -472,6 +473,7 @@ async fn recover_the_directory(cluster: &mut Cluster, [a, b, survivor, c, d]: [u
 }
 
 #[tokio::test]
+#[known_issue("Rules may never apply after a recovery that forgot a restore")]
 async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore() {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), new_cluster(5, 40));
@@ -480,12 +482,15 @@ async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_
     new.kill([survivor]);
     new.run(&format!("restore {}", directory.display())).await.text();
     recover_the_directory(&mut new, roles).await;
+    let first = new.run("max-age --prefix room/ 1day --timeout 3s").await;
+    new.run("recover --epoch 32 --accept-data-loss").await.text();
     new.run("max-age --prefix room/ 1day").await.text();
+    assert_eq!(first.status, Some(0), "it was taken only once the map had the restore's epoch");
 }
 
 /// One shard ends its restore only afterwards, so it never has the list that spares its room.
 #[tokio::test]
-async fn a_rule_from_before_that_restore_expires_nothing_that_the_backup_spared() {
+async fn a_rule_from_before_that_restore_stays_and_expires_nothing_that_the_backup_spared() {
     let mut new = new_cluster(5, 40).await;
     let roles @ [_, _, survivor, c, d] = roles(&new);
     new.run("max-age --prefix room/ 1ms").await.text();
@@ -516,8 +521,9 @@ async fn a_rule_from_before_that_restore_expires_nothing_that_the_backup_spared(
     recover_the_directory(&mut new, roles).await;
     import(&new, Step::Finish(0)).await;
     new.run(&format!("append {room} messages kept")).await.text();
-    eventually("the map has the epoch", async || map().epoch().0 >= 32).await;
-    new.run("max-age --prefix other/ 1day").await.text();
+    // Nodes look for rules to mend each second.
+    sleep(Duration::from_secs(4)).await;
+    assert_eq!(map().max_ages().rules, founded.max_ages().rules);
     new.run(&format!("put {room} key value")).await.text();
     assert!(new.run(&format!("read {room} messages")).await.text().contains("kept"));
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use flotilla_placement::{ClusterMap, NodeState};
 use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
-use flotilla_types::{Epoch, MaxAgeRules, NodeId, Query, ShardId};
+use flotilla_types::{MaxAgeRules, NodeId, Query, ShardId};
 
 use super::Host;
 use crate::balance::Capacity;
@@ -138,13 +138,6 @@ impl Host {
     pub fn max_ages_to_keep(&self) -> Option<(ShardId, MaxAgeRules)> {
         let mut replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
         replicas.find_map(|(shard, replica)| Some((shard, replica.max_ages_to_keep()?.clone())))
-    }
-
-    /// The latest that a shard which is led here needs of the map, to take its first list.
-    pub fn epoch_for_max_ages(&self) -> Option<Epoch> {
-        let replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
-        let shards = replicas.filter(|&(shard, _)| shard != ShardId::DIRECTORY);
-        shards.filter_map(|(_, replica)| replica.epoch_for_max_ages()).max()
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {

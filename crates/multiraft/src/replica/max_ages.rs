@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_placement::is_leap;
 use flotilla_shard::{Command, MaxAgeHistory};
-use flotilla_types::{Epoch, MaxAgeRules, ShardId};
+use flotilla_types::{MaxAgeRules, ShardId};
 
 use super::Replica;
 use super::leadership::{Leadership, TICK_GRID};
@@ -91,7 +91,7 @@ impl Replica {
             return false;
         }
         // An earlier leader's list may still be in the log.
-        if !self.has_applied_in_term() {
+        if self.consensus.entries().applied_id().term != self.consensus.term() {
             return true;
         }
         out.shortenings.retain(|&(version, _), _| version == list.version);
@@ -103,16 +103,6 @@ impl Replica {
     /// The shard's own list, if it leads and has not passed on the map's for that reason.
     pub fn max_ages_to_keep(&self) -> Option<&MaxAgeRules> {
         self.max_ages().filter(|_| self.role.leader().is_some_and(|it| it.holds_back_max_ages))
-    }
-
-    /// The epoch that the map must have for the shard to take its first list, if it leads and has had none.
-    pub fn epoch_for_max_ages(&self) -> Option<Epoch> {
-        let is_current = self.role.leads() && self.stopped.is_none() && self.has_applied_in_term();
-        (is_current && self.max_ages()?.version == 0).then(|| self.state.epoch())
-    }
-
-    fn has_applied_in_term(&self) -> bool {
-        self.consensus.entries().applied_id().term == self.consensus.term()
     }
 
     /// Whether a leader may have had a list queued for this shard.
