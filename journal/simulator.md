@@ -98,3 +98,9 @@ rich in the new faults, raised five false alarms: the second below, and four in 
 - Eight of the first fifteen regression stories passed with their fix removed. Seven were rewritten until they failed.
 - Planted bugs were first counted as caught by any failure. Acknowledging before fsync was then "caught" as a replica
   that lagged. Each patch now names the verdict that it must produce.
+
+## A rebase that was judged twice
+
+Seed 3144201940 said that a replica had skipped what its disk once held. Its node lost power with a rebase on disk but not yet counted as synced, and was backed up while it was down.
+The rebase was judged, and passed, when the node started. It was judged again 69 s later, when that copy was restored, against all that the replica had held since.
+A batch is now judged when the first copy of the disk has synced it. The test is `a_batch_becomes_durable_once_though_a_copy_of_its_disk_has_it_too`.

@@ -3,6 +3,8 @@
 //! The rules here need no other node: a replica promises only what is synced, and takes nothing back.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use flotilla_multiraft::inspect::{Change, Entry, EntryId, HardState, Logged, Sent, Serial};
 use flotilla_multiraft::{Host, Pledge};
@@ -17,7 +19,8 @@ pub(crate) struct WalModel {
     /// With the batches that are not synced yet.
     written: Replicas,
     synced: Replicas,
-    unsynced: VecDeque<(BatchNo, Vec<Logged>)>,
+    /// Each with whether this copy of the disk, or any other, has synced it.
+    unsynced: VecDeque<(BatchNo, Vec<Logged>, Arc<AtomicBool>)>,
     /// The votes that have left the node, by shard, voter and term.
     votes_sent: BTreeMap<(ShardId, Serial, u64), Serial>,
     /// No host has run since the WAL was emptied for a new life.
@@ -118,16 +121,20 @@ impl WalModel {
             }
             apply(&mut self.written, record);
         }
-        self.unsynced.push_back((no, records));
+        self.unsynced.push_back((no, records, Arc::default()));
     }
 
-    /// Returns the records that have become durable.
+    /// Returns the records that have become durable for the first time. A copy of the disk may find
+    /// them again long after, which is no new act of its replicas.
     pub(super) fn sync(&mut self, through: BatchNo) -> Vec<Logged> {
         let mut durable = Vec::new();
-        while let Some((_, records)) = self.unsynced.pop_front_if(|(no, _)| *no <= through) {
-            durable.extend(records);
+        while let Some((_, records, was_synced)) = self.unsynced.pop_front_if(|it| it.0 <= through)
+        {
+            records.iter().for_each(|record| apply(&mut self.synced, record));
+            if !was_synced.swap(true, Relaxed) {
+                durable.extend(records);
+            }
         }
-        durable.iter().for_each(|record| apply(&mut self.synced, record));
         durable
     }
 
@@ -364,6 +371,16 @@ mod tests {
         let logged = |change| Logged { shard: ShardId(0), serial: 1, change };
         let records = changes.into_iter().map(logged).collect();
         WalModel::default().write(NodeId(1), Life(0), false, BatchNo(1), records);
+    }
+
+    #[test]
+    fn a_batch_becomes_durable_once_though_a_copy_of_its_disk_has_it_too() {
+        let (mut original, change) = (WalModel::default(), start(BASE, Life(0)));
+        let records = vec![Logged { shard: ShardId(0), serial: 1, change }];
+        original.write(NodeId(1), Life(0), false, BatchNo(1), records);
+        let mut copy = original.clone();
+        assert_eq!([original.sync(BatchNo(1)).len(), copy.sync(BatchNo(1)).len()], [1, 0]);
+        assert!(copy.synced.contains_key(&ShardId(0)));
     }
 
     #[test]
