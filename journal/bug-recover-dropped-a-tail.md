@@ -88,3 +88,11 @@ and the allowance falls with each file.
 The excess does go: `recover::a_lender_returns_to_its_cap_once_its_loan_is_abandoned` and `a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled`.
 
 **Cost.** Under load the excess goes later, and may first grow by two files. A node that restarts before it has gone deletes the rest as it starts.
+
+## The cap is broken meanwhile
+
+The independent check saw logs of 36 to 38 MiB under a cap of 32, after `recover` beside a log-only voter. Two of its runs were repeated on nodes that recorded whether their cap was lifted.
+It was, at every sample above the cap. One log reached 63 MiB, where the refill ended 50 s after the first `recover`.
+
+It stays open. While the other shards take writes, keeping to the cap means letting go of the only copy of acknowledged writes, or refusing theirs.
+Copying those entries out of the WAL would keep both promises, and was not tried. The test is `recover::a_lender_keeps_to_its_cap`.

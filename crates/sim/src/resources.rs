@@ -34,6 +34,11 @@ impl Sim {
         self.machines[node].data.is_cap_lifted
     }
 
+    /// What the node's log takes beyond its cap.
+    pub fn log_excess_bytes(&self, node: NodeId) -> u64 {
+        self.machines[node].data.disk.used_bytes().saturating_sub(self.shape.log.cap_bytes)
+    }
+
     /// From now on no node measures more free space than this.
     pub fn leave_free(&mut self, bytes: u64) {
         self.most_free_bytes = bytes;

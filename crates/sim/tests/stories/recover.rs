@@ -256,6 +256,15 @@ fn so_does_a_loan_that_stands_still_while_others_fill_the_wal() {
 }
 
 #[test]
+#[known_issue("The log can pass its cap after `recover`")]
+fn a_lender_keeps_to_its_cap() {
+    each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
+        let lender = hold_up_a_loan_for_long(sim);
+        assert_eq!(sim.log_excess_bytes(lender), 0);
+    });
+}
+
+#[test]
 fn a_lender_returns_to_its_cap_once_its_loan_is_abandoned() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
         let lender = hold_up_a_loan_for_long(sim);
