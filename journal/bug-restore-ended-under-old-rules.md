@@ -66,3 +66,13 @@ A backup records the map's epoch, and not the shards'. So one of a cluster with 
 
 A rule that does not apply keeps records, and the next `max-age` fails. One that vanishes can lose them.
 `backup::a_rule_from_before_that_restore_stays_and_expires_nothing_that_the_backup_spared` guards against both.
+
+## A restore and a recovery that wait for each other
+
+A restore was killed while loading. `status` answered, `backup` said to let the restore finish, and a second run ended it. A change of rules timed out and blamed a lack of leaders, so that message now names restores too.
+If the change removed one of the backup's rules, the second run sets it again and times out, and the third carries on.
+Test: `backup::a_restore_can_be_run_again_though_one_of_its_rules_was_removed`.
+
+If the directory is recovered as well, no run ends. To set the rule again shortens an age, which a recovered directory allows only once every shard has its rules, and a shard takes none until it is restored.
+Such shards could be left out of that count, since they end with no list. Their nodes would have to report them apart, which was not tried. No record is lost, since the cluster has served nobody.
+Test: `backup::so_it_can_after_the_directory_has_been_recovered`.

@@ -31,7 +31,9 @@ pub enum AdminError {
     TimedOut(String),
     #[error("timed out, and the change may still be made: {0}")]
     Undecided(String),
-    #[error("the setting is saved, and each shard will take it once it has a leader")]
+    #[error(
+        "the setting is saved, and each shard will take it once it has a leader and is not being restored"
+    )]
     Spreading(#[source] Box<AdminError>),
 }
 

@@ -124,6 +124,59 @@ async fn an_interrupted_restore_serves_nothing_and_can_be_run_again() {
     new.run(&restore).await.fails(1, "already been restored");
 }
 
+/// Kills a restore that has claimed the shards, and removes the rule that it had copied.
+async fn interrupt_a_restore_and_remove_its_rule(directory: &Path) -> Cluster {
+    let (old, new) = tokio::join!(new_cluster(1, 1), new_cluster(3, 1));
+    old.run("max-age --prefix room/ 1day").await.text();
+    add_large_room(&old.client().await).await;
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let mut first = begin(&new, &format!("restore {} --rate 1KiB", directory.display()));
+    let is_told = async |line| new.run(line).await.stderr.contains("being restored");
+    eventually("the shard is claimed", async || is_told("get large key").await).await;
+    first.kill().await.unwrap();
+    let remove = "max-age --prefix room/ 0s --timeout 1s";
+    eventually("the change is saved, and waits", async || is_told(remove).await).await;
+    new
+}
+
+/// The first run times out, since it sets the rule again.
+#[tokio::test]
+async fn a_restore_can_be_run_again_though_one_of_its_rules_was_removed() {
+    let (_parent, directory) = new_directory();
+    let new = interrupt_a_restore_and_remove_its_rule(&directory).await;
+    let restore = format!("restore {} --timeout 2s", directory.display());
+    eventually("the restore has ended", async || {
+        let run = new.run(&restore).await;
+        run.status == Some(0) || run.stderr.contains("already been restored")
+    })
+    .await;
+    assert_eq!(read_all(&new.client().await, "large").await.len(), 12);
+}
+
+#[tokio::test]
+#[known_issue("A restore may never end after the directory has been recovered")]
+async fn so_it_can_after_the_directory_has_been_recovered() {
+    let (_parent, directory) = new_directory();
+    let mut new = interrupt_a_restore_and_remove_its_rule(&directory).await;
+    let leader = new.status().await.nodes.into_iter().find(|it| it.leaders > 0).unwrap();
+    let survivor = new.nodes().find(|&node| new.addr(node) == leader.addr).unwrap();
+    let disk = RealDisk::new(new.data_dir(survivor)).unwrap();
+    eventually("the survivor knows of the restore and the removal", async || {
+        let map = stored_map(&disk).unwrap().unwrap();
+        map.epoch().0 > 0 && map.max_ages().rules.is_empty()
+    })
+    .await;
+    let [a, b] = [1, 2].map(|step| (survivor + step) % 3);
+    let lost = format!("{},{}", new.id(a).await, new.id(b).await);
+    new.kill([a, b]);
+    new.run(&format!("recover --lost {lost} --accept-data-loss")).await.text();
+
+    let addr = new.addr(survivor);
+    let restore = format!("restore {} --addr {addr} --timeout 3s", directory.display());
+    run(&restore).await;
+    run(&restore).await.text();
+}
+
 #[tokio::test]
 async fn a_backup_is_restored_into_a_multiple_of_its_shards() {
     let (old, (_parent, directory)) = (new_cluster(1, 3).await, new_directory());
