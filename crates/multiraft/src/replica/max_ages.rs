@@ -56,7 +56,11 @@ impl Replica {
         let may_take_list = self.state.check_serving().is_ok() && !is_map_too_old;
         let list = self.newer_max_ages(env).filter(|_| may_take_list);
         lead.holds_back_max_ages = list.is_some_and(|it| self.must_hold_back(it, out));
-        let list = list.filter(|_| !lead.holds_back_max_ages);
+        if lead.holds_back_max_ages {
+            // It may raise another age, and the wait lasts for as long as the directory is away.
+            lead.queued_since.get_or_insert(env.unpaused);
+            return;
+        }
         let Some(list) = list else { return lead.queued_since = None };
         if self.consensus.entries().applied() < lead.max_ages_index || env.backlogged {
             return;
@@ -105,9 +109,11 @@ impl Replica {
         self.max_ages().filter(|_| self.role.leader().is_some_and(|it| it.holds_back_max_ages))
     }
 
-    /// Whether a leader may have had a list queued for this shard.
-    pub(super) fn lacks_long_max_ages(&self, env: &Env) -> bool {
-        self.newer_max_ages(env).is_some_and(|list| spread_of(list, env).is_some())
+    /// Whether a leader may have had a list queued or held back for this shard.
+    pub(super) fn may_have_waited_for_max_ages(&self, env: &Env) -> bool {
+        self.newer_max_ages(env).is_some_and(|list| {
+            spread_of(list, env).is_some() || is_leap(self.state.max_ages().version, list.version)
+        })
     }
 }
 

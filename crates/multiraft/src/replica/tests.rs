@@ -455,6 +455,17 @@ fn a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age() {
     }
 }
 
+#[test]
+fn a_new_leader_does_not_count_the_time_for_which_a_list_may_have_been_held_back() {
+    let (host, mut map) = (empty_host(), map_with_long_ages());
+    map.leap();
+    map.apply(&Delta { max_ages: Some(Vec::new()), ..map.next_delta() }).unwrap();
+    let (mut leader, env) = (leader_of(three_voters(), &host.env()), &env_at(100, &host, &map));
+    leader.uncounted.resume(&host.env());
+    leader.as_leader(|it, lead| it.inherit_time(lead, env));
+    assert_eq!(tick(&mut leader, env), 0);
+}
+
 /// That commit may be the end of a joint step, after which it no longer needs the one that refuses.
 #[test]
 fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
