@@ -12,7 +12,7 @@ use flotilla_types::{MaxAgeRule, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until};
-use tonic::{Response, Status};
+use tonic::{Code, Response, Status};
 
 use crate::dial::{is_refusal, with_channel};
 use crate::wire::Empty;
@@ -160,6 +160,7 @@ impl Admin {
         let mut asked = FuturesUnordered::new();
         let mut next_ask = Instant::now();
         let mut problem = format!("no answer from {}", self.addrs.join(", "));
+        let mut was_put_off = false;
         loop {
             tokio::select! {
                 biased;
@@ -170,7 +171,11 @@ impl Admin {
                         return Err(AdminError::Refused(Status::message(&status).into()));
                     }
                     Err(status) => {
-                        problem = Status::message(&status).into();
+                        // The directory's reason says more than that some node is down.
+                        let is_put_off = status.code() == Code::Aborted;
+                        if is_put_off || !was_put_off {
+                            (problem, was_put_off) = (Status::message(&status).into(), is_put_off);
+                        }
                         idle.push_back(addr);
                         next_ask = Instant::now() + RETRY_PAUSE;
                     }
