@@ -30,11 +30,41 @@ a new version for that.
 **Cost.** Only in a cluster whose directory has been recovered, or whose map has had 500,000 versions, and there for good, since the map does not record that every shard has been heard from:
 
 - A change that shortens an age needs every shard to have a leader. Raises and removals that shorten nothing go through as before.
-- By reading, a restore cannot be finished if the directory is recovered in the middle of it and has lost the backup's rules. It must be begun again in a new cluster.
 - Each change of rules costs the directory a survey, and each node looks through its replicas once a second.
-- A shard that is later rescued from a copy with a list from before that recovery undoes the shortenings since. That keeps records, and is logged.
+- The two bugs that [stay open](#what-stays-open). Neither loses a record.
 
-A shard that holds back a list also waits for the raises in it, for a second or two if the directory is up. Leaders that run an earlier release hold nothing back. No format changed.
+Leaders that run an earlier release hold nothing back. No format changed.
 
 **What was not taken.** Refusing every change while a shard is away would keep an operator from raising the rule again, while the rescued shards expire records under the old one.
 Dropping every rule at a recovery would fill disks. These were weighed only on paper.
+
+## A raise in the list that was held back
+
+**How it showed.** One raise was lost in a recovery, and another was saved after it. The directory went down before the shards were back. They held back the whole list, and went on expiring records under the age that it raised.
+
+**Fix.** A shard's time stands still while its leader holds back a list, as it does while one is queued. A new leader does not count the time for which the last may have done so.
+
+**Tests.** `max_ages::a_shard_that_holds_back_a_raise_expires_nothing_meanwhile`, and `a_new_leader_does_not_count_the_time_for_which_a_list_may_have_been_held_back`.
+
+**Cost.** In such a shard records, keys and request ids expire later, and writes leave the fast path. That lasts for a second or two, or until the directory is back.
+
+## The reason for putting off a change was hidden
+
+The command gave the last error that it had met. Changes are put off while nodes are down, so that was mostly a refused connection, and `it_does_so_even_if_another_rule_is_set_first` had to try until it was lucky.
+Now the directory's reason is kept, and that test asks for it.
+
+## A recovery that forgets an earlier one
+
+**How it showed.** The directory was recovered, and a rule raised. It was then recovered from a node that had missed all that. When the others returned, a shard that had lost nothing expired its record under the old rule.
+Three nodes kept a map in which the last lost node was active, under the same version as the directory's. In two other runs a write found no majority for 10 s, though every shard had a leader.
+
+**Cause.** Both recoveries leap from the same version to the same. So the nodes apply the deltas of one history to the map of the other, and no leap shows between the two lists.
+
+It is open. Test: `max_ages::a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise`.
+
+## What stays open
+
+- A shard with a list from before a recovery cannot tell a shortening that it has missed from a raise that the directory has missed. So one that is rescued from an old copy undoes even an acknowledged shortening, once the map's list has a version from after the leap.
+  To tell them apart the map would have to keep the version that its list had at each leap, which changes its format. Test: `max_ages::a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening`.
+- A restore [cannot add the backup's rules again](bug-restore-ended-under-old-rules.md#a-restore-and-a-recovery-that-wait-for-each-other) after the directory has lost them.
+  Nor could one claim a shard that had been rescued from a copy that missed the first claim: it said to restore into a new cluster.

@@ -504,7 +504,7 @@ async fn a_backup_learns_to_avoid_a_paused_node() {
 }
 
 /// Of five nodes: two of the directory's, its third, and the other two.
-fn roles(cluster: &Cluster) -> [usize; 5] {
+pub fn roles(cluster: &Cluster) -> [usize; 5] {
     let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
     let mut nodes = [0, 1, 2, 3, 4];
     nodes.sort_by_key(|&it| !map.replicas(ShardId::DIRECTORY).contains(&NodeId(it as u32 + 1)));

@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use flotilla_client::Client;
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
+use flotilla_known_issue::known_issue;
+use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_types::{MaxAgeRule, NodeId, ShardId};
@@ -14,6 +16,7 @@ use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
 use tokio::time::sleep;
 
+use crate::backup::roles;
 use crate::greedy::endpoint;
 use crate::harness::{Cluster, eventually, read_all};
 
@@ -156,6 +159,8 @@ async fn recover_from_before_a_raise(are_others_changed: bool) {
                 || shown(&cluster, "new/").await.starts_with("1day")
         })
         .await;
+        // The reason is not hidden by the nodes that are down.
+        cluster.run("max-age --prefix new/ 1h --timeout 5s").await.fails(4, "has been recovered");
     }
 
     absent.iter().for_each(|&node| cluster.restart(node));
@@ -185,6 +190,132 @@ async fn a_recovered_directory_learns_of_a_raised_rule_from_the_shards() {
 #[tokio::test]
 async fn it_does_so_even_if_another_rule_is_set_first() {
     recover_from_before_a_raise(true).await;
+}
+
+fn map_of(cluster: &Cluster, node: usize) -> ClusterMap {
+    stored_map(&RealDisk::new(cluster.data_dir(node)).unwrap()).unwrap().unwrap()
+}
+
+async fn await_list(cluster: &Cluster, node: usize) {
+    let version = cluster.admin().latest_max_ages().await.unwrap().version;
+    eventually("it has the list", async || map_of(cluster, node).max_ages().version >= version)
+        .await;
+}
+
+/// Recovers the directory while some shards are away, and raises the rule for `other/`. Returns the command.
+async fn recover_and_raise(cluster: &Cluster, [a, b]: [usize; 2]) -> String {
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    let is_recovered = async || cluster.run(&recover).await.stderr.contains("left down");
+    eventually("it is recovered", is_recovered).await;
+    eventually("the raise is saved", async || {
+        cluster.run("max-age --prefix other/ 2days --timeout 2s").await;
+        cluster.run("max-age --prefix other/").await.text().starts_with("2days")
+    })
+    .await;
+    recover
+}
+
+/// The shard knows of one raise and the map of another, and the directory is not there to join them.
+#[tokio::test]
+async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(5, 40).await;
+    let ([a, b, survivor, c, d], map) = (roles(&cluster), map_of(&cluster, 0));
+    let holds = |room: &String, node: usize| {
+        map.replicas(map.tokens().shard_of(room.as_bytes())).contains(&NodeId(node as u32 + 1))
+    };
+    let mut rooms = (0..1000).map(|it| format!("other/{it}"));
+    let room = rooms.find(|it| holds(it, c) && holds(it, d) && !holds(it, survivor)).unwrap();
+    cluster.run("max-age --prefix other/ 1s").await.text();
+    cluster.run("max-age --prefix room/ 1day").await.text();
+    await_list(&cluster, survivor).await;
+    cluster.kill([survivor]);
+    cluster.run("max-age --prefix room/ 10years").await.text();
+    cluster.kill([a, b, c, d]);
+    cluster.restart(survivor);
+    recover_and_raise(&cluster, [a, b]).await;
+
+    cluster.restart(c);
+    await_list(&cluster, c).await;
+    cluster.kill([survivor]);
+    cluster.restart(d);
+    let has_list = async || map_of(&cluster, d).max_ages() == map_of(&cluster, c).max_ages();
+    eventually("the other has it too", has_list).await;
+    cluster.run(&format!("append {room} messages kept")).await.text();
+    sleep(Duration::from_secs(3)).await;
+    cluster.run(&format!("put {room} key value")).await.text();
+    assert!(cluster.run(&format!("read {room} messages")).await.text().contains("kept"));
+}
+
+#[tokio::test]
+#[known_issue("A recovery can undo a shortening of a maximum age")]
+async fn a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(5, 40).await;
+    let [a, b, survivor, stale, _] = roles(&cluster);
+    cluster.run("max-age --prefix room/ 10years").await.text();
+    cluster.run("max-age --prefix other/ 1day").await.text();
+    await_list(&cluster, stale).await;
+    cluster.kill([stale]);
+    cluster.run("max-age --prefix room/ 1day").await.text();
+    await_list(&cluster, survivor).await;
+    cluster.kill([a, b]);
+    let recover = recover_and_raise(&cluster, [a, b]).await;
+
+    cluster.restart(stale);
+    eventually("every shard is back, and has the list", async || {
+        cluster.run(&recover).await.status == Some(0)
+            && cluster.admin().max_ages().await.unwrap().shards_behind == 0
+    })
+    .await;
+    let shown = cluster.run("max-age --prefix room/").await.text();
+    assert!(shown.starts_with("1day"), "{shown}");
+}
+
+/// Both leap from the same version, so the second uses the versions of the first again.
+#[tokio::test]
+#[known_issue("A recovery that forgets an earlier one can undo a raise")]
+async fn a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise() {
+    let mut cluster = Cluster::stopped(7, "");
+    cluster.found(7, 80).await;
+    let map = map_of(&cluster, 0);
+    let holds = |shard, node: usize| map.replicas(shard).contains(&NodeId(node as u32 + 1));
+    let (holders, rest): (Vec<_>, Vec<_>) = (0..7).partition(|&it| holds(ShardId::DIRECTORY, it));
+    let ([a, b, c], stale, absent) = (holders.try_into().unwrap(), rest[0], &rest[1..]);
+    let is_spared = |room: &String| {
+        absent.iter().filter(|&&it| holds(map.tokens().shard_of(room.as_bytes()), it)).count() > 1
+    };
+    let room = (0..1000).map(|it| format!("room/{it}")).find(is_spared).unwrap();
+    cluster.run("max-age --prefix other/ 1day").await.text();
+    cluster.run("max-age --prefix room/ 1ms").await.text();
+    await_list(&cluster, stale).await;
+    cluster.kill([a, b, stale]);
+    recover_and_raise(&cluster, [a, b]).await;
+    cluster.run("max-age --prefix room/ 10years --timeout 4s").await;
+    cluster.run(&format!("append {room} messages kept")).await.text();
+    let forgotten = map_of(&cluster, c).version();
+
+    cluster.kill([c, absent[0], absent[1], absent[2]]);
+    cluster.restart(stale);
+    let recover = format!("recover --lost {},{},{} --accept-data-loss", a + 1, b + 1, c + 1);
+    let is_recovered = async || cluster.run(&recover).await.stderr.contains("left down");
+    eventually("it is recovered again", is_recovered).await;
+    let mut admin = AdminClient::new(endpoint(&cluster, stale).connect().await.unwrap());
+    eventually("the list has a later version", async || {
+        let reply = admin.set_max_ages(SetMaxAgesRequest::default()).await;
+        reply.is_ok_and(|it| it.get_ref().map_version > forgotten)
+    })
+    .await;
+    absent.iter().for_each(|&node| cluster.restart(node));
+    eventually("every shard is back, and has the list", async || {
+        cluster.run(&recover).await.status == Some(0)
+            && cluster.admin().max_ages().await.unwrap().shards_behind == 0
+    })
+    .await;
+    let shown = cluster.run("max-age --prefix room/").await.text();
+    assert!(shown.starts_with("10years"), "{shown}");
+    cluster.run(&format!("put {room} key value")).await.text();
+    assert!(cluster.run(&format!("read {room} messages")).await.text().contains("kept"));
 }
 
 #[tokio::test]
