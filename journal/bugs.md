@@ -100,6 +100,7 @@
 - [Clients stayed with a starved node that had been deposed](bug-clients-stayed-with-a-starved-node.md)
 - [Clients' searches slept on after an outage had ended](bug-searches-slept-on-after-an-outage.md)
 - [A crowded link delayed small calls](bug-crowded-link-delayed-small-calls.md)
+- [Small calls waited on a client's last, slow link (open)](bug-small-calls-waited-on-a-last-slow-link.md)
 - [A large write went from node to node until it timed out (partly open)](bug-large-write-went-from-node-to-node.md)
 - [A large call waited on a dead connection](bug-large-call-waited-on-a-dead-connection.md)
 - [A plain follow stayed silent while its node found no leader](bug-follow-stayed-silent-without-a-leader.md)
