@@ -86,11 +86,17 @@ Those runs now lose nothing, and nor did 1,600 with the lossy link and 9,600 wit
 **How it showed.** Where the syncs of C took up to 3 s too, or its disk had hung, it would not fetch: 22 runs of 320 lost the write. In compaction debt, and with the image cut off from B, it lost it in every run.
 
 **The fix.** Both now fetch once a newcomer has asked where their log ends, as a critically full disk does. Raft cannot tell this from a disk that stalls just after a fetch.
-The node's budget is the two other bounds of congestion, on what waits for a checkpoint and on what waits for a sync. They still hold. None of those runs loses the write now, nor did 3,200 with a slow or hung disk.
+The node's budget is the two other bounds of congestion, on what waits for a checkpoint and on what waits for a sync. None of those runs loses the write now, nor did 3,200 with a slow or hung disk.
 
 **The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_on_a_stalled_disk`, and `..._is_congested`.
 
 **The cost.** A node in debt takes in some entries all the same. If B then fails, it is C that must win, however slow its disk.
+
+**It could overrun the log's cap.** Those bounds are judged between turns, and in one turn each of the 16 lanes could take `checkpoint_bytes`. Such a node is sent no entries, so it may be behind in every shard.
+With 2,000 shards, and a B that was made to keep its entries in memory, a log of 8 MiB took up to 17.7. Now the lanes of a strained node share one checkpoint's worth in a turn, and what waited for a checkpoint stayed under 4.1 MiB.
+Some of those runs still passed the cap once the faults had ended, as one did with no such fetch at all.
+The test is `a_strained_disk_fetches_about_one_checkpoint_in_a_turn_though_every_lane_takes_part`. The rest is asked for again after 300 ms, so several checkpoints' worth may not all be fetched within the 2 s.
+A sound node keeps the wider limit of [its appends](bug-log-outgrew-its-cap.md#a-burst-to-many-shards), since a lost write is worse than a log that is over its cap for a time.
 
 ## A replica fetches whatever its term
 
@@ -163,7 +169,10 @@ Another 1,500 seeds, with 1,400 restored disks and 6,400 loans by stopped replic
 
 Such a search was run again once replicas fetched on strained disks and in any term. In half of it they also entered later terms for no reason, and there some seeds ended early with a needless election.
 No other check failed in about 2,000 seeds and 43,000 fetches: 25,000 a term ahead with no entry of that term, 2,900 a term behind, 1,300 in compaction debt, 700 on a stalled disk and 1,100 with two changes of membership.
-With the commit index left out it failed 4 times in 1,400 fetches. But it did not catch a replica that replaced entries in a later term, so that rule rests on its argument and its own test.
+With the commit index left out it failed 4 times in 1,400 fetches. But it did not catch a replica that replaced entries in a later term, so that rule was checked in two more ways. Neither is kept in the repository.
+
+- An exhaustive model, in which any beginning of any leader's log may be fetched or appended at any time, with any sound commit index. With three voters, and three terms and logs of three entries or four terms and logs of two, nothing broke in 3.7 million states. It has no crashes that lose data, and no changes of membership. Replacing an entry in a later term commits a wrong one there.
+- Random schedules of real replicas, three to five of them, with joint configurations, late and repeated messages, loans of unsynced entries and crashes before a sync. Nothing broke in 197,000 runs and 510,000 fetches, 17,800 of them a term behind and 64,000 a term ahead with no entry of that term. They caught both that replacement and a missing commit index.
 
 The commit index is safe to take since Raft takes it only as far as the last entry that was lent. Up to there the two logs are the same, and the lender names its index while it holds those entries.
 A refusal names the entry's term too. A vote that follows a fetch waits for its sync, as it does after any append.

@@ -17,3 +17,12 @@ since a checkpoint can take any time.
 **Cost.** A node whose log is full casts no vote until a checkpoint ends, and after a second it reports a stalled disk. Reads that need it can wait
 as long. Writes that need it were waiting already. A log is full at half of the room that it has, and never at less than four times `checkpoint_bytes`.
 No format or message changed. The two pages that each restart adds are as before.
+
+## A burst to many shards
+
+**This is open.** A follower takes entries while its lane's part of the batch is under `checkpoint_bytes`, and there are 16 lanes. Congestion is judged only between turns.
+In the simulator, a follower that was paused for 560 ms under heavy writes to 320 shards took a log of 2 MiB to 4.6, and with 1,000 shards one of 8 MiB to 16.3.
+`resources::what_a_paused_follower_missed_in_many_shards_fits_in_a_small_log` is expected to fail.
+
+A share for each lane would bound it, as it does for [what a strained disk fetches](bug-last-moment-image-outvoted-a-write.md#a-strained-disk-fetches-too).
+That was not tried: it would drop appends far sooner on the path of every write, and each drop costs a resync.

@@ -19,6 +19,7 @@ use super::transfer::{STEADY_TIME, has_stayed};
 use crate::consensus::Standing;
 use crate::entries::EntryId;
 use crate::env::Env;
+use crate::format::LANES;
 use crate::format::message::{Body, Message};
 use crate::format::run::Run;
 use crate::health::Health;
@@ -219,7 +220,9 @@ impl Replica {
         // A newcomer mostly asks because it misses a voter, and then any leader would need this disk.
         let Health { disk_critical, disk_stalled, congested, .. } = env.health;
         let is_strained = disk_critical || disk_stalled || congested;
-        let may_use_disk = !is_strained || !enquiries.askers.is_empty();
+        // It may be far behind in all its shards, and every lane may get its answers in the same turn.
+        let has_share_left = out.records.len() < env.config.checkpoint_bytes / LANES;
+        let may_use_disk = !is_strained || !enquiries.askers.is_empty() && has_share_left;
         let last = self.consensus.last();
         // A rescue removes every other replica, though they may not know it yet.
         let is_past_rescue = end.term >= last.term + RESCUE_TERMS / 2;

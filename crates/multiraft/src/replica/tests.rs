@@ -13,10 +13,12 @@ use super::rescue::RESCUE_TERMS;
 use super::{Event, Outcome, Replica, Step};
 use crate::entries::EntryId;
 use crate::env::{Env, Review};
+use crate::format::LANES;
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
 use crate::format::run::{Entry, EntryKind};
+use crate::health::Health;
 use crate::numbers::{LogIndex, Term};
 use crate::outbox::Outbox;
 use crate::peers::Peers;
@@ -285,6 +287,27 @@ fn a_replica_that_is_a_term_behind_enters_the_term_of_what_it_fetches_unless_a_r
     };
     assert_eq!(terms_after(Term(3)), [Term(3); 2]);
     assert_eq!(terms_after(Term::FIRST + RESCUE_TERMS), [Term::FIRST; 2]);
+}
+
+/// All the answers may come in one turn, and congestion is judged only after it.
+#[test]
+fn a_strained_disk_fetches_about_one_checkpoint_in_a_turn_though_every_lane_takes_part() {
+    let (host, lane) = (empty_host(), &mut Outbox::default());
+    let config = &Config { checkpoint_bytes: 8 << 20, ..Config::default() };
+    let (peers, health) = (&distant(NodeId(2)), Health { congested: true, ..Health::default() });
+    let (env, data) = (&Env { config, peers, health, ..host.env() }, vec![0; 20_000]);
+    let fetches = |&shard: &u32| {
+        let mut it = Replica::found(ShardId(shard), three_voters(), Shard::new(Slot(0)), env, lane);
+        let [to, newcomer, from] = [0, 1, 2].map(|member| it.membership.members[member].id);
+        it.on_asked_for_log_end(newcomer, env, lane);
+        let (previous, term) = (it.consensus.last(), Term(2));
+        let entries = [Entry { term, kind: EntryKind::Command, data: &data }].into_iter().collect();
+        let body = Body::Lent { previous, commit: previous.index, entries };
+        it.handle(Event::Message(Message { from, to, term, body }, Channel::Live), env, lane);
+        it.consensus.last() > previous
+    };
+    let bytes = LANES * (0..500).filter(fetches).count() * data.len();
+    assert!((config.checkpoint_bytes / 2..2 * config.checkpoint_bytes).contains(&bytes), "{bytes}");
 }
 
 /// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.

@@ -110,6 +110,26 @@ fn so_does_one_on_a_quick_disk() {
 }
 
 #[test]
+#[known_issue("A burst to many shards can take a small log over its cap")]
+fn what_a_paused_follower_missed_in_many_shards_fits_in_a_small_log() {
+    let mut shape = Shape { pipe_frames: 4096, ..Shape::plain(3, 320) };
+    (shape.config.scrub_interval, shape.config.entry_cache_bytes) = (None, 64 << 20);
+    let sim = &mut Sim::new(Seed(0), shape.with_checkpoints_of(256 << 10));
+    sim.run_for(secs(5));
+    let follower = sim.nodes()[2];
+    let led = sim.map().shards().filter_map(|shard| Some((shard, sim.leader(shard)?)));
+    let led: Vec<_> = led.filter(|it| it.1 != follower).collect();
+    let pause = sim.inject(Fault::Pause(follower));
+    for &(shard, leader) in led.iter().cycle().take(560) {
+        let write = sim.new_append(shard, "x".repeat(20_000));
+        sim.send_to(leader, write);
+        sim.run_for(ms(1));
+    }
+    sim.heal(&pause);
+    sim.run_for(secs(3));
+}
+
+#[test]
 fn writes_stop_while_compaction_is_too_far_behind_and_reads_go_on() {
     tell(Shape::plain(3, 2), |sim| {
         append(sim, ROOM, "before");
