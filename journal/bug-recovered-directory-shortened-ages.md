@@ -18,7 +18,7 @@ each node looks through its replicas once a second. No format changed.
 **How it showed.** Any new version of the list replaced the later one in shards that were still away. So the raise was lost if a rule was changed before one of them was back. By reading, so was a second
 lost change, if a shard that knew only the first returned sooner.
 
-**Fix.** A recovery moves the map's version on by a million, so two lists' versions show whether one lies between them. A leader holds back a list from after a recovery that would shorten an age
+**Fix.** A recovery moves the map's version on by a million or more, so two lists' versions show whether one lies between them. A leader holds back a list from after a recovery that would shorten an age
 in its shard's own list from before. It first applies what earlier leaders have left in the log, since the raise may be there. Its node confirms the shard's list by a read, and has the directory give each log the longer of its two ages.
 
 A shard cannot tell such a list from one that was shortened on purpose. So the directory puts off a shortening until every shard has a leader and a list from after the recovery. The first request gives the unchanged list
@@ -58,9 +58,16 @@ Now the directory's reason is kept, and that test asks for it.
 **How it showed.** The directory was recovered, and a rule raised. It was then recovered from a node that had missed all that. When the others returned, a shard that had lost nothing expired its record under the old rule.
 Three nodes kept a map in which the last lost node was active, under the same version as the directory's. In two other runs a write found no majority for 10 s, though every shard had a leader.
 
-**Cause.** Both recoveries leap from the same version to the same. So the nodes apply the deltas of one history to the map of the other, and no leap shows between the two lists.
+**Cause.** Both recoveries leapt from the same version to the same. So the nodes applied the deltas of one history to the map of the other, and no leap showed between the two lists.
 
-It is open. Test: `max_ages::a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise`.
+**Fix.** A leap also goes past a million versions for each second since 2026, by the clock of the command.
+
+**Test.** `max_ages::a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise`.
+
+**Cost.** A recovered map's version has 14 digits or more, and takes about four more bytes in a beat. No format changed.
+
+**What is left.** The second recovery knows nothing of the first but the date, so a wrong clock defeats this. What the nodes then do was only read, not run.
+Test: `a_second_leap_from_the_same_map_passes_the_first_whatever_the_clocks_say`.
 
 ## What stays open
 

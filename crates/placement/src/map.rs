@@ -9,12 +9,14 @@ use std::ops::Deref;
 
 use flotilla_types::{
     ClusterId, Epoch, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange,
+    WallTime,
 };
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
 /// In versions.
 const LEAP: u64 = 1_000_000;
+const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
 
 /// Whether a [leap](ClusterMap::leap) may lie between two versions. One that was lost is a little past its start.
 pub fn is_leap(earlier: u64, later: u64) -> bool {
@@ -245,8 +247,11 @@ impl ClusterMap {
 
     /// Moves the version past any that a node out of reach may hold, for a directory that carries on
     /// from this map after losing its majority. No delta crosses the gap, so all take the map whole.
-    pub fn leap(&mut self) {
-        self.version += LEAP;
+    ///
+    /// An earlier recovery that this map has missed has leapt too. Only `date` can put this one past it.
+    pub fn leap(&mut self, date: WallTime) {
+        let seconds = date.0.saturating_sub(START_OF_2026.0) / 1000;
+        self.version = LEAP + self.version.max(seconds.min(u32::MAX.into()) * LEAP);
         self.moves_version = self.version;
     }
 

@@ -272,9 +272,8 @@ async fn a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening() {
     assert!(shown.starts_with("1day"), "{shown}");
 }
 
-/// Both leap from the same version, so the second uses the versions of the first again.
+/// Both leap from the same version, and the second must not use the versions of the first again.
 #[tokio::test]
-#[known_issue("A recovery that forgets an earlier one can undo a raise")]
 async fn a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise() {
     let mut cluster = Cluster::stopped(7, "");
     cluster.found(7, 80).await;

@@ -463,7 +463,7 @@ fn a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age() {
     }
     leader.track_leadership(env, out);
 
-    map.leap();
+    map.leap(flotilla_types::WallTime::UNKNOWN);
     for (seconds, is_taken) in [(60, false), (89, false), (90, true)] {
         set(&mut map, seconds);
         let env = &Env { map: Some(&map), ..host.env() };
@@ -481,7 +481,7 @@ fn a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age() {
 #[test]
 fn a_new_leader_does_not_count_the_time_for_which_a_list_may_have_been_held_back() {
     let (host, mut map) = (empty_host(), map_with_long_ages());
-    map.leap();
+    map.leap(flotilla_types::WallTime::UNKNOWN);
     map.apply(&Delta { max_ages: Some(Vec::new()), ..map.next_delta() }).unwrap();
     let (mut leader, env) = (leader_of(three_voters(), &host.env()), &env_at(100, &host, &map));
     leader.uncounted.resume(&host.env());
