@@ -37,18 +37,22 @@ Replay kept nothing for a voter that its disk showed as log-only already. So one
 with only its snapshot. Replay now keeps the entries unless the voter's tail began beyond its state.
 Test: `recover::a_restart_keeps_what_a_voter_had_between_two_rebases`.
 
+## Storing them apart
+
+What was kept lay only in memory and in the WAL. So it was lost by a restart after the next checkpoint, by a salvage, and by a failed read. A voter that was rebased while it replayed its tail kept none of that.
+
+That checkpoint, or the salvage, now writes what is not yet applied as segments before the tail. A second rebase leaves the old tail there anyway, so no format has changed.
+A voter with a gap looks there for the entry after its state, once it has restarted or been rebased again, and a rescue waits for that. It costs each such voter one read at a start, on the threads of scrubs.
+If that read itself fails, it is not tried again before the next restart or rebase.
+
+Tests, all in `recover`: `a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply`, `a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase`, `a_salvage_keeps_the_last_entry_of_an_earlier_leader_too`,
+`a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept`, `a_voter_that_is_rebased_while_it_replays_keeps_its_tail`, `it_waits_for_the_part_that_a_checkpoint_is_still_writing`.
+
 ## What stays open
 
 - **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter
   mostly hears of the commit before its rebase, but not from a later leader that has forgotten that entry's term.
   The test is `recover::a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed`.
-- **A voter that is rebased while it is stopped** drops what it has not applied: the rest of a tail that it was replaying, or what followed a failed read. A read that fails
-  later makes it give up its gap, with what it had kept. The tests are `recover::a_voter_that_is_rebased_while_it_replays_keeps_its_tail`
-  and `recover::a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept`.
-- **A checkpoint that begins before the voter has applied all that it kept** lets go of the rest, which a restart then lacks.
-  The test is `recover::a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply`.
-- **A salvage does not keep what replay would,** if the rebase came before the bad batch.
-  The test is `recover::a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase`.
 
 ## Trials
 
@@ -64,13 +68,8 @@ Test: `recover::a_restart_keeps_what_a_voter_had_between_two_rebases`.
 
 **Undoing in a salvage every rebase that no refill follows** kept the entries, but gave up the tail, which the copy could lend to another.
 
-**Storing the committed entries apart** worked. The checkpoint after a rebase, or a salvage, wrote what was not yet applied as segments before the tail, where a second rebase leaves
-the old tail anyway, so no format changed. A voter with a gap looked there for the entry after its state, once it had restarted or been rebased again, and a rescue waited for that.
-All but the first of the tests above passed, as did every other story. It costs each such voter one read at a start. It takes some 200 lines in the paths of restart, checkpoint and salvage, and
-has not been reviewed or run on real processes, so it was not merged.
+**Storing the entries that are not known to be committed,** under indexes that no log reaches, made their test pass, also after a checkpoint. Only a rescue used them. It committed those that followed on from the
+state, as it would have with no rebase. That takes 80 lines and adds to the format, and the trial neither bounded their memory nor covered a salvage.
 
-**Storing the other entries too,** under indexes that no log reaches, made the first test pass, also after a checkpoint. Only a rescue used them. It committed those that followed on from the
-state, as it would have with no rebase. That takes 80 lines more and adds to the format, and the trial neither bounded their memory nor covered a salvage.
-
-Two ways were not tried, since the last two trials make them needless. Having `recover` read the WAL would pin it for as long as a voter is log-only, for all of the node's shards.
+Two ways were not tried, since storing the entries makes them needless. Having `recover` read the WAL would pin it for as long as a voter is log-only, for all of the node's shards.
 A salvage that applied the entries itself would read a condemned disk for each, and hold all their effects in memory.

@@ -91,6 +91,7 @@ enum Work {
         /// It reads further segments until it has this much. With 0 it reads one.
         wanted_bytes: usize,
         view: Arc<dyn View>,
+        kind: JobKind,
     },
     /// The entries that follow `after`, from batch `from` of the WAL on.
     Logged {
@@ -146,7 +147,18 @@ impl Job {
         wanted_bytes: usize,
         view: Arc<dyn View>,
     ) -> Job {
-        Job(Work::Tail { shard, to, replica, after, wanted_bytes, view })
+        Job(Work::Tail { shard, to, replica, after, wanted_bytes, view, kind: JobKind::CatchUp })
+    }
+
+    /// A node that starts may ask for thousands at once, and no catch-up must queue behind those.
+    pub(crate) fn earlier_log(
+        shard: ShardId,
+        to: ReplicaId,
+        replica: SlotRange,
+        after: LogIndex,
+        view: Arc<dyn View>,
+    ) -> Job {
+        Job(Work::Tail { shard, to, replica, after, wanted_bytes: 0, view, kind: JobKind::Scrub })
     }
 
     pub(crate) fn logged(
@@ -176,7 +188,8 @@ impl Job {
         match self.0 {
             Work::Fetch(..) => JobKind::Fetch,
             Work::Checkpoint(..) => JobKind::Checkpoint,
-            Work::CatchUp { .. } | Work::Tail { .. } | Work::Logged { .. } => JobKind::CatchUp,
+            Work::CatchUp { .. } | Work::Logged { .. } => JobKind::CatchUp,
+            Work::Tail { kind, .. } => kind,
             Work::Digest(..) | Work::Reread(..) => JobKind::Scrub,
         }
     }
@@ -208,7 +221,7 @@ impl Job {
                 Ok(step) => (Finished::Reread(shard, slot, Some(step)), None),
                 Err(error) => (Finished::Reread(shard, slot, None), Some((Some(shard), error))),
             },
-            Work::Tail { shard, to, replica, after, wanted_bytes, view } => {
+            Work::Tail { shard, to, replica, after, wanted_bytes, view, .. } => {
                 match read_tail(replica, after, wanted_bytes, &*view) {
                     Ok(found) => (Finished::Tail(shard, to, found), None),
                     Err(error) => (Finished::FailedTail(shard, to), Some((Some(shard), error))),

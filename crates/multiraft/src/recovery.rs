@@ -21,7 +21,7 @@ use crate::format::{LANES, lane_of, sections};
 use crate::host::Recovered;
 use crate::lane::{Grave, Lane};
 use crate::membership::ReplicaId;
-use crate::replica::Replica;
+use crate::replica::{EarlierLog, Replica};
 use crate::retention::{Lenders, Retention};
 use crate::syncs::Syncs;
 use crate::{Config, Cores, Host, Identity, Map};
@@ -65,7 +65,7 @@ pub(crate) struct LaneReplay {
     /// With whether replay has changed it.
     pub shards: Map<ShardId, (Saved, bool)>,
     /// The committed entries that a rebase took out of a log, and that no checkpoint has the effects of.
-    emptied: Map<ShardId, (EntryId, Run)>,
+    pub emptied: Map<ShardId, (EntryId, Run)>,
     sections: Vec<(BatchNo, Bytes)>,
     /// One past the highest slot that the log mentions.
     next_slot: u32,
@@ -199,9 +199,7 @@ impl Recovery {
                 image.log_only.and_then(|it| self.states.remove(&it.tail));
                 let id = ReplicaId { node: self.me.node, serial };
                 let mut replica = Replica::recovered(shard, id, image, state, as_of);
-                if let Some((previous, entries)) = replayed.emptied.remove(&shard) {
-                    replica.recover_into_gap(previous, entries.as_slice());
-                }
+                replica.set_earlier_log(EarlierLog::new(replayed.emptied.remove(&shard), true));
                 replica.check_life(self.me.life);
                 if self.suspicion.is_some() && !replica.is_quarantined() {
                     replica.rejoin_strictly();

@@ -13,13 +13,14 @@ use std::collections::BTreeSet;
 use std::io;
 
 use flotilla_disk::Disk;
-use flotilla_shard::{Checkpoint, Engine, EngineError};
+use flotilla_shard::{Checkpoint, Engine, EngineError, SlotRange};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Life, ShardId};
 use flotilla_wal::DIRECTORY as WAL;
 use flotilla_witness::{Testimony, set_aside};
 
 use crate::entries::LogSpan;
+use crate::format::log_only::earlier_segments;
 use crate::format::record::{
     CHECKPOINTED, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, Vote,
 };
@@ -51,7 +52,7 @@ pub fn salvage(disk: &dyn Disk, engine: &dyn Engine, life: Life) -> Result<(), S
     let next_slot = salvage.node.next_slot.max(salvage.replicas.next_slot());
     let node =
         SavedNode { life, replay_from: NOWHERE, must_reach: BatchNo(0), next_slot, ..salvage.node };
-    engine.commit(checkpoint(node, salvage.into_records()))?;
+    engine.commit(salvage.into_checkpoint(node))?;
     if !is_all_used {
         set_aside::put(disk, WAL)?;
     } else if disk.list("")?.iter().any(|name| name == WAL) {
@@ -137,7 +138,9 @@ impl Salvage {
 
     fn replay_record(&mut self, batch: BatchNo, shard: ShardId, serial: u32, record: Record) {
         let is_saved = self.saved_as_of.get(&shard).is_some_and(|&as_of| batch <= as_of);
-        if is_saved || record.is_only_a_commit() || self.stopped.contains(&shard) {
+        // A bare commit index may be of entries that a missing batch held, and is not worth stopping for.
+        let is_unproved_commit = record.is_only_a_commit() && self.unproved.contains(&shard);
+        if is_saved || is_unproved_commit || self.stopped.contains(&shard) {
             return;
         }
         // A snapshot's data is in the engine alone. A founder starts after index 1, with none.
@@ -187,11 +190,19 @@ impl Salvage {
     }
 
     /// As of before the first batch of the new WAL.
-    fn into_records(mut self) -> Vec<(u64, Option<Vec<u8>>)> {
+    fn into_checkpoint(mut self, node: SavedNode) -> Checkpoint {
         self.testimony.forget_own_boots();
         for (shard, bytes) in self.before_rebase {
             let saved = Saved::decode(&bytes).expect("it has just been encoded");
             self.replicas.shards.insert(shard, (saved, true));
+        }
+        let mut tails = Vec::new();
+        for (shard, (previous, entries)) in &self.replicas.emptied {
+            let Some(image) = &self.replicas.shards[shard].0.image else { continue };
+            if let Some(log_only) = image.log_only.filter(|it| it.has_gap()) {
+                let replica = SlotRange { slot: log_only.tail, tokens: image.tokens };
+                tails.extend(earlier_segments(replica, *previous, entries.as_slice()));
+            }
         }
         let encode = |(shard, (saved, _)): (&ShardId, &mut (Saved, bool))| {
             if let Some(image) = &mut saved.image {
@@ -206,6 +217,7 @@ impl Salvage {
             (shard.0.into(), Some(Saved::encode(saved.serial, BatchNo(0), image)))
         };
         let replicas = self.replicas.shards.iter_mut().map(encode);
-        replicas.chain([(TESTIMONY_KEY, Some(self.testimony.encode()))]).collect()
+        let records = replicas.chain([(TESTIMONY_KEY, Some(self.testimony.encode()))]).collect();
+        Checkpoint { tails, ..checkpoint(node, records) }
     }
 }

@@ -7,15 +7,17 @@
 //! ```
 
 use bytes::Bytes;
-use flotilla_shard::{Slot, TailSegment};
+use flotilla_shard::{Slot, SlotRange, TailSegment};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use super::message::decode_stop_reason;
-use super::run::Run;
+use super::run::{Entry, Run};
 use crate::StopReason;
 use crate::entries::EntryId;
 use crate::membership::ReplicaId;
 use crate::numbers::{LogIndex, Term};
+
+const EARLIER_SEGMENT_BYTES: usize = 64 << 10;
 
 /// A log-only replica's entries after `base` are its *tail*. Those that count as applied are in the engine.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,6 +90,29 @@ pub fn encode_segment(previous: Term, entries: Run<&[u8]>) -> Bytes {
     previous.encode(&mut out);
     entries.encode(&mut out);
     out.into()
+}
+
+/// For committed entries that come after `previous`, and before the base.
+pub fn earlier_segments(
+    replica: SlotRange,
+    mut previous: EntryId,
+    mut rest: Run<&[u8]>,
+) -> Vec<TailSegment> {
+    let mut segments = Vec::new();
+    while rest.len() > 0 {
+        let mut bytes = 0;
+        let fits = |entry: &Entry| {
+            let had_room = bytes < EARLIER_SEGMENT_BYTES;
+            bytes += entry.data.len() + 8;
+            had_room
+        };
+        let (entries, later) = rest.split_at(rest.iter().take_while(fits).count());
+        let bytes = encode_segment(previous.term, entries);
+        segments.push(TailSegment { replica, first_index: previous.index.next().0, bytes });
+        let term = entries.iter().last().expect("one always fits").term;
+        (previous, rest) = (EntryId { term, index: previous.index + entries.len() as u64 }, later);
+    }
+    segments
 }
 
 /// The entries of `segment` after index `after`, and the id of that one. `None` if it has none.

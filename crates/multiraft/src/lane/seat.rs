@@ -40,7 +40,8 @@ impl Seat {
         let (buffered_bytes, cached_bytes) =
             (self.replica.buffered_bytes(), self.replica.cached_bytes());
         let has_own_ages = self.replica.has_own_ages();
-        let read_backlog_bytes = self.replica.read_backlog_bytes() + self.replica.own_gap_bytes();
+        let read_backlog_bytes =
+            self.replica.read_backlog_bytes() + self.replica.earlier_log_bytes();
         let footprint = Footprint {
             buffered_bytes,
             cached_bytes,

@@ -12,6 +12,7 @@ use std::time::Duration;
 use super::Replica;
 use super::followers::{GapFeed, Lag, StoppedFollower};
 use super::leadership::Leadership;
+use super::stopped::Stopped;
 use crate::StopReason;
 use crate::catch_up::{Need, Notice};
 use crate::entries::EntryId;
@@ -33,11 +34,11 @@ pub struct Gap {
     /// They follow on from its state. The node grants no catch-up while it holds too many.
     unapplied: VecDeque<Run>,
     pub unapplied_bytes: usize,
-    /// The size of the first of them, if that is from its own log. It counts as a backlog instead.
+    /// So many of those, at the front, are from its earlier log. They count as a backlog instead.
     pub own_bytes: usize,
     /// The last that it has taken.
     taken: EntryId,
-    given_up_for: Option<StopReason>,
+    pub given_up_for: Option<StopReason>,
     /// Some of them are from its own log, as that was before its rebase.
     is_recovered: bool,
 }
@@ -46,11 +47,6 @@ impl Gap {
     /// Its old state cannot be read, or a command decoded, so it asks for a snapshot.
     pub fn give_up(&mut self, reason: StopReason) {
         *self = Gap { given_up_for: self.given_up_for.or(Some(reason)), ..Gap::default() };
-    }
-
-    /// What it has yet to apply of its own log.
-    pub fn recovered(&self) -> Run {
-        self.unapplied.front().filter(|_| self.own_bytes > 0).cloned().unwrap_or_default()
     }
 
     /// The error may pass: see `reread`.
@@ -62,8 +58,8 @@ impl Gap {
 impl Replica {
     /// How far this voter has the log before its base, if the rest of that would make it complete.
     pub(super) fn gap_filled_to(&self) -> Option<EntryId> {
-        let stopped = self.stopped.as_deref().filter(|it| it.reason == StopReason::Behind)?;
-        let state = stopped.log_only.filter(|_| stopped.gap.given_up_for.is_none())?.state;
+        let stopped = self.stopped.as_deref().filter(|it| it.takes_gap())?;
+        let state = stopped.log_only?.state;
         Some(if stopped.gap.unapplied.is_empty() { state } else { stopped.gap.taken })
     }
 
@@ -82,24 +78,26 @@ impl Replica {
         gap.unapplied.push_back(new.iter().collect());
     }
 
-    /// These committed entries came between its state, which after a restart is the one last saved, and
-    /// its rebase. A rescue may find them nowhere else.
-    pub fn recover_into_gap(&mut self, previous: EntryId, entries: Run<&[u8]>) {
-        self.take_into_gap(previous, entries);
-        if let Some(stopped) = &mut self.stopped {
-            stopped.gap.is_recovered = !stopped.gap.unapplied.is_empty();
-            stopped.gap.own_bytes = stopped.gap.unapplied_bytes;
-        }
+    /// Its state, if that is short of its base and it has applied all that has come.
+    pub(super) fn state_awaiting_gap(&self) -> Option<EntryId> {
+        let is_idle = |it: &Stopped| it.has_gap() && it.gap.unapplied.is_empty();
+        self.gap_filled_to().filter(|_| self.stopped.as_deref().is_some_and(is_idle))
     }
 
-    /// They take the memory that they did before the rebase, and wait for the same reads.
-    #[inline]
-    pub fn own_gap_bytes(&self) -> usize {
-        self.stopped.as_ref().map_or(0, |it| it.gap.own_bytes)
+    /// For committed entries of its earlier log. Returns those that it takes.
+    pub(super) fn recover_into_gap(&mut self, previous: EntryId, entries: &Run) -> Option<Run> {
+        self.state_awaiting_gap()?;
+        self.take_into_gap(previous, entries.as_slice());
+        let gap = &mut self.stopped.as_mut()?.gap;
+        let taken = gap.unapplied.front()?.clone();
+        (gap.is_recovered, gap.own_bytes) = (true, gap.unapplied_bytes);
+        Some(taken)
     }
 
     pub(super) fn is_recovering_gap(&self) -> bool {
-        self.stopped.as_ref().is_some_and(|it| it.gap.is_recovered)
+        let may_find_more =
+            |it: &Stopped| it.takes_gap() && it.has_gap() && it.earlier.may_be_stored;
+        self.stopped.as_deref().is_some_and(|it| it.gap.is_recovered || may_find_more(it))
     }
 
     pub(super) fn can_apply_gap(&self, env: &Env) -> bool {
@@ -132,6 +130,7 @@ impl Replica {
             out.awaits_checkpoint |=
                 gap.unapplied.is_empty() && std::mem::take(&mut gap.is_recovered);
         }
+        self.go_on_with_earlier_log(env, out);
         // Rule 7. Until a checkpoint has saved the state, a crash would open the gap again.
         if self.has_applied_gap() && self.state.is_stored() {
             self.begin_replay(self.log_only().expect("it is log-only").state, env, out);

@@ -9,7 +9,6 @@ use flotilla_shard::{Applied, Shard, Slot};
 use flotilla_types::Moment;
 
 use super::Replica;
-use super::gap::Gap;
 use super::stopped::Stopped;
 use crate::entries::EntryId;
 use crate::env::Env;
@@ -20,7 +19,7 @@ use crate::outbox::Outbox;
 use crate::{Job, MalformedCommand, StopReason};
 
 /// For entries that a checkpoint is still writing.
-const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
+pub(super) const READ_AGAIN_AFTER: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Replay {
@@ -84,7 +83,7 @@ impl Replica {
         let read_at = env.now + Duration::from_micros(1);
         (stopped.reason, stopped.replay) =
             (StopReason::Replaying, Replay { read_at, ..Replay::default() });
-        stopped.gap = Gap::default();
+        (stopped.gap, stopped.earlier) = Default::default();
     }
 
     /// Where its old state stands, if it has skipped nothing since. A rescue can then replay its tail.

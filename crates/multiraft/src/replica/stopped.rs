@@ -13,6 +13,7 @@
 use flotilla_types::{BatchNo, NodeId};
 
 use super::Replica;
+use super::earlier_log::EarlierLog;
 use super::gap::Gap;
 use super::leadership::Leadership;
 use super::replay::Replay;
@@ -38,6 +39,7 @@ pub struct Stopped {
     beyond_log: Vec<(Term, NodeId)>,
     pub log_only: Option<LogOnly>,
     pub gap: Gap,
+    pub earlier: EarlierLog,
     pub replay: Replay,
     /// The followers for which the tail is being read, and the borrowers for which that or the WAL is.
     pub reading_for: Vec<ReplicaId>,
@@ -58,6 +60,7 @@ impl Stopped {
             beyond_log: Vec::new(),
             log_only: None,
             gap: Gap::default(),
+            earlier: EarlierLog::default(),
             replay: Replay::default(),
             reading_for: Vec::new(),
             lent_to: None,
@@ -77,6 +80,11 @@ impl Stopped {
     /// Whether its tail begins beyond its state.
     pub fn has_gap(&self) -> bool {
         self.log_only.is_some_and(LogOnly::has_gap)
+    }
+
+    /// Whether it could apply what it skipped to its old state.
+    pub fn takes_gap(&self) -> bool {
+        self.reason == StopReason::Behind && self.gap.given_up_for.is_none()
     }
 
     /// Whether its entries go to the engine, so that it can take any number.

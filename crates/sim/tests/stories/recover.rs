@@ -910,7 +910,6 @@ fn a_replica_whose_memory_has_altered_a_record_does_not_serve_it() {
 
 /// The batch that is lost is another shard's.
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, _) = become_log_only(sim, "in a sound batch");
@@ -1014,7 +1013,6 @@ fn fill_the_tail(sim: &mut Sim) {
 }
 
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [_, third, last] = cast(sim, ROOM);
@@ -1072,7 +1070,6 @@ fn third_beside(sim: &Sim, last: NodeId) -> NodeId {
 }
 
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn a_voter_that_is_rebased_while_it_replays_keeps_its_tail() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, _) = leave_a_voter_replaying(sim);
@@ -1080,6 +1077,48 @@ fn a_voter_that_is_rebased_while_it_replays_keeps_its_tail() {
         fill_the_tail(sim);
         restart_and_recover_alone(sim, last);
         assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "before", "in memory"]);
+    });
+}
+
+#[test]
+fn it_waits_for_the_part_that_a_checkpoint_is_still_writing() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, slow_reads) = leave_a_voter_replaying(sim);
+        let slow_checkpoints = sim.inject(Fault::SlowCheckpoints(last, secs(400)));
+        fill_the_tail(sim);
+        rebase_it_again(sim, last);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        let others = sim.nodes().into_iter().filter(|&node| node != last);
+        let losses: Vec<_> = others.map(|node| sim.inject(Fault::Wipe(node))).collect();
+        // Not its catch-up, or the snapshot that is on its way would still arrive.
+        losses.iter().chain([&slow_reads, &slow_checkpoints]).for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(500));
+        sim.recover_shards();
+        sim.run_for(secs(1));
+        sim.heal_all();
+        sim.run_for(secs(10));
+        assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "before", "in memory"]);
+    });
+}
+
+#[test]
+fn a_salvage_keeps_the_last_entry_of_an_earlier_leader_too() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [leader, _, last] = cast(sim, ROOM);
+        append(sim, ROOM, "before");
+        sim.run_for(ms(200));
+        let cut = sim.inject(sim.isolation(last));
+        let absence = sim.inject(Fault::Kill(leader));
+        sim.heal(&absence);
+        sim.run_for(secs(3));
+        let leader = sim.leader(ROOM).unwrap();
+        let third = sim.nodes().into_iter().find(|it| ![leader, last].contains(it)).unwrap();
+        sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+        skip_to_the_leader(sim, last, cut, third);
+        append(sim, ShardId(1), "in the bad batch");
+        append(sim, ROOM, "also in its tail");
+        recover_from_a_damaged_wal(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
     });
 }
 
@@ -1098,7 +1137,6 @@ fn a_backlog_that_a_rebase_keeps_takes_none_of_the_room_for_gaps() {
 
 /// The error has passed by the time that it reads its state again.
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [_, third, last] = cast(sim, ROOM);
