@@ -48,6 +48,15 @@ If that read itself fails, it is not tried again before the next restart or reba
 Tests, all in `recover`: `a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply`, `a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase`, `a_salvage_keeps_the_last_entry_of_an_earlier_leader_too`,
 `a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept`, `a_voter_that_is_rebased_while_it_replays_keeps_its_tail`, `it_waits_for_the_part_that_a_checkpoint_is_still_writing`.
 
+A review found three faults in that, each mended with its test:
+
+- A voter that ran again after a failed read looked for the entries while a slow checkpoint was still writing them, found none, and was rescued without them (`nor_does_one_during_a_slow_checkpoint`).
+- A replay waited for the read at the start, which may wait behind scrubs (`a_replay_does_not_wait_for_a_read_of_what_came_before_the_rebase`).
+- A voter that gave up a damaged tail waited for the entries that had gone with it, and refused every rescue until it restarted (`a_rescue_does_not_wait_for_entries_that_went_with_a_damaged_tail`).
+
+It also ran 1,800 seeds that were bent towards rebases, slow reads, restarts and lost disks. Voters took 91,051 entries from their earlier logs, 37,783 of them from the engine, and each equalled
+what a running replica had applied at that index. The faults for log-only voters passed on real processes, as did four of them with each start choosing between this version and the one before.
+
 ## What stays open
 
 - **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter

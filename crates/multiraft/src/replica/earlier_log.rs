@@ -25,7 +25,7 @@ pub struct EarlierLog {
     /// The engine may have the entry that follows its state.
     pub may_be_stored: bool,
     /// It has them as far as this, or a checkpoint is writing them.
-    stored_to: LogIndex,
+    pub stored_to: LogIndex,
     read_at: Moment,
 }
 
@@ -55,11 +55,15 @@ impl EarlierLog {
     ) -> Vec<TailSegment> {
         let is_saved = std::mem::replace(&mut self.is_saved, true);
         let Some((previous, entries)) = self.held.clone() else { return Vec::new() };
-        let is_applied = state.index >= previous.index + entries.as_slice().len() as u64;
+        let last = previous.index + entries.as_slice().len() as u64;
         if !can_apply {
             (self.held, self.may_be_stored) = (None, true);
+            // It must never wait for an entry that nobody is writing.
+            if previous.index <= state.index.max(self.stored_to) {
+                self.stored_to = last;
+            }
         }
-        match is_saved || is_applied {
+        match is_saved || state.index >= last {
             true => Vec::new(),
             false => earlier_segments(replica, previous, entries.as_slice()),
         }

@@ -79,6 +79,10 @@ impl Replica {
         self.note_recorded(env);
         let stopped = self.stopped.as_mut().expect("it is log-only");
         stopped.log_only = stopped.log_only.map(|it| it.refilled(applied));
+        if stopped.reason == StopReason::Behind {
+            // A read of its earlier log may be waiting behind scrubs. What that finds is passed over.
+            stopped.reading_for.retain(|&id| id != self.id);
+        }
         // It reads in a later turn, once it has been counted among those that share the memory.
         let read_at = env.now + Duration::from_micros(1);
         (stopped.reason, stopped.replay) =

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
-use flotilla_multiraft::StopReason::{Damaged, Malformed, Replaying};
+use flotilla_multiraft::StopReason::{Behind, Damaged, Malformed, Replaying};
 use flotilla_multiraft::{HighWater, Host, ShardReport};
 use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Shape, Sim, Trap, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
@@ -1149,5 +1149,86 @@ fn a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept() {
         fill_the_tail(sim);
         restart_and_recover_alone(sim, last);
         assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// It runs again before the checkpoint that took those entries out of its memory is written.
+#[test]
+fn nor_does_one_during_a_slow_checkpoint() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, last] = cast(sim, ROOM);
+        let slow = hold_up_a_follower(sim, last);
+        fall_behind_and_skip(sim, last, third);
+        sim.stop_replica(last, ROOM, Damaged);
+        let slow_checkpoints = sim.inject(Fault::SlowCheckpoints(last, secs(400)));
+        fill_the_tail(sim);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        let others = sim.nodes().into_iter().filter(|&node| node != last);
+        let losses: Vec<_> = others.map(|node| sim.inject(Fault::Wipe(node))).collect();
+        losses.iter().chain([&slow, &slow_checkpoints]).for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(500));
+        sim.recover_shards();
+        sim.run_for(secs(1));
+        sim.heal_all();
+        sim.run_for(secs(10));
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// That read waits behind scrubs.
+#[test]
+fn a_replay_does_not_wait_for_a_read_of_what_came_before_the_rebase() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, _] = cast(sim, ROOM);
+        let (last, slow) = become_log_only(sim, "in a sound batch");
+        let slow_reads = sim.inject(Fault::SlowReads(last, secs(300)));
+        let death = sim.inject(Fault::Kill(last));
+        sim.heal(&death);
+        sim.run_for(secs(3));
+        fill_the_tail(sim);
+        [slow_reads, slow, Fault::Kill(third)].iter().for_each(|fault| sim.heal(fault));
+        assert!(sim.run_until(ms(10), secs(20), |sim| report(sim, last).stopped.is_none()));
+        // The read ends long after the replay.
+        sim.run_for(secs(300));
+        assert_eq!(sim.peek_log(last, ROOM).unwrap(), ["before", "in its tail"]);
+    });
+}
+
+/// The tail that it was replaying fails a read after its next rebase, and so is given up.
+#[test]
+fn a_rescue_does_not_wait_for_entries_that_went_with_a_damaged_tail() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let [_, third, _] = cast(sim, ROOM);
+        let (last, slow) = become_log_only(sim, "in a sound batch");
+        sim.run_for(secs(1));
+        let text = "in the bad block".repeat(12);
+        append(sim, ROOM, &text);
+        fill_the_tail(sim);
+        sim.damage_block(last, text.as_bytes(), false);
+        let slow_reads = sim.inject(Fault::SlowReads(last, secs(300)));
+        [&slow, &Fault::Kill(third)].iter().for_each(|fault| sim.heal(fault));
+        assert!(
+            sim.run_until(ms(10), secs(20), |sim| report(sim, last).stopped == Some(Replaying))
+        );
+        sim.run_for(secs(5));
+        assert_eq!(report(sim, last).stopped, Some(Replaying));
+        sim.inject(slow.clone());
+        sim.stop_replica(last, ROOM, Damaged);
+        fall_behind_and_skip(sim, last, third_beside(sim, last));
+        sim.heal(&slow_reads);
+        sim.run_for(secs(310));
+        // It reads its state again only in a term whose leader has promised no snapshot.
+        let (leader, term) = (sim.leader(ROOM).unwrap(), report(sim, last).term);
+        let death = sim.inject(Fault::Kill(leader));
+        sim.heal(&death);
+        assert!(sim.run_until(ms(1) / 10, secs(20), |sim| report(sim, last).term > term));
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        let others = sim.nodes().into_iter().filter(|&node| node != last);
+        others.for_each(|node| _ = sim.inject(Fault::Wipe(node)));
+        sim.heal_all();
+        sim.run_for(secs(10));
+        assert_eq!(report(sim, last).stopped, Some(Behind));
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["before", "in its tail"]);
     });
 }
