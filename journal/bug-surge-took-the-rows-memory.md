@@ -40,6 +40,14 @@ It was the only full run. One at 18,000 was stopped after three minutes, since i
 The rows did not get back what the surge took: all else stayed about 60 MiB higher while the load ran. The engine's caches grew with the data, but only after the rows had shrunk.
 The first client was refused 52,553 times. Its p99 was 56 ms over the hour and 10 s in its worst ten seconds, and its longest stall was 2.4 s. Its report does not say when, and it shared a core with the second client.
 
+## The same hour in a cgroup
+
+At `648c088`, with the same load and surge. Each node had a cgroup of 800 MiB, from which it derived its `memory`, and ext4 on a drive in memory, whose page cache counted towards that limit.
+No node was killed or took over 662 MiB. No answer was wrong, none of 5,000 writes that were read back was lost, and the longest stall was 2.5 s. The rows went from 236 MiB to about 130, as before.
+
+The surge cost 2.5 million refusals, which had ended 10 s after it did. **But 85,621 more came between 2,850 and 2,880 s,** and none before or after.
+The nodes had their cores to themselves, but the rest of the machine was overloaded throughout, and the kernel's threads for those drives were not pinned. The cause was not traced, and the run was not repeated.
+
 ## Three surges
 
 The same nodes and load, for six minutes, with 80,000 more writes/s for 25 s at 110, 190 and 270 s. These are the ranges over the three nodes, in MiB.
