@@ -81,3 +81,9 @@ With a fifth of both followers' frames lost, it depends on how long frames take.
 | Without it | 0 | 0 | 0 | 1 |
 
 `followers_on_lossy_links_replace_a_hung_leader_that_is_cut_from_one_of_them` has the cut and 200 ms, and is expected to fail.
+
+## A deposed leader on a crawling link
+
+This is open, and no fix was tried. In seed 6619342197 the leader's links drop to 2 KiB/s, with seven entries that only it has. The other two begin an election, and one of them restarts before its vote arrives.
+The old leader has the longest log and stands again. Its request takes over a second to cross, the others ask for its entries in vain, and nobody leads within the 5 s.
+The seed failed in the same way before [the fetch was asked for again](bug-last-moment-image-outvoted-a-write.md#the-fetch-is-asked-for-again).

@@ -37,3 +37,9 @@ fn a_leader_with_slow_checkpoints_and_a_distant_follower_is_replaced() {
 fn a_leader_whose_narrow_link_is_full_of_large_writes_and_whose_disk_flickers_is_replaced() {
     run_seed(Seed(1_437_728_396), Detail::Nothing);
 }
+
+#[test]
+#[known_issue("A deposed leader on a crawling link can delay the next election", sometimes)]
+fn two_sound_voters_elect_a_leader_though_the_last_one_holds_more_behind_a_crawling_link() {
+    run_seed(Seed(6_619_342_197), Detail::Nothing);
+}
