@@ -171,7 +171,7 @@ Such a search was run again once replicas fetched on strained disks and in any t
 No other check failed in about 2,000 seeds and 43,000 fetches: 25,000 a term ahead with no entry of that term, 2,900 a term behind, 1,300 in compaction debt, 700 on a stalled disk and 1,100 with two changes of membership.
 With the commit index left out it failed 4 times in 1,400 fetches. But it did not catch a replica that replaced entries in a later term, so that rule was checked in two more ways. Neither is kept in the repository.
 
-- An exhaustive model, in which any beginning of any leader's log may be fetched or appended at any time, with any sound commit index. With three voters, and three terms and logs of three entries or four terms and logs of two, nothing broke in 3.7 million states. It has no crashes that lose data, and no changes of membership. Replacing an entry in a later term commits a wrong one there.
+- An exhaustive model, in which any beginning of any leader's log may be fetched or appended at any time, with any sound commit index. With three voters, and three terms and logs of three entries or four terms and logs of two, nothing broke in 3.7 million states, nor in 55 million with four and five voters, three terms and logs of two. It has no crashes that lose data, and no changes of membership. Replacing an entry in a later term commits a wrong one there.
 - Random schedules of real replicas, three to five of them, with joint configurations, late and repeated messages, loans of unsynced entries and crashes before a sync. Nothing broke in 197,000 runs and 510,000 fetches, 17,800 of them a term behind and 64,000 a term ahead with no entry of that term. They caught both that replacement and a missing commit index.
 
 The commit index is safe to take since Raft takes it only as far as the last entry that was lent. Up to there the two logs are the same, and the lender names its index while it holds those entries.
