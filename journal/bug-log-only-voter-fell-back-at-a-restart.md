@@ -57,6 +57,9 @@ A review found three faults in that, each mended with its test:
 It also ran 1,800 seeds that were bent towards rebases, slow reads, restarts and lost disks. Voters took 91,051 entries from their earlier logs, 37,783 of them from the engine, and each equalled
 what a running replica had applied at that index. The faults for log-only voters passed on real processes, as did four of them with each start choosing between this version and the one before.
 
+A second review found that the first of those mends missed a voter that had restarted, with part of the entries in its engine and the rest in its WAL. It could not tell that the two parts met, so it did not wait
+for the checkpoint that was writing the second, and a rescue lost that. It now waits once its state has reached that part (`a_restarted_voter_waits_for_that_checkpoint_too`).
+
 ## What stays open
 
 - **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter

@@ -4,6 +4,8 @@
 //! The WAL has them until the next checkpoint, which stores what is left of them before the tail.
 //! Whatever lies there is committed, so a voter that finds the entry after its state may apply it.
 
+use std::ops::Range;
+
 use flotilla_shard::{SlotRange, TailSegment};
 use flotilla_types::Moment;
 
@@ -25,7 +27,9 @@ pub struct EarlierLog {
     /// The engine may have the entry that follows its state.
     pub may_be_stored: bool,
     /// It has them as far as this, or a checkpoint is writing them.
-    pub stored_to: LogIndex,
+    stored_to: LogIndex,
+    /// So too for the entry after any of these. After a restart, nothing says how far the engine has those before.
+    stored_after: Range<LogIndex>,
     read_at: Moment,
 }
 
@@ -46,6 +50,15 @@ impl EarlierLog {
         EarlierLog { may_be_stored: true, ..self }
     }
 
+    /// What lay before a tail goes with it, so a rescue must not wait for that.
+    pub fn forget_stored(&mut self) {
+        (self.stored_to, self.stored_after) = Default::default();
+    }
+
+    fn is_next_stored(&self, state: LogIndex) -> bool {
+        state < self.stored_to || self.stored_after.contains(&state)
+    }
+
     /// For a checkpoint that saves the state as of `state`.
     pub fn take_segments(
         &mut self,
@@ -61,6 +74,8 @@ impl EarlierLog {
             // It must never wait for an entry that nobody is writing.
             if previous.index <= state.index.max(self.stored_to) {
                 self.stored_to = last;
+            } else if !is_saved {
+                self.stored_after = previous.index..last;
             }
         }
         match is_saved || state.index >= last {
@@ -124,7 +139,9 @@ impl Replica {
         } else {
             // A read that has failed has made it give up its gap, and is not tried again.
             let is_being_written = stopped.takes_gap()
-                && stopped.log_only.is_some_and(|it| it.state.index < stopped.earlier.stored_to);
+                && stopped
+                    .log_only
+                    .is_some_and(|it| stopped.earlier.is_next_stored(it.state.index));
             stopped.earlier.may_be_stored = is_being_written;
             stopped.earlier.read_at = env.now + READ_AGAIN_AFTER;
         }

@@ -1232,3 +1232,28 @@ fn a_rescue_does_not_wait_for_entries_that_went_with_a_damaged_tail() {
         assert_eq!(sim.read_log(ROOM), ["before", "in its tail"]);
     });
 }
+
+/// After a restart the engine has the first of them, and the WAL the rest.
+#[test]
+fn a_restarted_voter_waits_for_that_checkpoint_too() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, slow_reads) = leave_a_voter_replaying(sim);
+        rebase_it_again(sim, last);
+        let death = sim.inject(Fault::Kill(last));
+        sim.heal(&death);
+        sim.run_for(secs(3));
+        sim.stop_replica(last, ROOM, Damaged);
+        let slow_checkpoints = sim.inject(Fault::SlowCheckpoints(last, secs(1000)));
+        fill_the_tail(sim);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        let others = sim.nodes().into_iter().filter(|&node| node != last);
+        let losses: Vec<_> = others.map(|node| sim.inject(Fault::Wipe(node))).collect();
+        losses.iter().chain([&slow_reads, &slow_checkpoints]).for_each(|fault| sim.heal(fault));
+        sim.run_for(secs(1100));
+        sim.recover_shards();
+        sim.run_for(secs(1));
+        sim.heal_all();
+        sim.run_for(secs(10));
+        assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "before", "in memory"]);
+    });
+}
