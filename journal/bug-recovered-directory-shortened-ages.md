@@ -66,6 +66,9 @@ Three nodes kept a map in which the last lost node was active, under the same ve
 
 **Cost.** A recovered map's version has 14 digits or more, and takes about four more bytes in a beat. No format changed.
 
+**What failed.** At first the date was taken after the map had been read. A run that was suspended between the two then leapt past a whole later recovery, and put its old map back: the epoch fell from 20 to 1.
+Now the date comes first (`max_ages::a_suspended_recovery_does_not_put_its_old_map_over_a_later_one`). By reading, that can still happen if both runs read the map before either has leapt, and the slower has the later date.
+
 **What is left.** The second recovery knows nothing of the first but the date, so a wrong clock defeats this. What the nodes then do was only read, not run.
 Test: `a_second_leap_from_the_same_map_passes_the_first_whatever_the_clocks_say`.
 

@@ -1,20 +1,22 @@
 //! Maximum ages that are set by a prefix or a name.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_client::Client;
-use flotilla_control::stored_map;
+use flotilla_control::{Recovery, stored_map};
 use flotilla_disk::RealDisk;
 use flotilla_known_issue::known_issue;
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
-use flotilla_types::{MaxAgeRule, NodeId, ShardId};
+use flotilla_types::{Epoch, MaxAgeRule, NodeId, ShardId};
 use futures::future::join_all;
+use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::backup::roles;
 use crate::greedy::endpoint;
@@ -315,6 +317,36 @@ async fn a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise() {
     assert!(shown.starts_with("10years"), "{shown}");
     cluster.run(&format!("put {room} key value")).await.text();
     assert!(cluster.run(&format!("read {room} messages")).await.text().contains("kept"));
+}
+
+/// The first has read the map, and is suspended while it waits for a node that does not answer.
+#[tokio::test]
+async fn a_suspended_recovery_does_not_put_its_old_map_over_a_later_one() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(5, 8).await;
+    let [a, b, survivor, silent, _] = roles(&cluster);
+    cluster.kill([a, b]);
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    let (dialer, addrs, mut first) = (cluster.dialer(), [cluster.addr(survivor)], None);
+    eventually("it has a plan", async || {
+        let lost = [a, b].map(|it| NodeId(it as u32 + 1));
+        first = Recovery::plan(&dialer, &addrs, lost.into()).await.ok();
+        first.as_ref().is_some_and(|it| it.rescues.iter().any(|it| it.shard == ShardId::DIRECTORY))
+    })
+    .await;
+    cluster.signal(silent, Signal::STOP);
+    let first = first.unwrap();
+    let mut first = pin!(first.carry_out(Epoch(0), Duration::from_secs(2)));
+    let has_ended = timeout(Duration::from_millis(300), &mut first).await.is_ok();
+    cluster.signal(silent, Signal::CONT);
+
+    let second = format!("{recover} --epoch 20");
+    eventually("it is recovered", async || cluster.run(&second).await.status == Some(0)).await;
+    sleep(Duration::from_secs(1)).await;
+    if !has_ended {
+        first.await.ok();
+    }
+    assert!(map_of(&cluster, survivor).epoch() >= Epoch(20));
 }
 
 #[tokio::test]
