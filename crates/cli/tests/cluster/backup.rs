@@ -577,6 +577,8 @@ async fn a_rule_from_before_that_restore_stays_and_expires_nothing_that_the_back
     // Nodes look for rules to mend each second.
     sleep(Duration::from_secs(4)).await;
     assert_eq!(map().max_ages().rules, founded.max_ages().rules);
+    // Nor does a later list bring the short rule to that shard, whether or not it is taken.
+    new.run("max-age --prefix other/ 1day --timeout 2s").await;
     new.run(&format!("put {room} key value")).await.text();
     assert!(new.run(&format!("read {room} messages")).await.text().contains("kept"));
 }
