@@ -16,6 +16,7 @@ type Verdict struct {
 	Violations []string
 
 	longest time.Duration
+	late    int // The violations in which the answer did come.
 }
 
 func (v *Verdict) add(promise check.Promise, format string, args ...any) {
@@ -25,6 +26,11 @@ func (v *Verdict) add(promise check.Promise, format string, args ...any) {
 // OnlyStalled reports whether every violation is one of time.
 func (v *Verdict) OnlyStalled() bool {
 	return !slices.ContainsFunc(v.Violations, func(text string) bool { return !strings.HasPrefix(text, string(check.Resumes)+":") })
+}
+
+// OnlyWaited reports whether every violation is an answer that came late, but within limit.
+func (v *Verdict) OnlyWaited(limit time.Duration) bool {
+	return v.late == len(v.Violations) && (v.late == 0 || v.longest <= limit)
 }
 
 // An outage is a time in which no answer is owed. Errors in it must name one of the addresses.
@@ -72,6 +78,7 @@ func (v *Verdict) checkWait(r *room, who string, wait time.Duration) {
 		return
 	}
 	if v.longest = max(v.longest, wait); wait > check.ResumeWithin {
+		v.late++
 		v.add(check.Resumes, "%s: %s waited %v", r.name, who, wait.Round(time.Millisecond))
 	}
 }

@@ -42,3 +42,25 @@ func TestTheJudgeSeesEachBrokenPromise(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitExcusesOnlyAnswersThatCameWithinIt(t *testing.T) {
+	start, record := time.Unix(1, 0), answer{ok, 10, "r0", 0}
+	for name, story := range map[string]struct {
+		took             time.Duration
+		outcome          outcome
+		isBulky, excused bool
+	}{
+		"in time":            {time.Second, ok, false, true},
+		"late":               {7 * time.Second, ok, false, true},
+		"too late":           {10 * time.Second, ok, false, false},
+		"a failed call":      {7 * time.Second, unknown, false, false},
+		"a failed large one": {7 * time.Second, unknown, true, false},
+	} {
+		got, verdict := record, Verdict{}
+		got.outcome = story.outcome
+		r := &room{calls: []call{{"r0", start, start.Add(story.took), got}}, isBulky: story.isBulky}
+		if verdict.judge(r, []answer{record}, outage{}); verdict.OnlyWaited(9*time.Second) != story.excused {
+			t.Errorf("%s: excused is not %v, with %q", name, story.excused, verdict.Violations)
+		}
+	}
+}

@@ -25,10 +25,13 @@ type clientRun struct {
 	parallel   int
 	scenarios  []shipped.Scenario
 	knownIssue knownIssue
+	// If set, the mark is for this client alone, and for answers that come within this time.
+	marked string
+	upTo   time.Duration
 
 	mu      sync.Mutex
 	failed  int
-	isWrong bool // Some violation was more than a stall.
+	isWrong bool // Some violation was more than a mark may excuse.
 	errs    []error
 }
 
@@ -80,6 +83,8 @@ func parseClientRun(args []string) (*clientRun, error) {
 	flags.Func("driver", "NAME=COMMAND: a library's driver; may be repeated", add(false))
 	flags.Func("command-line", "NAME=BINARY: the command line", add(true))
 	r.knownIssue.addFlags(flags)
+	flags.StringVar(&r.marked, "in", "", "the known issue excuses only the client with this name")
+	flags.DurationVar(&r.upTo, "up-to", 0, "the known issue excuses no longer wait than this, and no call that fails")
 	flags.Parse(args)
 
 	names := splitList(*only)
@@ -117,6 +122,13 @@ func (r *clientRun) run(ctx context.Context) error {
 	return errStalled
 }
 
+func (r *clientRun) mayExcuse(verdict shipped.Verdict) bool {
+	if r.marked != "" && verdict.Client != r.marked {
+		return len(verdict.Violations) == 0
+	}
+	return verdict.OnlyStalled() && (r.upTo == 0 || verdict.OnlyWaited(r.upTo))
+}
+
 // play keeps the nodes' data in the sandbox's memory, since the disk is not what is judged.
 func (r *clientRun) play(scenario shipped.Scenario) {
 	dir := filepath.Join("/dev/shm", scenario.Name)
@@ -133,7 +145,7 @@ func (r *clientRun) play(scenario shipped.Scenario) {
 	defer r.mu.Unlock()
 	fmt.Print(row, "\n", details)
 	for _, verdict := range verdicts {
-		r.isWrong = r.isWrong || !verdict.OnlyStalled()
+		r.isWrong = r.isWrong || !r.mayExcuse(verdict)
 	}
 	if err != nil {
 		r.errs = append(r.errs, fmt.Errorf("%s: %w", scenario.Name, err))
