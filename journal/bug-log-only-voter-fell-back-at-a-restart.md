@@ -65,6 +65,11 @@ for the checkpoint that was writing the second, and a rescue lost that. It now w
 - **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter
   mostly hears of the commit before its rebase, but not from a later leader that has forgotten that entry's term.
   The test is `recover::a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed`.
+- **A failed read of the earlier log** is not tried again before a restart or a rebase. So a rescue goes on without those entries, though the sector could be read again two minutes before.
+  The test is `recover::a_log_only_voter_tries_again_to_read_back_what_it_had`.
+- **That read may fail late,** once a snapshot has come and the replay has begun. The voter cannot tell it from a read of its tail, so it takes the tail for damaged, and gives it up when its leader promises another snapshot.
+  A rescue before that one comes loses what followed the first. This came with storing the entries apart, and takes a bad block on this disk and the loss of both others.
+  The test is `recover::a_late_failure_of_that_read_does_not_cost_it_its_tail`. A fix would have each read say what it was for.
 
 ## Trials
 

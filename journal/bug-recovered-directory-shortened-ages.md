@@ -47,6 +47,8 @@ Dropping every rule at a recovery would fill disks. These were weighed only on p
 **Tests.** `max_ages::a_shard_that_holds_back_a_raise_expires_nothing_meanwhile`, and `a_new_leader_does_not_count_the_time_for_which_a_list_may_have_been_held_back`.
 
 **Cost.** In such a shard records, keys and request ids expire later, and writes leave the fast path. That lasts for a second or two, or until the directory is back.
+Nothing caps the ids that pile up on its disks meanwhile, which is a known issue: `max_ages::it_forgets_request_ids_all_the_same`. By reading, they then stay longer by the length of that wait, for up to two hours,
+as after a clock's step forward. No fix was tried. Ids are forgotten by the same time as records, so it would take a second time in each stamp, or refusing writes.
 
 ## The reason for putting off a change was hidden
 
@@ -67,7 +69,8 @@ Three nodes kept a map in which the last lost node was active, under the same ve
 **Cost.** A recovered map's version has 14 digits or more, and takes about four more bytes in a beat. No format changed.
 
 **What failed.** At first the date was taken after the map had been read. A run that was suspended between the two then leapt past a whole later recovery, and put its old map back: the epoch fell from 20 to 1.
-Now the date comes first (`max_ages::a_suspended_recovery_does_not_put_its_old_map_over_a_later_one`). By reading, that can still happen if both runs read the map before either has leapt, and the slower has the later date.
+Now the date comes first (`max_ages::a_suspended_recovery_does_not_put_its_old_map_over_a_later_one`). It still happens if both runs read the map before either has leapt, and the slower has the later date.
+No clock need be wrong for that, and no fix was tried. Test: `max_ages::nor_does_one_that_began_later_but_read_the_same_map`.
 
 **What is left.** The second recovery knows nothing of the first but the date, so a wrong clock defeats this. What the nodes then do was only read, not run.
 Test: `a_second_leap_from_the_same_map_passes_the_first_whatever_the_clocks_say`.

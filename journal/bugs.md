@@ -59,10 +59,8 @@
 - [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
 - [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
 - [A backup paired new rules with logs that it had copied before them](bug-backup-paired-new-rules-with-old-logs.md)
-- [A recovered directory put shorter ages back on every shard](bug-recovered-directory-shortened-ages.md)
 - [A leader that had missed the rules of a restore expired its records (partly open)](bug-restore-ended-under-old-rules.md)
 - [A recovered directory put shorter ages back on every shard (partly open)](bug-recovered-directory-shortened-ages.md)
-- [A leader that had missed the rules of a restore expired its records](bug-restore-ended-under-old-rules.md)
 - [A restore expired records under the backup's rule](bug-restore-aged-records.md)
 - [A delayed change of maximum ages undid a later one](bug-delayed-rule-undid-a-later-one.md)
 - [A rule that was saved was reported as failed](bug-saved-rule-was-reported-as-failed.md)

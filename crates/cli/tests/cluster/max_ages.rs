@@ -11,7 +11,7 @@ use flotilla_known_issue::known_issue;
 use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
-use flotilla_types::{Epoch, MaxAgeRule, NodeId, ShardId};
+use flotilla_types::{Epoch, MaxAgeRule, NodeId, RequestId, ShardId};
 use futures::future::join_all;
 use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -217,10 +217,9 @@ async fn recover_and_raise(cluster: &Cluster, [a, b]: [usize; 2]) -> String {
     recover
 }
 
-/// The shard knows of one raise and the map of another, and the directory is not there to join them.
-#[tokio::test]
-async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
-    let mut cluster = Cluster::stopped(5, "");
+/// The room's shard knows of one raise and the map of another, and the directory is not there to join them.
+async fn hold_back_a_raise(config: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::stopped(5, config);
     cluster.found(5, 40).await;
     let ([a, b, survivor, c, d], map) = (roles(&cluster), map_of(&cluster, 0));
     let holds = |room: &String, node: usize| {
@@ -243,10 +242,33 @@ async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
     cluster.restart(d);
     let has_list = async || map_of(&cluster, d).max_ages() == map_of(&cluster, c).max_ages();
     eventually("the other has it too", has_list).await;
+    (cluster, room)
+}
+
+#[tokio::test]
+async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
+    let (cluster, room) = hold_back_a_raise("").await;
     cluster.run(&format!("append {room} messages kept")).await.text();
     sleep(Duration::from_secs(3)).await;
     cluster.run(&format!("put {room} key value")).await.text();
     assert!(cluster.run(&format!("read {room} messages")).await.text().contains("kept"));
+}
+
+/// An id stays on disk for as long as a retry would be answered.
+#[tokio::test]
+#[known_issue("Request ids pile up while a shard holds back rules")]
+async fn it_forgets_request_ids_all_the_same() {
+    let (cluster, room) = hold_back_a_raise("request_id_window = '1s'").await;
+    let other = format!("put {room} key other");
+    eventually("it takes writes", async || cluster.run(&other).await.status == Some(0)).await;
+    let write = format!("put {room} key value --request-id {}", RequestId::generate());
+    cluster.run(&write).await.text();
+    for _ in 0..8 {
+        sleep(Duration::from_millis(500)).await;
+        cluster.run(&other).await.text();
+    }
+    let retry = cluster.run(&write).await;
+    assert!(retry.stderr.contains("too old"), "it is remembered long after its window");
 }
 
 #[tokio::test]
@@ -347,6 +369,41 @@ async fn a_suspended_recovery_does_not_put_its_old_map_over_a_later_one() {
         first.await.ok();
     }
     assert!(map_of(&cluster, survivor).epoch() >= Epoch(20));
+}
+
+/// Both are suspended so, and the one that began first is the first to go on. On busy cores the
+/// other may not have read the map in time, and then this passes.
+#[tokio::test]
+#[known_issue(
+    "Under a wrong clock, a recovery that forgets an earlier one can undo a raise",
+    sometimes
+)]
+async fn nor_does_one_that_began_later_but_read_the_same_map() {
+    let mut cluster = Cluster::stopped(5, "");
+    cluster.found(5, 8).await;
+    let [a, b, survivor, silent, _] = roles(&cluster);
+    cluster.kill([a, b]);
+    let (dialer, addrs, mut plan) = (cluster.dialer(), [cluster.addr(survivor)], None);
+    eventually("it has a plan", async || {
+        let lost = [a, b].map(|it| NodeId(it as u32 + 1));
+        plan = Recovery::plan(&dialer, &addrs, lost.into()).await.ok();
+        plan.as_ref().is_some_and(|it| it.rescues.iter().any(|it| it.shard == ShardId::DIRECTORY))
+    })
+    .await;
+    cluster.signal(silent, Signal::STOP);
+    let plan = plan.unwrap();
+    let mut first = pin!(plan.carry_out(Epoch(20), Duration::from_secs(20)));
+    let mut second = pin!(plan.carry_out(Epoch(0), Duration::from_secs(2)));
+    timeout(Duration::from_millis(300), &mut first).await.expect_err("it waits");
+    // A leap goes by whole seconds.
+    sleep(Duration::from_secs(1)).await;
+    timeout(Duration::from_millis(300), &mut second).await.expect_err("it waits");
+    cluster.signal(silent, Signal::CONT);
+
+    assert_eq!(first.await.unwrap(), Epoch(20));
+    second.await.ok();
+    let epoch = map_of(&cluster, survivor).epoch();
+    assert!(epoch >= Epoch(20), "the map went back to epoch {epoch}");
 }
 
 #[tokio::test]

@@ -1257,3 +1257,67 @@ fn a_restarted_voter_waits_for_that_checkpoint_too() {
         assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "before", "in memory"]);
     });
 }
+
+/// Returns a voter with a gap. Only its engine has `text`, which it had not applied at its rebase.
+fn store_an_earlier_log(sim: &mut Sim, text: &str) -> (NodeId, [Fault; 2]) {
+    let [_, third, last] = cast(sim, ROOM);
+    let slow_reads = hold_up_a_follower(sim, last);
+    // It fills a block, so that none of the tail lies there.
+    let value = format!("{text}{}", "-".repeat(100_000)).into();
+    let put = Mutation::Put { key: "key".into(), value };
+    let write = sim.new_write(sim.partition_in(ROOM), Vec::new(), vec![put]);
+    sim.call(write).unwrap();
+    sim.run_for(ms(200));
+    let slow_catch_up = fall_behind_and_skip(sim, last, third);
+    fill_the_tail(sim);
+    (last, [slow_reads, slow_catch_up])
+}
+
+/// The sector can be read again long before the rescue.
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_log_only_voter_tries_again_to_read_back_what_it_had() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, [slow_reads, _]) = store_an_earlier_log(sim, "in the bad sector");
+        let death = sim.inject(Fault::Kill(last));
+        sim.heal(&death);
+        sim.damage_block(last, b"in the bad sector", true);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        let others = sim.nodes().into_iter().filter(|&node| node != last);
+        others.for_each(|node| _ = sim.inject(Fault::Wipe(node)));
+        sim.heal(&slow_reads);
+        sim.run_for(secs(320));
+        sim.mend_sectors(last);
+        sim.run_for(secs(120));
+        recover(sim);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+/// That read began before its snapshot came, and ends while it replays. The bad block holds none of the tail.
+/// The check of the WAL fails first, as the rescue gives up the tail.
+#[test]
+#[known_issue("A log-only voter drops the last entries that it had")]
+fn a_late_failure_of_that_read_does_not_cost_it_its_tail() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, [slow_reads, slow_catch_up]) = store_an_earlier_log(sim, "in the bad block");
+        let death = sim.inject(Fault::Kill(last));
+        sim.heal(&death);
+        sim.damage_block(last, b"in the bad block", false);
+        sim.run_for(secs(3));
+        fill_the_tail(sim);
+        let third = third_beside(sim, last);
+        [&slow_reads, &slow_catch_up, &Fault::Kill(third)].iter().for_each(|fault| sim.heal(fault));
+        let is_replaying = |sim: &mut Sim| report(sim, last).stopped == Some(Replaying);
+        assert!(sim.run_until(ms(1) / 20, secs(20), is_replaying));
+        let slow_reads = sim.inject(Fault::SlowReads(last, secs(3000)));
+        sim.inject(slow_catch_up);
+        append(sim, ROOM, "after its snapshot");
+        fill_the_tail(sim);
+        sim.heal(&slow_reads);
+        sim.run_for(secs(320));
+        fill_the_tail(sim);
+        restart_and_recover_alone(sim, last);
+        assert_eq!(sim.read_log(ROOM), ["before", "in its tail", "after its snapshot"]);
+    });
+}
