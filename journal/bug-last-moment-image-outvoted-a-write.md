@@ -96,6 +96,7 @@ The node's budget is the two other bounds of congestion, on what waits for a che
 With 2,000 shards, and a B that was made to keep its entries in memory, a log of 8 MiB took up to 17.7. Now the lanes of a strained node share one checkpoint's worth in a turn, and what waited for a checkpoint stayed under 4.1 MiB.
 Some of those runs still passed the cap once the faults had ended, as one did with no such fetch at all.
 The test is `a_strained_disk_fetches_about_one_checkpoint_in_a_turn_though_every_lane_takes_part`. The rest is asked for again after 300 ms, so several checkpoints' worth may not all be fetched within the 2 s.
+With up to 100 shards and about two checkpoints' worth to fetch, a node in debt lost no write in 42 runs. With no such fetch, 32 of them lost writes.
 A sound node keeps the wider limit of [its appends](bug-log-outgrew-its-cap.md#a-burst-to-many-shards), since a lost write is worse than a log that is over its cap for a time.
 
 ## A replica fetches whatever its term

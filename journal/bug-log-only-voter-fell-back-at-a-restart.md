@@ -59,6 +59,7 @@ what a running replica had applied at that index. The faults for log-only voters
 
 A second review found that the first of those mends missed a voter that had restarted, with part of the entries in its engine and the rest in its WAL. It could not tell that the two parts met, so it did not wait
 for the checkpoint that was writing the second, and a rescue lost that. It now waits once its state has reached that part (`a_restarted_voter_waits_for_that_checkpoint_too`).
+That story was then told with 300 random sequences of restarts, failed reads and slow checkpoints. Each rescue ended and kept every write, where 12 failed without the mend.
 
 ## What stays open
 
@@ -69,7 +70,7 @@ for the checkpoint that was writing the second, and a rescue lost that. It now w
   The test is `recover::a_log_only_voter_tries_again_to_read_back_what_it_had`.
 - **That read may fail late,** once a snapshot has come and the replay has begun. The voter cannot tell it from a read of its tail, so it takes the tail for damaged, and gives it up when its leader promises another snapshot.
   A rescue before that one comes loses what followed the first. This came with storing the entries apart, and takes a bad block on this disk and the loss of both others.
-  The test is `recover::a_late_failure_of_that_read_does_not_cost_it_its_tail`. A fix would have each read say what it was for.
+  The test is `recover::a_late_failure_of_that_read_does_not_cost_it_its_tail`. It passed in a trial in which no failed read marked the tail. A sound fix would have each read say what it was for, and was not tried.
 
 ## Trials
 
