@@ -43,3 +43,39 @@ fn a_leader_whose_narrow_link_is_full_of_large_writes_and_whose_disk_flickers_is
 fn two_sound_voters_elect_a_leader_though_the_last_one_holds_more_behind_a_crawling_link() {
     run_seed(Seed(6_619_342_197), Detail::Nothing);
 }
+
+#[test]
+#[known_issue("A deposed leader on a crawling link can delay the next election", sometimes)]
+fn so_do_two_that_restart_beside_a_follower_that_holds_more_behind_one() {
+    run_seed(Seed(980_002_956), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("Slow disks beside a voter that is half alive delay writes", sometimes)]
+fn two_sound_voters_resume_after_a_restart_though_a_distant_one_stands_first() {
+    run_seed(Seed(884_411_254), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A slow leader that is not replaced holds writes for seconds", sometimes)]
+fn a_leader_whose_narrow_link_carries_small_frames_in_time_holds_no_write() {
+    run_seed(Seed(1_000_024_419), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A slow leader that is not replaced holds writes for seconds", sometimes)]
+fn a_leader_whose_reads_are_slow_but_keep_ending_holds_no_write() {
+    run_seed(Seed(980_003_744), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A large write on narrow links holds up other writes", sometimes)]
+fn a_small_write_does_not_wait_for_a_run_of_large_ones_on_the_only_useful_link() {
+    run_seed(Seed(1_100_026_466), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A log-only leader can miss that its follower has caught up", sometimes)]
+fn a_log_only_leader_hands_over_though_its_followers_acknowledgement_was_lost() {
+    run_seed(Seed(1_100_007_866), Detail::Nothing);
+}
