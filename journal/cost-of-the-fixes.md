@@ -1,6 +1,6 @@
 # What the fixes cost
 
-Each [bug's entry](bugs.md) says what its own fix cost. This is the sum, for `034fd70` against `9b97dd3`.
+Each [bug's entry](bugs.md) says what its own fix cost. This is the sum, for `9020e31d` against `9b97dd3`.
 
 ## Speed
 
@@ -13,17 +13,18 @@ python3 benchmarks/compare/versus.py old/flotilla new/flotilla --cores 0-13 --ra
 
 | Writes/s | Build | CPU for a write, us | p50, ms | p99, ms |
 |---|---|---|---|---|
-| 60,000 | Before | 48.4 (46.8-51.2) | 2.08 (1.98-2.22) | 6.3 (5.4-10.6) |
-| | After | 56.5 (54.2-57.0) | 2.69 (2.37-2.77) | 8.0 (7.1-8.8) |
-| 120,000 | Before | 28.9 (28.7-29.0) | 2.90 (2.77-2.93) | 10.0 (9.4-16.3) |
-| | After | 31.6 (31.5-31.8) | 4.06 (4.05-4.25) | 19.3 (13.5-28.8) |
+| 60,000 | Before | 48.0 (46.7-51.3) | 2.04 (1.98-2.61) | 5.6 (5.2-14.7) |
+| | After | 54.4 (52.8-55.6) | 2.46 (2.30-2.64) | 8.3 (6.7-11.2) |
+| 120,000 | Before | 28.6 (28.4-29.5) | 2.78 (2.75-5.47) | 9.2 (8.8-102) |
+| | After | 30.6 (30.4-31.4) | 3.34 (3.28-3.76) | 11.8 (11.6-13.4) |
 
-So a write takes 17% more CPU at the lower rate and 9% more at the higher, and p50 is 29% and 40% longer. One run at the higher rate missed the
-bench's limit on latency. At `aff84d3` it was 3% and 1% more CPU, with p50 unchanged, and at `4f0c660` 8% and 4%. What was added since has not been traced. Of the cost until then:
+So a write takes 13% more CPU at the lower rate and 7% more at the higher, and p50 is a fifth longer. In its first turn the old build waited for the machine's cores, and missed the
+bench's limit on latency. At `034fd70` it was 17% and 9% more CPU, with p50 29% and 40% longer. Nothing was made faster since, so that shows how far such runs differ.
+At `aff84d3` it was 3% and 1% more CPU, with p50 unchanged, and at `4f0c660` 8% and 4%. What was added after that has not been traced. Of the cost until then:
 the stamp outside the data directory takes 1 us at the lower rate. Most of the rest is on the host's thread, perhaps because nodes
 [no longer keep huge pages](bug-surge-took-the-rows-memory.md). It has not been profiled. Each sync also writes 4 KiB of parity, which a disk with little bandwidth would feel more.
 
-With `--fault pause --fault-at 5 --fault-for 2` at 60,000 writes/s, the longest stall was 1.06 s before (1.04-1.10) and 1.10 s after (1.06-1.22).
+With `--fault pause --fault-at 5 --fault-for 2` at 60,000 writes/s, the longest stall was 1.04 s before (0.93-1.10) and 1.13 s after (1.08-1.18).
 
 ## Formats
 
