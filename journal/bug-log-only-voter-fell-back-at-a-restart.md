@@ -61,6 +61,9 @@ A second review found that the first of those mends missed a voter that had rest
 for the checkpoint that was writing the second, and a rescue lost that. It now waits once its state has reached that part (`a_restarted_voter_waits_for_that_checkpoint_too`).
 That story was then told with 300 random sequences of restarts, failed reads and slow checkpoints. Each rescue ended and kept every write, where 12 failed without the mend.
 
+That read could also fail late, once a snapshot had come and the replay had begun. The voter took it for a read of its tail, and gave the tail up as damaged, so a rescue lost what followed the snapshot.
+Its failure is now an event of its own, at no cost. Test: `recover::a_late_failure_of_that_read_does_not_cost_it_its_tail`.
+
 ## What stays open
 
 - **An entry that is not known to be committed** may have been replaced, so it cannot be applied to a state that the gap will go on from. The voter
@@ -68,9 +71,6 @@ That story was then told with 300 random sequences of restarts, failed reads and
   The test is `recover::a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed`.
 - **A failed read of the earlier log** is not tried again before a restart or a rebase. So a rescue goes on without those entries, though the sector could be read again two minutes before.
   The test is `recover::a_log_only_voter_tries_again_to_read_back_what_it_had`.
-- **That read may fail late,** once a snapshot has come and the replay has begun. The voter cannot tell it from a read of its tail, so it takes the tail for damaged, and gives it up when its leader promises another snapshot.
-  A rescue before that one comes loses what followed the first. This came with storing the entries apart, and takes a bad block on this disk and the loss of both others.
-  The test is `recover::a_late_failure_of_that_read_does_not_cost_it_its_tail`. It passed in a trial in which no failed read marked the tail. A sound fix would have each read say what it was for, and was not tried.
 
 ## Trials
 

@@ -56,6 +56,7 @@
 - [A starved node told followers that they had everything](bug-starved-node-reassured-followers.md)
 - [A leader that was full of connections kept new clients out](bug-a-full-leader-keeps-new-clients-out.md)
 - [Clients go back to a leader on a very lossy link (partly open)](bug-followers-go-back-to-a-lossy-leader.md)
+- [A log-only leader never learnt that its follower had caught up](bug-log-only-leader-missed-an-acknowledgement.md)
 - [Chosen keys stalled every node](bug-chosen-keys-stalled-every-node.md)
 - [A shard that was down expired records under a rule that had been raised](bug-outage-aged-records.md)
 - [A backup paired new rules with logs that it had copied before them](bug-backup-paired-new-rules-with-old-logs.md)

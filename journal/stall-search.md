@@ -101,7 +101,7 @@ Those from 1100000000 on are of [the last long run](../docs/testing.md). None lo
 | 980003744 | Fails | The leader's reads took up to 1.9 s, but some kept ending, so it seemed prompt. It handed over 2 s after the tick that saw the backlog. The shard took writes until then, and the probe waited 2.6 s, where the check allows 2 | A slow leader that is not replaced |
 | 1000024419 | Fails | The leader's link carried 4 KiB/s, in frames that each crossed in under a second, so it was kept. It committed a few entries a second, and the probe waited 2.3 s | The same |
 | 1100006016 | Passes | Three writes of 0.5 to 1 MiB were queued on the leader's link of 2 Mbit/s. It was kept, since another node's link had just been narrower. 12.6 s | A large write on narrow links |
-| 1100007866 | Passes | [A lost acknowledgement](#a-lost-acknowledgement-that-is-never-asked-for-again). No end | A log-only leader can miss that its follower has caught up |
+| 1100007866 | Passes | [A lost acknowledgement](bug-log-only-leader-missed-an-acknowledgement.md). No end | None: it has been mended |
 | 1100021514 | Fails | One disk hung and the leader's data was damaged. Its WAL began at 176, and the third's log ended at 166. No end | A damaged replica beside a dead node |
 | 1100023886 | Fails | Beside a dead node, writes of 1.5 MB in all crossed the only link, of 2 Mbit/s, and the leader stepped down during the largest. 6.6 s | A large write on narrow links |
 | 1100026466 | Fails | One voter's link carried 2 Mbit/s and another's 8 KiB/s, and large writes came faster than that. Entries went on committing, but the probe had no answer after 65 s | The same |
@@ -113,12 +113,3 @@ In these the check is wrong. The first three still fail, since no excuse was add
 | 77310487, 1000004034 | Fail | A group was growing from two voters to three, and one of the two was cut off before the end of the joint step was committed. So it had no majority. `lacks_an_old_voter` is meant for that, but counts a voter that is cut off as present |
 | 1000021247 | Fails | The only voter lost power before any other node had a replica. The check learns the voters from running replicas and the map, so it saw a majority among nodes that the map had only planned |
 | 77310135 | Fails | [A rebase was judged twice](simulator.md#a-rebase-that-was-judged-twice), when a copy of its disk was restored. That has been mended, and the seed passes |
-
-## A lost acknowledgement that is never asked for again
-
-This is open. In seed 1100007866 a leader's disk hung, and a log-only voter won with the longest log. It sent entries 645 to 650 from its WAL to the third, whose acknowledgement was lost as their link was reset.
-The leader began again from 645, but its WAL had let go of the batch where that scan must start. So it turned to its tail, and `send_tail` reads that from after the follower's commit index. That was 645, where the tail ended.
-It found nothing and sent nothing, at every try, and so never learnt that the follower had its whole log and could take over.
-
-A trial had `send_tail` also send an empty append after the follower's commit index, if that is beyond what it has acknowledged. The shard then had a new leader within 0.3 s, and the seed passed.
-It was tried on that seed alone, and has not been merged.

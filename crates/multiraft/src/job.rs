@@ -122,6 +122,7 @@ pub(crate) enum Finished {
     CatchUp(NodeId, u64, CatchUpReadDone),
     FailedFetch(ShardId, Slot),
     FailedTail(ShardId, ReplicaId),
+    FailedEarlierLog(ShardId),
     /// Only its replica was waiting for it, and that is now stopped.
     Failed,
 }
@@ -221,9 +222,12 @@ impl Job {
                 Ok(step) => (Finished::Reread(shard, slot, Some(step)), None),
                 Err(error) => (Finished::Reread(shard, slot, None), Some((Some(shard), error))),
             },
-            Work::Tail { shard, to, replica, after, wanted_bytes, view, .. } => {
+            Work::Tail { shard, to, replica, after, wanted_bytes, view, kind } => {
                 match read_tail(replica, after, wanted_bytes, &*view) {
                     Ok(found) => (Finished::Tail(shard, to, found), None),
+                    Err(error) if kind == JobKind::Scrub => {
+                        (Finished::FailedEarlierLog(shard), Some((Some(shard), error)))
+                    }
                     Err(error) => (Finished::FailedTail(shard, to), Some((Some(shard), error))),
                 }
             }

@@ -1295,9 +1295,7 @@ fn a_log_only_voter_tries_again_to_read_back_what_it_had() {
 }
 
 /// That read began before its snapshot came, and ends while it replays. The bad block holds none of the tail.
-/// The check of the WAL fails first, as the rescue gives up the tail.
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
 fn a_late_failure_of_that_read_does_not_cost_it_its_tail() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, [slow_reads, slow_catch_up]) = store_an_earlier_log(sim, "in the bad block");

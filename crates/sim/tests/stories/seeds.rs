@@ -75,7 +75,6 @@ fn a_small_write_does_not_wait_for_a_run_of_large_ones_on_the_only_useful_link()
 }
 
 #[test]
-#[known_issue("A log-only leader can miss that its follower has caught up", sometimes)]
 fn a_log_only_leader_hands_over_though_its_followers_acknowledgement_was_lost() {
     run_seed(Seed(1_100_007_866), Detail::Nothing);
 }
