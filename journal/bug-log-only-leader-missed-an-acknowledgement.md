@@ -8,6 +8,9 @@ It found nothing and sent nothing, at every try, and so never learnt that the fo
 
 **Fix.** If the follower has committed more than it has acknowledged, `send_tail` also sends an empty append after that entry, which the follower answers as any other. The shard then had a new leader within 0.3 s.
 
+A review found that a follower whose replica is absent would answer each such append, and be sent another at once, without end. So none goes to a follower that is paused
+(`a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent`).
+
 **Test.** `seeds::a_log_only_leader_hands_over_though_its_followers_acknowledgement_was_lost`, which is that seed.
 
 **Cost.** One small message in that case. No format changed.

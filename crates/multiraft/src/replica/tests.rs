@@ -15,6 +15,7 @@ use crate::entries::EntryId;
 use crate::env::{Env, Review};
 use crate::format::LANES;
 use crate::format::frame::{LiveHeader, SnapshotHeader};
+use crate::format::log_only::LogOnly;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
 use crate::format::run::{Entry, EntryKind};
@@ -24,7 +25,7 @@ use crate::outbox::Outbox;
 use crate::peers::Peers;
 use crate::{
     Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Report, Request,
-    Ticket,
+    StopReason, Ticket,
 };
 
 fn empty_host() -> Host {
@@ -508,4 +509,30 @@ fn a_refusal_from_an_earlier_term_still_says_what_is_committed() {
     let body = Body::Voted { ballot: Ballot::Trial, granted: false, commit };
     voter.handle(Event::Message(Message { from: other, to, term, body }, Channel::Live), env, out);
     assert_eq!(voter.consensus.commit(), previous.index.next());
+}
+
+/// It answers each append that it is absent, so the two would keep every such exchange going.
+#[test]
+fn a_log_only_leader_does_not_keep_asking_a_follower_that_is_absent() {
+    let (host, gone, out) = (empty_host(), NodeId(2), &mut Outbox::default());
+    let peers = distant(gone);
+    let env = &Env { peers: &peers, ..host.env() };
+    let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
+    let [to, from] = [0, 1].map(|member| it.membership.members[member].id);
+    let (base, message) = (it.consensus.last(), |body| Message { from, to, term: Term(2), body });
+    it.stop_as(LogOnly::new(StopReason::Damaged, base, Slot(0)));
+    it.consensus.campaign();
+    for ballot in [Ballot::Trial, Ballot::Election] {
+        it.consensus.step(message(Body::Voted { ballot, granted: true, commit: base }));
+    }
+    it.track_leadership(env, out);
+    it.consensus.step(message(Body::Pong { commit: base.index }));
+    assert!(it.role.leads() && it.consensus.follower(from).commit == base.index);
+
+    let is_asked = |_| {
+        let out = &mut Outbox::default();
+        it.handle(Event::Message(message(Body::Absent), Channel::Live), env, out);
+        out.messages.contains_key(&gone)
+    };
+    assert_eq!([1, 2, 3].map(is_asked)[1..], [false, false]);
 }
