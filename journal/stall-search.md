@@ -105,11 +105,14 @@ Those from 1100000000 on are of [the last long run](../docs/testing.md). None lo
 | 1100021514 | Fails | One disk hung and the leader's data was damaged. Its WAL began at 176, and the third's log ended at 166. No end | A damaged replica beside a dead node |
 | 1100023886 | Fails | Beside a dead node, writes of 1.5 MB in all crossed the only link, of 2 Mbit/s, and the leader stepped down during the largest. 6.6 s | A large write on narrow links |
 | 1100026466 | Fails | One voter's link carried 2 Mbit/s and another's 8 KiB/s, and large writes came faster than that. Entries went on committing, but the probe had no answer after 65 s | The same |
+| 1100045093 | Passes | A voter asked for pre-votes just as its links fell to 1 KiB/s. Its repeated requests kept arriving, and the other two made way for it. Its request for a vote took 3.3 s to cross. 6.5 s | A deposed leader on a crawling link |
+| 1100045698 | Passes | The leader restarted. A witness at 512 bytes a second went on receiving its old process's frames, and so kept it from the third for 4.1 s. 6.4 s | A witness on a crawling link |
+| 1100051855 | Passes | In an ordeal, the leader's link carried 1 KiB/s and overflowed, so that entries and acknowledgements were dropped. Another fault came and went, and each time the simulator let the queue through at once, so the leader seemed prompt | A slow leader that is not replaced |
 
-In these the check is wrong. The first three still fail, since no excuse was added to it.
+In these the check is wrong. The first four still fail, since no excuse was added to it.
 
 | Seed | Before | Why |
 |---|---|---|
 | 77310487, 1000004034 | Fail | A group was growing from two voters to three, and one of the two was cut off before the end of the joint step was committed. So it had no majority. `lacks_an_old_voter` is meant for that, but counts a voter that is cut off as present |
-| 1000021247 | Fails | The only voter lost power before any other node had a replica. The check learns the voters from running replicas and the map, so it saw a majority among nodes that the map had only planned |
+| 1000021247, 1100052557 | Fail | The only voter lost power, or ran out of space, before any other node had a replica. The check learns the voters from running replicas and the map, so it saw a majority among nodes that the map had only planned |
 | 77310135 | Fails | [A rebase was judged twice](simulator.md#a-rebase-that-was-judged-twice), when a copy of its disk was restored. That has been mended, and the seed passes |

@@ -78,3 +78,21 @@ fn a_small_write_does_not_wait_for_a_run_of_large_ones_on_the_only_useful_link()
 fn a_log_only_leader_hands_over_though_its_followers_acknowledgement_was_lost() {
     run_seed(Seed(1_100_007_866), Detail::Nothing);
 }
+
+#[test]
+#[known_issue("A deposed leader on a crawling link can delay the next election", sometimes)]
+fn two_sound_voters_do_not_wait_for_a_candidate_behind_a_crawling_link() {
+    run_seed(Seed(1_100_045_093), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A witness on a crawling link can keep out a node that has restarted", sometimes)]
+fn a_node_that_restarts_is_admitted_though_a_witness_still_hears_its_old_process() {
+    run_seed(Seed(1_100_045_698), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A slow leader that is not replaced holds writes for seconds", sometimes)]
+fn a_leader_whose_link_carries_little_but_beats_is_replaced() {
+    run_seed(Seed(1_100_051_855), Detail::Nothing);
+}
