@@ -90,8 +90,8 @@ The seed failed in the same way before [the fetch was asked for again](bug-last-
 
 ## Seeds that failed in the last runs
 
-Each was replayed on `9020e31d`, and on `648c088` ("Before"). A time is from the last fault to the answer of a probe, and was found by letting the run go on.
-Those from 1100000000 on are of [the last long run](../docs/testing.md). None lost a write or gave a wrong answer. A seed that passes before takes another course there, long before its stall.
+Each was replayed on `9020e31d`, and on `648c088` ("Before"). A time is from the last fault to the answer of a probe, and was found by letting the run go on. "No end" means none within a minute more, while the faults lasted.
+Those from 1100000000 on are of [the last long run](../docs/testing.md). None lost a write or gave a wrong answer. A seed that passes before may only have taken another course there, so that does not show its cause to be new.
 
 | Seed | Before | Cause | [Known issue](../README.md#known-issues) |
 |---|---|---|---|
@@ -108,6 +108,7 @@ Those from 1100000000 on are of [the last long run](../docs/testing.md). None lo
 | 1100045093 | Passes | A voter asked for pre-votes just as its links fell to 1 KiB/s. Its repeated requests kept arriving, and the other two made way for it. Its request for a vote took 3.3 s to cross. 6.5 s | A deposed leader on a crawling link |
 | 1100045698 | Passes | The leader restarted. A witness at 512 bytes a second went on receiving its old process's frames, and so kept it from the third for 4.1 s. 6.4 s | A witness on a crawling link |
 | 1100051855 | Passes | In an ordeal, the leader's link carried 1 KiB/s and overflowed, so that entries and acknowledgements were dropped. Another fault came and went, and each time the simulator let the queue through at once, so the leader seemed prompt | A slow leader that is not replaced |
+| 1100062034 | Passes | One node lost power and the leader's data was damaged. The third became log-only with its state at entry 18, and the leader's WAL no longer reached back to there. No end | A damaged replica beside a dead node |
 
 In these the check is wrong. The first four still fail, since no excuse was added to it.
 
