@@ -80,6 +80,7 @@ known-stalls: build faults-tool
 	$(run) -nodes 30 -shards 4000 -rate 15000 -only kill-all,power-loss-all -known-issue "A restart of every node uses most of the 5 s"
 	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "Writes have resumed late for no known reason"
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
+	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored surge::
 
 # What no other check draws, and `make test` cannot afford: see docs/testing.md. The last needs root.
 long-checks: build faults-tool

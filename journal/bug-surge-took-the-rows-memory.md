@@ -63,3 +63,9 @@ The same nodes and load, for six minutes, with 80,000 more writes/s for 25 s at 
 So it is not the data's growth that takes the rows' memory. Both runs end with 133 MiB of rows, which is about what they are left when the rest peaks at three quarters of `memory`,
 the point from which freed pages go back at once. Over half of what the surges added went back at rest, and the third added nothing. That points to pages that the allocator keeps
 while the load goes on, and not to a leak. It was one run with no heap profile, so a small leak is not ruled out.
+
+## What stays open
+
+At `9020e31d` the short run, at 52,000 writes/s on one idle core a node, refused nothing before its surge and 13,196 requests between 40 and 130 s after it. The rows had gone from 210 MiB to about 150,
+and no node took over 658 MiB. That the smaller cache caused those refusals is inferred, and no further fix was tried.
+`surge::a_load_that_was_served_before_a_surge_is_served_after_it` is that run, and is marked. Its rate suits the cores on which it was made. It has been run once, on a machine that had other work, and failed as expected.

@@ -25,7 +25,7 @@
 - [Deletes used up a full cluster's reserve, and then no delete worked](bug-deletes-used-up-the-reserve.md)
 - [A cluster that was filling up refused the deletes that would free it](bug-filling-cluster-refused-deletes.md)
 - [A returning node applied an entry of every shard in one turn, and ran out of memory](bug-returning-node-applied-too-much.md)
-- [What a surge had freed was taken from the row cache for good](bug-surge-took-the-rows-memory.md)
+- [What a surge had freed was taken from the row cache for good (partly open)](bug-surge-took-the-rows-memory.md)
 - [A stalled snapshot or a slow backup stopped compaction, and then all writes](bug-old-view-stopped-compaction.md)
 - [After one bad block of marks, other shards' trimmed records never left the disk](bug-bad-block-kept-trimmed-records.md)
 - [One unreadable sector in a root kept the node from starting](bug-unreadable-root-kept-a-node-down.md)

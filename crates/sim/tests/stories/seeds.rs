@@ -96,3 +96,15 @@ fn a_node_that_restarts_is_admitted_though_a_witness_still_hears_its_old_process
 fn a_leader_whose_link_carries_little_but_beats_is_replaced() {
     run_seed(Seed(1_100_051_855), Detail::Nothing);
 }
+
+#[test]
+#[known_issue("A large write on narrow links holds up other writes", sometimes)]
+fn writes_resume_beside_a_hung_disk_though_the_only_other_link_is_narrow() {
+    run_seed(Seed(1_200_012_794), Detail::Nothing);
+}
+
+#[test]
+#[known_issue("A leader with slow checkpoints can be replaced late", sometimes)]
+fn a_leader_with_slow_checkpoints_and_a_link_that_flaps_is_replaced() {
+    run_seed(Seed(1_200_022_906), Detail::Nothing);
+}
