@@ -7,10 +7,10 @@
 
 // By path, since the node keeps these modules private.
 #[allow(dead_code, reason = "the rest of the node uses it")]
-#[path = "../../crates/node/src/link/frame.rs"]
+#[path = "../../crates/node/src/transport/frame.rs"]
 mod frame;
 #[allow(dead_code, reason = "the rest of the node uses it")]
-#[path = "../../crates/node/src/link/handshake.rs"]
+#[path = "../../crates/node/src/transport/handshake.rs"]
 mod handshake;
 
 use std::time::Duration;

@@ -19,8 +19,8 @@ use crate::format::multi_append::{
 use crate::format::record::{Record, Vote, for_each_record};
 use crate::format::run::{EntryKind, Run};
 use crate::format::{LANES, sections};
-use crate::membership::{MemberRole, Membership};
-use crate::numbers::Term;
+use crate::replica::raft::membership::{MemberRole, Membership};
+use crate::replica::raft::numbers::Term;
 use crate::{Channel, Frame};
 
 /// A replica's number, which is unique within its group and never used again.
@@ -321,7 +321,7 @@ fn change(serial: Serial, record: Record) -> Option<Change> {
     })
 }
 
-fn entry_id(id: crate::entries::EntryId) -> EntryId {
+fn entry_id(id: crate::replica::raft::entries::EntryId) -> EntryId {
     EntryId { term: id.term.0, index: id.index.0 }
 }
 

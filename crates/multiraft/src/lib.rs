@@ -19,60 +19,36 @@
 
 pub mod admission;
 mod api;
-mod balance;
 mod catch_up;
-mod checkpoint;
-mod config;
-mod consensus;
-mod entries;
-mod env;
 mod format;
-mod health;
 mod host;
 pub mod inspect;
-mod job;
-mod lane;
-mod links;
-mod membership;
-mod multi_append;
-mod numbers;
-mod outbox;
-mod peers;
-mod pool;
-mod pressure;
-mod ration;
-mod recovery;
-mod refill;
 mod replica;
-mod report;
-mod retention;
-mod salvage;
-mod stoppable;
-mod syncs;
-mod throttle;
-mod unsafe_recovery;
+mod storage;
+mod supervisor;
+mod worker;
 
+pub use api::config::Config;
+pub use api::report::{
+    CatchUpReport, Condition, Counters, Kept, LoanReport, PeerReport, Pledge, Report, ShardReport,
+};
 pub use api::{
     Channel, Cores, Frame, Identity, Input, LARGE_FRAME_BYTES, MAX_FRAME_BYTES, MalformedCommand,
     OneCore, Operation, Output, Release, Reply, Request, StopReason, Ticket,
 };
-pub use balance::{Capacity, LeaderChanges, Reason};
-pub use config::Config;
 pub use flotilla_shard::MaxAgeHistory;
 pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;
-pub use job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
-pub use membership::Membership;
-pub use pressure::{Pressure, Storage};
-pub use recovery::{Recovery, RecoveryError};
-pub use report::{
-    CatchUpReport, Condition, Counters, Kept, LoanReport, PeerReport, Pledge, Report, ShardReport,
-};
-pub use salvage::{SalvageError, salvage};
-pub use stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};
-pub use unsafe_recovery::{HighWater, Remains, Remnant, Survivor};
+pub use replica::raft::membership::Membership;
+pub use storage::job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
+pub use storage::recovery::{Recovery, RecoveryError};
+pub use storage::salvage::{SalvageError, salvage};
+pub use storage::unsafe_recovery::{HighWater, Remains, Remnant, Survivor};
+pub use supervisor::balance::{Capacity, LeaderChanges, Reason};
+pub use supervisor::pressure::{Pressure, Storage};
+pub use supervisor::stoppable::{NotStoppable, RoundNo, Shortfall, StoppableVerdict};
 
 /// The hasher's seed is fixed so that iteration order, and with it a simulation, repeats exactly.
 type Map<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

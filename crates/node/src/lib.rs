@@ -11,33 +11,16 @@
 //! A write is acknowledged only by the host, which counts this node's copy only when the log
 //! thread reports its sync. Start reading at `node`, and then `host`.
 
-mod allocator;
-mod chronicle;
-mod clock;
+mod api;
 mod config;
-mod connection;
-mod data_dir;
-mod encoded_replies;
-mod engine;
-mod failure;
-mod front;
-mod host;
-mod http;
-mod latency;
-mod limits;
-mod link;
-mod listener;
-mod local;
-mod machine;
-mod metrics;
-mod node;
-mod outside_stamp;
-mod process;
-mod rebirth;
-mod runtime;
-mod security;
-mod workers;
+mod driver;
+mod lifecycle;
+mod os;
+mod server;
+mod subscribe;
+mod telemetry;
+mod transport;
 
 pub use config::{Config, ConfigError};
-pub use node::{Options, run};
-pub use process::raise_file_limit;
+pub use lifecycle::{Options, run};
+pub use os::process::raise_file_limit;

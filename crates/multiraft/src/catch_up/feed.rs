@@ -19,9 +19,9 @@ use super::stream::Stream;
 use super::{Kind, Need, Notice, Scanned, Source};
 use crate::format::frame::{SnapshotHeader, Urgency, Want};
 use crate::format::lane_of;
-use crate::lane::Lane;
-use crate::membership::ReplicaId;
 use crate::replica::Event;
+use crate::replica::raft::membership::ReplicaId;
+use crate::worker::lane::Lane;
 use crate::{Config, Map};
 
 /// A snapshot sent in full is normally installed by the receiver's next commit.

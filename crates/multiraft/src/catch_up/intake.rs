@@ -13,11 +13,11 @@ use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{Moment, NodeId};
 
 use super::budget::{Budget, Strain};
+use crate::api::report::CatchUpReport;
 use crate::format::frame::{
     Grant, SNAPSHOT_BEGIN, SNAPSHOT_CHUNK, SNAPSHOT_END, SnapshotHeader, Urgency, Want,
 };
-use crate::peers::Peers;
-use crate::report::CatchUpReport;
+use crate::supervisor::peers::Peers;
 use crate::{Config, Identity, Map};
 
 const GRANT_INTERVAL: Duration = Duration::from_millis(10);
@@ -328,10 +328,10 @@ mod tests {
     use flotilla_types::{Life, ShardId};
 
     use super::*;
-    use crate::entries::EntryId;
     use crate::format::frame::LiveHeader;
-    use crate::membership::Membership;
-    use crate::numbers::{LogIndex, Term};
+    use crate::replica::raft::entries::EntryId;
+    use crate::replica::raft::membership::Membership;
+    use crate::replica::raft::numbers::{LogIndex, Term};
 
     /// What a strained node grants a sender that uses all its credit, in two seconds.
     fn granted_bytes(urgency: Urgency) -> u64 {

@@ -30,7 +30,7 @@ pub use self::io_urgency::{Clients, IoUrgency};
 pub use self::read::{CatchUpRead, CatchUpReadDone};
 pub use self::scan::Scanned;
 use crate::format::frame::Urgency;
-use crate::numbers::LogIndex;
+use crate::replica::raft::numbers::LogIndex;
 
 /// What one follower of one group lacks.
 #[derive(Clone, Copy, Debug)]

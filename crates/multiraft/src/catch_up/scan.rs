@@ -15,8 +15,8 @@ use flotilla_wal::{ReadError, Reader, footprint};
 use crate::format::frame::Urgency;
 use crate::format::record::{Record, for_each_record};
 use crate::format::run::{Run, RunBuilder};
-use crate::membership::ReplicaId;
-use crate::numbers::LogIndex;
+use crate::replica::raft::membership::ReplicaId;
+use crate::replica::raft::numbers::LogIndex;
 use crate::{JobError, Map};
 
 /// About ten small entries.
@@ -276,7 +276,7 @@ mod tests {
     use crate::format::put_section;
     use crate::format::record::RecordWriter;
     use crate::format::run::{Entry, EntryKind};
-    use crate::numbers::Term;
+    use crate::replica::raft::numbers::Term;
 
     const BATCHES: u64 = 100;
 

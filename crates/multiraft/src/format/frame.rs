@@ -20,11 +20,11 @@ use flotilla_types::{Moment, ShardId, WallTime};
 
 use super::counter;
 use super::multi_append::Number;
-use crate::balance::Capacity;
-use crate::entries::EntryId;
-use crate::health::Health;
-use crate::membership::{Membership, ReplicaId};
-use crate::numbers::{LogIndex, Term};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::{Membership, ReplicaId};
+use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::supervisor::balance::Capacity;
+use crate::supervisor::health::Health;
 
 /// Section tags of a snapshot: its header, any number of chunks, then an empty end.
 pub const SNAPSHOT_BEGIN: u8 = 0x80;

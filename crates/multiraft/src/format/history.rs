@@ -11,7 +11,7 @@ use flotilla_types::BatchNo;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
 use super::counter;
-use crate::entries::{Entries, EntryId, MAX_MARKS, Mark};
+use crate::replica::raft::entries::{Entries, EntryId, MAX_MARKS, Mark};
 
 const MISFIT: Malformed = Malformed("a replica's history does not fit its log");
 
@@ -58,9 +58,9 @@ pub fn decode(input: &mut Decoder, entries: &mut Entries) -> Result<(), Malforme
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::entries::LogSpan;
     use crate::format::run::{Entry, EntryKind};
-    use crate::numbers::{LogIndex, Term};
+    use crate::replica::raft::entries::LogSpan;
+    use crate::replica::raft::numbers::{LogIndex, Term};
 
     /// Entries from 2 on with these terms, each in a checkpoint of its own.
     fn log(terms: &[u64], applied: usize) -> Entries {

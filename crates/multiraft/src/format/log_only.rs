@@ -13,9 +13,9 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use super::message::decode_stop_reason;
 use super::run::{Entry, Run};
 use crate::StopReason;
-use crate::entries::EntryId;
-use crate::membership::ReplicaId;
-use crate::numbers::{LogIndex, Term};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::ReplicaId;
+use crate::replica::raft::numbers::{LogIndex, Term};
 
 const EARLIER_SEGMENT_BYTES: usize = 64 << 10;
 

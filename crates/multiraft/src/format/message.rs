@@ -12,9 +12,9 @@ use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{NodeId, ShardId};
 
 use super::run::{Entry, Run};
-use crate::entries::EntryId;
-use crate::membership::{Membership, ReplicaId};
-use crate::numbers::{LogIndex, Term};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::{Membership, ReplicaId};
+use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::{Shortfall, StopReason};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

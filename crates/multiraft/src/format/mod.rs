@@ -16,8 +16,8 @@ pub mod run;
 use flotilla_types::ShardId;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
-use crate::entries::EntryId;
-use crate::numbers::{LogIndex, Term};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::numbers::{LogIndex, Term};
 
 /// Part of the formats: every node must put a shard in the same lane.
 pub const LANES: usize = 16;

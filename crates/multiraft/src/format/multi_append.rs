@@ -15,9 +15,9 @@ use flotilla_types::{NodeId, ShardId};
 
 use super::message::{Body, Message, check_terms};
 use super::run::Run;
-use crate::entries::EntryId;
-use crate::membership::ReplicaId;
-use crate::numbers::{LogIndex, Term};
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::membership::ReplicaId;
+use crate::replica::raft::numbers::{LogIndex, Term};
 
 /// On either channel.
 pub const APPENDS: u8 = 0x90;

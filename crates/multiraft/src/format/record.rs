@@ -36,10 +36,10 @@ use super::log_only::{Doubt, LogOnly, decode_doubts, encode_doubts};
 use super::run::Run;
 use super::{LANES, counter, history, sections};
 use crate::StopReason;
-use crate::entries::{Entries, EntryId};
-use crate::membership::{Membership, ReplicaId};
-use crate::numbers::{LogIndex, Term};
-use crate::retention::Lenders;
+use crate::replica::raft::entries::{Entries, EntryId};
+use crate::replica::raft::membership::{Membership, ReplicaId};
+use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::supervisor::retention::Lenders;
 
 pub const TESTIMONY: u8 = 0x80;
 pub const CHECKPOINTED: u8 = 0x81;

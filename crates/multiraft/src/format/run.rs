@@ -8,8 +8,8 @@
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 
-use crate::membership::Membership;
-use crate::numbers::Term;
+use crate::replica::raft::membership::Membership;
+use crate::replica::raft::numbers::Term;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry<'a> {

@@ -8,9 +8,9 @@ use flotilla_types::{Moment, NodeId, ShardId};
 
 use super::Host;
 use crate::format::lane_of;
-use crate::health::Health;
-use crate::pressure::of_majority;
 use crate::replica::Event;
+use crate::supervisor::health::Health;
+use crate::supervisor::pressure::of_majority;
 
 /// A tick is a visit, so a node with very many leaders has each tick less often.
 const ROUTINE_TICKS_PER_S: u64 = 1000;

@@ -4,9 +4,9 @@ use flotilla_shard::{Damage, EngineError};
 
 use super::Host;
 use crate::ReadFailure;
-use crate::lane::Lane;
-use crate::refill::Refill;
 use crate::replica::Event;
+use crate::supervisor::refill::Refill;
+use crate::worker::lane::Lane;
 
 /// A disk with this many bad blocks, or one for each so many replicas if that is more, has others
 /// that are yet to be found. Refilling the whole node gets rid of those too.

@@ -8,13 +8,13 @@ use std::time::Duration;
 use flotilla_types::{Moment, NodeId};
 
 use super::Host;
-use crate::balance::Capacity;
 use crate::catch_up::Strain;
-use crate::env::Review;
 use crate::format::frame::Beat;
-use crate::health::Health;
-use crate::lane::Lane;
-use crate::peers::Progress;
+use crate::supervisor::balance::Capacity;
+use crate::supervisor::health::Health;
+use crate::supervisor::peers::Progress;
+use crate::worker::env::Review;
+use crate::worker::lane::Lane;
 
 /// How long a review takes if nothing waits for it, at most. And if the node is strained throughout.
 const SPREAD_OVER: Duration = Duration::from_secs(3);

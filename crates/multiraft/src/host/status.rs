@@ -8,15 +8,15 @@ use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
 use flotilla_types::{MaxAgeRules, NodeId, Query, ShardId};
 
 use super::Host;
-use crate::balance::Capacity;
+use crate::api::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 use crate::catch_up::{Clients, IoUrgency};
 use crate::format::frame::Want;
 use crate::format::{LANES, lane_of};
-use crate::lane::Lane;
-use crate::peers::{Peer, Progress};
-use crate::refill::Refill;
-use crate::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
-use crate::stoppable::RoundNo;
+use crate::supervisor::balance::Capacity;
+use crate::supervisor::peers::{Peer, Progress};
+use crate::supervisor::refill::Refill;
+use crate::supervisor::stoppable::RoundNo;
+use crate::worker::lane::Lane;
 
 impl Host {
     pub const REPORT_PARTS: usize = LANES;

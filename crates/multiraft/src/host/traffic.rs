@@ -2,8 +2,8 @@
 
 use flotilla_types::Moment;
 
+use crate::api::report::Counters;
 use crate::catch_up::Strain;
-use crate::report::Counters;
 
 /// Beyond this share of its cores, a node's threads begin to wait for each other.
 const FULL_CPU_SHARE: f64 = 0.8;

@@ -9,11 +9,11 @@ use flotilla_types::{BatchNo, Moment, Now};
 use super::Host;
 use super::capacity::CapacityMeter;
 use super::traffic::Traffic;
-use crate::checkpoint::Demand;
-use crate::health::Health;
-use crate::pressure::{Pressure, Storage, THROTTLED};
-use crate::ration::Ration;
-use crate::report::Counters;
+use crate::api::report::Counters;
+use crate::supervisor::checkpoint::Demand;
+use crate::supervisor::health::Health;
+use crate::supervisor::pressure::{Pressure, Storage, THROTTLED};
+use crate::worker::ration::Ration;
 
 /// How long a node counts as ailing after the last sign of it.
 const AILING_TIME: Duration = Duration::from_millis(2500);

@@ -11,18 +11,18 @@ use flotilla_types::{BatchNo, Error, ShardId};
 use smallvec::SmallVec;
 
 use super::Replica;
-use super::doubts::Doubts;
+use super::log_only::doubts::Doubts;
 use crate::StopReason;
-use crate::balance::Reason;
-use crate::consensus::Consensus;
-use crate::entries::{Entries, EntryId};
-use crate::env::Env;
 use crate::format::frame::SnapshotHeader;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::{Image, ImageRef, RecordWriter, Saved, Vote};
-use crate::membership::{Membership, ReplicaId};
-use crate::numbers::{LogIndex, Term};
-use crate::outbox::{Outbox, Route};
+use crate::replica::raft::Consensus;
+use crate::replica::raft::entries::{Entries, EntryId};
+use crate::replica::raft::membership::{Membership, ReplicaId};
+use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::supervisor::balance::Reason;
+use crate::worker::env::Env;
+use crate::worker::outbox::{Outbox, Route};
 
 /// What a replica has handed to the shared log.
 pub struct Durability {

@@ -14,9 +14,9 @@ use flotilla_shard::{Command, MaxAgeHistory};
 use flotilla_types::{MaxAgeRules, ShardId};
 
 use super::Replica;
-use super::leadership::{Leadership, TICK_GRID};
-use crate::env::Env;
-use crate::outbox::Outbox;
+use super::replication::leadership::{Leadership, TICK_GRID};
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
 
 /// The lists that a node's leaders propose come to about one checkpoint in this time.
 const TIME_FOR_A_CHECKPOINT: Duration = Duration::from_secs(4);

@@ -5,11 +5,11 @@
 
 use super::Replica;
 use super::election::Election;
-use super::leadership::Leadership;
-use crate::balance::Reason;
-use crate::consensus::Standing;
-use crate::env::Env;
-use crate::outbox::Outbox;
+use super::replication::leadership::Leadership;
+use crate::replica::raft::Standing;
+use crate::supervisor::balance::Reason;
+use crate::worker::env::Env;
+use crate::worker::outbox::Outbox;
 
 pub enum Role {
     /// Its leader's node is up, so it needs no timer.

@@ -8,21 +8,21 @@ use flotilla_types::{
     BatchNo, ClusterId, Epoch, Life, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
 };
 
-use super::fast_path::Sent;
-use super::rescue::RESCUE_TERMS;
+use super::repair::rescue::RESCUE_TERMS;
+use super::replication::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
-use crate::entries::EntryId;
-use crate::env::{Env, Review};
 use crate::format::LANES;
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::log_only::LogOnly;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::multi_append::Address;
 use crate::format::run::{Entry, EntryKind};
-use crate::health::Health;
-use crate::numbers::{LogIndex, Term};
-use crate::outbox::Outbox;
-use crate::peers::Peers;
+use crate::replica::raft::entries::EntryId;
+use crate::replica::raft::numbers::{LogIndex, Term};
+use crate::supervisor::health::Health;
+use crate::supervisor::peers::Peers;
+use crate::worker::env::{Env, Review};
+use crate::worker::outbox::Outbox;
 use crate::{
     Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Report, Request,
     StopReason, Ticket,

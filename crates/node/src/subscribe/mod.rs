@@ -1,0 +1,6 @@
+//! Delivers committed changes to the clients that follow them.
+
+pub mod confirm;
+mod follow;
+pub mod relay;
+pub mod tail;
