@@ -26,9 +26,9 @@ use xxhash_rust::xxh3::Xxh3;
 use crate::pace::Meter;
 use crate::{Error, Progress, for_each_shard};
 
-pub(crate) const FORMAT: u8 = 4;
-/// It is read too: only its chunks differ, and they say how.
-pub(crate) const EARLIER_FORMAT: u8 = 3;
+pub(crate) const FORMAT: u8 = 5;
+/// Every format from this one on is read: only their chunks differ, and they say how.
+pub(crate) const OLDEST_FORMAT: u8 = 3;
 const MANIFEST: &str = "manifest";
 
 #[derive(Debug)]
@@ -110,7 +110,7 @@ impl Manifest {
         match read_checked(&RealDisk::new(directory)?, MANIFEST) {
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(damaged()),
             found => match found?.ok_or(Error::Incomplete)?.split_first().ok_or_else(damaged)? {
-                (&(FORMAT | EARLIER_FORMAT), fields) => {
+                (&(OLDEST_FORMAT..=FORMAT), fields) => {
                     Manifest::decode(&mut Decoder(fields)).map_err(|_| damaged())
                 }
                 (&format, _) => Err(Error::Format(format)),

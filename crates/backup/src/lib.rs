@@ -21,7 +21,7 @@ use flotilla_types::{ShardId, Token};
 use futures::stream::{self, StreamExt, TryStreamExt};
 pub use import::restore;
 
-use crate::archive::{EARLIER_FORMAT, FORMAT};
+use crate::archive::{FORMAT, OLDEST_FORMAT};
 
 pub struct Settings<'a> {
     /// Any nodes of the cluster.
@@ -67,7 +67,7 @@ pub enum Error {
     #[error("the backup is damaged: {0}")]
     Damaged(String),
     #[error(
-        "the backup has format {0}, and this version reads only format {EARLIER_FORMAT} or {FORMAT}. \
+        "the backup has format {0}, and this version reads only formats {OLDEST_FORMAT} to {FORMAT}. \
          Nothing was changed: restore it with the version of Flotilla that wrote it"
     )]
     Format(u8),

@@ -18,9 +18,9 @@ use flotilla_types::{Item, LogPage, Query, Record};
 
 use crate::harness::{Cluster, eventually, flotilla};
 
-/// Made by `make fixtures`.
-const NEWEST_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v4");
-const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3");
+/// Released builds made these, so they are never made again.
+const FIXTURES_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v4");
+const FIXTURES_3: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v3");
 const OLD_FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v");
 const OLD_FORMATS: [u8; 2] = [1, 2];
 const FIXTURE_ADDR: &str = "127.70.76.1:13000";
@@ -56,12 +56,12 @@ fn copy(from: &str, to: &Path) {
 
 #[tokio::test]
 async fn a_data_directory_of_format_3_is_opened_and_read() {
-    is_opened_and_read(FIXTURES).await;
+    is_opened_and_read(FIXTURES_3).await;
 }
 
 #[tokio::test]
 async fn a_data_directory_of_format_4_is_opened_and_read() {
-    is_opened_and_read(NEWEST_FIXTURES).await;
+    is_opened_and_read(FIXTURES_4).await;
 }
 
 async fn is_opened_and_read(fixtures: &str) {
@@ -82,14 +82,14 @@ async fn is_opened_and_read(fixtures: &str) {
     holds_the_fixtures_data(&addr).await;
     // Or an earlier version would take what is written from now on for damage.
     let identity = read_checked(&RealDisk::new(&directory).unwrap(), "identity").unwrap().unwrap();
-    assert_eq!(identity[..4], 4u32.to_le_bytes());
+    assert_eq!(identity[..4], 5u32.to_le_bytes());
 }
 
 #[tokio::test]
 async fn a_backup_of_format_3_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
-    cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
+    cluster.run(&format!("restore {FIXTURES_3}/backup")).await.text();
     holds_the_fixtures_data(&cluster.addr(0)).await;
 }
 
@@ -97,7 +97,7 @@ async fn a_backup_of_format_3_is_restored() {
 async fn a_backup_of_format_4_is_restored() {
     let mut cluster = Cluster::stopped(1, "");
     cluster.found(1, 2).await;
-    cluster.run(&format!("restore {NEWEST_FIXTURES}/backup")).await.text();
+    cluster.run(&format!("restore {FIXTURES_4}/backup")).await.text();
     holds_the_fixtures_data(&cluster.addr(0)).await;
 }
 
@@ -119,7 +119,8 @@ async fn a_directory_of_an_earlier_format_is_refused_and_left_untouched() {
         for identity in ["identity", "identity.condemned"] {
             fs::rename(directory.join("identity"), directory.join(identity)).unwrap();
             let before = survey(&directory);
-            let complaint = format!("it has format {format}, and this version reads only format 3");
+            let complaint =
+                format!("it has format {format}, and this version reads only formats 3 to 5");
             cluster.try_node(0, 0).await.fails(1, &complaint);
             assert!(before == survey(&directory), "the directory was touched");
         }
@@ -130,7 +131,7 @@ async fn a_directory_of_an_earlier_format_is_refused_and_left_untouched() {
 async fn a_directory_whose_state_is_rocksdbs_is_refused_and_left_untouched() {
     let cluster = Cluster::stopped(1, "");
     let directory = cluster.data_dir(0);
-    copy(&format!("{FIXTURES}/node"), &directory);
+    copy(&format!("{FIXTURES_3}/node"), &directory);
     fs::remove_dir_all(directory.join("state")).unwrap();
     copy(&format!("{OLD_FIXTURES}2/node/state"), &directory);
     // Each of these would otherwise begin a new life.
@@ -153,11 +154,11 @@ async fn a_backup_of_an_earlier_format_is_refused_and_left_untouched() {
         let refused = cluster.run(&format!("restore {}", backup.display())).await;
         refused.fails(
             1,
-            &format!("the backup has format {format}, and this version reads only format 3"),
+            &format!("the backup has format {format}, and this version reads only formats 3 to 5"),
         );
         assert!(before == survey(&backup), "the backup was touched");
     }
-    cluster.run(&format!("restore {FIXTURES}/backup")).await.text();
+    cluster.run(&format!("restore {FIXTURES_3}/backup")).await.text();
 }
 
 #[tokio::test]
@@ -169,10 +170,13 @@ async fn a_directory_of_a_later_format_is_refused_and_left_untouched() {
     let disk = RealDisk::new(cluster.data_dir(0)).unwrap();
     let identity = read_checked(&disk, "identity").unwrap().unwrap();
     // All that a later version has to keep is the number at the front.
-    write_atomic(&disk, "identity", b"\x05\0\0\0anything").unwrap();
+    write_atomic(&disk, "identity", b"\x06\0\0\0anything").unwrap();
 
     let before = survey(disk.root());
-    cluster.try_node(0, 0).await.fails(1, "it has format 5, and this version reads only format 3");
+    cluster
+        .try_node(0, 0)
+        .await
+        .fails(1, "it has format 6, and this version reads only formats 3 to 5");
     assert!(before == survey(disk.root()), "the directory was touched");
 
     write_atomic(&disk, "identity", &identity).unwrap();

@@ -310,6 +310,6 @@ mod tests {
 
         let lanes = (0..20).map(|shard| lane_of(ShardId(shard)) as u8).collect();
         let hex = [live, bulk, lanes].map(|bytes| format!("{:x}\n", Bytes::from(bytes))).concat();
-        expect_test::expect_file!["../../tests/fixtures/v3/frames.hex"].assert_eq(&hex);
+        expect_test::expect_file!["../../tests/fixtures/v5/frames.hex"].assert_eq(&hex);
     }
 }

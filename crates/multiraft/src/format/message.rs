@@ -477,6 +477,6 @@ mod tests {
             assert_eq!(decoded, Ok((ShardId(7), message)));
             hex += &format!("{bytes:x}\n");
         }
-        expect_test::expect_file!["../../tests/fixtures/v3/messages.hex"].assert_eq(&hex);
+        expect_test::expect_file!["../../tests/fixtures/v5/messages.hex"].assert_eq(&hex);
     }
 }

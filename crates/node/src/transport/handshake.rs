@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 /// Neither HTTP/2 nor TLS starts with its first byte, so one port can serve them all.
 pub const MAGIC: &[u8; 8] = b"FLOTILLA";
-const VERSION: u16 = 4;
+const VERSION: u16 = 5;
 const PREFIX_BYTES: usize = MAGIC.len() + 2;
 const GREETING_BYTES: usize = PREFIX_BYTES + 45;
 const CONFIRMED: u8 = 1;
@@ -224,7 +224,7 @@ mod tests {
         let greeting = bytes::Bytes::from(HELLO.encode());
         let frame = super::super::frame::header(&[]);
         let hex = format!("{greeting:x}\n{frame:x}\n");
-        expect_test::expect_file!["../../tests/fixtures/v3/link.hex"].assert_eq(&hex);
+        expect_test::expect_file!["../../tests/fixtures/v5/link.hex"].assert_eq(&hex);
     }
 
     #[tokio::test]

@@ -51,8 +51,13 @@ fn commands_and_chunks_keep_their_bytes() {
     let rule = MaxAgeRule { prefix: "ro".into(), log: Some(LOG), max_age: Duration::from_secs(60) };
     commands.push(Command::set_max_ages(&MaxAgeRules { version: 4, rules: vec![rule] }));
     commands.iter().for_each(|command| _ = replica.propose(command.clone()));
-    expect_file!["../fixtures/v4/chunks.hex"]
+    expect_file!["../fixtures/v5/chunks.hex"]
         .assert_eq(&hex(&chunks(replica.shard.snapshot(&replica.view), 80)));
+
+    assert_eq!(
+        include_str!("../fixtures/v5/chunks.hex"),
+        include_str!("../fixtures/v4/chunks.hex")
+    );
 
     // An old log must lead to the very state that it led to, or replicas would differ.
     let mut old = Replica::in_memory();
@@ -73,7 +78,8 @@ fn commands_and_chunks_keep_their_bytes() {
     commands.extend(steps.map(|step| Command::restore(7, step)));
     let stamped: Vec<_> =
         commands.into_iter().map(|it| it.stamp(stamp(Duration::from_secs(5), START))).collect();
-    expect_file!["../fixtures/v4/commands.hex"].assert_eq(&hex(&stamped));
+    expect_file!["../fixtures/v5/commands.hex"].assert_eq(&hex(&stamped));
+    assert_eq!(hex(&stamped), include_str!("../fixtures/v4/commands.hex"));
     let old: Vec<_> = stamped.iter().map(of_format_3).collect();
     assert_eq!(hex(&old), include_str!("../fixtures/v3/commands.hex"));
 }
