@@ -74,11 +74,11 @@ test-faults: build faults-tool drivers
 # The runs for known issues that need too many minutes or cores for `make test`. Most need the cores to be busy.
 known-stalls: run := target/release/faults run -seed 1 -sometimes
 known-stalls: build faults-tool
-	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "A catch-up beside a busy disk may last as long as the load"
-	$(run) -nodes 3 -shards 40000 -memory '2 GiB' -bulky -rooms 256 -rate 50000 -only pause-as-another-returns -known-issue "A large node that has just returned is slow to stand in"
-	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only slow-applier -known-issue "Slow reads beside a dead node delay writes"
-	$(run) -nodes 30 -shards 4000 -rate 15000 -only kill-all,power-loss-all -known-issue "A restart of every node uses most of the 5 s"
-	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "Writes have resumed late for no known reason"
+	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -heals-late -known-issue "slow-replay"
+	$(run) -nodes 3 -shards 40000 -memory '2 GiB' -bulky -rooms 256 -rate 50000 -only pause-as-another-returns -known-issue "large-node-returns"
+	$(run) -nodes 3 -shards 400 -rooms 256 -rate 40000 -only slow-applier -known-issue "slow-reads-beside-dead"
+	$(run) -nodes 30 -shards 4000 -rate 15000 -only kill-all,power-loss-all -known-issue "restart-of-all"
+	$(run) -nodes 3 -shards 400 -rate 40000 -only power-loss-all,rolling-restart,crawling-link -known-issue "unexplained-delays"
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored max_ages::
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored surge::
 

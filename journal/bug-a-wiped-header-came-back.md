@@ -13,4 +13,4 @@ expects the batch of the segment's first intact group, so nothing can be missing
 **Test.** `a_torn_write_where_the_slots_would_be_is_no_damage_though_wiping_it_has_failed`.
 
 **A salvage stumbled on it too,** if the segment before was gone. It went on from the batch that the header named, and so passed over the copy behind it.
-It now takes no number from a torn write in a slot. Test: `nor_does_it_hide_the_copy_behind_it_from_a_salvage`.
+It now takes no number from a torn write in a slot. Test: `a_torn_write_where_the_slots_would_be_hides_no_copy_from_a_salvage`.

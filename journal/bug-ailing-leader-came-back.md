@@ -38,7 +38,7 @@ With slow checkpoints on every node and too much load, a shard changed its leade
 At first a candidate asked again of any voter. One that had been handed a shard and cut off was still a candidate when its old leader came back as an image from its last moment.
 The guard against such an image is in the pre-vote, so the image voted, and a write that only the third held was lost in 13 runs of 20.
 A candidate now asks again only of a voter that has been up since before it stood, to which the copy is no more than a late original.
-The test is `clones::nor_does_it_when_the_other_follower_has_stood_since_before_the_write`.
+The test is `clones::an_image_outvotes_no_write_when_the_other_follower_has_stood_since_before_the_write`.
 A late handover that Raft ignored counted as standing anew, which would have let such a voter be asked. Only a unit test has shown that:
 `a_late_handover_does_not_make_a_candidate_ask_a_voter_that_came_up_after_it_stood`.
 

@@ -26,10 +26,10 @@ carried on. Syncing the stamp once did not do, since a power cut can garble both
 
 **The first start after a copy was an exception,** and lost the data as before if a folder was old just then. The node holds the same bytes as one restored from a copy
 that was taken file by file while it ran, and that one was to start unaided. No node can tell the two apart, so one of them must give way. Going on cannot be undone and waiting
-can, so now both wait: `mishaps::nor_does_one_with_an_old_log_just_after_every_directory_was_copied`.
+can, so now both wait: `mishaps::one_boot_with_an_old_log_just_after_every_directory_was_copied_loses_nothing`.
 
 That costs a step when several nodes are restored from such copies: the operator must delete `identity` on each that waits, before `recover`.
 `copies_whose_folders_are_of_different_moments_are_recovered` now does so. One such node is still refilled unaided, and a whole copy of a stopped node or of a snapshot never waits.
-`rsync` can mix two moments too, by skipping a file that was last written in the second of its copy. That made one run in fifteen of `disks::nor_does_a_disk_restored_by_rsync` wait
-in vain for a link. It now accepts a node that waits instead, and `nor_does_one_whose_restore_skipped_the_stamp` always has one. The fault `restore-all` deletes `identity` on such a node.
+`rsync` can mix two moments too, by skipping a file that was last written in the second of its copy. That made one run in fifteen of `disks::a_disk_restored_by_rsync_makes_no_majority_with_a_stale_one` wait
+in vain for a link. It now accepts a node that waits instead, and `a_disk_whose_restore_skipped_the_stamp_makes_no_majority_with_a_stale_one` always has one. The fault `restore-all` deletes `identity` on such a node.
 Both allow that only after a restore that can mix two moments. At first they allowed it after any, and would have missed a whole copy or an image that waits.

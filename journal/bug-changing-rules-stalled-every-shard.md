@@ -44,6 +44,6 @@ a user who keeps changing long rules on such cores slows that time for as long. 
 
 **Fix.** A leader that takes over a shard which lacks a long list counts no time until it proposes the list. No record was then lost in the same runs.
 
-**Test.** `nor_does_a_new_leader_count_its_own_wait_to_propose_that_list`, in `multiraft`.
+**Test.** `a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages`, in `multiraft`.
 
 **Cost.** For up to 5 s more, such a shard's records do not age and its writes keep off the fast path.

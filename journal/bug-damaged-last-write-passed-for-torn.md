@@ -22,12 +22,12 @@ snapshots sooner and small logs overran their caps. Five stories and several see
 
 Then the parity lay where the next group begins. In 2,718 random histories a bit of the last synced batch was flipped, and in 15 it was lost unnoticed,
 since the power had failed during the next write and garbled the parity too. So parity now goes to two slots at the start of the segment, in turn:
-`nor_does_a_power_loss_during_the_next_write`. That costs a second `pwrite` in each sync, to another place in the file, and one more page of each segment.
+`a_bad_page_and_a_power_loss_during_the_next_write_lose_nothing`. That costs a second `pwrite` in each sync, to another place in the file, and one more page of each segment.
 A segment that older code has begun has a group where the slots would be, and is finished in the old way, with the old gap. Older code reads
 the new logs, but does not look in the slots, so it can rebuild nothing.
 
 At first recovery, too, wrote its parity to a slot. But a node that was killed may have its last group in the page cache alone, and the other slot then guards the
-last synced one. A power loss during the restart could garble it: `nor_does_a_kill_during_the_next_write_and_a_power_loss_during_the_restart`.
+last synced one. A power loss during the restart could garble it: `a_bad_page_a_kill_in_the_next_write_and_a_power_loss_in_the_restart_lose_nothing`.
 So recovery leaves the slots alone until its seal is synced.
 
 It then put that parity behind its copy of the last group, and that was wrong too. A power loss could keep the parity and neither group. The next recovery

@@ -49,7 +49,7 @@ A bulk frame that really was lost is sent again after up to 2 s, where it was 0.
 
 **What failed.** Doing without the pre-vote, where a replica's near leader had hung up and only a distant voter was left. It saved most of a round trip: real nodes 460 ms apart resumed after 2.2 to 5.2 s in eight runs.
 But a pre-vote also keeps an image from the leader's last moment from outvoting the follower that holds the write. The candidate's useless term delayed that follower,
-and 7 runs of 40 lost the write, where none had. It was undone, and `clones::nor_does_it_when_the_followers_are_far_apart` stands guard.
+and 7 runs of 40 lost the write, where none had. It was undone, and `clones::an_image_outvotes_no_write_when_the_followers_are_far_apart` stands guard.
 Forgetting a leader for good at each gap failed too: two followers' gaps then added up to an election.
 
 ## What remains

@@ -32,8 +32,8 @@ when the 2 s were over, but at its next try, up to 1.2 s later: `newcomers_wait_
 Fetching is safe since a log that ends in term T is a beginning of the log of T's leader. To a replica that is still in T, its entries are just what a late append from that leader would bring.
 They are taken by the same code, [with the lender's commit index](bug-fetch-left-the-commit-behind.md), and nothing is acknowledged.
 
-**The tests.** `clones::nor_does_it_when_the_other_follower_then_meets_both_at_once` and `nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win`.
-`nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf` passes too, with its 1.3 s.
+**The tests.** `clones::an_image_outvotes_no_write_when_the_other_follower_then_meets_both_at_once` and `an_image_outvotes_no_write_when_the_one_that_holds_the_write_is_slow_to_win`.
+`an_image_outvotes_no_write_when_the_other_follower_returns_while_its_holder_is_deaf` passes too, with its 1.3 s.
 
 **The cost.** Two small messages with each request for a pre-vote that goes to a newcomer while a voter is missing, and a round trip if the newcomer hears that voter. With the third replica dead nobody waits.
 It uses `recover`'s `Borrow` and `Lent`, so no format changed. An earlier build answers them, and neither holds nor fetches.
@@ -56,7 +56,7 @@ Fetching only from a voter that was known to be slow missed one whose first slow
 
 It must not go further and replace entries: a later leader may have matched them, and its next ping would commit the wrong ones. A C whose log ends in an earlier term than B's [came later](#a-replica-fetches-whatever-its-term).
 
-**The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead`, and `a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log`.
+**The tests.** `clones::an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead`, and `a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log`.
 Of 3,000 seeds, two took no write within 5 s, and did the same without the fix: 1437728396 beside two slow disks and a slow link, and 1437730893 with one replica dead, one damaged and one log-only.
 In the first [large writes fill the leader's link](bug-large-write-deposed-every-leader.md#a-run-of-large-writes). In the second the log-only voter lacks entries 41 to 44 and the damaged one has logged only from 45, so [no current state is in reach](bug-writes-wait-for-a-catch-up.md).
 
@@ -75,7 +75,7 @@ In the first [large writes fill the leader's link](bug-large-write-deposed-every
 **The fix.** It remembers each voter's later log, and asks every 300 ms while a newcomer is about. A candidate that has no pre-vote by its third try asks the voters where their logs end. What is taken, and how, did not change.
 Those runs now lose nothing, and nor did 1,600 with the lossy link and 9,600 with links that broke.
 
-**The tests.** `clones::nor_does_it_when_the_other_follower_loses_a_fifth_of_its_frames`, and the two after it.
+**The tests.** `clones::an_image_outvotes_no_write_when_the_other_follower_loses_a_fifth_of_its_frames`, and the two after it.
 
 **The cost.** While a newcomer is about, two small messages to each voter with such a try. An answer that takes over 300 ms, or that is not taken, is sent again.
 
@@ -88,7 +88,7 @@ Those runs now lose nothing, and nor did 1,600 with the lossy link and 9,600 wit
 **The fix.** Both now fetch once a newcomer has asked where their log ends, as a critically full disk does. Raft cannot tell this from a disk that stalls just after a fetch.
 The node's budget is the two other bounds of congestion, on what waits for a checkpoint and on what waits for a sync. None of those runs loses the write now, nor did 3,200 with a slow or hung disk.
 
-**The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_on_a_stalled_disk`, and `..._is_congested`.
+**The tests.** `clones::an_image_outvotes_no_write_when_the_only_fetcher_is_on_a_stalled_disk`, and `..._is_congested`.
 
 **The cost.** A node in debt takes in some entries all the same. If B then fails, it is C that must win, however slow its disk.
 
@@ -109,7 +109,7 @@ A sound node keeps the wider limit of [its appends](bug-log-outgrew-its-cap.md#a
 - A C that is ahead takes entries if they pass through its own last one, so its log only grows. The [four reasons above](#a-replica-that-is-a-term-ahead-fetches-too) need no more than that.
 - Nobody fetches across a rescue, which has removed it, nor while it is quarantined.
 
-**The tests.** `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_behind`, the one after it, and `a_replica_that_is_a_term_behind_enters_the_term_of_what_it_fetches_unless_a_rescue_began_that`.
+**The tests.** `clones::an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_behind`, the one after it, and `a_replica_that_is_a_term_behind_enters_the_term_of_what_it_fetches_unless_a_rescue_began_that`.
 `a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log` had demanded that an extension by a later term be refused. It now demands that it be taken, and still that nothing be replaced.
 
 **What was dropped.** Asking for what follows its own last entry, whatever its term, would spare it entries that B has evicted. But a late answer that does not follow on would pass for the end of a rescue's loan.
@@ -122,14 +122,14 @@ A sound node keeps the wider limit of [its appends](bug-log-outgrew-its-cap.md#a
 2. A's sync ends, and the write is acknowledged. A is put back to just before. B answers only after 5 s.
 
 A and C hold the same bytes and get the same messages for those 5 s, so they resume in the second run too. Only [a second sync in every write](what-no-node-can-know.md#the-last-write-before-a-power-loss) could tell them apart.
-`clones::nor_does_it_when_the_first_is_deaf_for_longer` is expected to fail. Any wait under 5 s merely moves the limit, and is taken from the time of the election: 2 s is [already too long beside slow disks](#beside-slow-disks).
+`clones::an_image_outvotes_no_write_when_its_holder_is_deaf_for_longer` is expected to fail. Any wait under 5 s merely moves the limit, and is taken from the time of the election: 2 s is [already too long beside slow disks](#beside-slow-disks).
 For the same reason a voter that is not heard at all is not waited for.
 
 **B answers, but the write cannot leave it within 5 s,** as over a narrow link. The same two runs show that no fix keeps the 5 s: that B holds a later entry does not say whether it was acknowledged,
-so in the first run A and C must go on without it. `clones::nor_does_it_when_the_write_is_too_large_to_fetch_in_time` is expected to fail.
+so in the first run A and C must go on without it. `clones::an_image_outvotes_no_write_when_the_write_is_too_large_to_fetch_in_time` is expected to fail.
 
 **B answers, takes over 2 s to win, and the write is not fetched, though it could cross in time.** No proof covers this. A critically full disk was one such case, and lost the write in 20 runs of 20.
-It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what a running lender has in memory, but a stopped one lends its tail and its WAL too: `clones::nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space`.
+It now fetches once a newcomer has asked where its log ends, which mostly means that any leader would need that disk. It takes at most what a running lender has in memory, but a stopped one lends its tail and its WAL too: `clones::an_image_outvotes_no_write_when_the_only_fetcher_is_short_of_space`.
 Nothing is fetched by a replica that is stopped, whose log is congested, or that is a term ahead and would have to replace an entry. And a running B lends only what is in its memory, so not to one that asks for entries that B has applied and evicted.
 If the image reaches B it fetches the write itself. Otherwise [each of these loses the write in the simulator](#trials-of-fetching-in-more-cases).
 
@@ -191,7 +191,7 @@ whose frames take up to 2.5 s, and the first write takes over 5 s.
 | 4 s | 0 | 5 | 38 | 20, at most 7.6 s | 37, at most 9.0 s |
 
 Asking and then fetching takes two round trips, so each wait only moves the limit by a few tenths of a second, and breaks the 5 s at an ordinary restart. Neither was kept.
-`clones::nor_does_it_when_they_are_further_apart` is expected to fail.
+`clones::an_image_outvotes_no_write_when_the_followers_are_further_apart` is expected to fail.
 
 **A fetch in one round trip failed too.** The trial asked for the entries after its own last together with where the log ends. That is as safe as any fetch, since the answer is judged by the same rule.
 Alone it saved nothing: 1, 35 and 40 runs lost the write with it and without, since a voter that lags is not waited for. With the 2 s wait it lost 0, 14 and 28, where the wait alone lost 0, 28 and 40.

@@ -14,7 +14,7 @@ Test: `recover::a_log_only_voter_that_restarts_keeps_what_its_wal_has_from_befor
 
 The commit index was logged only with entries. So if the leader had changed, a restart left out the last ones that the voter had applied. Such a voter now logs
 its commit index just before the rebase, in a record of no entries. Replay takes that as any other, and scans and salvage pass over it.
-Test: `recover::it_keeps_the_last_entry_of_an_earlier_leader_too`.
+Test: `recover::a_log_only_voter_that_restarts_keeps_the_last_entry_of_an_earlier_leader`.
 
 Even with no restart, a rebase dropped committed entries that waited for a slow read. They now begin the gap, at the cost of an early checkpoint.
 Test: `recover::a_rebase_keeps_entries_that_waited_for_a_slow_read`.
@@ -29,7 +29,7 @@ half a lane's share was dropped. It now counts as it did before the rebase, amon
 
 The cost is that a rebase no longer frees that memory, and the node's other slow followers are held to their share for longer. With 64 shards, checkpoints of 1 MiB and reads
 of up to 20 s, the backlog peaked at 5.3 to 5.4 MB in five seeds, and no higher once every shard had been rebased. None of it took room for gaps, and every write was answered.
-Tests: `recover::however_large_they_are`, `recover::a_backlog_that_a_rebase_keeps_takes_none_of_the_room_for_gaps`.
+Tests: `recover::a_rebase_keeps_large_entries_that_waited_for_a_slow_read`, `recover::a_backlog_that_a_rebase_keeps_takes_none_of_the_room_for_gaps`.
 
 ## Two rebases between checkpoints
 
@@ -46,11 +46,11 @@ A voter with a gap looks there for the entry after its state, once it has restar
 If that read itself fails, it is not tried again before the next restart or rebase.
 
 Tests, all in `recover`: `a_checkpoint_does_not_let_go_of_what_a_log_only_voter_has_yet_to_apply`, `a_salvage_keeps_what_a_log_only_voter_had_before_its_rebase`, `a_salvage_keeps_the_last_entry_of_an_earlier_leader_too`,
-`a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept`, `a_voter_that_is_rebased_while_it_replays_keeps_its_tail`, `it_waits_for_the_part_that_a_checkpoint_is_still_writing`.
+`a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept`, `a_voter_that_is_rebased_while_it_replays_keeps_its_tail`, `a_voter_that_is_rebased_while_it_replays_waits_for_the_tail_that_a_checkpoint_is_writing`.
 
 A review found three faults in that, each mended with its test:
 
-- A voter that ran again after a failed read looked for the entries while a slow checkpoint was still writing them, found none, and was rescued without them (`nor_does_one_during_a_slow_checkpoint`).
+- A voter that ran again after a failed read looked for the entries while a slow checkpoint was still writing them, found none, and was rescued without them (`a_failed_read_during_a_slow_checkpoint_does_not_cost_a_log_only_voter_what_it_had_kept`).
 - A replay waited for the read at the start, which may wait behind scrubs (`a_replay_does_not_wait_for_a_read_of_what_came_before_the_rebase`).
 - A voter that gave up a damaged tail waited for the entries that had gone with it, and refused every rescue until it restarted (`a_rescue_does_not_wait_for_entries_that_went_with_a_damaged_tail`).
 

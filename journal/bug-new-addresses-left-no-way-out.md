@@ -10,7 +10,7 @@ restore. The message points there. Every other message that advises `init`, a re
 **Test.** `mishaps::a_cluster_whose_every_address_has_changed_is_moved_as_the_guide_says_and_loses_nothing`, with loopback addresses in place of the namespace.
 
 **Cost.** None. Seats still cannot be given new addresses, so the way out copies all the data, and the cluster is down meanwhile. That is a
-[known issue](../README.md#known-issues).
+[known issue](../docs/known-issues/README.md).
 
 **Why a node cannot take a new address unaided.** Clone every disk of a running cluster, as for a test, and start the clones at new addresses where they cannot reach the
 originals. They hold the same bytes, flags and silence from the old addresses as a cluster that has moved. If the second serves, so does the first, as the same cluster in the

@@ -14,10 +14,10 @@ A skip to a leader's log rests on nothing earlier, but gives up entries, so it i
 leaves ids that it cannot read in the engine, where the write that needs one stops that replica alone.
 
 **Tests.** `recover::a_bad_batch_in_the_last_wal_costs_only_the_shards_that_wrote_to_it`,
-`a_shard_that_changed_its_leader_after_a_bad_batch_of_another_loses_nothing`, `nor_does_one_whose_first_election_after_it_failed`,
-`nor_does_one_that_took_a_snapshot_after_it`, `a_snapshot_past_a_bad_batch_is_not_taken_if_the_engine_lacks_it`,
+`a_shard_that_changed_its_leader_after_a_bad_batch_of_another_loses_nothing`, `a_shard_whose_first_election_after_a_bad_batch_of_another_failed_loses_nothing`,
+`a_shard_that_took_a_snapshot_after_a_bad_batch_of_another_loses_nothing`, `a_snapshot_past_a_bad_batch_is_not_taken_if_the_engine_lacks_it`,
 `a_copy_that_became_log_only_after_a_bad_batch_and_was_refilled_loses_nothing` and the two after it,
-`entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced` and `nor_are_those_of_a_later_leader`, among the simulator's stories;
+`entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced` and `a_later_leaders_entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced`, among the simulator's stories;
 `last_copy::the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal`, with real processes; and the shard's
 `damage::a_bad_block_of_request_ids_does_not_keep_the_engine_from_loading`.
 

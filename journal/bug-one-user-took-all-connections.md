@@ -47,7 +47,7 @@ Refusing to start under a low limit would not mend it. A node keeps a file for e
 The shares would have to be of what its own files leave, and nothing counts those.
 
 **Partly fixed.** Where a node would have hung up, it now evicts half of the main port's provisional connections, if there are 16 or more. It waits up to a second for one to close, and moves the newcomer to that file's number. So it still keeps no connection
-in the last quarter, and nothing changes below it. Test: `greedy::nor_do_they_under_a_lower_limit`.
+in the last quarter, and nothing changes below it. Test: `greedy::refused_clients_do_not_take_the_last_files_under_a_low_limit`.
 
 A node with 43 files of its own was given idle clients to four fifths of its limit, and then 150 health probes that stayed open. So many probes were hung up on:
 
@@ -60,4 +60,4 @@ A node with 43 files of its own was given idle clients to four fifths of its lim
 
 **What stays open.** Admitted clients may have half of the limit, and the `--http` port a sixteenth. If the node's own files take most of the other three sixteenths, nothing is left to shed.
 A flood can also empty the pool before the evicted have closed. With 2,500 new connections a second on busy cores, and a limit of 500, 2% of health probes were hung up on, where 96% had been. At 340 it was 6%. No admitted client was closed.
-The marked test is `greedy::nor_under_one_of_which_the_nodes_own_files_take_a_quarter`.
+The marked test is `greedy::refused_clients_do_not_take_the_last_files_when_the_nodes_own_are_a_quarter_of_the_limit`.

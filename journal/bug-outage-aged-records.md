@@ -19,14 +19,14 @@ stalled disk then hangs, a node reviews its replicas when it has waited 4 s, 8 s
 
 **Tests.** The stories `time_without_a_majority_does_not_age_records`, `time_in_which_every_replica_is_paused_does_not_age_records`,
 `time_in_which_a_leader_waits_for_a_hung_disk_does_not_age_records`, `records_expire_in_a_shard_that_takes_writes_on_stalled_disks` and
-`they_stop_ageing_once_a_stalled_disk_hangs`.
+`records_stop_ageing_once_a_stalled_disk_hangs`.
 
 **Cost.** Records and request ids expire later, by the length of each election and pause, and by up to that of each stall of a majority's disks.
 A node whose disk hangs makes a few more reviews.
 
 **Idle disks.** A hung disk was noticed only once something was written to it, so an idle shard that was down went on ageing. A node that has synced nothing for 5 s
-now syncs an empty batch, if the cluster has a rule or one of its logs was given an age of its own. See `nor_does_time_in_which_nothing_is_written_to_the_hung_disks`
-and `nor_does_it_count_against_a_logs_own_age`. On three idle nodes with a rule, that cost one of them 22 syncs and 2 checkpoints in a minute.
+now syncs an empty batch, if the cluster has a rule or one of its logs was given an age of its own. See `time_in_which_nothing_is_written_to_hung_disks_does_not_age_records`
+and `time_beside_hung_disks_does_not_count_against_a_logs_own_age`. On three idle nodes with a rule, that cost one of them 22 syncs and 2 checkpoints in a minute.
 Without maximum ages an idle node still syncs nothing.
 
 **What is left.** The seconds that it takes to notice an outage still count.

@@ -44,7 +44,7 @@ given `--abandon-later-entries`. A voter fences itself unless its leader is of a
 A failed read of the lender's tail, or an I/O error in its WAL, holds the loan up too, since either may pass. A batch that fails its checksum is passed over.
 It used to end the search of the WAL, though it might hold only another shard's entries.
 
-**Tests.** `recover::so_does_a_loan_that_stands_still_for_a_while` and the four after it. Two older stories relied on `recover` giving up by itself, and now give it the
+**Tests.** `recover::a_loan_that_stands_still_for_a_while_keeps_every_write` and the four after it. Two older stories relied on `recover` giving up by itself, and now give it the
 operator's word: `recover_gives_up_a_tail_that_cannot_be_read`, and `two_damaged_replicas_that_were_passed_over_never_act_as_the_old_group`.
 
 **Cost.** Two fields in a shard's report, one in the order, and a flag. A tail with a bad block takes a second run. A node of an earlier version never
@@ -55,7 +55,7 @@ reports the end of a loan, so upgrade the borrower or give the flag. Entries tha
 **How it showed.** A first run left a shard down, and brought the others back. Their writes pushed the entries out of the lender's WAL. The second run said `Done` without them.
 
 **Fix.** Before it rescues the others, `recover` tells the lenders of a shard that it leaves down to keep their WALs. Such a node lets go of nothing, and lifts `log_cap`,
-until the first checkpoint after that replica has been refilled or removed. **Test.** `recover::so_does_a_loan_that_stands_still_while_others_fill_the_wal`.
+until the first checkpoint after that replica has been refilled or removed. **Test.** `recover::a_loan_that_stands_still_while_others_fill_the_wal_keeps_every_write`.
 
 **Cost.** One more field in the order, which an earlier version ignores. The WAL can exceed its cap, up to a third of the disk's room or 2 GiB, and still gives way before writers would be slowed.
 The simulator excuses the cap only on a node that was given the order.
@@ -69,8 +69,8 @@ With the order goes the first entry that the replica could then lend. If it can 
 A shard whose borrower is still behind such a lender is left down until the operator gives `--abandon-later-entries`. No disk can keep a WAL for ever and take other shards' writes too, so what is left is a loss that the operator has to ask for.
 Entries that were gone before the first run were in no usable copy, and the plan says that they are lost.
 
-**Tests.** `recover::so_does_such_a_loan_whose_lender_restarts`, `a_shard_whose_lender_has_run_out_of_room_stays_down_until_its_entries_are_abandoned`, and with real processes
-`last_copy::they_keep_it_through_a_restart_though_recover_was_interrupted`.
+**Tests.** `recover::a_loan_keeps_every_write_though_others_fill_the_wal_and_its_lender_restarts`, `a_shard_whose_lender_has_run_out_of_room_stays_down_until_its_entries_are_abandoned`, and with real processes
+`last_copy::damaged_replicas_keep_what_a_quarantined_copy_lacks_through_a_restart_in_mid_recovery`.
 
 **Cost.** One more record in the engine while there are lenders, which an earlier build ignores, and two fields in a shard's report. Every lender lifts its cap until it is refilled, even if its loan ends at once.
 A bad batch among the entries that are lent now takes a second run, with the flag.

@@ -11,4 +11,4 @@ machine shows neither sign, so a node whose host has not run for two seconds als
 
 **Cost.** After such a pause a node goes on a round trip later, or half a second later if a neighbour is silent. `recover` takes up to 2 s longer. A
 proxy that holds connections open for a lost node must be stopped too. The pause is measured on the clock that counts a suspend, though no test suspends a machine. One whose
-hypervisor hides the pause from every clock, or that no survivor answers in that half second, is [a lost node that returns](../README.md#known-issues).
+hypervisor hides the pause from every clock, or that no survivor answers in that half second, is [a lost node that returns](../docs/known-issues/README.md).

@@ -24,7 +24,7 @@ in its shard's own list from before. It first applies what earlier leaders have 
 A shard cannot tell such a list from one that was shortened on purpose. So the directory puts off a shortening until every shard has a leader and a list from after the recovery. The first request gives the unchanged list
 a new version for that.
 
-**Tests.** `max_ages::it_does_so_even_if_another_rule_is_set_first`, `a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age` and
+**Tests.** `max_ages::a_recovered_directory_learns_of_a_raised_rule_though_another_is_set_first`, `a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age` and
 `after_a_recovery_an_age_is_shortened_only_once_every_shard_has_a_later_list`. The first used to add a rule and wait until it was saved. That is now put off, so it raises one, and then tries to add one.
 
 **Cost.** Only in a cluster whose directory has been recovered, or whose map has had 500,000 versions, and there for good, since the map does not record that every shard has been heard from:
@@ -47,12 +47,12 @@ Dropping every rule at a recovery would fill disks. These were weighed only on p
 **Tests.** `max_ages::a_shard_that_holds_back_a_raise_expires_nothing_meanwhile`, and `a_new_leader_does_not_count_the_time_for_which_a_list_may_have_been_held_back`.
 
 **Cost.** In such a shard records, keys and request ids expire later, and writes leave the fast path. That lasts for a second or two, or until the directory is back.
-Nothing caps the ids that pile up on its disks meanwhile, which is a known issue: `max_ages::it_forgets_request_ids_all_the_same`. By reading, they then stay longer by the length of that wait, for up to two hours,
+Nothing caps the ids that pile up on its disks meanwhile, which is a known issue: `max_ages::a_shard_that_holds_back_a_raise_still_forgets_request_ids`. By reading, they then stay longer by the length of that wait, for up to two hours,
 as after a clock's step forward. No fix was tried. Ids are forgotten by the same time as records, so it would take a second time in each stamp, or refusing writes.
 
 ## The reason for putting off a change was hidden
 
-The command gave the last error that it had met. Changes are put off while nodes are down, so that was mostly a refused connection, and `it_does_so_even_if_another_rule_is_set_first` had to try until it was lucky.
+The command gave the last error that it had met. Changes are put off while nodes are down, so that was mostly a refused connection, and `a_recovered_directory_learns_of_a_raised_rule_though_another_is_set_first` had to try until it was lucky.
 Now the directory's reason is kept, and that test asks for it.
 
 ## A recovery that forgets an earlier one
@@ -70,7 +70,7 @@ Three nodes kept a map in which the last lost node was active, under the same ve
 
 **What failed.** At first the date was taken after the map had been read. A run that was suspended between the two then leapt past a whole later recovery, and put its old map back: the epoch fell from 20 to 1.
 Now the date comes first (`max_ages::a_suspended_recovery_does_not_put_its_old_map_over_a_later_one`). It still happens if both runs read the map before either has leapt, and the slower has the later date.
-No clock need be wrong for that, and no fix was tried. Test: `max_ages::nor_does_one_that_began_later_but_read_the_same_map`.
+No clock need be wrong for that, and no fix was tried. Test: `max_ages::a_later_recovery_that_read_the_same_map_does_not_put_it_over_a_newer_one`.
 
 **What is left.** The second recovery knows nothing of the first but the date, so a wrong clock defeats this. What the nodes then do was only read, not run.
 Test: `a_second_leap_from_the_same_map_passes_the_first_whatever_the_clocks_say`.

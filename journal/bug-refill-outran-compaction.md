@@ -22,6 +22,6 @@ At a debt of 1 a node takes no entries. In the three rows that reached it, that 
 **No real node has shown it.** One with checkpoints of 8 MiB, its data in memory, and partitions forced to 1 GiB was refilled with 2 GB at 145 MB/s. It had at most 57 runs in a partition, and a debt of 0.02. No store of the model's size was tried.
 
 **A fix was tried and not kept.** A catch-up that no shard waits for was held back above a debt of a half, on any disk. In the model the debt then stayed at 0.54, and the refill took up to twice as long.
-But the simulator's `catch_up::so_is_one_that_drops_entries_now_and_then_while_it_is_refilled` failed, since its catch-up no longer ended, and a node that stays in debt would never be refilled.
+But the simulator's `catch_up::a_voter_that_drops_entries_now_and_then_during_its_refill_is_refilled` failed, since its catch-up no longer ended, and a node that stays in debt would never be refilled.
 
-**Test.** The marked `resources::so_does_one_on_a_quick_disk` is given a debt of 0.9, and shows that the catch-up goes on. The story before it passes on a slow disk.
+**Test.** The marked `resources::a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind` is given a debt of 0.9, and shows that the catch-up goes on. The story before it passes on a slow disk.

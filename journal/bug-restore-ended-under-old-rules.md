@@ -20,7 +20,7 @@ where the node was handed shards just as they finished: it probably took one ove
 After `recover --epoch 32` in the new cluster, the old map had the restore's epoch too, and the records were lost as before.
 Now a restore begins above the cluster's own epoch. A run that finds chunks loaded does not raise it again.
 
-**Test.** `backup::nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore`.
+**Test.** `backup::a_leader_that_missed_a_restores_rules_expires_nothing_though_already_in_its_epoch`.
 
 **Cost.** A run that is interrupted between its first claim and its first chunk uses up an epoch.
 
@@ -30,7 +30,7 @@ The restore learnt the cluster's epoch from the first node to give it the routes
 Now the restore asks the directory for the version of its map once the rules are saved, and takes the epoch from routes that are at least that new. So every map with a later epoch has the rules.
 It reads the cluster's own rules in the same way, since a node that was cut off could have shown it one that had been removed.
 
-**Test.** `backup::nor_does_it_if_the_node_that_gives_the_routes_has_missed_that_epoch`.
+**Test.** `backup::a_leader_that_missed_a_restores_rules_expires_nothing_though_the_routes_are_stale`.
 
 **Cost.** A restore takes up to a second longer, and a second run needs the directory too. No format changed.
 
@@ -75,4 +75,4 @@ Test: `backup::a_restore_can_be_run_again_though_one_of_its_rules_was_removed`.
 
 If the directory is recovered as well, no run ends. To set the rule again shortens an age, which a recovered directory allows only once every shard has its rules, and a shard takes none until it is restored.
 Such shards could be left out of that count, since they end with no list. Their nodes would have to report them apart, which was not tried. No record is lost, since the cluster has served nobody.
-Test: `backup::so_it_can_after_the_directory_has_been_recovered`.
+Test: `backup::a_restore_can_be_run_again_after_the_directory_has_been_recovered`.

@@ -7,4 +7,4 @@ count as unfit, so the map's order decides, and it names only the slow one.
 
 **The fix.** Accepting an unwilling voter is not enough, since that one would hand the shard straight back. So the slow node now [says that it ails](bug-ailing-leader-came-back.md).
 
-**The tests.** `progress::so_does_one_whose_followers_are_both_drained` and `progress::so_does_one_whose_followers_are_both_being_decommissioned`.
+**The tests.** `progress::a_leader_with_slow_reads_hands_over_though_both_followers_are_drained` and `progress::a_leader_with_slow_reads_hands_over_though_both_followers_are_being_decommissioned`.

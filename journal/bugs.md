@@ -2,7 +2,7 @@
 
 ## Each with an entry of its own
 
-[What these fixes cost](cost-of-the-fixes.md) is summed up apart. Those that are still open are the README's [known issues](../README.md#known-issues).
+[What these fixes cost](cost-of-the-fixes.md) is summed up apart. Those that are still open are the README's [known issues](../docs/known-issues/README.md).
 
 - [A full disk beside a dead node stopped writes (narrowed)](bug-full-disk-beside-a-dead-node.md)
 - [A large, busy shard was never refilled](bug-busy-shard-was-never-refilled.md)
@@ -302,6 +302,6 @@
 | A shard that needed a slow voter resumed after six of its syncs, where five are promised | The drill `slow-voter`, with steady syncs | The same, and `after_a_very_slow_sync_the_next_waits_for_what_peers_send_in_reply` in `crates/node` |
 | A closing connection whose client left no room for TLS's last record was never timed out | Reading the code | `a_client_cannot_keep_a_closing_connection_for_ever` in `crates/http2` |
 | A leader with slow reads began a transfer that waited for its backlog, which kept out the urgent one, and took no write for 5 s | The simulator, once its small nodes filled their limit on bytes again | `progress::a_transfer_by_choice_does_not_wait_for_the_backlog_of_a_leader_with_slow_reads` |
-| **Open.** A second power loss while a node is behind stalls 40,000 shards for 5.5 to 7.1 s, as the survivor elects and rebases them all | The independent check at `9630443`, on three machines at 50,000 writes/s | `late_resumptions::so_does_one_that_is_both`, a [scale model](late-resumptions.md#in-the-simulator) that is expected to fail |
+| **Open.** A second power loss while a node is behind stalls 40,000 shards for 5.5 to 7.1 s, as the survivor elects and rebases them all | The independent check at `9630443`, on three machines at 50,000 writes/s | `late_resumptions::a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power`, a [scale model](late-resumptions.md#in-the-simulator) that is expected to fail |
 | **Open.** After a power loss on all, with the log-only voter still away, 37 of 130 probed shards took up to 5.4 s. Nine more rounds did not repeat it | The same check | None shows it, and none can be modelled, since [it is not known where the time went](late-resumptions.md#in-the-simulator). A story in `late_resumptions` and `while-log-only` deal those faults at a small scale, and pass. At its own, where six later rounds passed too: `faults run -seed 7607000 -duration 12m -round 100s -rate 3000 -shards 4000 -only erratic-node,erratic-link,erratic-pair,erratic-under-ballast,sluggish-majority,behind-and-erratic,behind-in-turn,behind-and-lost-disk,behind-and-moving,while-log-only,behind-and-unaided,log-only-beside-dead` |
 | **Open.** With one replica far behind and 460 ms added between the others, one shard had no leader for 5.8 s | The same check | The marked `beside_dead::two_replicas_that_are_up_to_a_second_apart_resume`. [Split votes](bug-distant-survivors-split-the-vote.md) were probably the cause here. It showed in `faults run -seed 7105000 -duration 12m -round 100s -rate 5000 -only erratic-node,erratic-link,sluggish-majority,behind-and-erratic`, round 7105005 |

@@ -28,14 +28,14 @@ No single wait is to blame. These come one after another:
 
 Without the 120 MiB, writes resumed about 1.3 s after the recovery, on busy cores too. The two fixed waits were left alone: the gate lets a witness expose an old disk, and the other spares snapshots.
 In the simulator, where a start takes no time, writes resume after 1.6 s. With syncs of up to 300 ms it is up to 3.6 s, and with 600 ms over 5 s in 3 runs of 60.
-`late_resumptions::so_they_do_on_slower_disks` allows a second for the start, and is expected to fail.
+`late_resumptions::writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away` allows a second for the start, and is expected to fail.
 
 ## In the simulator
 
 The simulator charges no time for work, so these faults alone do not make it late. We left a node behind, then paused a second or cut its power, then cut the power of all
 and kept one away, and then restarted each in turn. With 30, 1,000 and 4,000 shards, and catch-ups quick, slow or stuck, no shard waited over 2.4 s, in about 330 runs.
 
-`late_resumptions::so_does_one_that_is_both` is therefore a scale model. It has few shards, the 2 s that a node with many waits before a rebase, and a survivor that
+`late_resumptions::a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power` is therefore a scale model. It has few shards, the 2 s that a node with many waits before a rebase, and a survivor that
 stands still for the 2.6 s that its elections were measured to take. Writes resume after between 5.5 and 5.9 s, and in time if either delay is left out.
 Counting the wait from the silence should make it pass. Quicker elections or a shorter wait would not, until their figures in the story are changed.
 It shows that the delays add up, not that they were the cause: the 2.6 s comes from runs that resumed in 4.3 s.

@@ -93,7 +93,7 @@ The seed failed in the same way before [the fetch was asked for again](bug-last-
 Each was replayed on `9020e31d`, and on `648c088` ("Before"). A time is from the last fault to the answer of a probe, and was found by letting the run go on. "No end" means none within a minute more, while the faults lasted.
 Those from 1100000000 on are of [the last long run](../docs/testing.md). None lost a write or gave a wrong answer. A seed that passes before may only have taken another course there, so that does not show its cause to be new.
 
-| Seed | Before | Cause | [Known issue](../README.md#known-issues) |
+| Seed | Before | Cause | [Known issue](../docs/known-issues/README.md) |
 |---|---|---|---|
 | 884411254 | Fails | A follower restarted, so its leader stepped down. The third voter, up to 915 ms away, got the pre-vote first, won 3.5 s later and stepped down at once. 5.1 s | Slow disks beside a voter that is half alive |
 | 980002956 | Fails | Two voters restarted. The third, at 512 bytes a second, still heard one's old process, and as a witness kept the two apart for 2.8 s. It had the longest log, and won. 5.3 s | A deposed leader on a crawling link |

@@ -25,5 +25,5 @@ These came from reviews of `9b97dd3`.
 | `backup` times out on gigabytes of trimmed records | Real, and [fixed](bug-backup-timed-out-on-trimmed-records.md) | `a_chunk_of_a_snapshot_does_not_wait_for_all_that_was_trimmed_to_be_read` |
 | `cert` does not sync its folder | Real, and [fixed](bug-cert-did-not-sync-its-folder.md) | `a_revocation_is_on_disk_when_cert_returns` |
 | Some changes to the map leave a shard's target short of three nodes | Not reproduced | It showed in 3 of 106,000 random histories, which were not kept. In 150,000 new ones, from up to seven founders and with no limit on disks, every target had three nodes that hold replicas, or all that there were |
-| Two compactions of a gigabyte keep the small ones waiting during a refill, until writes are refused | Dismissed in a scale model, where a third thread hardly helped. But there [a fast refill outran compaction](bug-refill-outran-compaction.md), which is **open** | The marked `resources::so_does_one_on_a_quick_disk` |
+| Two compactions of a gigabyte keep the small ones waiting during a refill, until writes are refused | Dismissed in a scale model, where a third thread hardly helped. But there [a fast refill outran compaction](bug-refill-outran-compaction.md), which is **open** | The marked `resources::a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind` |
 | One shard took no write for 5.5 s in a storm of retries | Seen once. One more run, at 3.3 times the capacity, stalled for 0.75 s at most | No test shows it |

@@ -16,9 +16,9 @@ const sometimes howOften = iota
 
 const markedTestVariable = "FLOTILLA_MARKED_TEST"
 
-// knownIssue marks a test as expected to fail, for the entry of the README's known issues with that title:
+// knownIssue marks a test as expected to fail, for the entry of docs/known-issues with that title:
 //
-//	if knownIssue(t, "Title") {
+//	if knownIssue(t, "ID") {
 //		return
 //	}
 //
@@ -49,7 +49,7 @@ func runAlone(test, variable string) []byte {
 }
 
 func TestAMarkedTestMayFail(t *testing.T) {
-	if knownIssue(t, "An example") {
+	if knownIssue(t, "an-example") {
 		return
 	}
 	if os.Getenv("FLOTILLA_EXAMPLE_IS_FIXED") == "" {

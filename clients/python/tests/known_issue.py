@@ -7,7 +7,7 @@ import sys
 
 
 def known_issue(title, *, sometimes=False):
-    """Names an entry of the README's known issues. The test still runs, and fails once it passes.
+    """Names an entry of docs/known-issues. The test still runs, and fails once it passes.
 
     With `sometimes`, for a bug that only some runs show, a pass is reported and tolerated.
     """

@@ -102,7 +102,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_one_whose_rule_finds_no_room() {
+    fn a_log_whose_rule_finds_no_room_gets_no_shorter_age() {
         let lists = Vec::from_iter(every_list().into_iter().step_by(41));
         for (first, last) in lists.iter().flat_map(|first| lists.iter().map(move |it| (first, it)))
         {

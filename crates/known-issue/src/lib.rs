@@ -1,12 +1,12 @@
 //! Marks a test as expected to fail, since it shows a bug that is still open.
 //!
 //! The test asserts the promise, as it will once the bug is fixed, and still runs. The mark names
-//! an entry of the README's known issues, and `scripts/known-issues.sh` checks that it is there.
+//! an entry of docs/known-issues, and `scripts/known-issues.sh` checks that it is there.
 
 use proc_macro::{Delimiter, Group, TokenStream, TokenTree};
 
-/// `#[known_issue("Title")]` passes if the test panics, and fails once it does not.
-/// `#[known_issue("Title", sometimes)]` is for a bug that only some runs show: a pass is reported
+/// `#[known_issue("ID")]` passes if the test panics, and fails once it does not.
+/// `#[known_issue("ID", sometimes)]` is for a bug that only some runs show: a pass is reported
 /// and tolerated.
 ///
 /// It goes below `#[test]` or `#[tokio::test]`, on a test that returns nothing.

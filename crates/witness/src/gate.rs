@@ -239,7 +239,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_can_one_that_does_so_before_it_notices_that_its_links_are_dead() {
+    fn a_reverted_machine_cannot_count_past_a_stamp_before_it_notices_that_its_links_are_dead() {
         let (mut a, mut b) = (Node::boot(A, 1, vec![], &[B]), Node::boot(B, 1, vec![], &[A]));
         link(&mut a, &mut b);
         b.turn(Moment(10), true);

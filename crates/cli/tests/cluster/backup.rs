@@ -154,8 +154,8 @@ async fn a_restore_can_be_run_again_though_one_of_its_rules_was_removed() {
 }
 
 #[tokio::test]
-#[known_issue("A restore may never end after the directory has been recovered")]
-async fn so_it_can_after_the_directory_has_been_recovered() {
+#[known_issue("restore-never-ends")]
+async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
     let (_parent, directory) = new_directory();
     let mut new = interrupt_a_restore_and_remove_its_rule(&directory).await;
     let leader = new.status().await.nodes.into_iter().find(|it| it.leaders > 0).unwrap();
@@ -283,7 +283,7 @@ async fn a_rule_that_is_set_during_a_backup_expires_no_log_that_was_spared_from_
 }
 
 #[tokio::test]
-async fn nor_does_a_rule_that_is_raised_and_lowered_again() {
+async fn a_rule_that_is_raised_and_lowered_during_a_backup_expires_no_log_that_was_spared() {
     let (old, (_parent, directory)) = (new_cluster(1, 9).await, new_directory());
     let client = old.client().await;
     let room_on = |shard| {
@@ -330,12 +330,12 @@ async fn a_leader_that_has_missed_the_rules_of_a_restore_expires_nothing() {
 }
 
 #[tokio::test]
-async fn nor_does_it_in_a_cluster_that_was_already_in_the_epoch_of_the_restore() {
+async fn a_leader_that_missed_a_restores_rules_expires_nothing_though_already_in_its_epoch() {
     restore_under_a_leader_that_missed_the_rules(32, false).await;
 }
 
 #[tokio::test]
-async fn nor_does_it_if_the_node_that_gives_the_routes_has_missed_that_epoch() {
+async fn a_leader_that_missed_a_restores_rules_expires_nothing_though_the_routes_are_stale() {
     restore_under_a_leader_that_missed_the_rules(32, true).await;
 }
 
@@ -526,7 +526,7 @@ async fn recover_the_directory(cluster: &mut Cluster, [a, b, survivor, c, d]: [u
 }
 
 #[tokio::test]
-#[known_issue("Rules may never apply after a recovery that forgot a restore")]
+#[known_issue("rules-never-apply")]
 async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore() {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), new_cluster(5, 40));

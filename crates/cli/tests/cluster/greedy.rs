@@ -372,13 +372,14 @@ async fn clients_that_are_refused_and_stay_do_not_take_the_last_files() {
 }
 
 #[tokio::test]
-async fn nor_do_they_under_a_lower_limit() {
+async fn refused_clients_do_not_take_the_last_files_under_a_low_limit() {
     assert_connections_leave_some_of(500).await;
 }
 
 #[tokio::test]
-#[known_issue("Under a low limit on open files, idle connections can keep out all new ones")]
-async fn nor_under_one_of_which_the_nodes_own_files_take_a_quarter() {
+#[known_issue("few-open-files")]
+async fn refused_clients_do_not_take_the_last_files_when_the_nodes_own_are_a_quarter_of_the_limit()
+{
     assert_connections_leave_some_of(128).await;
 }
 
@@ -443,7 +444,7 @@ async fn messages_that_a_client_never_finishes_do_not_pile_up() {
 
 /// An unsecured node takes every caller to have credentials.
 #[tokio::test]
-#[known_issue("A client with credentials can take a node past its memory", sometimes)]
+#[known_issue("unread-replies", sometimes)]
 async fn streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections() {
     let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
     cluster.found(1, 1).await;

@@ -157,7 +157,7 @@ async fn the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal
 
 /// It passes only if a checkpoint happens to come right after the writes.
 #[tokio::test]
-#[known_issue("Recovery cannot use what lies past the damage in a last copy", sometimes)]
+#[known_issue("damaged-last-copy", sometimes)]
 async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
     let mut cluster = Cluster::start().await;
     cluster.kill([1]);
@@ -186,7 +186,7 @@ async fn a_quarantined_copy_takes_what_two_damaged_replicas_logged_in_its_absenc
 }
 
 #[tokio::test]
-async fn they_keep_it_through_a_restart_though_recover_was_interrupted() {
+async fn damaged_replicas_keep_what_a_quarantined_copy_lacks_through_a_restart_in_mid_recovery() {
     let (mut cluster, _) = quarantine_a_copy_beside_two_damaged_ones(20).await;
     let plan = async |cluster: &Cluster| {
         Recovery::plan(&Dialer::default(), &cluster.addrs(), Default::default()).await

@@ -190,7 +190,7 @@ async fn a_recovered_directory_learns_of_a_raised_rule_from_the_shards() {
 }
 
 #[tokio::test]
-async fn it_does_so_even_if_another_rule_is_set_first() {
+async fn a_recovered_directory_learns_of_a_raised_rule_though_another_is_set_first() {
     recover_from_before_a_raise(true).await;
 }
 
@@ -256,8 +256,8 @@ async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
 
 /// An id stays on disk for as long as a retry would be answered.
 #[tokio::test]
-#[known_issue("Request ids pile up while a shard holds back rules")]
-async fn it_forgets_request_ids_all_the_same() {
+#[known_issue("ids-pile-up")]
+async fn a_shard_that_holds_back_a_raise_still_forgets_request_ids() {
     let (cluster, room) = hold_back_a_raise("request_id_window = '1s'").await;
     let other = format!("put {room} key other");
     eventually("it takes writes", async || cluster.run(&other).await.status == Some(0)).await;
@@ -272,7 +272,7 @@ async fn it_forgets_request_ids_all_the_same() {
 }
 
 #[tokio::test]
-#[known_issue("A recovery can undo a shortening of a maximum age")]
+#[known_issue("recovery-undoes-shortening")]
 async fn a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 40).await;
@@ -374,11 +374,8 @@ async fn a_suspended_recovery_does_not_put_its_old_map_over_a_later_one() {
 /// Both are suspended so, and the one that began first is the first to go on. On busy cores the
 /// other may not have read the map in time, and then this passes.
 #[tokio::test]
-#[known_issue(
-    "Under a wrong clock, a recovery that forgets an earlier one can undo a raise",
-    sometimes
-)]
-async fn nor_does_one_that_began_later_but_read_the_same_map() {
+#[known_issue("forgotten-recovery", sometimes)]
+async fn a_later_recovery_that_read_the_same_map_does_not_put_it_over_a_newer_one() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 8).await;
     let [a, b, survivor, silent, _] = roles(&cluster);

@@ -57,13 +57,13 @@ async fn one_boot_of_every_node_without_its_log_loses_nothing() {
 }
 
 #[tokio::test]
-async fn nor_does_one_without_its_log_and_its_stamp() {
+async fn one_boot_of_every_node_without_its_log_and_its_stamp_loses_nothing() {
     survives_a_boot_without("wal", "rm $n/stamp").await;
 }
 
 /// The stamp is not synced, so after a power cut it may be as a new life made it.
 #[tokio::test]
-async fn nor_does_one_without_its_log_after_a_power_cut_that_spared_no_stamp() {
+async fn one_boot_of_every_node_without_its_log_after_a_power_cut_loses_nothing() {
     let mut cluster = Cluster::stopped(3, "");
     cluster.restart_all();
     for node in cluster.nodes() {
@@ -135,7 +135,7 @@ async fn one_boot_of_every_node_with_an_old_copy_of_a_folder_loses_nothing() {
 }
 
 #[tokio::test]
-async fn nor_does_one_with_an_old_log_just_after_every_directory_was_copied() {
+async fn one_boot_with_an_old_log_just_after_every_directory_was_copied_loses_nothing() {
     survives_a_boot_with_an_old("wal", "cp -a $n copy; rm -r $n; mv copy $n").await;
 }
 
@@ -328,7 +328,7 @@ async fn either_of_two_nodes_outlasts_a_damaged_membership() {
 }
 
 #[tokio::test]
-#[known_issue("A cluster whose nodes all get new addresses stays down")]
+#[known_issue("all-addresses-change")]
 async fn a_cluster_whose_every_address_has_changed_serves_again_unaided() {
     let (mut old, mut new) = (Cluster::start().await, Cluster::stopped(3, ""));
     old.run("put lobby topic news").await.text();

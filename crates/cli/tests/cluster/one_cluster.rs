@@ -52,7 +52,7 @@ async fn seeds_that_have_all_lost_their_disks_rejoin_and_found_nothing() {
 }
 
 #[tokio::test]
-async fn so_do_those_of_a_secured_cluster() {
+async fn emptied_seeds_of_a_secured_cluster_rejoin_and_found_nothing() {
     let mut cluster = Cluster::stopped(6, "");
     cluster.secure().await;
     cluster.set_join(&cluster.addrs()[..2]);
@@ -71,7 +71,7 @@ async fn so_do_those_of_a_secured_cluster() {
 }
 
 #[tokio::test]
-async fn so_do_seeds_that_know_each_other_by_other_names() {
+async fn emptied_seeds_that_know_each_other_by_other_names_rejoin_and_found_nothing() {
     let mut cluster = Cluster::stopped(6, "");
     cluster.set_join(&cluster.addrs()[..2]);
     for node in cluster.nodes() {
@@ -142,7 +142,7 @@ async fn new_nodes_are_not_drawn_into_a_cluster_that_has_a_seat_at_one_of_their_
 }
 
 #[tokio::test]
-#[known_issue("Emptied seeds that no member can reach accept `init`")]
+#[known_issue("emptied-seeds")]
 async fn seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing() {
     let mut cluster = Cluster::with_one_seed(3, "");
     cluster.found(3, 8).await;
@@ -217,7 +217,7 @@ async fn replicas_without_a_membership_are_given_no_other_seat() {
 }
 
 #[tokio::test]
-async fn nor_are_they_given_that_of_a_fellow_founder() {
+async fn replicas_without_a_membership_are_not_given_a_fellow_founders_seat() {
     let mut cluster = Cluster::start().await;
     cluster.kill([1, 2]);
     cluster.shell("rm node-2/membership").await;
@@ -244,7 +244,7 @@ async fn with_a_fourth_node() -> Cluster {
 }
 
 #[tokio::test]
-async fn nor_are_they_given_their_address_in_another_cluster() {
+async fn replicas_without_a_membership_are_not_given_their_address_in_another_cluster() {
     let (mut ours, theirs) = tokio::join!(with_a_fourth_node(), with_a_fourth_node());
     for cluster in [&ours, &theirs] {
         // An earlier version wrote no `seat`.

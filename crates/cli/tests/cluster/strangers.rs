@@ -249,8 +249,8 @@ async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out()
 }
 
 #[tokio::test]
-#[known_issue("A flood of handshakes keeps out new connections that look like it", sometimes)]
-async fn nor_does_one_from_its_own_address() {
+#[known_issue("handshake-flood", sometimes)]
+async fn a_flood_of_handshakes_from_a_clients_own_address_does_not_keep_it_out() {
     assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 1], "5s").await;
 }
 
@@ -278,8 +278,8 @@ async fn a_flood_on_the_http_port_from_another_address_fails_no_health_probe() {
 }
 
 #[tokio::test]
-#[known_issue("A flood of handshakes keeps out new connections that look like it", sometimes)]
-async fn nor_does_one_from_the_probers_own_address() {
+#[known_issue("handshake-flood", sometimes)]
+async fn a_flood_on_the_http_port_from_the_probers_own_address_fails_no_health_probe() {
     assert_health_probes_get_in_during_a_flood_from([127, 0, 0, 1]).await;
 }
 
@@ -392,7 +392,7 @@ async fn a_crowd_of_clients_that_connect_at_once_all_get_in() {
 }
 
 #[tokio::test]
-#[known_issue("A large crowd of clients takes over 5 s to connect", sometimes)]
+#[known_issue("crowd-connects-slowly", sometimes)]
 async fn a_larger_crowd_gets_in_within_five_seconds() {
     assert_a_crowd_gets_in(500, Duration::from_millis(400), Duration::from_secs(5)).await;
 }

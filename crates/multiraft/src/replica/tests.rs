@@ -405,7 +405,7 @@ fn a_new_leader_does_not_count_the_time_for_which_a_list_of_ages_may_have_been_q
 
 /// Or each change of leader in a long queue would give the old age up to 5 s more.
 #[test]
-fn nor_does_a_new_leader_count_its_own_wait_to_propose_that_list() {
+fn a_new_leader_does_not_count_its_own_wait_to_propose_a_list_of_ages() {
     let (host, map) = (empty_host(), map_with_long_ages());
     let at = |seconds| env_at(seconds, &host, &map);
     let mut leader = leader_of(three_voters(), &host.env());

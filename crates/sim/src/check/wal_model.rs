@@ -390,13 +390,13 @@ mod tests {
 
     #[test]
     #[should_panic(expected = "a log that went past it")]
-    fn a_follower_of_a_rescued_leader_may_not() {
+    fn a_follower_of_a_rescued_leader_may_not_give_up_a_tail() {
         judge(|changes| changes[5] = entry(LEAPT, &[1, 2]));
     }
 
     #[test]
     #[should_panic(expected = "a log that went past it")]
-    fn nor_may_a_replica_that_has_been_refilled() {
+    fn a_replica_that_has_been_refilled_may_not_give_up_a_tail() {
         judge(|changes| changes.insert(3, Change::Refilled { applied: BASE }));
     }
 

@@ -54,7 +54,7 @@ fn two_replicas_with_a_round_trip_of_over_a_second_resume() {
 }
 
 #[test]
-#[known_issue("A long link beside a dead node delays writes")]
+#[known_issue("long-link-beside-dead")]
 fn two_replicas_that_are_up_to_a_second_apart_resume() {
     let quality = Quality { live_delay: secs(1), bulk_delay: secs(1), loss: 0.0 };
     resumes_in_time(|sim, [far, _]| drop(sim.inject(Fault::BadNetwork(far, quality))));
@@ -66,13 +66,13 @@ fn two_replicas_whose_syncs_take_up_to_a_second_resume() {
 }
 
 #[test]
-#[known_issue("A slow disk beside a dead node delays writes")]
+#[known_issue("slow-disk-beside-dead")]
 fn two_replicas_whose_syncs_take_up_to_two_seconds_resume() {
     resumes_in_time(|sim, slow| _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, secs(2)))));
 }
 
 #[test]
-#[known_issue("A very lossy link beside a dead node delays writes")]
+#[known_issue("lossy-link-beside-dead")]
 fn two_replicas_whose_link_loses_half_its_frames_resume() {
     let quality = Quality { live_delay: ms(5), bulk_delay: ms(5), loss: 0.5 };
     for seed in 0..40 {
@@ -87,7 +87,7 @@ fn two_replicas_whose_link_loses_half_its_frames_resume() {
 
 /// Either alone leaves time to spare.
 #[test]
-#[known_issue("Delays add up beside a node that is dead or keeps crashing")]
+#[known_issue("delays-add-up")]
 fn two_replicas_with_both_slow_disks_and_a_long_link_resume() {
     resumes_in_time(|sim, [b, c]| {
         _ = [b, c].map(|node| sim.inject(Fault::SlowDisk(node, secs(1))));
@@ -101,20 +101,20 @@ fn two_slow_replicas_that_return_resume() {
 }
 
 #[test]
-#[known_issue("Slow disks beside a voter that is half alive delay writes")]
+#[known_issue("half-alive-voter")]
 fn two_slow_replicas_resume_beside_a_voter_that_cannot_hear_them() {
     return_in_time(|third, slow| Fault::one_way(&slow, &[third]));
 }
 
 #[test]
-#[known_issue("Slow disks beside a voter that is half alive delay writes")]
+#[known_issue("half-alive-voter")]
 fn two_slow_replicas_resume_beside_a_voter_that_loses_frames() {
     let quality = Quality { live_delay: ms(5), bulk_delay: ms(5), loss: 0.3 };
     return_in_time(|third, _| Fault::BadNetwork(third, quality));
 }
 
 #[test]
-#[known_issue("Slow disks beside a voter that is half alive delay writes")]
+#[known_issue("half-alive-voter")]
 fn a_leader_that_restarts_resumes_beside_a_distant_voter() {
     for seed in 0..40 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1).with_checkpoints_of(4 << 20));
@@ -141,7 +141,7 @@ fn two_replicas_whose_clocks_are_behind_resume() {
 
 /// Neither has heard the only right clock since it started.
 #[test]
-#[known_issue("Clocks that are far behind stop writes")]
+#[known_issue("clocks-behind")]
 fn two_replicas_whose_clocks_are_behind_resume_after_a_restart_too() {
     let mut sim = Sim::new(Seed(0), Shape::plain(3, 1));
     let [right, late @ ..] = cast(&sim, ROOM);

@@ -247,12 +247,12 @@ fn a_busy_shard_that_cannot_be_copied_before_the_log_wraps_is_refilled() {
 }
 
 #[test]
-fn so_is_a_voter_that_has_been_away() {
+fn a_returning_voter_that_cannot_be_copied_before_the_log_wraps_is_refilled() {
     refill_a_busy_shard(2 << 20, Fault::Kill, |_, _, _| {});
 }
 
 #[test]
-fn so_is_one_that_drops_entries_now_and_then_while_it_is_refilled() {
+fn a_voter_that_drops_entries_now_and_then_during_its_refill_is_refilled() {
     refill_a_busy_shard(2 << 20, Fault::Kill, |sim, node, step| match step % 100 {
         90 => drop(sim.inject(Fault::CompactionDebt(node, 1.0))),
         99 => sim.heal(&Fault::CompactionDebt(node, 1.0)),

@@ -152,8 +152,8 @@ fn either_setting_stops_a_clone_that_no_witness_hears_of() {
 }
 
 #[test]
-#[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
-fn so_do_the_defaults() {
+#[known_issue("unwitnessed-rollback")]
+fn the_defaults_stop_a_clone_that_no_witness_hears_of() {
     assert!(!splits_behind_a_full_cut(Shape::plain(3, 1)));
 }
 
@@ -184,7 +184,7 @@ fn takes_a_write(sim: &mut Sim) -> bool {
 
 /// B and C have committed different entries, so neither can follow the other.
 #[test]
-#[known_issue("A machine that is rolled back or cloned with no witness in reach loses writes")]
+#[known_issue("unwitnessed-rollback")]
 fn a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone() {
     let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
     sim.allow_divergence(ROOM);
@@ -193,7 +193,7 @@ fn a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone() {
 }
 
 #[test]
-fn it_does_with_the_originals_writes_once_the_node_that_admitted_the_clone_is_emptied() {
+fn a_split_shard_serves_the_originals_writes_once_the_node_that_admitted_the_clone_is_emptied() {
     each_seed(Shape::plain(3, 1), |sim| {
         sim.allow_divergence(ROOM);
         let [_, _, c] = a_clone_comes_and_goes_while_the_witness_restarts(sim);
@@ -262,39 +262,39 @@ fn an_image_that_no_stamp_exposes_does_not_outvote_the_follower_that_holds_the_w
 }
 
 #[test]
-fn nor_does_it_when_the_other_follower_restarts_with_it() {
+fn an_image_outvotes_no_write_when_the_other_follower_restarts_with_it() {
     the_last_write_outlasts_the_image(|sim, [_, _, c]| bounce(sim, Fault::Kill(c)));
 }
 
 #[test]
-fn nor_does_it_when_both_followers_do() {
+fn an_image_outvotes_no_write_when_both_followers_restart_with_it() {
     the_last_write_outlasts_the_image(|sim, [_, b, c]| {
         [b, c].into_iter().for_each(|node| bounce(sim, Fault::PowerLoss(node)));
     });
 }
 
 #[test]
-fn nor_does_it_when_it_cannot_reach_the_one_that_holds_the_write() {
+fn an_image_outvotes_no_write_when_it_cannot_reach_the_one_that_holds_the_write() {
     the_last_write_outlasts_the_image(|sim, [a, b, _]| {
         _ = sim.inject(Fault::partition(&[a], &[b]))
     });
 }
 
 #[test]
-fn nor_does_it_when_the_other_follower_returns_while_the_first_is_deaf() {
+fn an_image_outvotes_no_write_when_the_other_follower_returns_while_its_holder_is_deaf() {
     the_holder_is_deaf_for(ms(1300));
 }
 
 /// Until B hears again, nothing tells it from a voter that never will.
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_the_first_is_deaf_for_longer() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_its_holder_is_deaf_for_longer() {
     the_holder_is_deaf_for(secs(6));
 }
 
 /// B is quick to ask for pre-votes, and then syncs its own vote for longer than anyone waits.
 #[test]
-fn nor_does_it_when_the_one_that_holds_the_write_is_slow_to_win() {
+fn an_image_outvotes_no_write_when_the_one_that_holds_the_write_is_slow_to_win() {
     for is_cut_off in [false, true] {
         the_last_write_outlasts_the_image(|sim, [a, b, c]| {
             let slow = sim.inject(Fault::SlowDisk(b, secs(12)));
@@ -321,7 +321,7 @@ fn the_image_returns_beside_a_slow_holder(then: impl Fn(&mut Sim, [NodeId; 3])) 
 }
 
 #[test]
-fn nor_does_it_when_the_other_follower_loses_a_fifth_of_its_frames() {
+fn an_image_outvotes_no_write_when_the_other_follower_loses_a_fifth_of_its_frames() {
     let lossy = Quality { live_delay: ms(1), bulk_delay: ms(1), loss: 0.2 };
     for is_cut_off in [false, true] {
         the_image_returns_beside_a_slow_holder(|sim, [a, b, c]| {
@@ -332,7 +332,7 @@ fn nor_does_it_when_the_other_follower_loses_a_fifth_of_its_frames() {
 }
 
 #[test]
-fn nor_does_it_when_its_link_to_the_other_follower_keeps_breaking() {
+fn an_image_outvotes_no_write_when_its_link_to_the_other_follower_keeps_breaking() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         sim.inject(Fault::SlowDisk(b, secs(3)));
         bounce(sim, Fault::Kill(c));
@@ -349,7 +349,7 @@ fn nor_does_it_when_its_link_to_the_other_follower_keeps_breaking() {
 
 /// C cannot fetch the write. It withholds its pre-vote, and B's refusal waits for a sync.
 #[test]
-fn nor_does_it_when_only_the_image_can_fetch_the_write_and_nobody_answers_it() {
+fn an_image_outvotes_no_write_when_only_the_image_can_fetch_the_write_and_nobody_answers_it() {
     the_image_returns_beside_a_slow_holder(|sim, [_, _, c]| {
         sim.spoil(c, ROOM, StopReason::Malformed);
         sim.stop_replica(c, ROOM, StopReason::Malformed);
@@ -358,7 +358,7 @@ fn nor_does_it_when_only_the_image_can_fetch_the_write_and_nobody_answers_it() {
 
 /// C was handed the shard and cut off before it could ask for votes, so it is still a candidate when A returns.
 #[test]
-fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
+fn an_image_outvotes_no_write_when_the_other_follower_has_stood_since_before_the_write() {
     the_other_follower_has_stood(|sim, _, [from_a, from_b, restore]| {
         sim.run_for(secs(1));
         [from_a, restore].iter().for_each(|fault| sim.heal(fault));
@@ -368,7 +368,7 @@ fn nor_does_it_when_the_other_follower_has_stood_since_before_the_write() {
 }
 
 #[test]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_ahead() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead() {
     the_other_follower_has_stood(|sim, [a, b, c], faults| {
         let slow = sim.inject(Fault::SlowDisk(b, secs(12)));
         sim.inject(Fault::partition(&[a], &[b]));
@@ -406,17 +406,17 @@ fn the_other_follower_has_stood(then: impl Fn(&mut Sim, [NodeId; 3], [Fault; 3])
 }
 
 #[test]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_short_of_space() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_short_of_space() {
     the_only_one_that_can_fetch_suffers(Fault::CriticalDisk);
 }
 
 #[test]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_congested() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_congested() {
     the_only_one_that_can_fetch_suffers(|node| Fault::CompactionDebt(node, 1.0));
 }
 
 #[test]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_on_a_stalled_disk() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_on_a_stalled_disk() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         sim.inject(Fault::SlowDisk(b, secs(12)));
         sim.inject(Fault::partition(&[a], &[b]));
@@ -435,8 +435,8 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_on_a_stalled_disk()
 
 /// Another shard's writes have filled C's log, and its checkpoint takes long.
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_a_full_log() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_only_fetcher_has_a_full_log() {
     for seed in 0..5 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 2));
         let [a, b, c] = cast(sim, ROOM);
@@ -460,7 +460,7 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_a_full_log() {
 }
 
 #[test]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_behind() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_behind() {
     for (wait, restarts) in [(0, false), (0, true), (1000, false), (1000, true)] {
         the_other_follower_has_missed_the_election(|sim, [_, _, c], _| {
             sim.run_for(ms(wait));
@@ -471,7 +471,8 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_a_term_behind() {
 
 /// B asks for C's vote, and restarts before it has won.
 #[test]
-fn nor_does_it_when_that_one_is_a_term_ahead_with_no_entry_of_the_writes_term() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_with_no_entry_of_the_writes_term()
+ {
     the_other_follower_has_missed_the_election(|sim, [_, b, c], cut| {
         sim.heal(cut);
         let before = term(sim, b);
@@ -519,8 +520,9 @@ fn the_other_follower_has_missed_the_election(then: impl Fn(&mut Sim, [NodeId; 3
 /// C led, and its log ends in an entry that nobody else has. It is congested until it has voted for B,
 /// which restarts before it has won.
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_that_one_is_a_term_ahead_and_would_have_to_replace_an_entry() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_would_have_to_replace_an_entry()
+ {
     for seed in 0..5 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let [c, ..] = cast(sim, ROOM);
@@ -556,8 +558,8 @@ fn nor_does_it_when_that_one_is_a_term_ahead_and_would_have_to_replace_an_entry(
 }
 
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_stopped() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_stopped() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let faults =
             [Fault::SlowDisk(b, secs(12)), Fault::partition(&[a], &[b])].map(|it| sim.inject(it));
@@ -575,8 +577,8 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_is_stopped() {
 
 /// C was congested, so B has applied three writes that C lacks, and has them in its memory no more.
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_lacks_a_few_before_it() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_only_fetcher_lacks_a_few_before_it() {
     for seed in 0..20 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let [a, b, c] = cast(sim, ROOM);
@@ -602,14 +604,15 @@ fn nor_does_it_when_the_only_one_that_can_fetch_the_write_lacks_a_few_before_it(
 }
 
 #[test]
-fn nor_does_it_when_the_only_one_that_can_fetch_the_write_has_voted_for_its_holder() {
+fn an_image_outvotes_no_write_when_the_only_fetcher_has_voted_for_its_holder() {
     the_other_follower_has_voted(true);
 }
 
 /// B has applied the first entry of the write's term, and has it in its memory no more.
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_that_one_is_a_term_ahead_and_lacks_an_entry_that_is_evicted() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_lacks_an_entry_that_is_evicted()
+ {
     the_other_follower_has_voted(false);
 }
 
@@ -668,8 +671,8 @@ fn the_only_one_that_can_fetch_suffers(trouble: impl Fn(NodeId) -> Fault) {
 
 /// B answers at once, but its link needs over 5 s for the write.
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_the_write_is_too_large_to_fetch_in_time() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_write_is_too_large_to_fetch_in_time() {
     outlasts_the_image(&"x".repeat(60_000), |sim, [a, b, c]| {
         let faults =
             [Fault::SlowDisk(b, secs(12)), Fault::SlowLink(b, 8000)].map(|it| sim.inject(it));
@@ -695,13 +698,13 @@ fn the_holder_is_deaf_for(time: Duration) {
 
 /// C must not stand without a pre-vote, to save the round trip. B would take too long to replace it.
 #[test]
-fn nor_does_it_when_the_followers_are_far_apart() {
+fn an_image_outvotes_no_write_when_the_followers_are_far_apart() {
     the_followers_are_apart_by(ms(500));
 }
 
 #[test]
-#[known_issue("An image from a leader's last moment can pass for honest")]
-fn nor_does_it_when_they_are_further_apart() {
+#[known_issue("last-moment-image")]
+fn an_image_outvotes_no_write_when_the_followers_are_further_apart() {
     the_followers_are_apart_by(ms(1500));
 }
 
@@ -743,7 +746,7 @@ fn newcomers_wait_no_longer_than_two_seconds_for_a_voter_that_cannot_hear_them()
 }
 
 #[test]
-fn nor_does_it_when_the_other_follower_then_meets_both_at_once() {
+fn an_image_outvotes_no_write_when_the_other_follower_then_meets_both_at_once() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         sim.inject(Fault::partition(&[a], &[b]));
         let stop = sim.inject(Fault::Kill(c));

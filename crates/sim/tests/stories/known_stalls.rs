@@ -62,7 +62,7 @@ fn an_election_ends_though_a_round_trip_takes_seconds() {
 }
 
 #[test]
-#[known_issue("A long link beside a dead node delays writes")]
-fn and_it_ends_in_time_for_writes_to_resume() {
+#[known_issue("long-link-beside-dead")]
+fn an_election_whose_round_trips_take_seconds_ends_in_time_for_writes_to_resume() {
     a_distant_voter_helps_to_elect_within(secs(5));
 }

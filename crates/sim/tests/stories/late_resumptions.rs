@@ -65,8 +65,8 @@ fn a_survivor_that_is_either_patient_or_busy_stands_in_when_a_second_node_loses_
 
 /// Its wait for the catch-up begins only once it has won the election.
 #[test]
-#[known_issue("A large node that has just returned is slow to stand in")]
-fn so_does_one_that_is_both() {
+#[known_issue("large-node-returns")]
+fn a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power() {
     lose_a_node_as_another_returns(PATIENCE, ELECTIONS);
 }
 
@@ -114,7 +114,7 @@ fn writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stay
 
 /// The start, the gate, an election and the wait for a rebase come one after another.
 #[test]
-#[known_issue("A restart of every node uses most of the 5 s")]
-fn so_they_do_on_slower_disks() {
+#[known_issue("restart-of-all")]
+fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away() {
     all_lose_power_with_one_behind(secs(1), ms(700));
 }

@@ -102,12 +102,12 @@ fn hang_two_idle_disks(sim: &mut Sim, nodes: [NodeId; 3]) {
 }
 
 #[test]
-fn nor_does_time_in_which_nothing_is_written_to_the_hung_disks() {
+fn time_in_which_nothing_is_written_to_hung_disks_does_not_age_records() {
     outage_does_not_count(hang_two_idle_disks, false);
 }
 
 #[test]
-fn nor_does_it_count_against_a_logs_own_age() {
+fn time_beside_hung_disks_does_not_count_against_a_logs_own_age() {
     each_seed(Shape::plain(3, 2), |sim| {
         let Query::Read { partition, log, .. } = sim.whole_log(ROOM) else { unreachable!() };
         let set = Mutation::SetMaxAge { log, max_age: Some(secs(20)) };
@@ -150,7 +150,7 @@ fn records_expire_in_a_shard_that_takes_writes_on_stalled_disks() {
 }
 
 #[test]
-fn they_stop_ageing_once_a_stalled_disk_hangs() {
+fn records_stop_ageing_once_a_stalled_disk_hangs() {
     for (nodes, hung) in [(3, 0), (3, 1), (1, 0)] {
         let mut shape = Shape::plain(nodes, 2);
         shape.config.disk_stall_after = ms(100);

@@ -149,7 +149,7 @@ fn a_leader_whose_reads_are_slow_but_never_stall_hands_over_a_shard_that_waits_f
 }
 
 #[test]
-fn so_does_one_whose_followers_are_both_drained() {
+fn a_leader_with_slow_reads_hands_over_though_both_followers_are_drained() {
     tell(roomy(1), |sim| {
         let [leader, b, c] = cast(sim, ROOM);
         (0..800).for_each(|key| increment(sim, ROOM, key));
@@ -165,7 +165,7 @@ fn so_does_one_whose_followers_are_both_drained() {
 
 /// The new nodes get no replicas meanwhile, so the map wants the slow one alone to lead.
 #[test]
-fn so_does_one_whose_followers_are_both_being_decommissioned() {
+fn a_leader_with_slow_reads_hands_over_though_both_followers_are_being_decommissioned() {
     tell(Shape::plain(5, 1).with_checkpoints_of(4 << 20), |sim| {
         let [leader, b, c] = cast(sim, ROOM);
         (0..800).for_each(|key| increment(sim, ROOM, key));
@@ -229,7 +229,7 @@ fn a_graceful_stop_beside_two_disks_that_ail_stalls_no_write() {
 }
 
 #[test]
-#[known_issue("A drain waits while both other disks ail")]
+#[known_issue("drain-waits")]
 fn a_drain_ends_beside_two_disks_that_ail() {
     tell(roomy(1), |sim| {
         let leader = give_both_followers_slow_reads(sim);
@@ -244,7 +244,7 @@ fn a_drain_ends_beside_two_disks_that_ail() {
 
 /// The follower acknowledged all that is committed, so there is nothing that it could skip.
 #[test]
-#[known_issue("Slow reads beside a dead node delay writes")]
+#[known_issue("slow-reads-beside-dead")]
 fn writes_go_on_while_the_only_live_follower_applies_slowly() {
     tell(Shape::plain(3, 1).with_checkpoints_of(64 << 10), |sim| {
         let [leader, slow, dead] = cast(sim, ROOM);

@@ -149,7 +149,7 @@ fn a_copy_takes_nothing_that_was_logged_after_a_rescue_that_passed_it_over() {
 
 /// B logs a write that nobody else has, and A leads in its place. B is rescued, and then damaged.
 #[test]
-fn nor_does_it_take_a_deposed_leaders_entries_over_acknowledged_ones() {
+fn a_copy_does_not_take_a_deposed_leaders_entries_over_acknowledged_ones() {
     each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
         let [b, one, other] = fill(sim);
         sim.inject(sim.isolation(b));
@@ -204,21 +204,21 @@ fn an_undisturbed_loan_keeps_every_write() {
 }
 
 #[test]
-fn so_does_a_loan_that_stands_still_for_a_while() {
+fn a_loan_that_stands_still_for_a_while_keeps_every_write() {
     recover_with_a_loan(|sim, lender, borrower| {
         sim.inject(Fault::partition(&[lender], &[borrower]));
     });
 }
 
 #[test]
-fn so_does_a_loan_whose_borrower_restarts() {
+fn a_loan_whose_borrower_restarts_keeps_every_write() {
     recover_with_a_loan(|sim, _, borrower| {
         sim.inject(Fault::Trap(borrower, Trap::PowerCut { operations: 0, everywhere: false }));
     });
 }
 
 #[test]
-fn so_does_a_loan_to_a_copy_that_awaits_an_upgrade() {
+fn a_loan_to_a_copy_that_awaits_an_upgrade_keeps_every_write() {
     recover_with_a_loan(|sim, _, borrower| sim.stop_replica(borrower, ROOM, Malformed));
 }
 
@@ -245,7 +245,7 @@ fn hold_up_a_loan_for_long(sim: &mut Sim) -> NodeId {
 }
 
 #[test]
-fn so_does_a_loan_that_stands_still_while_others_fill_the_wal() {
+fn a_loan_that_stands_still_while_others_fill_the_wal_keeps_every_write() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
         let lender = hold_up_a_loan_for_long(sim);
         recover(sim);
@@ -256,7 +256,7 @@ fn so_does_a_loan_that_stands_still_while_others_fill_the_wal() {
 }
 
 #[test]
-#[known_issue("The log can pass its cap after `recover`")]
+#[known_issue("log-cap-after-recover")]
 fn a_lender_keeps_to_its_cap() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
         let lender = hold_up_a_loan_for_long(sim);
@@ -298,7 +298,7 @@ fn a_lender_that_keeps_running_returns_to_its_cap_once_it_is_refilled() {
 
 /// Having forgotten its damage, it is chosen first, and is the lender again in a third run.
 #[test]
-fn so_does_such_a_loan_whose_lender_restarts() {
+fn a_loan_keeps_every_write_though_others_fill_the_wal_and_its_lender_restarts() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
         let lender = hold_up_a_loan_for_long(sim);
         let absence = sim.inject(Fault::Kill(lender));
@@ -327,7 +327,7 @@ fn a_shard_whose_lender_has_run_out_of_room_stays_down_until_its_entries_are_aba
 
 /// A checkpoint has covered that batch, so the lender's node carries on.
 #[test]
-fn so_does_a_loan_from_a_wal_with_a_bad_batch_of_another_shard() {
+fn a_loan_from_a_wal_with_a_bad_batch_of_another_shard_keeps_every_write() {
     let mut shape = Shape::plain(3, 2).with_checkpoints_of(4 << 20);
     shape.config.checkpoint_interval = secs(10);
     each_seed(shape, |sim| {
@@ -349,7 +349,7 @@ fn so_does_a_loan_from_a_wal_with_a_bad_batch_of_another_shard() {
 }
 
 #[test]
-fn so_does_a_loan_to_a_voter_that_has_yet_to_miss_its_leader() {
+fn a_loan_to_a_voter_that_has_yet_to_miss_its_leader_keeps_every_write() {
     each_seed(Shape::plain(3, 1).with_checkpoints_of(4 << 20), |sim| {
         let [a, b, c] = fill(sim);
         sim.inject(Fault::one_way(&[a], &[c]));
@@ -511,7 +511,7 @@ fn a_shard_that_changed_its_leader_after_a_bad_batch_of_another_loses_nothing() 
 }
 
 #[test]
-fn nor_does_one_whose_first_election_after_it_failed() {
+fn a_shard_whose_first_election_after_a_bad_batch_of_another_failed_loses_nothing() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
         let [leader, last, third] = cast(sim, ROOM);
         let term = |sim: &Sim, node| sim.host(node).unwrap().shard_report(ROOM).unwrap().term;
@@ -533,7 +533,7 @@ fn nor_does_one_whose_first_election_after_it_failed() {
 }
 
 #[test]
-fn nor_does_one_that_took_a_snapshot_after_it() {
+fn a_shard_that_took_a_snapshot_after_a_bad_batch_of_another_loses_nothing() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(4 << 20), |sim| {
         let last = take_a_snapshot_after_a_bad_batch(sim);
         recover_from_a_damaged_wal(sim, last);
@@ -576,7 +576,7 @@ fn a_copy_that_became_log_only_after_a_bad_batch_and_was_refilled_loses_nothing(
 }
 
 #[test]
-fn nor_does_one_that_was_log_only_already() {
+fn a_copy_that_was_log_only_before_a_bad_batch_and_was_refilled_loses_nothing() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, slow) = become_log_only(sim, "in a sound batch");
         sim.run_for(ms(200));
@@ -648,7 +648,7 @@ fn a_log_only_voter_that_restarts_keeps_what_its_wal_has_from_before_its_rebase(
 
 /// No record of entries says that the last one of the earlier leader was committed.
 #[test]
-fn it_keeps_the_last_entry_of_an_earlier_leader_too() {
+fn a_log_only_voter_that_restarts_keeps_the_last_entry_of_an_earlier_leader() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [leader, _, last] = cast(sim, ROOM);
         append(sim, ROOM, "before");
@@ -672,7 +672,7 @@ fn a_rebase_keeps_entries_that_waited_for_a_slow_read() {
 }
 
 #[test]
-fn however_large_they_are() {
+fn a_rebase_keeps_large_entries_that_waited_for_a_slow_read() {
     rebase_with_a_backlog(200_000);
 }
 
@@ -757,7 +757,7 @@ fn entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
 }
 
 #[test]
-fn nor_are_those_of_a_later_leader() {
+fn a_later_leaders_entries_past_a_bad_batch_are_not_joined_to_those_that_it_replaced() {
     lose_a_batch_that_replaced_entries(|sim| _ = sim.inject(Fault::Kill(cast(sim, ROOM)[0])));
 }
 
@@ -895,7 +895,7 @@ fn a_sound_copy_is_preferred_to_one_that_has_diverged() {
 }
 
 #[test]
-#[known_issue("Bad memory gives wrong answers until the scrub")]
+#[known_issue("bad-memory")]
 fn a_replica_whose_memory_has_altered_a_record_does_not_serve_it() {
     each_seed(Shape::plain(3, 1), |sim| {
         let [victim, ..] = cast(sim, ROOM);
@@ -948,7 +948,7 @@ fn a_second_rebase_keeps_what_the_first_had_kept() {
 
 /// The write has reached it, but it is cut off before it hears that the leader has it too.
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
+#[known_issue("log-only-drops-entries")]
 fn a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [leader, _, last] = cast(sim, ROOM);
@@ -1081,7 +1081,7 @@ fn a_voter_that_is_rebased_while_it_replays_keeps_its_tail() {
 }
 
 #[test]
-fn it_waits_for_the_part_that_a_checkpoint_is_still_writing() {
+fn a_voter_that_is_rebased_while_it_replays_waits_for_the_tail_that_a_checkpoint_is_writing() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, slow_reads) = leave_a_voter_replaying(sim);
         let slow_checkpoints = sim.inject(Fault::SlowCheckpoints(last, secs(400)));
@@ -1154,7 +1154,7 @@ fn a_failed_read_does_not_cost_a_log_only_voter_what_it_had_kept() {
 
 /// It runs again before the checkpoint that took those entries out of its memory is written.
 #[test]
-fn nor_does_one_during_a_slow_checkpoint() {
+fn a_failed_read_during_a_slow_checkpoint_does_not_cost_a_log_only_voter_what_it_had_kept() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [_, third, last] = cast(sim, ROOM);
         let slow = hold_up_a_follower(sim, last);
@@ -1275,7 +1275,7 @@ fn store_an_earlier_log(sim: &mut Sim, text: &str) -> (NodeId, [Fault; 2]) {
 
 /// The sector can be read again long before the rescue.
 #[test]
-#[known_issue("A log-only voter drops the last entries that it had")]
+#[known_issue("log-only-drops-entries")]
 fn a_log_only_voter_tries_again_to_read_back_what_it_had() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, [slow_reads, _]) = store_an_earlier_log(sim, "in the bad sector");

@@ -163,7 +163,7 @@ fn a_slow_follower_replaces_a_leader_whose_disk_hangs_behind_a_cut() {
 }
 
 #[test]
-#[known_issue("Several slow disks delay writes though no node is dead")]
+#[known_issue("several-slow-disks")]
 fn two_slow_followers_replace_a_leader_whose_disk_hangs_behind_a_cut() {
     replace_hung_leader_in_time(&[ms(600); 2]);
 }
@@ -175,7 +175,7 @@ fn three_disks_that_stall_in_turn_do_not_pass_leadership_round() {
 }
 
 #[test]
-#[known_issue("Several slow disks delay writes though no node is dead")]
+#[known_issue("several-slow-disks")]
 fn two_slow_disks_beside_a_cut_stall_no_shard() {
     let (_, stall) = elections_among([2000, 2000, 0], true);
     assert!(stall <= secs(5), "a shard took no write for {stall:?}");

@@ -64,7 +64,7 @@ fn a_restored_cluster_of_one_gives_nodes_that_have_joined_since_a_second() {
 }
 
 #[test]
-fn so_does_one_that_is_rolled_back_and_shows_no_sign_of_it() {
+fn a_cluster_of_one_that_is_rolled_back_unseen_gives_nodes_that_have_joined_since_a_second() {
     each_seed(Shape::plain(1, 1), |sim| {
         sim.back_up(FIRST);
         for _ in 0..2 {

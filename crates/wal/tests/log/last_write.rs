@@ -87,7 +87,7 @@ fn one_bad_page_in_the_last_write_loses_nothing() {
 }
 
 #[test]
-fn nor_does_a_power_cut_at_any_step_of_its_repair() {
+fn a_power_cut_at_any_step_of_the_last_writes_repair_loses_nothing() {
     with_one_bad_page(|damaged, options, all, story| {
         for step in 0.. {
             let disk = Arc::new(damaged.image());
@@ -103,7 +103,7 @@ fn nor_does_a_power_cut_at_any_step_of_its_repair() {
 }
 
 #[test]
-fn nor_does_a_power_loss_during_the_next_write() {
+fn a_bad_page_and_a_power_loss_during_the_next_write_lose_nothing() {
     for (count, len) in (1..=6).flat_map(|n| [100, 9000, 30_000].map(|len| (n, len))) {
         for (seed, step) in (0..40).flat_map(|seed| [(seed, 1), (seed, 2)]) {
             let disk = new_disk(seed);
@@ -123,7 +123,7 @@ fn nor_does_a_power_loss_during_the_next_write() {
 }
 
 #[test]
-fn nor_does_a_kill_during_the_next_write_and_a_power_loss_during_the_restart() {
+fn a_bad_page_a_kill_in_the_next_write_and_a_power_loss_in_the_restart_lose_nothing() {
     for (seed, step) in (0..100).flat_map(|seed| (2..5).map(move |step| (seed, step))) {
         let disk = new_disk(seed);
         let (mut wal, _) = open(&disk, LEAST, 1).unwrap();
@@ -217,7 +217,7 @@ fn a_torn_write_where_the_slots_would_be_is_no_damage_though_wiping_it_has_faile
 }
 
 #[test]
-fn nor_does_it_hide_the_copy_behind_it_from_a_salvage() {
+fn a_torn_write_where_the_slots_would_be_hides_no_copy_from_a_salvage() {
     for seed in 0..20 {
         let disk = after_a_failed_wipe(seed);
         disk.remove("wal/000000000001.log").unwrap();
@@ -228,7 +228,7 @@ fn nor_does_it_hide_the_copy_behind_it_from_a_salvage() {
 }
 
 #[test]
-fn nor_does_a_next_write_of_which_any_pages_have_landed() {
+fn a_next_write_of_which_any_pages_have_landed_hides_no_copy_from_a_salvage() {
     let (disk, options) = (new_disk(0), Options::default());
     let (mut wal, _) = open(&disk, options, 1).unwrap();
     write(&mut wal, 100).unwrap();
@@ -289,7 +289,7 @@ fn a_log_never_ends_before_its_checkpoint_though_a_torn_write_follows_a_bad_page
 }
 
 #[test]
-#[known_issue("Damage to several pages of the last log write passes for a torn write")]
+#[known_issue("damaged-last-write")]
 fn several_bad_pages_in_the_last_write_are_mended_or_reported() {
     let (disk, path, pages) = log_of(LEAST, 2, 9000);
     pages[1..].iter().for_each(|&at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));

@@ -91,7 +91,7 @@ mod tests {
     }
 
     #[test]
-    fn it_is_what_prost_makes_of_the_whole_message() {
+    fn replies_encoded_one_at_a_time_are_what_prost_makes_of_the_whole_message() {
         for count in [0, 1, 300] {
             let reply = |tag| v1::Reply::new(tag, Error::Invalid("x".repeat(tag as usize)));
             let whole = v1::StreamReply {
