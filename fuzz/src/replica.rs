@@ -88,7 +88,7 @@ impl Replica {
 
     pub fn apply_stamped(&mut self, command: &[u8]) -> Result<Result<Effects, Error>, Malformed> {
         loop {
-            match self.shard.apply(command, &self.view, &mut |_| {}) {
+            match self.shard.apply(command, &self.view, None) {
                 Applied::Done(outcome) => return Ok(outcome),
                 Applied::Malformed(error) => return Err(error),
                 Applied::Needs(fetch) => self.shard.supply(fetch.run().unwrap()),

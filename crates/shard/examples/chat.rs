@@ -176,7 +176,7 @@ impl Host {
     fn apply(&mut self, shard: usize, command: &Bytes) {
         let shard = &mut self.shards[shard];
         let before = shard.buffered_bytes();
-        while let Applied::Needs(fetch) = shard.apply(command, &self.view, &mut |_| {}) {
+        while let Applied::Needs(fetch) = shard.apply(command, &self.view, None) {
             shard.supply(fetch.run().expect("fetch"));
         }
         self.buffered_bytes += shard.buffered_bytes() - before;

@@ -16,6 +16,7 @@ mod apply;
 mod batch;
 mod buffer;
 mod cache;
+mod change;
 mod checkpoint;
 mod chores;
 mod command;
@@ -44,9 +45,10 @@ mod values;
 
 pub use flotilla_engine::Access;
 
-pub use apply::{Appended, Applied};
+pub use apply::Applied;
 pub use batch::{Batcher, DiskReads, Finished, Task};
 pub use cache::{Blocks, CacheStats, RowCache, Rows};
+pub use change::{Change, ChangeKind, NewRecord};
 pub use checkpoint::{Checkpoint, Frozen, Stored, load};
 pub use command::{Command, Stamp};
 pub use engine::memory::MemEngine;

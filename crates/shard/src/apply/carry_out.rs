@@ -4,8 +4,8 @@ use flotilla_types::codec::Encode;
 use flotilla_types::{Effects, RecordKind, ShardTime};
 
 use super::plan::{Step, Steps};
-use super::{Appended, Listener};
 use crate::Shard;
+use crate::change::{ChangeKind, Listener, NewRecord};
 use crate::command::{Batch, Change};
 use crate::keys::{self, Partition};
 use crate::pack::{Origin, Packed};
@@ -37,12 +37,19 @@ impl Shard {
                 _ => None,
             };
             match (change, step) {
-                (Change::Delete, _) => self.change().active.delete(&partition.item(name)),
+                (Change::Delete, _) => {
+                    self.change().active.delete(&partition.item(name));
+                    tell.tell(partition, name, version, ChangeKind::Deleted);
+                }
                 (_, Some(Step::Expiry(expiry))) => {
                     let value = effect.counter.expect("an increment has a result").to_string();
-                    self.put(partition, name, expiry, value.as_bytes());
+                    self.put(partition, name, expiry, value.as_bytes(), tell);
                 }
                 (_, Some(Step::Log(None))) => {}
+                (Change::Trim(_), Some(Step::Log(Some(state)))) => {
+                    self.put_log(partition, name, state);
+                    tell.tell(partition, name, version, ChangeKind::Trimmed { before: state.mark });
+                }
                 (_, Some(Step::Log(Some(state)))) => self.put_log(partition, name, state),
                 (Change::Erase(position), Some(Step::Erase(state, appended_at))) => {
                     let erasure = keys::erasure(&partition.log(name), position);
@@ -51,13 +58,18 @@ impl Shard {
                     self.append(partition, name, RecordKind::Erasure(position), &[], tell);
                 }
                 (Change::DropLog, _) => {
-                    self.put_log(partition, name, LogState::dropped_at(version))
+                    self.put_log(partition, name, LogState::dropped_at(version));
+                    tell.tell(partition, name, version, ChangeKind::LogDropped);
                 }
-                (Change::DropKeys, _) => self.drop_keys(partition, name),
+                (Change::DropKeys, _) => {
+                    self.drop_keys(partition, name);
+                    tell.tell(partition, name, version, ChangeKind::KeysDropped);
+                }
                 (Change::DropPartition, _) => {
                     self.drop_keys(partition, &[]);
                     let buffer = &mut self.change().active;
                     buffer.put_mark(&partition.logs_dropped(), |out| out.varint(version));
+                    tell.tell(partition, &[], version, ChangeKind::PartitionDropped);
                 }
                 _ => unreachable!("each change that reads was planned a step"),
             }
@@ -76,10 +88,10 @@ impl Shard {
         self.header.counter += 1;
         match change {
             Change::Append(value) => self.append(partition, name, RecordKind::Data, value, tell),
-            Change::Put(value, None) => self.put(partition, name, ShardTime::NEVER, value),
+            Change::Put(value, None) => self.put(partition, name, ShardTime::NEVER, value, tell),
             Change::Put(value, Some(ttl)) => {
                 self.header.lifetimes.get_or_insert_default().note_ttl(ttl, self.header.time);
-                self.put(partition, name, self.header.expiry_after(ttl), value);
+                self.put(partition, name, self.header.expiry_after(ttl), value, tell);
             }
             _ => unreachable!("the others are planned"),
         }
@@ -87,9 +99,17 @@ impl Shard {
     }
 
     #[inline]
-    fn put(&mut self, partition: Partition, name: &[u8], expiry: ShardTime, value: &[u8]) {
+    fn put(
+        &mut self,
+        partition: Partition,
+        name: &[u8],
+        expiry: ShardTime,
+        value: &[u8],
+        tell: &mut Listener,
+    ) {
         let item = StoredItem { version: self.header.counter, expiry, value };
         self.change().active.put_sized(&partition.item(name), value.len(), |out| item.encode(out));
+        tell.tell(partition, name, item.version, ChangeKind::Put { value, expiry });
     }
 
     #[inline]
@@ -106,7 +126,7 @@ impl Shard {
         let key = partition.record(log, position);
         let write = |out: &mut Vec<u8>| record.encode_alone(Origin::Appended, out);
         self.change().active.put_sized(&key, value.len(), write);
-        tell(&Appended { partition: partition.name, log, record });
+        tell.tell(partition, log, position, ChangeKind::Appended(NewRecord(record)));
     }
 
     fn put_log(&mut self, partition: Partition, name: &[u8], state: LogState) {

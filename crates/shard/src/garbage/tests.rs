@@ -63,7 +63,7 @@ fn write(shard: &mut Shard, mutation: Mutation) {
     let (partition, mutations) = ("room".into(), [mutation].into());
     let write = Write { id: RequestId::NONE, partition, guards: Vec::new(), mutations };
     let command = Command::write(&write).stamp(Stamp { elapsed_ms: 1000, ..Stamp::default() });
-    let applied = shard.apply(&command, &MemEngine::new().view(), &mut |_| {});
+    let applied = shard.apply(&command, &MemEngine::new().view(), None);
     assert!(matches!(applied, Applied::Done(Ok(_))));
 }
 

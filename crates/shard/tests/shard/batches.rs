@@ -136,7 +136,7 @@ fn a_fetch_asks_for_all_its_keys_at_once() {
     let write =
         Write { guards: (0..50).map(guard).collect(), ..replica.new_write(START, append(1)) };
     let command = replica.stamp(Command::write(&write));
-    let Applied::Needs(fetch) = replica.shard.apply(&command, &replica.view, &mut |_| {}) else {
+    let Applied::Needs(fetch) = replica.shard.apply(&command, &replica.view, None) else {
         panic!("the keys are only in the engine");
     };
     let (mut finished, reads) = run_together(vec![((), fetch)]);

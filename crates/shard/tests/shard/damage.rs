@@ -104,7 +104,7 @@ fn a_bad_block_of_request_ids_does_not_keep_the_engine_from_loading() {
     for at in (0..sound.len()).step_by(4096).filter(|&at| sound[at..][..16] != [0; 16]) {
         heap.write_all_at(&[sound[at] ^ 1], at as u64).unwrap();
         let mut replica = Replica::new(open_on_disk(directory.path()).unwrap());
-        match replica.shard.apply(&retry, &replica.view, &mut |_| {}) {
+        match replica.shard.apply(&retry, &replica.view, None) {
             Applied::Done(repeated) => assert_eq!(repeated, outcome),
             Applied::Needs(fetch) => {
                 assert!(matches!(fetch.run(), Err(EngineError::Damaged(_))));

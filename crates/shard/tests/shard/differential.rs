@@ -64,7 +64,7 @@ impl Side {
     fn apply(&mut self, shard: usize, command: &Bytes) -> Outcome {
         let shard = &mut self.shards[shard];
         loop {
-            match shard.apply(command, &self.view, &mut |_| {}) {
+            match shard.apply(command, &self.view, None) {
                 Applied::Done(outcome) => return outcome,
                 Applied::Needs(fetch) => shard.supply(fetch.run().unwrap()),
                 Applied::Malformed(error) => panic!("{error}"),

@@ -62,7 +62,7 @@ fn send_metered(
     let later: Vec<_> = later.iter().map(|it| replica.stamp(Command::write(it))).collect();
     let mut total = 0;
     loop {
-        let mut fetch = match replica.shard.apply(&command, &view, &mut |_| {}) {
+        let mut fetch = match replica.shard.apply(&command, &view, None) {
             Applied::Done(outcome) => return (outcome, total),
             Applied::Needs(fetch) => fetch,
             Applied::Malformed(error) => panic!("{error}"),

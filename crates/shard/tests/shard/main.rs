@@ -2,6 +2,7 @@
 
 mod batches;
 mod cache;
+mod changes;
 mod clocks;
 mod damage;
 mod dates;

@@ -70,7 +70,7 @@ impl<E: Engine> Replica<E> {
 
     pub fn try_apply(&mut self, command: &Bytes) -> Result<Outcome, codec::Malformed> {
         loop {
-            match self.shard.apply(command, &self.view, &mut |_| {}) {
+            match self.shard.apply(command, &self.view, None) {
                 Applied::Done(outcome) => return Ok(outcome),
                 Applied::Malformed(error) => return Err(error),
                 Applied::Needs(fetch) => self.shard.supply(fetch.run().unwrap()),

@@ -199,7 +199,7 @@ impl Replica {
                 return count;
             }
             if entry.kind == EntryKind::Command && !entry.data.is_empty() {
-                match self.state.apply(entry.data, env.view, &mut |_| {}) {
+                match self.state.apply(entry.data, env.view, None) {
                     Applied::Done(_) => {}
                     Applied::Malformed(error) => {
                         out.malformed.push(MalformedCommand {

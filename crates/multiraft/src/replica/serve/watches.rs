@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use flotilla_shard::Appended;
+use flotilla_shard::{Change, ChangeKind};
 use flotilla_types::Error;
 
 use crate::worker::outbox::Outbox;
@@ -41,10 +41,15 @@ impl Watches {
         }
     }
 
-    pub fn notify(&self, appended: &Appended, out: &mut Outbox) {
-        let logs = self.watchers.get(appended.partition);
-        for ticket in logs.and_then(|logs| logs.get(appended.log)).into_iter().flatten() {
-            out.replies.push((*ticket, Reply::Appended(appended.record())));
+    pub fn is_empty(&self) -> bool {
+        self.names.is_empty()
+    }
+
+    pub fn notify(&self, change: &Change, out: &mut Outbox) {
+        let ChangeKind::Appended(record) = change.kind else { return };
+        let logs = self.watchers.get(change.partition);
+        for ticket in logs.and_then(|logs| logs.get(change.name)).into_iter().flatten() {
+            out.replies.push((*ticket, Reply::Appended(record.to_record())));
         }
     }
 

@@ -122,10 +122,12 @@ impl<'a> Subject<'a> {
         let mut appends = Appends::new();
         for _ in 0..2 {
             let copy = Bytes::copy_from_slice;
-            let mut note = |new: &Appended| {
-                appends.push((copy(new.partition), copy(new.log), new.record()));
+            let mut note = |change: &Change| {
+                if let ChangeKind::Appended(new) = change.kind {
+                    appends.push((copy(change.partition), copy(change.name), new.to_record()));
+                }
             };
-            let mut fetch = match self.shard.apply(command, &self.view, &mut note) {
+            let mut fetch = match self.shard.apply(command, &self.view, Some(&mut note)) {
                 Applied::Done(outcome) => return (outcome, appends),
                 Applied::Needs(fetch) => fetch,
                 Applied::Malformed(error) => panic!("{error}"),
