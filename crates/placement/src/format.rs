@@ -1,24 +1,28 @@
 //! The bytes of maps and deltas, on disk and on the wire. Integers are varints unless sized.
 //!
 //! ```text
-//! map    = format:u8(2) cluster:u64 version moves_version epoch max_neighbours
+//! map    = format:u8(3) cluster:u64 version moves_version list(epoch) max_neighbours
 //!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
 //!          list(token)                              splits: the first tokens of the last shards
 //!          rules                                    maximum ages: `types/src/max_age.rs`
-//! delta  = format:u8(2) version epoch
+//! delta  = format:u8(3) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change
+//! epoch  = number offset
 //! node   = id addr:blob rack:blob life:u64 state:u8
 //! ids    = list(node id)
 //! list(x) = count x...
 //! ```
+//!
+//! Format 2 has only the number of an epoch, and a map only its latest.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, Epoch, Life, MaxAgeRules, NodeId, ShardId, Token, TokenMap};
+use flotilla_types::{ClusterId, EpochStart, Life, MaxAgeRules, NodeId, ShardId, Token, TokenMap};
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
 
-const FORMAT: u8 = 2;
+const FORMAT: u8 = 3;
+const OLDEST_FORMAT: u8 = 2;
 
 /// In the order of their codes.
 const STATES: [NodeState; 5] = {
@@ -32,7 +36,7 @@ impl ClusterMap {
         out.fixed(self.cluster.0);
         out.varint(self.version);
         out.varint(self.moves_version);
-        out.varint(self.epoch.0.into());
+        put_list(&mut out, &self.epochs, put_epoch);
         out.varint(self.max_neighbours as u64);
         put_list(&mut out, &self.nodes, put_node);
         put_list(&mut out, &self.targets, |out, target| put_ids(out, target));
@@ -46,10 +50,15 @@ impl ClusterMap {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<ClusterMap, Malformed> {
-        let input = &mut begin(bytes)?;
+        let (format, input) = &mut begin(bytes)?;
         let cluster = ClusterId(input.fixed()?);
         let (version, moves_version) = (input.varint()?, input.varint()?);
-        let (epoch, max_neighbours) = (input.varint32()?.try_into()?, input.varint()? as usize);
+        let mut epochs = match *format {
+            OLDEST_FORMAT => vec![epoch(input, OLDEST_FORMAT)?],
+            _ => list(input, |input| epoch(input, *format))?,
+        };
+        epochs.retain(|&start| start != EpochStart::default());
+        let max_neighbours = input.varint()? as usize;
         let nodes = list(input, node)?;
         let targets: Vec<_> = list(input, replicas)?;
         let previous = list(input, |input| Ok((shard(input)?, list(input, node_id)?)))?;
@@ -59,7 +68,7 @@ impl ClusterMap {
             cluster,
             version,
             moves_version,
-            epoch,
+            epochs,
             max_neighbours,
             nodes,
             tokens: TokenMap::new(equal_shards, splits)?,
@@ -69,6 +78,7 @@ impl ClusterMap {
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
+            && map.epochs.is_sorted_by(|earlier, later| earlier.epoch() < later.epoch())
             && map.nodes.iter().zip(1..).all(|(node, id)| node.id == NodeId(id))
             && named.chain(map.previous.values().flatten()).all(|&id| map.node(id).is_some());
         consistent.then_some(map).ok_or(Malformed("the map contradicts itself"))
@@ -79,7 +89,7 @@ impl Delta {
     pub fn encode(&self) -> Vec<u8> {
         let mut out = vec![FORMAT];
         out.varint(self.version);
-        out.varint(self.epoch.0.into());
+        put_epoch(&mut out, &self.epoch);
         put_list(&mut out, &self.nodes, put_node);
         put_list(&mut out, &self.targets, |out, (shard, target)| {
             out.varint(shard.0.into());
@@ -94,10 +104,10 @@ impl Delta {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Delta, Malformed> {
-        let input = &mut begin(bytes)?;
+        let (format, input) = &mut begin(bytes)?;
         let delta = Delta {
             version: input.varint()?,
-            epoch: Epoch::try_from(input.varint32()?)?,
+            epoch: epoch(input, *format)?,
             nodes: list(input, node)?,
             targets: list(input, |input| Ok((shard(input)?, replicas(input)?)))?,
             settled: list(input, shard)?,
@@ -126,6 +136,11 @@ fn put_tokens(out: &mut Vec<u8>, tokens: &[Token]) {
     put_list(out, tokens, |out, token| out.varint(token.0.into()));
 }
 
+fn put_epoch(out: &mut Vec<u8>, start: &EpochStart) {
+    out.varint(start.epoch().0.into());
+    out.varint(start.offset());
+}
+
 fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
     out.varint(node.id.0.into());
     out.blob(node.addr.as_bytes());
@@ -134,9 +149,17 @@ fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
     out.push(node.state as u8);
 }
 
-fn begin(bytes: &[u8]) -> Result<Decoder<'_>, Malformed> {
+fn begin(bytes: &[u8]) -> Result<(u8, Decoder<'_>), Malformed> {
     let mut input = Decoder(bytes);
-    (input.byte()? == FORMAT).then_some(input).ok_or(Malformed("the map's format is unknown"))
+    match input.byte()? {
+        format @ OLDEST_FORMAT..=FORMAT => Ok((format, input)),
+        _ => Err(Malformed("the map's format is unknown")),
+    }
+}
+
+fn epoch(input: &mut Decoder, format: u8) -> Result<EpochStart, Malformed> {
+    let epoch = input.varint32()?.try_into()?;
+    EpochStart::from_parts(epoch, if format == OLDEST_FORMAT { 0 } else { input.varint()? })
 }
 
 fn list<T, C: FromIterator<T>>(

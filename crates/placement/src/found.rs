@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use flotilla_types::{ClusterId, Epoch, MaxAgeRules, NodeId, TokenMap};
+use flotilla_types::{ClusterId, MaxAgeRules, NodeId, TokenMap};
 
 use crate::balance::Balancer;
 use crate::budget::Budget;
@@ -57,7 +57,7 @@ pub fn found(
         cluster,
         version: 1,
         moves_version: 1,
-        epoch: Epoch(0),
+        epochs: Vec::new(),
         max_neighbours,
         nodes,
         tokens: TokenMap::equal(shards),

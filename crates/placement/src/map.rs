@@ -8,8 +8,8 @@ use std::fmt;
 use std::ops::Deref;
 
 use flotilla_types::{
-    ClusterId, Epoch, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap, TokenRange,
-    WallTime,
+    ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token,
+    TokenMap, TokenRange, WallTime,
 };
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
@@ -106,7 +106,8 @@ pub struct ClusterMap {
     pub(crate) cluster: ClusterId,
     pub(crate) version: u64,
     pub(crate) moves_version: u64,
-    pub(crate) epoch: Epoch,
+    /// Of the epochs after 0 that this history has been through, in order.
+    pub(crate) epochs: Vec<EpochStart>,
     pub(crate) max_neighbours: usize,
     /// Node `n` is at index `n - 1`. Seats are never dropped.
     pub(crate) nodes: Vec<NodeInfo>,
@@ -122,8 +123,8 @@ pub struct ClusterMap {
 pub struct Delta {
     /// The version that it leads to.
     pub version: u64,
-    /// The map's epoch rises to this, and never falls.
-    pub epoch: Epoch,
+    /// The map goes on to this epoch, if it is later than its own.
+    pub epoch: EpochStart,
     /// Changed seats, and new ones in order of id.
     pub nodes: Vec<NodeInfo>,
     /// The first tokens of new shards, in order of id. Each starts on the nodes that had its tokens.
@@ -163,7 +164,21 @@ impl ClusterMap {
 
     /// The latest that any shard has been told to begin.
     pub fn epoch(&self) -> Epoch {
-        self.epoch
+        self.epoch_start().epoch()
+    }
+
+    pub fn epoch_start(&self) -> EpochStart {
+        self.epochs.last().copied().unwrap_or_default()
+    }
+
+    /// Whether a cursor that was handed out under `seen` may be used here: this history must have been
+    /// through that epoch. One with no offset names no history, and is left to the shard.
+    pub fn check_history(&self, seen: EpochStart) -> Result<(), Error> {
+        if seen.epoch() > self.epoch() {
+            return Err(Error::NoQuorum);
+        }
+        let is_ours = seen.offset() == 0 || self.epochs.binary_search(&seen).is_ok();
+        if is_ours { Ok(()) } else { Err(Error::from_another_history()) }
     }
 
     /// Their version is that of the map that last changed them. Leaders pass them on to their shards.
@@ -271,7 +286,9 @@ impl ClusterMap {
         self.check(delta)?;
         self.split(&delta.splits)?;
         self.version = delta.version;
-        self.epoch = self.epoch.max(delta.epoch);
+        if delta.epoch.epoch() > self.epoch() {
+            self.epochs.push(delta.epoch);
+        }
         if let Some(rules) = &delta.max_ages {
             self.max_ages = MaxAgeRules { version: delta.version, rules: rules.clone() };
         }

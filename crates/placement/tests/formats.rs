@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
-use flotilla_types::{ClusterId, Epoch, Life, MaxAgeRule, NodeId, ShardId, Token};
+use flotilla_types::{
+    ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, NodeId, ShardId, Token,
+};
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
 const MAP: &[u8] = b"\x02\x07\0\0\0\0\0\0\0\x02\x02\x05\x10\x03\
@@ -23,7 +25,7 @@ const DELTA: &[u8] = b"\x02\x03\x06\x01\x04\x03d:1\x01s\x0e\0\0\0\0\0\0\0\x00\
     \x01\x03\x01\x01p\x01\x01l\x09";
 
 #[test]
-fn a_map_of_format_2_is_read_and_written() {
+fn a_map_of_format_2_is_read() {
     let map = ClusterMap::decode(MAP).unwrap();
     assert_eq!((map.cluster(), map.version(), map.shard_count()), (ClusterId(7), 2, 1));
     assert_eq!(map.epoch(), Epoch(5));
@@ -31,15 +33,16 @@ fn a_map_of_format_2_is_read_and_written() {
     assert_eq!(map.replicas(ShardId(0)), [2, 1].map(NodeId));
     assert_eq!(map.replicas(ShardId::DIRECTORY), [1, 2, 3].map(NodeId));
     assert_eq!(map.previous_replicas(ShardId(0)), [NodeId(3)]);
-    assert_eq!(map.encode(), MAP);
+    assert_eq!(map.encode(), [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..]].concat());
+    assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
 
 #[test]
-fn a_delta_of_format_2_is_read_and_written() {
+fn a_delta_of_format_2_is_read() {
     let (addr, rack) = ("d:1".into(), "s".into());
     let delta = Delta {
         version: 3,
-        epoch: Epoch(6),
+        epoch: Epoch(6).into(),
         nodes: vec![NodeInfo {
             id: NodeId(4),
             addr,
@@ -56,8 +59,11 @@ fn a_delta_of_format_2_is_read_and_written() {
             max_age: Duration::from_millis(9),
         }]),
     };
-    assert_eq!(delta.encode(), DELTA);
-    assert_eq!(Delta::decode(DELTA), Ok(delta));
+    assert_eq!(Delta::decode(DELTA).as_ref(), Ok(&delta));
+
+    let delta = Delta { epoch: EpochStart::drawn(Epoch(6), 9), ..delta };
+    assert_eq!(delta.encode(), [b"\x03\x03\x06\x09", &DELTA[3..]].concat());
+    assert_eq!(Delta::decode(&delta.encode()), Ok(delta));
 }
 
 #[test]
@@ -74,4 +80,21 @@ fn a_new_shard_starts_where_its_tokens_were() {
     let before = map.clone();
     assert!(map.apply(&Delta { splits: vec![Token(100)], ..map.next_delta() }).is_err());
     assert_eq!(map, before);
+}
+
+#[test]
+fn a_stored_map_knows_the_epochs_of_its_own_history_from_those_of_another() {
+    let mut map = ClusterMap::decode(MAP).unwrap();
+    let start = |epoch, random| EpochStart::drawn(Epoch(epoch), random);
+    for epoch in [start(6, 100), start(6, 200), start(8, 300)] {
+        map.apply(&Delta { epoch, ..map.next_delta() }).unwrap();
+    }
+    let map = ClusterMap::decode(&map.encode()).unwrap();
+    for own in [Epoch(0).into(), Epoch(5).into(), start(6, 100), start(8, 300)] {
+        assert_eq!(map.check_history(own), Ok(()));
+    }
+    for foreign in [start(6, 200), start(7, 100), start(8, 301)] {
+        assert_eq!(map.check_history(foreign), Err(Error::from_another_history()));
+    }
+    assert_eq!(map.check_history(start(9, 300)), Err(Error::NoQuorum), "the node may be behind");
 }

@@ -84,7 +84,7 @@ impl Sim {
     }
 
     pub(crate) fn begin_epoch(&mut self) -> Epoch {
-        self.publish(Delta { epoch: self.map.epoch().plus(1), ..self.map.next_delta() });
+        self.publish(Delta { epoch: self.map.epoch().plus(1).into(), ..self.map.next_delta() });
         self.map.epoch()
     }
 

@@ -1,6 +1,7 @@
 //! The words that every other crate shares: ids, time, operations and errors.
 
 pub mod codec;
+mod epoch_start;
 mod error;
 mod ids;
 pub mod limits;
@@ -13,6 +14,7 @@ mod token_map;
 mod tokens;
 mod write;
 
+pub use epoch_start::EpochStart;
 pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
 pub use max_age::{MaxAgeRule, MaxAgeRules};
