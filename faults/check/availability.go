@@ -60,6 +60,7 @@ func checkResumption(record *history.Record, stalls []Stall, maxStall time.Durat
 	for _, stall := range stalls {
 		if len(record.Conditions) == 0 && maxStall > 0 && stall.Length() > maxStall {
 			found.add(Resumes, stall.From, "", "shard %d took no write for %v", stall.Shard, stall.Length())
+			found.latest().Waited = stall.Length()
 		}
 		for first := 0; first < len(record.Conditions) && stall.Length() > ResumeWithin; first++ {
 			from := max(stall.From, record.Conditions[first].At)
@@ -73,10 +74,21 @@ func checkResumption(record *history.Record, stalls []Stall, maxStall time.Durat
 			if to := min(stall.To, conditionEnd(record, last)); to-from > ResumeWithin {
 				found.add(Resumes, from, "", "shard %d on %v took no write for %v after %q (%v in all)", stall.Shard,
 					possibleReplicas(record, stall.Shard, from, to), to-from, record.Conditions[first].Change, stall.Length())
+				found.latest().Waited = timeWithMajority(record, stall)
 			}
 			first = last
 		}
 	}
+}
+
+func timeWithMajority(record *history.Record, stall Stall) (sum time.Duration) {
+	for i, condition := range record.Conditions {
+		from, to := max(stall.From, condition.At), min(stall.To, conditionEnd(record, i))
+		if from < to && condition.HasMajority(possibleReplicas(record, stall.Shard, from, to)) {
+			sum += to - from
+		}
+	}
+	return sum
 }
 
 // lastOwed returns the last of the conditions that continue the first, with no break in the stalled shard's majority.
@@ -146,5 +158,6 @@ func checkNodes(record *history.Record, found *findings) {
 	}
 	for _, lapse := range record.Lapses {
 		found.add(Heals, lapse.At, "", "%s", lapse.What)
+		found.latest().Unfinished = lapse.Unfinished
 	}
 }

@@ -41,6 +41,10 @@ type Violation struct {
 	At      history.Time
 	Room    string // Empty if it concerns no room in particular.
 	Detail  string
+	// For `resumes`: all the time in the stall for which the shard had a majority.
+	Waited time.Duration
+	// For `heals`: the cluster was still at work when the wait for it ended.
+	Unfinished bool
 }
 
 func (v Violation) String() string {
@@ -71,8 +75,10 @@ type Options struct {
 type findings []Violation
 
 func (f *findings) add(promise Promise, at history.Time, room, format string, args ...any) {
-	*f = append(*f, Violation{promise, at, room, fmt.Sprintf(format, args...)})
+	*f = append(*f, Violation{Promise: promise, At: at, Room: room, Detail: fmt.Sprintf(format, args...)})
 }
+
+func (f *findings) latest() *Violation { return &(*f)[len(*f)-1] }
 
 // All runs every check.
 func All(record *history.Record, options Options) *Verdict {

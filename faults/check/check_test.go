@@ -160,3 +160,12 @@ func TestOnlyANewFailureOrTheReturnOfAMajorityStartsTheTimeAgain(t *testing.T) {
 		t.Error(verdict.Violations)
 	}
 }
+
+func TestAStallIsMeasuredOverAllTheTimeWithAMajority(t *testing.T) {
+	s := honestStory()
+	s.Conditions = append(s.Conditions, history.Condition{At: 19 * time.Second})
+	reply(s.Probes[2]).Received = 22 * time.Second
+	if found := All(&s.Record, unhurried).Violations; len(found) != 1 || found[0].Waited != 9*time.Second {
+		t.Errorf("%+v", found)
+	}
+}

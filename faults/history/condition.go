@@ -77,4 +77,6 @@ type Exit struct {
 type Lapse struct {
 	At   Time
 	What string
+	// Some shard was not yet whole. More time, or less load, might have been enough.
+	Unfinished bool `json:",omitempty"`
 }

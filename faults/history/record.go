@@ -50,8 +50,12 @@ func (r *Recorder) Edit(edit func(*Record)) {
 }
 
 // Lapse notes something that the cluster failed to do.
-func (r *Recorder) Lapse(what string) {
-	r.Edit(func(record *Record) { record.Lapses = append(record.Lapses, Lapse{r.Now(), what}) })
+func (r *Recorder) Lapse(what string) { r.AddLapse(Lapse{What: what}) }
+
+// AddLapse gives the lapse its time.
+func (r *Recorder) AddLapse(lapse Lapse) {
+	lapse.At = r.Now()
+	r.Edit(func(record *Record) { record.Lapses = append(record.Lapses, lapse) })
 }
 
 // Finish returns the record. Nothing may be recorded afterwards.

@@ -79,7 +79,7 @@ func slowApplier(t *turn) {
 // rollingRestart follows the advice in deploy/README.md.
 func rollingRestart(t *turn) {
 	for _, t.victim = range append(t.others(), t.victim) {
-		t.await(t.victim.Name+" to be stoppable", t.victim.WhyNotStoppable)
+		t.await(t.victim.Name+beStoppable, t.victim.WhyNotStoppable)
 		terminate(t)
 		t.awaitAnswer(t.victim)
 	}

@@ -34,7 +34,7 @@ func emptyDisk(t *turn) {
 func emptyEveryDisk(t *turn) {
 	harm := doubtful(t.Cluster.Members...)
 	for _, node := range shuffled(t.dice, t.Cluster.Members) {
-		t.await(node.Name+" to be stoppable", node.WhyNotStoppable)
+		t.await(node.Name+beStoppable, node.WhyNotStoppable)
 		t.note(harm, "emptying %v", node)
 		node.Kill()
 		t.wipe(node)

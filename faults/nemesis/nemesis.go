@@ -35,6 +35,7 @@ type Nemesis struct {
 	mu        sync.Mutex
 	harm      map[*turn]history.Harm
 	condition history.Condition
+	unloaded  bool
 }
 
 // errLapsed ends the attack on a cluster that has not recovered. The record says what it failed to do.
@@ -62,6 +63,15 @@ func (n *Nemesis) Run(ctx context.Context, once bool) error {
 		return nil
 	}
 	return err
+}
+
+// AwaitWholeUnloaded is for after the load has stopped, when no known issue excuses a late catch-up.
+func (n *Nemesis) AwaitWholeUnloaded() error {
+	n.unloaded = true
+	if err := n.newTurn("without load", nil).play((*turn).awaitWhole); !errors.Is(err, errLapsed) {
+		return err
+	}
+	return nil
 }
 
 func (n *Nemesis) deal(ctx context.Context, mixEvery int) error {

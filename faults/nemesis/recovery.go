@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"flotilla/faults/api"
@@ -18,6 +19,9 @@ const (
 	patience = time.Minute
 	// A node that has just started may look whole until it has heard from its neighbours.
 	steadyFor = time.Second
+
+	// The goals that wait for a catch-up.
+	beWhole, beStoppable = "every shard to be whole", " to be stoppable"
 )
 
 // await polls until nothing is amiss. If that takes too long, it records a lapse and ends the attack.
@@ -25,7 +29,10 @@ func (t *turn) await(goal string, amiss func() string) {
 	deadline := time.Now().Add(patience)
 	for complaint := amiss(); complaint != ""; complaint = amiss() {
 		if time.Now().After(deadline) {
-			t.Load.Lapse(fmt.Sprintf("%s: waited %v for %s: %s", t.name, patience, goal, complaint))
+			t.Load.AddLapse(history.Lapse{
+				What:       fmt.Sprintf("%s: waited %v for %s: %s", t.name, patience, goal, complaint),
+				Unfinished: !t.unloaded && (goal == beWhole || strings.HasSuffix(goal, beStoppable)),
+			})
 			t.must(errLapsed)
 		}
 		time.Sleep(50 * time.Millisecond)
@@ -73,7 +80,7 @@ func (t *turn) reviveMembers() {
 func (t *turn) awaitWhole() {
 	var status *api.ClusterStatus
 	asked, lastAmiss := t.Cluster.Members[0].Addr, time.Now()
-	t.await("every shard to be whole", func() string {
+	t.await(beWhole, func() string {
 		t.reviveMembers()
 		var err error
 		if status, err = t.status(asked); err != nil || !t.isWhole(status) {

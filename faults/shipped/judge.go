@@ -15,22 +15,23 @@ type Verdict struct {
 	Figure     string // For people: the longest wait, say.
 	Violations []string
 
-	longest time.Duration
-	late    int // The violations in which the answer did come.
+	longest  time.Duration
+	late     int // The violations in which the answer did come.
+	timedOut int // Those in which a large call ended with its outcome unknown.
 }
 
 func (v *Verdict) add(promise check.Promise, format string, args ...any) {
 	v.Violations = append(v.Violations, fmt.Sprintf("%s: %s", promise, fmt.Sprintf(format, args...)))
 }
 
-// OnlyStalled reports whether every violation is one of time.
-func (v *Verdict) OnlyStalled() bool {
-	return !slices.ContainsFunc(v.Violations, func(text string) bool { return !strings.HasPrefix(text, string(check.Resumes)+":") })
-}
-
 // OnlyWaited reports whether every violation is an answer that came late, but within limit.
 func (v *Verdict) OnlyWaited(limit time.Duration) bool {
 	return v.late == len(v.Violations) && (v.late == 0 || v.longest <= limit)
+}
+
+// OnlyLargeCallsTimedOut reports whether every violation is a large call that gave up, within limit.
+func (v *Verdict) OnlyLargeCallsTimedOut(limit time.Duration) bool {
+	return v.timedOut == len(v.Violations) && (v.timedOut == 0 || v.longest <= limit)
 }
 
 // An outage is a time in which no answer is owed. Errors in it must name one of the addresses.
@@ -66,6 +67,9 @@ func (v *Verdict) judge(r *room, log []answer, o outage) {
 		case !o.excuses(c.ended):
 			v.add(check.Resumes, "%s: after %v: %s", r.name, c.ended.Sub(c.began).Round(time.Millisecond), c.text)
 			v.longest = max(v.longest, c.ended.Sub(c.began))
+			if r.isBulky && c.outcome == unknown {
+				v.timedOut++
+			}
 		case len(o.addrs) > 0 && !slices.ContainsFunc(o.addrs, func(addr string) bool { return strings.Contains(c.text, addr) }):
 			v.add(check.WellFormed, "%s: the error names no address: %s", r.name, c.text)
 		}

@@ -64,3 +64,23 @@ func TestALimitExcusesOnlyAnswersThatCameWithinIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALimitOnLargeCallsExcusesOnlyOneThatTimedOutWithinIt(t *testing.T) {
+	start := time.Unix(1, 0)
+	for name, story := range map[string]struct {
+		took             time.Duration
+		outcome          outcome
+		isBulky, excused bool
+	}{
+		"it timed out":          {10 * time.Second, unknown, true, true},
+		"it outlived that":      {hang, unknown, true, false},
+		"it was refused":        {time.Second, failed, true, false},
+		"a small one timed out": {10 * time.Second, unknown, false, false},
+	} {
+		verdict := Verdict{}
+		r := &room{calls: []call{{"r0", start, start.Add(story.took), answer{outcome: story.outcome}}}, isBulky: story.isBulky}
+		if verdict.judge(r, nil, outage{}); verdict.OnlyLargeCallsTimedOut(11*time.Second) != story.excused {
+			t.Errorf("%s: excused is not %v, with %q", name, story.excused, verdict.Violations)
+		}
+	}
+}

@@ -25,9 +25,8 @@ type clientRun struct {
 	parallel   int
 	scenarios  []shipped.Scenario
 	knownIssue knownIssue
-	// If set, the mark is for this client alone, and for answers that come within this time.
-	marked string
-	upTo   time.Duration
+	marked     string // If set, the mark is for this client alone.
+	timesOut   bool   // The mark is for a large call that times out, and not for late answers.
 
 	mu      sync.Mutex
 	failed  int
@@ -84,7 +83,7 @@ func parseClientRun(args []string) (*clientRun, error) {
 	flags.Func("command-line", "NAME=BINARY: the command line", add(true))
 	r.knownIssue.addFlags(flags)
 	flags.StringVar(&r.marked, "in", "", "the known issue excuses only the client with this name")
-	flags.DurationVar(&r.upTo, "up-to", 0, "the known issue excuses no longer wait than this, and no call that fails")
+	flags.BoolVar(&r.timesOut, "large-times-out", false, "the known issue excuses a large call that times out, in place of late answers")
 	flags.Parse(args)
 
 	names := splitList(*only)
@@ -94,7 +93,7 @@ func parseClientRun(args []string) (*clientRun, error) {
 	if len(r.Clients) == 0 || len(r.scenarios) < len(names) {
 		return nil, errors.New("there must be a client, and faults/README.md lists the scenarios")
 	}
-	return r, nil
+	return r, r.knownIssue.validate()
 }
 
 func (r *clientRun) run(ctx context.Context) error {
@@ -126,7 +125,10 @@ func (r *clientRun) mayExcuse(verdict shipped.Verdict) bool {
 	if r.marked != "" && verdict.Client != r.marked {
 		return len(verdict.Violations) == 0
 	}
-	return verdict.OnlyStalled() && (r.upTo == 0 || verdict.OnlyWaited(r.upTo))
+	if r.timesOut {
+		return verdict.OnlyLargeCallsTimedOut(r.knownIssue.upTo)
+	}
+	return verdict.OnlyWaited(r.knownIssue.upTo)
 }
 
 // play keeps the nodes' data in the sandbox's memory, since the disk is not what is judged.

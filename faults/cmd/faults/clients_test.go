@@ -15,13 +15,12 @@ func TestAMarkExcusesOnlyWhatItNames(t *testing.T) {
 		verdict shipped.Verdict
 		want    bool
 	}{
-		"any stall":        {"", 0, shipped.Verdict{Client: "go", Violations: gaveUp}, true},
-		"its client's":     {"go", 0, shipped.Verdict{Client: "go", Violations: gaveUp}, true},
-		"another client's": {"rust", 0, shipped.Verdict{Client: "go", Violations: gaveUp}, false},
+		"any client's":     {"", time.Minute, shipped.Verdict{Client: "go", Violations: gaveUp}, false},
+		"another client's": {"rust", time.Minute, shipped.Verdict{Client: "go", Violations: gaveUp}, false},
 		"another's pass":   {"rust", time.Minute, shipped.Verdict{Client: "go"}, true},
 		"no answer":        {"go", time.Minute, shipped.Verdict{Client: "go", Violations: gaveUp}, false},
 	} {
-		if r := (&clientRun{marked: story.marked, upTo: story.upTo}); r.mayExcuse(story.verdict) != story.want {
+		if r := (&clientRun{marked: story.marked, knownIssue: knownIssue{upTo: story.upTo}}); r.mayExcuse(story.verdict) != story.want {
 			t.Errorf("%s: excused is not %v", name, story.want)
 		}
 	}

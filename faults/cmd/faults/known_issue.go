@@ -4,7 +4,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"slices"
+	"time"
 
 	"flotilla/faults/check"
 )
@@ -12,16 +12,25 @@ import (
 // errStalled is errNotPassed where nothing was wrong but the time that the cluster took.
 var errStalled = fmt.Errorf("%w, for time alone", errNotPassed)
 
-// A knownIssue marks a run as expected to fail. It excuses only stalls: a lost write, a wrong
-// answer or a crash fails a marked run like any other.
+// A knownIssue marks a run as expected to fail. It excuses only stalls up to its limit: a longer one,
+// a lost write, a wrong answer or a crash fails a marked run like any other.
 type knownIssue struct {
 	title     string
 	sometimes bool
+	upTo      time.Duration
 }
 
 func (k *knownIssue) addFlags(flags *flag.FlagSet) {
 	flags.StringVar(&k.title, "known-issue", "", "expect a stall, for the README's known issue with this title")
 	flags.BoolVar(&k.sometimes, "sometimes", false, "report and tolerate a run in which the known issue does not show")
+	flags.DurationVar(&k.upTo, "up-to", 0, "the longest stall that the known issue excuses; required with it")
+}
+
+func (k knownIssue) validate() error {
+	if k.title != "" && k.upTo <= check.ResumeWithin {
+		return fmt.Errorf("-known-issue needs -up-to, with the longest stall that it excuses, which is over %v", check.ResumeWithin)
+	}
+	return nil
 }
 
 // judge takes the outcome of a run, and returns that of the command.
@@ -38,15 +47,4 @@ func (k knownIssue) judge(outcome error) error {
 		return errNotPassed
 	}
 	return nil
-}
-
-func onlyStalled(verdict *check.Verdict) bool { return onlyBroke(verdict, check.Resumes) }
-
-func onlyBroke(verdict *check.Verdict, promises ...check.Promise) bool {
-	for _, violation := range verdict.Violations {
-		if !slices.Contains(promises, violation.Promise) {
-			return false
-		}
-	}
-	return len(verdict.Undecided) == 0 && verdict.Checked > 0
 }

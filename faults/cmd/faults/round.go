@@ -121,5 +121,8 @@ func (r *round) record(ctx context.Context, duration time.Duration) (faults int,
 		return 0, err
 	}
 	attacker.Load.Stop(30 * time.Second)
+	if r.healsLate {
+		return attacker.Injected, attacker.AwaitWholeUnloaded()
+	}
 	return attacker.Injected, nil
 }

@@ -82,10 +82,10 @@ func parseCampaign(args []string) (*campaign, error) {
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
 	except := flags.String("except", "", "faults to leave out")
 	c.knownIssue.addFlags(flags)
-	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue also excuses a cluster that is not whole again in time")
+	flags.BoolVar(&c.healsLate, "heals-late", false, "the known issue also excuses a catch-up that ends only within a minute of the load")
 	flags.Parse(args)
 
-	var errs [4]error
+	errs := [5]error{4: c.knownIssue.validate()}
 	c.faults, errs[0] = nemesis.Select(splitList(*only), splitList(*except))
 	c.binary, errs[1] = exec.LookPath(c.binary)
 	c.out, errs[2] = filepath.Abs(c.out)
@@ -137,7 +137,7 @@ func (c *campaign) run(ctx context.Context) error {
 		}
 		rounds, faults, checked = rounds+1, faults+result.faults, checked+result.Checked
 		if !result.Passed() {
-			if !onlyStalled(result.Verdict) && !(c.healsLate && onlyBroke(result.Verdict, check.Resumes, check.Heals)) {
+			if !c.mayExcuse(result.Verdict) {
 				failure = errNotPassed
 			}
 			if failed++; !c.keepGoing {
@@ -151,6 +151,16 @@ func (c *campaign) run(ctx context.Context) error {
 		return failure
 	}
 	return nil
+}
+
+func (c *campaign) mayExcuse(verdict *check.Verdict) bool {
+	for _, v := range verdict.Violations {
+		stalled := v.Promise == check.Resumes && v.Waited <= c.knownIssue.upTo
+		if !stalled && !(c.healsLate && v.Unfinished) {
+			return false
+		}
+	}
+	return len(verdict.Undecided) == 0 && verdict.Checked > 0
 }
 
 func faultNames(faults []nemesis.Fault) string {
