@@ -27,6 +27,8 @@ type Options struct {
 	Config        string
 	// Gives each node a disk.Volume and a clock that can be stepped. Needs a sandbox.
 	Rigged bool
+	// Gives each node a `stamp_dir`, on a second disk that loses power with it but is never rolled back.
+	StampDirs bool
 }
 
 // ScratchDir is the part of Options.Dir that is of no use after a run.
@@ -40,11 +42,16 @@ type Cluster struct {
 	options  Options
 	recorder *history.Recorder
 	machines []*Node
+	memory   string // On a tmpfs, with a folder for each machine.
 }
 
 // New makes the machines, and starts nothing. The caller must Close it, even after an error.
 func New(options Options, recorder *history.Recorder) (*Cluster, error) {
 	c := &Cluster{options: options, recorder: recorder}
+	var err error
+	if c.memory, err = os.MkdirTemp("/dev/shm", "flotilla-faults-"); err != nil {
+		return c, err
+	}
 	// Outside a sandbox, this keeps runs that share a machine apart.
 	subnet := fmt.Sprintf("127.%d.%d.", 1+rand.IntN(250), rand.IntN(250))
 	for i := 1; i <= options.Nodes+1; i++ {
@@ -87,10 +94,15 @@ func (c *Cluster) Found() error {
 func (c *Cluster) newNode(name, ip string) (*Node, error) {
 	home := filepath.Join(c.options.Dir, ScratchDir, name)
 	n := &Node{Name: name, IP: ip, Addr: ip + ":" + port, DataDir: filepath.Join(home, "data"), cluster: c}
-	if err := os.MkdirAll(home, 0o755); err != nil || !c.options.Rigged {
+	err := errors.Join(os.MkdirAll(home, 0o755), os.MkdirAll(n.stampDir(), 0o755), n.LoseMemory())
+	if err != nil || !c.options.Rigged {
 		return n, err
 	}
-	var err error
+	if c.options.StampDirs {
+		if n.stampDisk, err = disk.Mount(n.stampDir()); err != nil {
+			return nil, err
+		}
+	}
 	if n.Disk, err = disk.Mount(home); err != nil {
 		return nil, err
 	}
@@ -106,17 +118,17 @@ func (c *Cluster) Command(args ...string) (string, error) {
 func (c *Cluster) Close() error {
 	var errs []error
 	for _, node := range c.machines {
-		if node.Disk != nil {
-			node.Disk.SetHealth(disk.Health{})
+		for _, volume := range node.Disks() {
+			volume.SetHealth(disk.Health{})
 		}
 		node.Kill()
 	}
 	for _, node := range c.machines {
-		if node.Disk != nil {
-			errs = append(errs, node.Disk.Close())
+		for _, volume := range node.Disks() {
+			errs = append(errs, volume.Close())
 		}
 	}
-	if err := errors.Join(errs...); err != nil {
+	if err := errors.Join(append(errs, os.RemoveAll(c.memory))...); err != nil {
 		return err
 	}
 	return os.RemoveAll(filepath.Join(c.options.Dir, ScratchDir))

@@ -27,11 +27,12 @@ type Node struct {
 	Advertise      string       // If set, the address that it claims from the next start.
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
-	cluster *Cluster
-	rack    string
-	process *process
-	mayExit atomic.Bool
-	logRead int // How much of the log NewSuspicion has seen.
+	cluster   *Cluster
+	rack      string
+	stampDisk *disk.Volume
+	process   *process
+	mayExit   atomic.Bool
+	logRead   int // How much of the log NewSuspicion has seen.
 }
 
 type process struct {
@@ -53,7 +54,7 @@ func (n *Node) Start() error {
 	}
 	options := n.cluster.options
 	config := filepath.Join(options.Dir, n.Name+".toml")
-	if err := os.WriteFile(config, []byte(options.Config+n.Settings), 0o644); err != nil {
+	if err := os.WriteFile(config, []byte(n.config()), 0o644); err != nil {
 		return err
 	}
 	log, err := os.OpenFile(n.logFile(), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
@@ -73,7 +74,7 @@ func (n *Node) Start() error {
 		cmd.Args = append(cmd.Args, "--rack", n.rack)
 	}
 	cmd.Stdout, cmd.Stderr = log, log
-	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1", "CACHE_DIRECTORY="+n.cacheDir())
+	cmd.Env = append(os.Environ(), "RUST_BACKTRACE=1", "CACHE_DIRECTORY="+n.cacheDir(), "RUNTIME_DIRECTORY="+n.memoryDir())
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 	if options.Rigged {
 		cmd.Env = append(cmd.Env, n.clockEnvironment()...)
@@ -93,20 +94,6 @@ func (n *Node) Start() error {
 		n.cluster.recorder.Edit(func(record *history.Record) { record.Exits = append(record.Exits, exit) })
 	}()
 	return nil
-}
-
-// cacheDir stands for the rest of the node's machine, where it keeps a stamp. A power cut spares it.
-func (n *Node) cacheDir() string { return filepath.Join(n.cluster.options.Dir, n.Name+".cache") }
-
-// DropOutsideStamp leaves it to the tripwires and the witnesses to expose an old disk.
-func (n *Node) DropOutsideStamp() error { return os.RemoveAll(n.cacheDir()) }
-
-// RollBack puts the whole machine back to an image, so that nothing on it knows better.
-func (n *Node) RollBack(image disk.Image) error {
-	if err := n.DropOutsideStamp(); err != nil {
-		return err
-	}
-	return n.Disk.Boot(image)
 }
 
 // WhyNotStoppable returns "" if the node says that its shards can do without it.

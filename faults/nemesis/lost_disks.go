@@ -114,7 +114,7 @@ func cloneAcrossACut(t *turn) {
 		image := t.victim.Disk.AfterPowerCut()
 		t.hold()
 		lift := t.apply(bothWays([]*cluster.Node{clone}, rest), network.Rule{LossPercent: 100})
-		t.must(clone.Disk.Boot(image))
+		t.must(clone.RollBack(image))
 		clone.Join, clone.Advertise = cluster.Addrs(t.Cluster.Members), t.victim.Addr
 		clone.MayExit(true)
 		t.must(clone.Start())
@@ -150,7 +150,7 @@ func (t *turn) copyData(node *cluster.Node) (backup string) {
 func (t *turn) restore(backup string, node *cluster.Node, harm history.Harm) (mayMix bool) {
 	script := oneOf(t, restores...)
 	t.note(harm, "restoring %v by %s", node, script)
-	t.must(node.DropOutsideStamp())
+	t.must(node.Replace())
 	t.must(shell.Run("sh", "-c", script+` && sync -f "$2"`, "sh", backup, node.DataDir))
 	return strings.HasPrefix(script, "rsync")
 }

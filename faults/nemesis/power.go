@@ -60,21 +60,28 @@ func (t *turn) powerCycle(nodes ...*cluster.Node) {
 
 // losePower leaves it to the caller to note the harm.
 func (t *turn) losePower(nodes ...*cluster.Node) {
+	var disks []*disk.Volume
 	for _, node := range nodes {
-		node.Disk.SetHealth(disk.Health{Hung: true})
+		disks = append(disks, node.Disks()...)
+	}
+	for _, volume := range disks {
+		volume.SetHealth(disk.Health{Hung: true})
 	}
 	for _, node := range nodes {
 		node.Signal(syscall.SIGKILL)
 	}
 	// Every drive must run again before anything is waited for. A process cannot die while it waits
 	// for its own, and if anyone on the machine calls sync(), no mount ends while any drive hangs.
-	images := make([]disk.Image, len(nodes))
-	for i, node := range nodes {
-		images[i] = node.Disk.AfterPowerCut()
-		node.Disk.SetHealth(disk.Health{})
+	images := make([]disk.Image, len(disks))
+	for i, volume := range disks {
+		images[i] = volume.AfterPowerCut()
+		volume.SetHealth(disk.Health{})
 	}
-	for i, node := range nodes {
+	for _, node := range nodes {
 		node.Kill()
-		t.must(node.Disk.Boot(images[i]))
+		t.must(node.LoseMemory())
+	}
+	for i, volume := range disks {
+		t.must(volume.Boot(images[i]))
 	}
 }

@@ -84,7 +84,7 @@ func (r *round) chooseShape(dir string) {
 	}
 	r.shape = cluster.Options{
 		Binary: r.binary, Dir: dir, Nodes: cmp.Or(r.nodes, nodes), Shards: cmp.Or(r.shards, shards), Rigged: r.network != nil,
-		Config: fmt.Sprintf(nodeConfig, r.memory, logMiB, idWindow, nemesis.DeadAfter),
+		Config: fmt.Sprintf(nodeConfig, r.memory, logMiB, idWindow, nemesis.DeadAfter), StampDirs: r.stampDirs,
 	}
 }
 

@@ -30,6 +30,7 @@ type campaign struct {
 	nodes, shards   int
 	keep, keepGoing bool
 	healsLate       bool
+	stampDirs       bool
 	load            load.Options
 	faults          []nemesis.Fault
 	knownIssue      knownIssue
@@ -74,6 +75,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.nodes, "nodes", 0, "at least 3; 0 lets each round's seed choose")
 	flags.IntVar(&c.shards, "shards", 0, "0 lets each round's seed choose")
 	flags.StringVar(&c.memory, "memory", "256 MiB", "of each node")
+	flags.BoolVar(&c.stampDirs, "stamp-dir", false, "give each node a stamp_dir, on a disk of its own")
 	flags.BoolVar(&c.keepGoing, "keep-going", false, "go on after a round that does not pass")
 	flags.BoolVar(&c.keep, "keep", false, "leave the evidence of rounds that pass too")
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
