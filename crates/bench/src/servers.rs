@@ -8,7 +8,6 @@ use flotilla_security::Dialer;
 use futures::future::join_all;
 use serde::Serialize;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,7 +29,7 @@ impl Scrape {
 }
 
 async fn get(dialer: &Dialer, addr: &str) -> io::Result<String> {
-    let mut stream = dialer.open_http(TcpStream::connect(addr).await?).await?;
+    let mut stream = dialer.open_http(dialer.connect_by_name(addr).await?).await?;
     let header = dialer.authorization().map(|value| format!("authorization: {value}\r\n"));
     let request = format!("GET /metrics HTTP/1.0\r\n{}\r\n", header.unwrap_or_default());
     stream.write_all(request.as_bytes()).await?;

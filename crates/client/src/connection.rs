@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_proto::MAX_MESSAGE_BYTES;
 use flotilla_proto::v1::{Reply, RoutesReply, StreamReply};
-use flotilla_security::{Channel, Dialer, root_cause};
+use flotilla_security::{Channel, Dialer, names, root_cause};
 use flotilla_types::NodeId;
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{sleep, timeout};
@@ -150,6 +150,11 @@ impl Connection {
         }
         Err(NO_ANSWER.into())
     }
+}
+
+/// Why nothing has been heard from `addr`.
+pub fn why_silent(addr: &str) -> String {
+    names::why_unresolved(addr).unwrap_or_else(|| NO_ANSWER.into())
 }
 
 /// A status with a source was made on our side, and itself says no more than "transport error".

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use tonic::{Code, Status};
 
 use crate::Options;
-use crate::connection::{NO_ANSWER, explain};
+use crate::connection::{explain, why_silent};
 use crate::options::LONGEST_TIMEOUT;
 
 /// The head start that each address has over the next.
@@ -62,7 +62,7 @@ impl Routes {
             (0..addrs.len()).map(|index| attempt(index, STAGGER * index as u32)).collect();
         let mut second_try = Some(Instant::now() + SECOND_TRY_AFTER);
         let deadline = Instant::now() + options.timeout.min(LONGEST_TIMEOUT);
-        let mut cause = NO_ANSWER.to_string();
+        let mut cause = None;
         loop {
             tokio::select! {
                 Some((index, result)) = attempts.next() => match result {
@@ -71,7 +71,7 @@ impl Routes {
                         return Ok(Routes { seeds, ..routes });
                     }
                     Err(why) => {
-                        cause = why.message().into();
+                        cause = Some(why.message().into());
                         if !matches!(why.code(), Code::Unauthenticated | Code::Unimplemented) {
                             attempts.push(attempt(index, RETRY_PAUSE));
                         } else if attempts.is_empty() {
@@ -87,6 +87,8 @@ impl Routes {
                 }
             }
         }
+        let first = addrs.first().map_or("", AsRef::as_ref);
+        let cause = cause.unwrap_or_else(|| why_silent(first));
         let addrs = addrs.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
         Err(ConnectError { addrs, cause })
     }
@@ -204,15 +206,18 @@ pub(crate) async fn fetch(
         Some(cluster) => metadata::pinned(message, cluster),
         None => tonic::Request::new(message),
     };
-    let unreachable = |error| Status::unavailable(root_cause(&error));
+    let unreachable = |error: &dyn std::error::Error| Status::unavailable(root_cause(error));
     let call = async {
-        let endpoint = options.endpoint(addr).map_err(unreachable)?;
-        let channel = options.dialer.connect(endpoint).await.map_err(unreachable)?;
+        let endpoint = options.endpoint(addr).map_err(|error| unreachable(&error))?;
+        let channel =
+            options.dialer.connect(endpoint).await.map_err(|error| unreachable(&error))?;
         let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         let explained = |status: Status| Status::new(status.code(), explain(&status));
         Ok(store.routes(request).await.map_err(explained)?.into_inner())
     };
-    timeout(FETCH_TIMEOUT, call).await.unwrap_or_else(|_| Err(Status::unavailable(NO_ANSWER)))
+    timeout(FETCH_TIMEOUT, call)
+        .await
+        .unwrap_or_else(|_| Err(Status::unavailable(why_silent(addr))))
 }
 
 #[cfg(test)]

@@ -7,7 +7,7 @@ use bytes::Bytes;
 use flotilla_proto::v1;
 use flotilla_proto::v1::admin_client::AdminClient;
 use flotilla_proto::v1::change_nodes_request::Action;
-use flotilla_security::{Channel, Dialer};
+use flotilla_security::{Channel, Dialer, names};
 use flotilla_types::{MaxAgeRule, NodeId};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -159,12 +159,18 @@ impl Admin {
         let mut idle: std::collections::VecDeque<_> = self.addrs.iter().collect();
         let mut asked = FuturesUnordered::new();
         let mut next_ask = Instant::now();
-        let mut problem = format!("no answer from {}", self.addrs.join(", "));
+        let mut problem = None;
+        let silence = || {
+            let lookup = self.addrs.iter().find_map(|addr| names::why_unresolved(addr));
+            lookup.unwrap_or_else(|| format!("no answer from {}", self.addrs.join(", ")))
+        };
         let mut was_put_off = false;
         loop {
             tokio::select! {
                 biased;
-                () = sleep_until(deadline) => return Err(AdminError::TimedOut(problem)),
+                () = sleep_until(deadline) => {
+                    return Err(AdminError::TimedOut(problem.unwrap_or_else(silence)));
+                }
                 Some((answer, addr)) = asked.next() => match answer {
                     Ok(reply) => return Ok(reply),
                     Err(status) if is_refusal(&status) => {
@@ -174,7 +180,8 @@ impl Admin {
                         // The directory's reason says more than that some node is down.
                         let is_put_off = status.code() == Code::Aborted;
                         if is_put_off || !was_put_off {
-                            (problem, was_put_off) = (Status::message(&status).into(), is_put_off);
+                            problem = Some(Status::message(&status).into());
+                            was_put_off = is_put_off;
                         }
                         idle.push_back(addr);
                         next_ask = Instant::now() + RETRY_PAUSE;

@@ -4,7 +4,7 @@ use std::error::Error;
 use std::time::Duration;
 
 use flotilla_proto::MAX_MESSAGE_BYTES;
-use flotilla_security::{Channel, Dialer, root_cause};
+use flotilla_security::{Channel, Dialer, names, root_cause};
 use tonic::transport::Endpoint;
 use tonic::{Code, Response, Status};
 
@@ -42,8 +42,10 @@ pub(crate) async fn with_channel<T, F: Future<Output = Result<Response<T>, Statu
             None => status,
         })
     };
-    (tokio::time::timeout(timeout, attempt).await)
-        .unwrap_or_else(|_| Err(Status::unavailable(format!("{addr} did not answer in time"))))
+    tokio::time::timeout(timeout, attempt).await.unwrap_or_else(|_| {
+        let why = names::why_unresolved(addr);
+        Err(Status::unavailable(why.unwrap_or_else(|| format!("{addr} did not answer in time"))))
+    })
 }
 
 /// Whether the node understood the call and said no, so that asking again is pointless.

@@ -10,11 +10,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll};
 use std::{fmt, io};
 
-use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioIo;
 use parking_lot::RwLock;
 use rustls::ClientConfig;
 use tokio::net::TcpStream;
+use tokio::sync::watch;
 use tokio_rustls::TlsConnector;
 use tokio_util::io::InspectReader;
 use tonic::body::Body;
@@ -23,7 +23,7 @@ use tonic::codegen::{BoxFuture, Service, StdError};
 use tonic::transport::{self, Endpoint};
 
 use crate::files::{File, SetupError};
-use crate::{NODE_NAME, Stream, Token, source, tls};
+use crate::{NODE_NAME, Stream, Token, names, source, tls};
 
 /// By default it speaks plaintext and proves nothing. A token only ever travels under TLS.
 #[derive(Clone, Default)]
@@ -76,15 +76,53 @@ impl Dialer {
         Dialer { received: Some(received), ..self }
     }
 
-    /// `endpoint` is `http://HOST:PORT`, with TLS or without.
-    pub async fn connect(&self, endpoint: Endpoint) -> Result<Channel, transport::Error> {
-        let inner = endpoint.connect_with_connector(Connector(self.clone())).await?;
-        Ok(Channel { inner, authorization: self.authorization.clone() })
+    /// `endpoint` is `http://HOST:PORT`, with TLS or without. If the host has several addresses, the
+    /// connection is to the first at which a server speaks: a frozen one still accepts connections.
+    pub async fn connect(&self, endpoint: Endpoint) -> io::Result<Channel> {
+        let targets = names::resolve(&host_and_port(endpoint.uri())).await?;
+        Ok(match targets[..] {
+            [only] => self.connect_to(&endpoint, only).await?.0,
+            _ => names::first_to_answer(targets, |it| self.hear_from(&endpoint, it)).await?.0,
+        })
+    }
+
+    /// Like [`connect`](Dialer::connect), but always waits until the server has spoken.
+    pub async fn connect_watched(&self, endpoint: Endpoint) -> io::Result<(Channel, Liveness)> {
+        let targets = names::resolve(&host_and_port(endpoint.uri())).await?;
+        names::first_to_answer(targets, |target| self.hear_from(&endpoint, target)).await
     }
 
     pub fn connect_lazy(&self, endpoint: Endpoint) -> Channel {
-        let inner = endpoint.connect_with_connector_lazy(Connector(self.clone()));
+        let inner = endpoint.connect_with_connector_lazy(Connector(self.clone(), None));
         Channel { inner, authorization: self.authorization.clone() }
+    }
+
+    async fn hear_from(
+        &self,
+        endpoint: &Endpoint,
+        target: SocketAddr,
+    ) -> io::Result<(Channel, Liveness)> {
+        let (channel, mut liveness) = self.connect_to(endpoint, target).await?;
+        let heard = liveness.0.wait_for(|&has_spoken| has_spoken).await.map(drop);
+        heard.map_err(|_| io::Error::other("the connection ended with no answer"))?;
+        Ok((channel, liveness))
+    }
+
+    async fn connect_to(
+        &self,
+        endpoint: &Endpoint,
+        target: SocketAddr,
+    ) -> io::Result<(Channel, Liveness)> {
+        let (has_spoken, liveness) = watch::channel(false);
+        let connector = Connector(self.clone(), Some((target, has_spoken)));
+        let inner = endpoint.connect_with_connector(connector).await.map_err(io::Error::other)?;
+        Ok((Channel { inner, authorization: self.authorization.clone() }, Liveness(liveness)))
+    }
+
+    /// A bare connection to any address of `HOST:PORT`.
+    pub async fn connect_by_name(&self, host_and_port: &str) -> io::Result<TcpStream> {
+        let targets = names::resolve(host_and_port).await?;
+        names::first_to_answer(targets, |target| self.connect_tcp(target)).await
     }
 
     /// A bare connection, for [`open_link`](Dialer::open_link).
@@ -122,7 +160,22 @@ impl fmt::Debug for Dialer {
     }
 }
 
-struct Connector(Dialer);
+fn host_and_port(uri: &Uri) -> String {
+    format!("{}:{}", uri.host().unwrap_or_default(), uri.port_u16().unwrap_or(80))
+}
+
+/// Of a channel's first connection.
+pub struct Liveness(watch::Receiver<bool>);
+
+impl Liveness {
+    /// Returns once the connection has been closed, by either end.
+    pub async fn ended(mut self) {
+        while self.0.changed().await.is_ok() {}
+    }
+}
+
+/// May be given the target of its first connection, and whom to tell of it. Others go by the name.
+struct Connector(Dialer, Option<(SocketAddr, watch::Sender<bool>)>);
 
 impl Service<Uri> for Connector {
     type Response = TokioIo<InspectReader<Stream, Box<dyn FnMut(&[u8]) + Send>>>;
@@ -134,18 +187,22 @@ impl Service<Uri> for Connector {
     }
 
     fn call(&mut self, uri: Uri) -> Self::Future {
-        let dialer = self.0.clone();
+        let (dialer, first) = (self.0.clone(), self.1.take());
         Box::pin(async move {
-            let socket = match dialer.source.zip(uri.authority()) {
-                Some((source, target)) => source::connect_by_name(source, target.as_str()).await?,
-                None => {
-                    let mut tcp = HttpConnector::new();
-                    tcp.set_nodelay(true);
-                    tcp.call(uri).await?.into_inner()
-                }
+            let socket = match &first {
+                Some((target, _)) => dialer.connect_tcp(*target).await?,
+                None => dialer.connect_by_name(&host_and_port(&uri)).await?,
             };
+            let mut is_unheard = true;
             let stream = dialer.open(socket, tls::GRPC).await?;
             let count = move |bytes: &[u8]| {
+                if is_unheard
+                    && !bytes.is_empty()
+                    && let Some((_, has_spoken)) = &first
+                {
+                    is_unheard = false;
+                    has_spoken.send_replace(true);
+                }
                 if let Some(received) = &dialer.received {
                     received.fetch_add(bytes.len() as u64, Relaxed);
                 }

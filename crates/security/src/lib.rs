@@ -13,6 +13,7 @@ mod access;
 mod authority;
 mod dialer;
 mod files;
+pub mod names;
 mod policy;
 mod server;
 mod source;
@@ -21,7 +22,7 @@ mod token;
 
 pub use access::{AccessFile, Pass, Role, User};
 pub use authority::Authority;
-pub use dialer::{Channel, Dialer, root_cause};
+pub use dialer::{Channel, Dialer, Liveness, root_cause};
 pub use files::{ACCESS_FILE, CA_CERT, SetupError, client_files};
 pub use policy::Need;
 pub use server::{Port, Security};

@@ -19,18 +19,6 @@ pub(crate) async fn connect(source: Option<IpAddr>, target: SocketAddr) -> io::R
     socket.connect(target).await
 }
 
-/// Tries each address of `host_and_port` in turn.
-pub(crate) async fn connect_by_name(source: IpAddr, host_and_port: &str) -> io::Result<TcpStream> {
-    let mut outcome = Err(io::ErrorKind::NotFound.into());
-    for target in tokio::net::lookup_host(host_and_port).await? {
-        outcome = connect(Some(source), target).await;
-        if outcome.is_ok() {
-            break;
-        }
-    }
-    outcome
-}
-
 /// Leaves the choice of a port to `connect`, which needs only one that is free for its target.
 /// `bind` would search for one that is free for all, which is slow with many nodes on a machine.
 #[cfg(target_os = "linux")]

@@ -4,6 +4,7 @@ use std::collections::hash_map::Entry;
 use std::time::Duration;
 
 use flotilla_proto::v1::RoutesReply;
+use flotilla_security::names;
 use flotilla_types::{NodeId, ShardId};
 use foldhash::HashMap;
 use rand::seq::IteratorRandom;
@@ -82,8 +83,8 @@ impl Nodes {
         let replicas = self.routes.replicas(shard);
         let seeds = self.routes.seeds().filter(|seed| !replicas.contains(seed)).take(3);
         let describe = |node| {
-            let cause = self.links.get(&node)?.why_lost()?;
-            Some(format!("{} ({cause})", self.routes.addr(node)?))
+            let (cause, addr) = (self.links.get(&node)?.why_lost()?, self.routes.addr(node)?);
+            Some(format!("{addr} ({})", names::why_unresolved(addr).as_deref().unwrap_or(cause)))
         };
         let tried: Vec<_> = replicas.iter().copied().chain(seeds).filter_map(describe).collect();
         (!tried.is_empty()).then(|| tried.join(", "))

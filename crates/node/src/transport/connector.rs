@@ -2,13 +2,12 @@
 //! sockets that have passed the handshake.
 
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use flotilla_multiraft::Channel;
 use flotilla_placement::{NodeInfo, NodeState};
-use flotilla_security::{Dialer, Stream};
+use flotilla_security::{Dialer, Stream, names};
 use flotilla_types::NodeId;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -152,26 +151,24 @@ impl Connector {
     }
 
     /// Overlaps attempts, since the kernel would wait a second or more before repeating a lost one.
+    /// Each looks the name up again, so that a peer is not waited for at an address that it has left.
     async fn connect(
         &self,
         address: &str,
         patience: Duration,
         stagger: Duration,
     ) -> io::Result<TcpStream> {
-        let targets: Vec<SocketAddr> = tokio::net::lookup_host(address).await?.collect();
-        targets.iter().for_each(|target| self.handshakes.note_known(target.ip()));
+        let attempt = async || {
+            let targets = names::resolve(address).await?;
+            targets.iter().for_each(|target| self.handshakes.note_known(target.ip()));
+            names::first_to_answer(targets, |target| self.dialer.connect_tcp(target)).await
+        };
         let mut attempts = FuturesUnordered::new();
-        let mut refusals = 0;
-        for &target in targets.iter().cycle() {
-            attempts.push(timeout(patience, self.dialer.connect_tcp(target)));
-            match timeout(stagger, attempts.next()).await {
-                Ok(Some(Ok(Ok(stream)))) => return Ok(stream),
-                Ok(Some(Ok(Err(error)))) if refusals + 1 >= targets.len() => return Err(error),
-                Ok(Some(Ok(Err(_)))) => refusals += 1,
-                Ok(_) => break,
-                Err(_still_waiting) => {}
+        loop {
+            attempts.push(timeout(patience, attempt()));
+            if let Ok(Some(outcome)) = timeout(stagger, attempts.next()).await {
+                return outcome?;
             }
         }
-        Err(io::ErrorKind::TimedOut.into())
     }
 }
