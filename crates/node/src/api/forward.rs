@@ -3,6 +3,9 @@
 //! It keeps trying until the deadline, so a transfer or an election costs the client only time.
 //! Every attempt at a write carries the same request id. Once any attempt's outcome is unknown,
 //! the client is told "not applied" only if the shard recorded that under the id.
+//!
+//! What one search learns outlasts its call, so calls that are too short to find a new leader by
+//! themselves still lead there. Whether a node is silent is judged by [`Upstream`], apart from any call.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,19 +18,16 @@ use flotilla_proto::{MAX_MESSAGE_BYTES, error_from_status, metadata};
 use flotilla_security::{Channel, Dialer};
 use flotilla_types::{ClusterId, Epoch, Error, Moment, NodeId, ShardId};
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use tonic::metadata::{AsciiMetadataValue, MetadataValue};
-use tonic::transport::Endpoint;
 
+use super::upstream::Upstream;
 use super::{Context, Front};
 use crate::os::clock;
 use crate::server::auth::RELAYED_FOR;
 
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
-/// A node that takes this long to accept a connection or answer a ping is passed over.
-const PATIENCE: Duration = Duration::from_secs(1);
 const IDLE_LIFETIME: Duration = Duration::from_secs(30);
 
 /// A connection to the node that is to be asked.
@@ -75,9 +75,10 @@ impl Front {
             return here().await;
         }
         let mut search = Search::new(map.possible_holders(shard).collect(), *us);
-        let first_guess = search.node;
-        if first_guess != *us {
-            search.node = via.detours.lock().get(&shard).copied().unwrap_or(first_guess);
+        // A replica here knows the leader better than any earlier search.
+        let is_elsewhere = search.node != *us;
+        if is_elsewhere {
+            search.node = via.first_stop(shard, &search.replicas, context);
         }
         loop {
             let attempt = match search.node {
@@ -85,15 +86,14 @@ impl Front {
                 node => self.forward(via, node, map, context, &there).await,
             };
             let error = match attempt {
-                Ok(reply) => {
-                    if search.attempts > 0 && first_guess != *us {
-                        via.detours.lock().insert(shard, search.node);
-                    }
-                    return Ok(reply);
-                }
+                Ok(reply) => return Ok(reply),
                 Err(error) => error,
             };
-            match search.next(&error) {
+            let pause = search.next(&error);
+            if is_elsewhere {
+                via.next_stops.lock().insert(shard, search.node);
+            }
+            match pause {
                 Some(pause) if pause >= clock::until(context.deadline) => {
                     return Err(search.verdict(error));
                 }
@@ -112,10 +112,11 @@ impl Front {
         context: &Context,
         there: &impl Fn(Hop) -> There,
     ) -> Result<T, Error> {
-        let (deadline, key) = (context.deadline, via.key(node, context));
-        let connecting = timeout(clock::until(deadline).min(PATIENCE), via.connect(key, map));
-        // Without a connection nothing was sent, so nothing was applied.
-        let client = connecting.await.ok().flatten().ok_or(Error::NoQuorum)?;
+        let (deadline, began) = (context.deadline, Instant::now());
+        let upstream = via.upstream(node, map, context).ok_or(Error::NoQuorum)?;
+        // Without a connection nothing was sent, so nothing was applied. Time is left to ask others.
+        let channel = upstream.channel(clock::until(deadline) / 4).await.ok_or(Error::NoQuorum)?;
+        let client = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
         self.metrics.forwarded.inc();
         let user = context.pass.as_ref().and_then(|pass| pass.user.parse().ok());
         let user = user.unwrap_or(MetadataValue::from_static(""));
@@ -124,15 +125,23 @@ impl Front {
             client,
             headers: Headers { cluster: map.cluster(), epoch: map.epoch(), deadline, user },
         };
-        let reply =
-            timeout(clock::until(deadline), there(hop)).await.or(Err(Error::Interrupted))?;
-        reply.map_err(|status| {
-            error_from_status(&status).unwrap_or_else(|| {
-                via.channels.lock().remove(&key);
-                Error::Interrupted
-            })
-        })
+        let outcome = match timeout(clock::until(deadline), there(hop)).await {
+            Ok(reply) => reply.map_err(|it| error_from_status(&it).unwrap_or(Error::Interrupted)),
+            Err(_) => Err(Error::Interrupted),
+        };
+        match &outcome {
+            Ok(_) => upstream.note_served(),
+            Err(error) if leads_nowhere(error) => upstream.note_failed(began),
+            Err(_) => {}
+        }
+        outcome
     }
+}
+
+/// Whether a node neither answered for the shard nor said who could.
+fn leads_nowhere(error: &Error) -> bool {
+    use Error::*;
+    matches!(error, NotLeader { leader: None } | NoQuorum | Interrupted | DeadlinePassed)
 }
 
 /// Whom to ask next, and what is known of the attempts so far.
@@ -140,14 +149,15 @@ struct Search {
     node: NodeId,
     replicas: Vec<NodeId>,
     attempts: u32,
-    guesses: usize,
+    /// The place in `replicas` of the last guess.
+    guess: usize,
     outcome_unknown: bool,
 }
 
 impl Search {
     fn new(replicas: Vec<NodeId>, us: NodeId) -> Search {
         let node = if replicas.contains(&us) { us } else { replicas[0] };
-        Search { node, replicas, attempts: 0, guesses: 0, outcome_unknown: false }
+        Search { node, replicas, attempts: 0, guess: 0, outcome_unknown: false }
     }
 
     /// Moves on after a failure. Returns how long to pause first, or `None` to give up.
@@ -155,12 +165,19 @@ impl Search {
         self.outcome_unknown |= error.is_outcome_unknown();
         self.node = match *error {
             Error::NotLeader { leader: Some(leader) } => leader,
-            Error::NotLeader { leader: None } | Error::NoQuorum | Error::Interrupted => {
-                self.guesses += 1;
-                self.replicas[self.guesses % self.replicas.len()]
+            _ if leads_nowhere(error) => {
+                let count = self.replicas.len();
+                self.guess = (self.guess + 1) % count;
+                if self.replicas[self.guess] == self.node {
+                    self.guess = (self.guess + 1) % count;
+                }
+                self.replicas[self.guess]
             }
             _ => return None,
         };
+        if *error == Error::DeadlinePassed {
+            return None;
+        }
         self.attempts += 1;
         Some(match self.attempts {
             ..=2 => Duration::ZERO,
@@ -180,9 +197,6 @@ impl Search {
     }
 }
 
-/// Calls that need it at the same time share one attempt to connect.
-type SharedChannel = Arc<OnceCell<Channel>>;
-
 /// A node, and the address in memory of a pass, or 0.
 type Key = (NodeId, usize);
 
@@ -199,10 +213,9 @@ pub struct Forwarder {
     window_bytes: u32,
     sharing: Sharing,
     /// Each with the time of its last use.
-    channels: Mutex<HashMap<Key, (SharedChannel, Instant)>>,
-    /// Where a search last ended, for shards that have no replica here. Otherwise every call would
-    /// wait for a preferred leader that has fallen silent.
-    detours: Mutex<HashMap<ShardId, NodeId>>,
+    upstreams: Mutex<HashMap<Key, (Arc<Upstream>, Instant)>>,
+    /// Where the last search got to, for shards that have no replica here.
+    next_stops: Mutex<HashMap<ShardId, NodeId>>,
 }
 
 impl Forwarder {
@@ -211,13 +224,13 @@ impl Forwarder {
             dialer,
             window_bytes,
             sharing,
-            channels: Mutex::default(),
-            detours: Mutex::default(),
+            upstreams: Mutex::default(),
+            next_stops: Mutex::default(),
         }
     }
 
     pub fn close_idle(&self) {
-        self.channels.lock().retain(|_, (_, used)| used.elapsed() < IDLE_LIFETIME);
+        self.upstreams.lock().retain(|_, (_, used)| used.elapsed() < IDLE_LIFETIME);
     }
 
     fn key(&self, node: NodeId, context: &Context) -> Key {
@@ -227,27 +240,23 @@ impl Forwarder {
         }
     }
 
-    async fn connect(&self, key: Key, map: &ClusterMap) -> Option<StoreClient<Channel>> {
-        let address = &map.node(key.0)?.addr;
-        let cell = {
-            let mut channels = self.channels.lock();
-            let (cell, used) =
-                channels.entry(key).or_insert_with(|| (Arc::default(), Instant::now()));
-            *used = Instant::now();
-            cell.clone()
-        };
-        let dial = || async {
-            let endpoint = Endpoint::from_shared(format!("http://{address}"))?
-                .connect_timeout(PATIENCE)
-                // Room for every stream's window, so that a follower that stops reading holds up no other.
-                .initial_stream_window_size(self.window_bytes)
-                .initial_connection_window_size(i32::MAX as u32)
-                .http2_keep_alive_interval(PATIENCE / 4)
-                .keep_alive_timeout(PATIENCE);
-            self.dialer.connect(endpoint).await
-        };
-        let channel = cell.get_or_try_init(dial).await.ok()?.clone();
-        Some(StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES))
+    /// Where the last search got to, unless that node is failing and a replica is not.
+    fn first_stop(&self, shard: ShardId, replicas: &[NodeId], context: &Context) -> NodeId {
+        let likely = self.next_stops.lock().get(&shard).copied().unwrap_or(replicas[0]);
+        let upstreams = self.upstreams.lock();
+        let is_sound =
+            |node| upstreams.get(&self.key(node, context)).is_none_or(|(it, _)| !it.is_failing());
+        [likely].iter().chain(replicas).copied().find(|&node| is_sound(node)).unwrap_or(likely)
+    }
+
+    fn upstream(&self, node: NodeId, map: &ClusterMap, context: &Context) -> Option<Arc<Upstream>> {
+        let (address, now) = (&map.node(node)?.addr, Instant::now());
+        let mut upstreams = self.upstreams.lock();
+        let (upstream, used) = upstreams.entry(self.key(node, context)).or_insert_with(|| {
+            (Upstream::dial(self.dialer.clone(), address, self.window_bytes).into(), now)
+        });
+        *used = now;
+        Some(upstream.clone())
     }
 }
 
@@ -273,6 +282,15 @@ mod tests {
             search.verdict(Error::Overloaded(Limit::Requests)),
             Error::Overloaded(Limit::Requests)
         );
+    }
+
+    #[test]
+    fn a_search_that_runs_out_of_time_at_a_node_leaves_off_at_another() {
+        for first in [1, 2, 3].map(NodeId) {
+            let mut search = Search { node: first, ..search() };
+            assert_eq!(search.next(&Error::DeadlinePassed), None);
+            assert_ne!(search.node, first);
+        }
     }
 
     #[test]

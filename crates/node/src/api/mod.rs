@@ -7,6 +7,7 @@ pub mod forward;
 pub mod grpc;
 pub mod http;
 pub mod local;
+mod upstream;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
