@@ -6,8 +6,8 @@ export LC_ALL=C
 
 # An entry is a heading, or a table's row, that begins with its id.
 listed=$(sed -nE 's/^## ([a-z0-9-]+)$/\1/p; s/^\| \[?`([a-z0-9-]+)`.*/\1/p' docs/known-issues/*.md | sort)
-marked=$(grep -rhozE --include='*.rs' --include='*.go' --include='*.py' --include=Makefile --include=runs.txt \
-  '(known_issue\(|knownIssue\(t, |-known-issue )\s*"[^"]+"' Makefile clients crates examples faults |
+marked=$(grep -rhozE --include='*.rs' --include=Makefile --include=runs.txt \
+  '(known_issue\(|-known-issue )\s*"[^"]+"' Makefile crates faults |
   tr -d '\n' | tr '\0' '\n' | cut -d'"' -f2 | grep -vxE 'ID|an-example' | sort -u || true)
 
 differences=$(comm -3 <(echo "$listed") <(echo "$marked") |

@@ -33,6 +33,7 @@ mod trace;
 mod workload;
 
 pub use check::WriteNo;
+pub use check::stalls::{ExcusedStall, is_in_time};
 pub use clocks::TimeSource;
 pub use control::Change;
 pub use coverage::{Coverage, Rare};

@@ -154,7 +154,7 @@ async fn a_restore_can_be_run_again_though_one_of_its_rules_was_removed() {
 }
 
 #[tokio::test]
-#[known_issue("restore-never-ends")]
+#[known_issue("restore-never-ends", fails_with = "cannot copy the maximum ages")]
 async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
     let (_parent, directory) = new_directory();
     let mut new = interrupt_a_restore_and_remove_its_rule(&directory).await;
@@ -526,7 +526,7 @@ async fn recover_the_directory(cluster: &mut Cluster, [a, b, survivor, c, d]: [u
 }
 
 #[tokio::test]
-#[known_issue("rules-never-apply")]
+#[known_issue("rules-never-apply", fails_with = "it was taken only once")]
 async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore() {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), new_cluster(5, 40));

@@ -145,7 +145,7 @@ async fn lost_nodes_that_return_cannot_serve_a_client_that_has_met_the_survivor(
 }
 
 #[tokio::test]
-#[known_issue("lost-nodes-return")]
+#[known_issue("lost-nodes-return", fails_with = "left: \"old\"")]
 async fn lost_nodes_that_return_serve_no_new_client_either() {
     let mut cluster = one_shard_on(3).await;
     cluster.run("put room key old").await.text();

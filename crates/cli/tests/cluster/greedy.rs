@@ -306,7 +306,8 @@ async fn fill_with_connections(cluster: &Cluster, node: usize) -> Vec<StoreClien
             Err(status) => break status,
         }
     };
-    assert_eq!(error_from_status(&refusal), Some(Error::Overloaded(Limit::Connections)));
+    let error = error_from_status(&refusal).expect("a connection was hung up on with no refusal");
+    assert_eq!(error, Error::Overloaded(Limit::Connections));
     stubs
 }
 
@@ -377,7 +378,7 @@ async fn refused_clients_do_not_take_the_last_files_under_a_low_limit() {
 }
 
 #[tokio::test]
-#[known_issue("few-open-files")]
+#[known_issue("few-open-files", fails_with = "hung up on")]
 async fn refused_clients_do_not_take_the_last_files_when_the_nodes_own_are_a_quarter_of_the_limit()
 {
     assert_connections_leave_some_of(128).await;
@@ -444,7 +445,7 @@ async fn messages_that_a_client_never_finishes_do_not_pile_up() {
 
 /// An unsecured node takes every caller to have credentials.
 #[tokio::test]
-#[known_issue("unread-replies", sometimes)]
+#[known_issue("unread-replies", fails_with = "streams took", sometimes)]
 async fn streams_whose_replies_are_never_read_do_not_pile_up_on_many_connections() {
     let mut cluster = Cluster::stopped(1, "memory = '128 MiB'");
     cluster.found(1, 1).await;

@@ -157,7 +157,7 @@ async fn the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal
 
 /// It passes only if a checkpoint happens to come right after the writes.
 #[tokio::test]
-#[known_issue("damaged-last-copy", sometimes)]
+#[known_issue("damaged-last-copy", fails_with = "no such key", sometimes)]
 async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
     let mut cluster = Cluster::start().await;
     cluster.kill([1]);

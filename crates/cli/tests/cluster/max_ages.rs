@@ -256,7 +256,7 @@ async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
 
 /// An id stays on disk for as long as a retry would be answered.
 #[tokio::test]
-#[known_issue("ids-pile-up")]
+#[known_issue("ids-pile-up", fails_with = "remembered long after")]
 async fn a_shard_that_holds_back_a_raise_still_forgets_request_ids() {
     let (cluster, room) = hold_back_a_raise("request_id_window = '1s'").await;
     let other = format!("put {room} key other");
@@ -272,7 +272,7 @@ async fn a_shard_that_holds_back_a_raise_still_forgets_request_ids() {
 }
 
 #[tokio::test]
-#[known_issue("recovery-undoes-shortening")]
+#[known_issue("recovery-undoes-shortening", fails_with = "10years")]
 async fn a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 40).await;
@@ -374,7 +374,7 @@ async fn a_suspended_recovery_does_not_put_its_old_map_over_a_later_one() {
 /// Both are suspended so, and the one that began first is the first to go on. On busy cores the
 /// other may not have read the map in time, and then this passes.
 #[tokio::test]
-#[known_issue("forgotten-recovery", sometimes)]
+#[known_issue("forgotten-recovery", fails_with = "the map went back", sometimes)]
 async fn a_later_recovery_that_read_the_same_map_does_not_put_it_over_a_newer_one() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 8).await;

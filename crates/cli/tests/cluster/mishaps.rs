@@ -328,7 +328,7 @@ async fn either_of_two_nodes_outlasts_a_damaged_membership() {
 }
 
 #[tokio::test]
-#[known_issue("all-addresses-change")]
+#[known_issue("all-addresses-change", fails_with = "the node has exited")]
 async fn a_cluster_whose_every_address_has_changed_serves_again_unaided() {
     let (mut old, mut new) = (Cluster::start().await, Cluster::stopped(3, ""));
     old.run("put lobby topic news").await.text();

@@ -142,7 +142,7 @@ async fn new_nodes_are_not_drawn_into_a_cluster_that_has_a_seat_at_one_of_their_
 }
 
 #[tokio::test]
-#[known_issue("emptied-seeds")]
+#[known_issue("emptied-seeds", fails_with = "no such key")]
 async fn seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing() {
     let mut cluster = Cluster::with_one_seed(3, "");
     cluster.found(3, 8).await;

@@ -249,7 +249,7 @@ async fn a_flood_of_handshakes_from_another_address_does_not_keep_a_client_out()
 }
 
 #[tokio::test]
-#[known_issue("handshake-flood", sometimes)]
+#[known_issue("handshake-flood", fails_with = "cannot reach a cluster", sometimes)]
 async fn a_flood_of_handshakes_from_a_clients_own_address_does_not_keep_it_out() {
     assert_a_client_gets_in_during_a_flood_from([127, 0, 0, 1], "5s").await;
 }
@@ -278,7 +278,7 @@ async fn a_flood_on_the_http_port_from_another_address_fails_no_health_probe() {
 }
 
 #[tokio::test]
-#[known_issue("handshake-flood", sometimes)]
+#[known_issue("handshake-flood", fails_with = "/healthz", sometimes)]
 async fn a_flood_on_the_http_port_from_the_probers_own_address_fails_no_health_probe() {
     assert_health_probes_get_in_during_a_flood_from([127, 0, 0, 1]).await;
 }
@@ -382,7 +382,7 @@ async fn assert_a_crowd_gets_in(clients: usize, round_trip: Duration, timeout: D
     let addrs = [long_link(cluster.addr(0).to_string(), round_trip).await];
     let options = Options { dialer: cluster.dialer(), timeout, ..Options::default() };
     let outcomes = join_all((0..clients).map(|_| Routes::discover(&addrs, &options))).await;
-    assert_eq!(outcomes.iter().filter(|it| it.is_err()).count(), 0);
+    assert_eq!(outcomes.iter().filter(|it| it.is_err()).count(), 0, "clients were kept out");
 }
 
 /// Each asks again when it is hung up on, and used to push out one that was nearly done.
@@ -392,7 +392,7 @@ async fn a_crowd_of_clients_that_connect_at_once_all_get_in() {
 }
 
 #[tokio::test]
-#[known_issue("crowd-connects-slowly", sometimes)]
+#[known_issue("crowd-connects-slowly", fails_with = "clients were kept out", sometimes)]
 async fn a_larger_crowd_gets_in_within_five_seconds() {
     assert_a_crowd_gets_in(500, Duration::from_millis(400), Duration::from_secs(5)).await;
 }

@@ -12,7 +12,7 @@ use crate::harness::{Cluster, flotilla};
 /// Each node has one core, which the load mostly fills. It needs four idle cores, and six minutes.
 #[tokio::test]
 #[ignore = "part of `make known-stalls`"]
-#[known_issue("refusals-after-surge", sometimes)]
+#[known_issue("refusals-after-surge", fails_with = "refused from 40 s after", sometimes)]
 async fn a_load_that_was_served_before_a_surge_is_served_after_it() {
     let allowed = sched_getaffinity(None).unwrap();
     let mut cores = (0..CpuSet::MAX_CPU).filter(|&it| allowed.is_set(it));

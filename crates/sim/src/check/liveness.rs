@@ -7,13 +7,14 @@ use flotilla_multiraft::StopReason;
 use flotilla_placement::NodeState;
 use flotilla_types::{Moment, NodeId, Query, ShardId};
 
+use super::WriteNo;
+use super::stalls::PROMISE;
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
 use crate::network::Quality;
 use crate::sim::Sim;
 use crate::trace::trace;
 
-const PROMISE: Duration = secs(5);
 /// Probing sooner could reach a leader that is about to be lost, and so prove nothing.
 const FIRST_PROBE: Duration = secs(3);
 /// The share of its frames that a leader may lose, and still be held to the promise.
@@ -40,26 +41,23 @@ impl Sim {
                 promised.iter().map(|shard| (*shard, self.new_probe(*shard))).collect();
             let began = self.now();
             let limit = (since + PROMISE - began).max(PROMISE - FIRST_PROBE);
-            self.run_until(ms(100), limit, |sim| {
-                waiting.retain(|_, probe| !sim.is_acknowledged(*probe));
-                for (&shard, &probe) in &waiting {
-                    if let Some(leader) = sim.leader(shard) {
-                        sim.send_to(leader, probe);
-                    }
-                }
-                waiting.is_empty() || sim.disturbed_at != since
-            });
+            self.probe_until_disturbed(&mut waiting, limit);
             if self.disturbed_at != since {
                 continue;
             }
-            let stalled: Vec<_> = waiting.into_keys().filter(|it| self.has_majority(*it)).collect();
+            let stalled: Vec<_> =
+                waiting.keys().copied().filter(|it| self.has_majority(*it)).collect();
             let owed = || stalled.iter().copied().filter(|it| !self.lacks_an_old_voter(*it));
             let cleared = |shard| self.narrow_backlog_end(shard, since);
             if let Some(shard) = owed().find(|it| cleared(*it).is_none()) {
-                panic!(
-                    "shard {shard} has a majority, but took no write within 5 s: {}",
-                    self.describe(shard)
+                let state = self.describe(shard);
+                let late: BTreeSet<_> = owed().filter(|it| cleared(*it).is_none()).collect();
+                waiting.retain(|shard, _| late.contains(shard));
+                assert!(
+                    self.resumes_as_excused(|sim, it| sim.probe_until_disturbed(&mut waiting, it)),
+                    "shard {shard} has a majority, but took no write within 5 s: {state}"
                 );
+                return false;
             }
             if let Some(cleared) = owed().filter_map(cleared).min() {
                 self.run_for(cleared - self.now());
@@ -71,6 +69,25 @@ impl Sim {
             self.coverage.add(Rare::PromiseChecked, promised.iter().filter(is_hurt).count() as u64);
             return stalled.is_empty() && promised.len() == self.map.shards().count();
         }
+    }
+
+    /// Sends each probe to its shard's leader, until all are acknowledged or something else fails.
+    /// Returns whether that was within `limit`.
+    fn probe_until_disturbed(
+        &mut self,
+        probes: &mut BTreeMap<ShardId, WriteNo>,
+        limit: Duration,
+    ) -> bool {
+        let since = self.disturbed_at;
+        self.run_until(ms(100), limit, |sim| {
+            probes.retain(|_, probe| !sim.is_acknowledged(*probe));
+            for (&shard, &probe) in &*probes {
+                if let Some(leader) = sim.leader(shard) {
+                    sim.send_to(leader, probe);
+                }
+            }
+            probes.is_empty() || sim.disturbed_at != since
+        })
     }
 
     /// Checks that every group of three is back on the fast path, once the cluster has settled. It

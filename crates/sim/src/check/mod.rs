@@ -10,6 +10,7 @@ mod liveness;
 mod log_cap;
 mod model;
 mod order;
+pub mod stalls;
 mod verdict;
 mod wal_model;
 

@@ -9,13 +9,13 @@ use std::time::Duration;
 use flotilla_multiraft::LARGE_FRAME_BYTES;
 use flotilla_types::{Moment, NodeId};
 
+use crate::check::stalls::is_in_time;
 use crate::coverage::Rare;
 use crate::dice::{ms, secs};
 use crate::faults::Fault;
 use crate::network::Quality;
 use crate::sim::Sim;
 
-const PROMISE: Duration = secs(5);
 const SPELL: Duration = secs(8);
 const STEP: Duration = ms(50);
 /// For a sync and for a frame, among the nodes that are needed. At 450 ms they add up to 5 s now and then.
@@ -115,7 +115,7 @@ impl Sim {
                 }
                 let Some((probe, began, sent)) = probes.get_mut(&shard) else { continue };
                 assert!(
-                    now - *began <= PROMISE,
+                    is_in_time(now - *began),
                     "shard {shard} kept a majority, but took no write within 5 s: {}",
                     self.describe(shard)
                 );

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Fault, Quality, Rare, Shape, ms, secs};
+use flotilla_sim::{Fault, Quality, Rare, Shape, is_in_time, ms, secs};
 
 use crate::{ROOM, append, append_many, cast, tell};
 
@@ -42,14 +42,16 @@ fn one_large_frame_on_a_slow_link_is_not_taken_for_silence() {
     });
 }
 
-fn a_distant_voter_helps_to_elect_within(limit: Duration) {
+fn a_distant_voter_helps_to_elect(is_in_time: impl Fn(Duration) -> bool) {
     tell(Shape::plain(3, 1), |sim| {
         let [leader, far, _] = cast(sim, ROOM);
         let quality = Quality { live_delay: secs(3), bulk_delay: secs(3), loss: 0.0 };
         let fault = sim.inject(Fault::BadNetwork(far, quality));
         sim.run_for(secs(5));
         sim.inject(Fault::Kill(leader));
-        assert!(sim.run_until(ms(100), limit, |sim| sim.leader(ROOM).is_some()));
+        let began = sim.now();
+        assert!(sim.run_until(ms(100), secs(30), |sim| sim.leader(ROOM).is_some()));
+        assert!(is_in_time(sim.now() - began), "it took {:?}", sim.now() - began);
 
         sim.heal(&fault);
         append(sim, ROOM, "nearby again");
@@ -58,11 +60,11 @@ fn a_distant_voter_helps_to_elect_within(limit: Duration) {
 
 #[test]
 fn an_election_ends_though_a_round_trip_takes_seconds() {
-    a_distant_voter_helps_to_elect_within(secs(30));
+    a_distant_voter_helps_to_elect(|wait| wait <= secs(30));
 }
 
 #[test]
-#[known_issue("long-link-beside-dead")]
+#[known_issue("long-link-beside-dead", stalls_up_to = 12)]
 fn an_election_whose_round_trips_take_seconds_ends_in_time_for_writes_to_resume() {
-    a_distant_voter_helps_to_elect_within(secs(5));
+    a_distant_voter_helps_to_elect(is_in_time);
 }

@@ -21,14 +21,17 @@ fn write_to_every_shard_within(sim: &mut Sim, limit: Duration) {
     let shards: Vec<_> = sim.map().shards().collect();
     let mut writes: Vec<_> =
         shards.into_iter().map(|it| (it, sim.new_append(it, vec![7; 2000]))).collect();
-    let in_time = sim.run_until(ms(50), limit, |sim| {
+    let mut send = |sim: &mut Sim| {
         writes.retain(|(_, write)| !sim.is_acknowledged(*write));
         for &(shard, write) in &writes {
             sim.leader(shard).into_iter().for_each(|leader| sim.send_to(leader, write));
         }
         writes.is_empty()
-    });
-    assert!(in_time, "{} shards took no write in time", writes.len());
+    };
+    let in_time = sim.run_until(ms(50), limit, &mut send);
+    let mut is_excused =
+        |sim: &mut Sim| sim.resumes_as_excused(|sim, it| sim.run_until(ms(50), it, &mut send));
+    assert!(in_time || is_excused(sim), "some shards took no write in time");
 }
 
 /// `node` misses writes to every shard, and has been back for a second without catching up.
@@ -65,7 +68,7 @@ fn a_survivor_that_is_either_patient_or_busy_stands_in_when_a_second_node_loses_
 
 /// Its wait for the catch-up begins only once it has won the election.
 #[test]
-#[known_issue("large-node-returns")]
+#[known_issue("large-node-returns", stalls_up_to = 8)]
 fn a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power() {
     lose_a_node_as_another_returns(PATIENCE, ELECTIONS);
 }
@@ -114,7 +117,7 @@ fn writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stay
 
 /// The start, the gate, an election and the wait for a rebase come one after another.
 #[test]
-#[known_issue("restart-of-all")]
+#[known_issue("restart-of-all", stalls_up_to = 9)]
 fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away() {
     all_lose_power_with_one_behind(secs(1), ms(700));
 }

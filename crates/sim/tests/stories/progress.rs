@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::Reason;
-use flotilla_sim::{Change, Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Change, Fault, Quality, Rare, Seed, Shape, Sim, is_in_time, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
 use crate::{ROOM, cast, leaders_on, tell};
@@ -229,7 +229,7 @@ fn a_graceful_stop_beside_two_disks_that_ail_stalls_no_write() {
 }
 
 #[test]
-#[known_issue("drain-waits")]
+#[known_issue("drain-waits", fails_with = "still leads")]
 fn a_drain_ends_beside_two_disks_that_ail() {
     tell(roomy(1), |sim| {
         let leader = give_both_followers_slow_reads(sim);
@@ -238,13 +238,13 @@ fn a_drain_ends_beside_two_disks_that_ail() {
             increment(sim, ROOM, key);
             sim.run_for(ms(300));
         }
-        assert_ne!(sim.leader(ROOM), Some(leader));
+        assert_ne!(sim.leader(ROOM), Some(leader), "the drained node still leads");
     });
 }
 
 /// The follower acknowledged all that is committed, so there is nothing that it could skip.
 #[test]
-#[known_issue("slow-reads-beside-dead")]
+#[known_issue("slow-reads-beside-dead", stalls_up_to = 35)]
 fn writes_go_on_while_the_only_live_follower_applies_slowly() {
     tell(Shape::plain(3, 1).with_checkpoints_of(64 << 10), |sim| {
         let [leader, slow, dead] = cast(sim, ROOM);
@@ -257,7 +257,7 @@ fn writes_go_on_while_the_only_live_follower_applies_slowly() {
             sim.run_for(ms(2));
         }
         let stall = longest_stall(sim, secs(1), ms(50), 10);
-        assert!(stall < secs(5), "{stall:?}");
+        assert!(is_in_time(stall), "{stall:?}");
     });
 }
 

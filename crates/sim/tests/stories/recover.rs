@@ -256,11 +256,11 @@ fn a_loan_that_stands_still_while_others_fill_the_wal_keeps_every_write() {
 }
 
 #[test]
-#[known_issue("log-cap-after-recover")]
+#[known_issue("log-cap-after-recover", fails_with = "past its cap")]
 fn a_lender_keeps_to_its_cap() {
     each_seed(Shape::plain(3, 2).with_checkpoints_of(64 << 10), |sim| {
         let lender = hold_up_a_loan_for_long(sim);
-        assert_eq!(sim.log_excess_bytes(lender), 0);
+        assert_eq!(sim.log_excess_bytes(lender), 0, "the log is past its cap");
     });
 }
 
@@ -895,7 +895,7 @@ fn a_sound_copy_is_preferred_to_one_that_has_diverged() {
 }
 
 #[test]
-#[known_issue("bad-memory")]
+#[known_issue("bad-memory", fails_with = "[b\"uhe truth\"]")]
 fn a_replica_whose_memory_has_altered_a_record_does_not_serve_it() {
     each_seed(Shape::plain(3, 1), |sim| {
         let [victim, ..] = cast(sim, ROOM);
@@ -948,7 +948,7 @@ fn a_second_rebase_keeps_what_the_first_had_kept() {
 
 /// The write has reached it, but it is cut off before it hears that the leader has it too.
 #[test]
-#[known_issue("log-only-drops-entries")]
+#[known_issue("log-only-drops-entries", fails_with = "left: [b\"before\"]")]
 fn a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [leader, _, last] = cast(sim, ROOM);
@@ -1275,7 +1275,7 @@ fn store_an_earlier_log(sim: &mut Sim, text: &str) -> (NodeId, [Fault; 2]) {
 
 /// The sector can be read again long before the rescue.
 #[test]
-#[known_issue("log-only-drops-entries")]
+#[known_issue("log-only-drops-entries", fails_with = "left: []")]
 fn a_log_only_voter_tries_again_to_read_back_what_it_had() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, [slow_reads, _]) = store_an_earlier_log(sim, "in the bad sector");

@@ -104,13 +104,13 @@ fn a_refill_on_a_slow_disk_waits_while_compaction_is_far_behind() {
 }
 
 #[test]
-#[known_issue("refill-outruns-compaction")]
+#[known_issue("refill-outruns-compaction", fails_with = "it took")]
 fn a_refill_on_a_quick_disk_waits_while_compaction_is_far_behind() {
     a_refill_waits_for_compaction(ms(1));
 }
 
 #[test]
-#[known_issue("burst-passes-log-cap")]
+#[known_issue("burst-passes-log-cap", fails_with = "over its cap")]
 fn what_a_paused_follower_missed_in_many_shards_fits_in_a_small_log() {
     let mut shape = Shape { pipe_frames: 4096, ..Shape::plain(3, 320) };
     (shape.config.scrub_interval, shape.config.entry_cache_bytes) = (None, 64 << 20);

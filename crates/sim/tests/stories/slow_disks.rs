@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
-use flotilla_sim::{Fault, Quality, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Quality, Seed, Shape, Sim, is_in_time, ms, secs};
 use flotilla_types::{Mutation, ShardId};
 
 use crate::{ROOM, cast};
@@ -62,7 +62,7 @@ fn a_slow_disk_that_has_fallen_behind_takes_writes_when_it_is_needed() {
         write_for(&mut sim, secs(8), ms(20), 10_000);
         sim.inject(Fault::Kill(dead));
         let stall = write_for(&mut sim, secs(20), ms(20), 1000);
-        assert!(stall <= secs(5), "a shard took no write for {stall:?} with syncs of {sync:?}");
+        assert!(is_in_time(stall), "a shard took no write for {stall:?} with syncs of {sync:?}");
         sim.finish();
     }
 }
@@ -108,7 +108,7 @@ fn two_slow_disks_and_no_other_fault_stall_no_shard() {
         let [_, slow @ ..] = cast(&sim, ROOM);
         _ = slow.map(|node| sim.inject(Fault::SlowDisk(node, ms(700))));
         let stall = write_for(&mut sim, secs(9), ms(50), 10);
-        assert!(stall <= secs(5), "{stall:?} with seed {seed}");
+        assert!(is_in_time(stall), "{stall:?} with seed {seed}");
     }
 }
 
@@ -153,7 +153,7 @@ fn replace_hung_leader_in_time(syncs: &[Duration]) {
         write_for(&mut sim, secs(4), ms(50), 10);
         sim.inject(Fault::HungDisk(leader));
         let stall = write_for(&mut sim, secs(10), ms(50), 10);
-        assert!(stall <= secs(5), "{stall:?} with seed {seed}");
+        assert!(is_in_time(stall), "{stall:?} with seed {seed}");
     }
 }
 
@@ -163,7 +163,7 @@ fn a_slow_follower_replaces_a_leader_whose_disk_hangs_behind_a_cut() {
 }
 
 #[test]
-#[known_issue("several-slow-disks")]
+#[known_issue("several-slow-disks", stalls_up_to = 9)]
 fn two_slow_followers_replace_a_leader_whose_disk_hangs_behind_a_cut() {
     replace_hung_leader_in_time(&[ms(600); 2]);
 }
@@ -175,16 +175,16 @@ fn three_disks_that_stall_in_turn_do_not_pass_leadership_round() {
 }
 
 #[test]
-#[known_issue("several-slow-disks")]
+#[known_issue("several-slow-disks", stalls_up_to = 12)]
 fn two_slow_disks_beside_a_cut_stall_no_shard() {
     let (_, stall) = elections_among([2000, 2000, 0], true);
-    assert!(stall <= secs(5), "a shard took no write for {stall:?}");
+    assert!(is_in_time(stall), "a shard took no write for {stall:?}");
 }
 
 #[test]
 fn three_slow_disks_stall_no_shard() {
     let (_, stall) = elections_among([2000; 3], false);
-    assert!(stall <= secs(5), "a shard took no write for {stall:?}");
+    assert!(is_in_time(stall), "a shard took no write for {stall:?}");
 }
 
 #[test]

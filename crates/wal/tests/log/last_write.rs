@@ -289,7 +289,7 @@ fn a_log_never_ends_before_its_checkpoint_though_a_torn_write_follows_a_bad_page
 }
 
 #[test]
-#[known_issue("damaged-last-write")]
+#[known_issue("damaged-last-write", fails_with = "silently lost")]
 fn several_bad_pages_in_the_last_write_are_mended_or_reported() {
     let (disk, path, pages) = log_of(LEAST, 2, 9000);
     pages[1..].iter().for_each(|&at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));
