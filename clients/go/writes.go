@@ -21,7 +21,7 @@ const maxBatchOperations = 4096
 // mutations are applied in order.
 type Batch struct {
 	// ID is from [NewRequestID], or zero for a new one. Batches with the same id take effect at most once, and
-	// get the same answer, for 10 minutes by default.
+	// get the same answer, for 10 minutes by default. A different batch with the same id is refused.
 	//
 	// If you repeat a write whose outcome was unknown, it stays unknown until you get success,
 	// ErrGuardFailed, ErrNotACounter or ErrCounterOverflow.

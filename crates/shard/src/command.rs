@@ -1,19 +1,21 @@
 //! The bytes of a Raft entry. The first byte names the kind and, with it, the format.
 //!
 //! ```text
-//! kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ body
+//! 0xe0 + kind u8 │ elapsed ms u32 │ wall time u64 │ id window ms u32 │ seal u32 │ body blob │ values
 //!
 //! 5 write   request id, or zeros │ partition │ count │ guards │ count │ mutations
 //!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
-//!             mutation   kind u8 │ key, prefix or log │ [value] │ [number]
+//!             mutation   kind u8 │ key, prefix or log │ [number]     it may take the next value
 //! 2 jump    count of versions to skip │ epoch to reach
 //! 3 ages    the list of rules for maximum ages
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
-//! 1 write   as format 3 made it: the same bytes, but its id is scoped in the old way, and the date
-//!           does not decide where in an epoch it begins
 //! ```
 //!
-//! Numbers in a body are varints, and byte strings are blobs.
+//! Numbers in a body are varints, and byte strings are blobs. [`crate::seal`] describes the seal.
+//!
+//! Formats 3 and 4 began with the bare kind, and had neither a seal nor the body's length. A value
+//! followed its mutation's name. A write of format 3 is of kind 1: its id is scoped in the old way,
+//! and the date does not decide where in an epoch it begins.
 
 use std::time::Duration;
 
@@ -31,6 +33,7 @@ use crate::header::LEAP;
 use crate::keys::decode_name;
 use crate::request_ids::IdExpiry;
 use crate::scoped_id::ScopedId;
+use crate::seal::{self, Contents, Fingerprint, SEAL, SEALED};
 use crate::values::{age_code, decode_age};
 
 const WRITE_OF_FORMAT_3: u8 = 1;
@@ -51,7 +54,6 @@ const DROP_LOG: u8 = 9;
 const DROP_KEYS: u8 = 10;
 const DROP_PARTITION: u8 = 11;
 
-const BODY_AT: usize = 17;
 /// About what a shard adds to an operation, besides its partition.
 const OPERATION_BYTES: usize = 32;
 
@@ -59,6 +61,7 @@ const OPERATION_BYTES: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Command {
     bytes: Vec<u8>,
+    fingerprint: Fingerprint,
     only_frees_space: bool,
     sets_max_age: bool,
     cuts_logs: bool,
@@ -71,17 +74,20 @@ pub struct Command {
 impl Command {
     pub fn write(write: &Write) -> Command {
         // Sized exactly, so that the buffer becomes `Bytes` without another allocation.
-        let mut length = Length(BODY_AT + write.id.0.len());
-        encode_batch(write, &mut length);
-        let mut bytes = start(WRITE, length.0);
+        let (mut body, mut values) = (Length(write.id.0.len()), Length(0));
+        encode_batch(write, &mut body, |value| values.blob(value));
+        let mut bytes = start(WRITE, body.0, values.0);
         bytes.extend_from_slice(&write.id.0);
-        encode_batch(write, &mut bytes);
+        let mut values = SmallVec::<[&[u8]; 4]>::new();
+        encode_batch(write, &mut bytes, |value| values.push(value));
+        values.iter().for_each(|value| bytes.blob(value));
         let further = (write.guards.len() + write.mutations.len()).saturating_sub(1);
         let growth_bytes = (further * (write.partition.len() + OPERATION_BYTES)) as u32;
         let sets_max_age =
             write.mutations.iter().any(|it| matches!(it, Mutation::SetMaxAge { .. }));
         let cuts = |it: &Mutation| matches!(it, Mutation::Trim { .. } | Mutation::DropLog { .. });
         Command {
+            fingerprint: seal::fingerprint(&bytes),
             bytes,
             only_frees_space: write.only_frees_space(),
             sets_max_age,
@@ -92,6 +98,22 @@ impl Command {
         }
     }
 
+    /// Any command but a write.
+    fn chore(kind: u8, body: &[u8]) -> Command {
+        let mut bytes = start(kind, body.len(), 0);
+        bytes.extend_from_slice(body);
+        Command {
+            fingerprint: seal::fingerprint(&bytes),
+            bytes,
+            only_frees_space: true,
+            sets_max_age: false,
+            cuts_logs: false,
+            counts_time: true,
+            growth_bytes: 0,
+            most_read_mib: 0,
+        }
+    }
+
     /// Moves a shard that may have lost its latest writes past their versions and positions.
     pub fn begin_epoch(epoch: Epoch) -> Command {
         Command::jump(LEAP, epoch)
@@ -99,18 +121,10 @@ impl Command {
 
     /// Skips `count` versions and positions, and any more that lie before `epoch`.
     pub fn jump(count: u64, epoch: Epoch) -> Command {
-        let mut bytes = start(JUMP, BODY_AT + 2);
-        bytes.varint(count);
-        bytes.varint(epoch.0.into());
-        Command {
-            bytes,
-            only_frees_space: true,
-            sets_max_age: false,
-            cuts_logs: false,
-            counts_time: epoch == Epoch(0),
-            growth_bytes: 0,
-            most_read_mib: 0,
-        }
+        let mut body = Vec::new();
+        body.varint(count);
+        body.varint(epoch.0.into());
+        Command { counts_time: epoch == Epoch(0), ..Command::chore(JUMP, &body) }
     }
 
     /// Only delivers its stamp.
@@ -120,48 +134,32 @@ impl Command {
 
     /// `backup` names the backup, and is not 0. The outcome is a [`crate::RestoreProgress`].
     pub fn restore(backup: u64, step: RestoreStep) -> Command {
-        let mut bytes = start(RESTORE, BODY_AT);
-        bytes.varint(backup);
+        let mut body = Vec::new();
+        body.varint(backup);
         match step {
-            RestoreStep::Ask => bytes.push(0),
+            RestoreStep::Ask => body.push(0),
             RestoreStep::Claim(epoch) => {
-                bytes.push(1);
-                bytes.varint(epoch.0.into());
+                body.push(1);
+                body.varint(epoch.0.into());
             }
             RestoreStep::Chunk(chunk) => {
-                bytes.push(2);
-                bytes.blob(chunk);
+                body.push(2);
+                body.blob(chunk);
             }
             RestoreStep::Finish { chunks } => {
-                bytes.push(3);
-                bytes.varint(chunks.into());
+                body.push(3);
+                body.varint(chunks.into());
             }
         }
-        Command {
-            bytes,
-            only_frees_space: false,
-            sets_max_age: false,
-            cuts_logs: false,
-            counts_time: false,
-            growth_bytes: 0,
-            most_read_mib: 0,
-        }
+        Command { only_frees_space: false, counts_time: false, ..Command::chore(RESTORE, &body) }
     }
 
     /// Replaces the shard's rules, unless it has this version or a later one. The list must be
     /// [valid](MaxAgeRules::validate), or the command would stop every replica.
     pub fn set_max_ages(list: &MaxAgeRules) -> Command {
-        let mut bytes = start(SET_MAX_AGES, BODY_AT);
-        list.encode(&mut bytes);
-        Command {
-            bytes,
-            only_frees_space: true,
-            sets_max_age: false,
-            cuts_logs: false,
-            counts_time: true,
-            growth_bytes: 0,
-            most_read_mib: 0,
-        }
+        let mut body = Vec::new();
+        list.encode(&mut body);
+        Command::chore(SET_MAX_AGES, &body)
     }
 
     /// In bytes, the same before and after stamping.
@@ -183,8 +181,27 @@ impl Command {
 
     /// Chores have none, nor has a write with [`RequestId::NONE`].
     pub fn id(&self) -> Option<RequestId> {
-        let id = self.bytes[BODY_AT..].first_chunk().filter(|_| self.bytes[0] == WRITE)?;
-        Some(RequestId(*id)).filter(|&id| id != RequestId::NONE)
+        self.id_and_rest().map(|(id, _)| id)
+    }
+
+    /// As a shard that has these `ids` would remember it.
+    pub(crate) fn scoped_id(&self, ids: &IdExpiry) -> Option<ScopedId> {
+        let (id, mut rest) = self.id_and_rest()?;
+        let partition = rest.blob().ok()?;
+        Some(scope(id, partition, Token::of(partition), false, ids))
+    }
+
+    #[inline]
+    fn id_and_rest(&self) -> Option<(RequestId, Decoder<'_>)> {
+        let mut body = Decoder(Decoder(&self.bytes[SEAL.end..]).blob().ok()?);
+        let id = RequestId(body.array().ok()?);
+        (self.bytes[0] == SEALED + WRITE && id != RequestId::NONE).then_some((id, body))
+    }
+
+    /// The same for a write and its retries, however each was sent.
+    #[inline]
+    pub fn fingerprint(&self) -> Fingerprint {
+        self.fingerprint
     }
 
     #[inline]
@@ -206,10 +223,6 @@ impl Command {
         self.cuts_logs
     }
 
-    pub(crate) fn unstamped(&self) -> &[u8] {
-        &self.bytes
-    }
-
     /// A step of a restore counts no time, since the shard then has the backup's maximum ages, which
     /// may be shorter than the cluster's. Nor does a new epoch, which may come between two steps.
     #[inline]
@@ -217,7 +230,8 @@ impl Command {
         let elapsed_ms = if self.counts_time { stamp.elapsed_ms } else { 0 };
         self.bytes[1..5].copy_from_slice(&elapsed_ms.to_le_bytes());
         self.bytes[5..13].copy_from_slice(&stamp.wall.0.to_le_bytes());
-        self.bytes[13..BODY_AT].copy_from_slice(&stamp.id_window_ms.to_le_bytes());
+        self.bytes[13..SEAL.start].copy_from_slice(&stamp.id_window_ms.to_le_bytes());
+        seal::set(&mut self.bytes, self.fingerprint);
         self.bytes.into()
     }
 }
@@ -236,14 +250,18 @@ fn most_read_mib(write: &Write) -> u8 {
     ((value_bytes + (values + marks) * READ_BYTES) >> 20).try_into().unwrap_or(u8::MAX)
 }
 
-fn start(kind: u8, capacity: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(capacity);
-    bytes.resize(BODY_AT, 0);
-    bytes[0] = kind;
+/// All that comes before the body, with room for the rest.
+fn start(kind: u8, body_bytes: usize, values_bytes: usize) -> Vec<u8> {
+    let mut length = Length(SEAL.end + body_bytes + values_bytes);
+    length.varint(body_bytes as u64);
+    let mut bytes = Vec::with_capacity(length.0);
+    bytes.resize(SEAL.end, 0);
+    bytes[0] = SEALED + kind;
+    bytes.varint(body_bytes as u64);
     bytes
 }
 
-fn encode_batch(write: &Write, out: &mut impl Encode) {
+fn encode_batch<'a>(write: &'a Write, out: &mut impl Encode, mut set_apart: impl FnMut(&'a [u8])) {
     out.blob(&write.partition);
     out.varint(write.guards.len() as u64);
     for guard in &write.guards {
@@ -277,7 +295,7 @@ fn encode_batch(write: &Write, out: &mut impl Encode) {
         out.varint(kind.into());
         out.blob(name);
         if let Some(value) = value {
-            out.blob(value);
+            set_apart(value);
         }
         if let Some(number) = number {
             out.varint(number);
@@ -332,6 +350,8 @@ pub(crate) enum Body<'a> {
 pub(crate) struct Batch<'a> {
     pub id: Option<ScopedId>,
     pub is_of_format_3: bool,
+    /// Formats 3 and 4 had none.
+    pub fingerprint: Option<Fingerprint>,
     pub partition: &'a [u8],
     pub token: Token,
     pub guards: Vec<(&'a [u8], Condition)>,
@@ -374,28 +394,54 @@ impl Change<'_> {
     }
 }
 
+/// Why a command cannot be applied.
+pub(crate) enum Undecodable {
+    /// It fails its seal, so this copy is damaged.
+    Altered,
+    Malformed(Malformed),
+}
+
+impl From<Malformed> for Undecodable {
+    fn from(malformed: Malformed) -> Undecodable {
+        Undecodable::Malformed(malformed)
+    }
+}
+
 /// A write's id is scoped for a shard that has these `ids`.
 #[inline]
 pub(crate) fn decode<'a>(
     command: &'a [u8],
     ids: &IdExpiry,
-) -> Result<(Stamp, Body<'a>), Malformed> {
+) -> Result<(Stamp, Body<'a>), Undecodable> {
+    let is_sealed = seal::is_sealed(command);
+    let sealed = is_sealed.then(|| seal::open(command).ok_or(Undecodable::Altered)).transpose()?;
     let decoder = &mut Decoder(command);
-    let kind = decoder.byte()?;
+    let mut kind = decoder.byte()?;
     let stamp = Stamp {
         elapsed_ms: u32::from_le_bytes(decoder.array()?),
         wall: WallTime(decoder.fixed()?),
         id_window_ms: u32::from_le_bytes(decoder.array()?),
     };
-    let body = match kind {
-        WRITE | WRITE_OF_FORMAT_3 => Body::Write(decode_batch(decoder, kind != WRITE, ids)?),
-        JUMP => Body::Jump(decoder.varint()?, decoder.varint32()?.try_into()?),
-        SET_MAX_AGES => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
-        RESTORE => Body::Restore(decoder.varint()?, decode_step(decoder)?),
-        _ => return Err(Malformed("unknown kind of command")),
+    let mut values = None;
+    if let Some(Contents { body, values: all, .. }) = &sealed {
+        (kind, decoder.0, values) = (kind.wrapping_sub(SEALED), body, Some(all.iter()));
+    }
+    let body = match (kind, is_sealed) {
+        (WRITE, _) | (WRITE_OF_FORMAT_3, false) => {
+            let fingerprint = sealed.as_ref().map(|it| it.fingerprint);
+            let value = |decoder: &mut Decoder<'a>| match &mut values {
+                Some(values) => values.next().map(|it| it.0).ok_or(Malformed("a value is missing")),
+                None => decoder.blob(),
+            };
+            Body::Write(decode_batch(decoder, value, fingerprint, kind != WRITE, ids)?)
+        }
+        (JUMP, _) => Body::Jump(decoder.varint()?, decoder.varint32()?.try_into()?),
+        (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
+        (RESTORE, _) => Body::Restore(decoder.varint()?, decode_step(decoder)?),
+        _ => return Err(Malformed("unknown kind of command").into()),
     };
-    if !decoder.is_empty() {
-        return Err(Malformed("bytes follow the command"));
+    if !decoder.is_empty() || values.is_some_and(|left| left.len() > 0) {
+        return Err(Malformed("bytes follow the command").into());
     }
     Ok((stamp, body))
 }
@@ -403,19 +449,19 @@ pub(crate) fn decode<'a>(
 #[inline]
 fn decode_batch<'a>(
     decoder: &mut Decoder<'a>,
+    mut value: impl FnMut(&mut Decoder<'a>) -> Result<&'a [u8], Malformed>,
+    fingerprint: Option<Fingerprint>,
     is_of_format_3: bool,
     ids: &IdExpiry,
 ) -> Result<Batch<'a>, Malformed> {
     let id = RequestId(decoder.array()?);
     let partition = decode_name(decoder)?;
     let token = Token::of(partition);
-    let id = (id != RequestId::NONE).then(|| match ids.is_summed(id.time(), is_of_format_3) {
-        true => ScopedId::summed(id, partition, token),
-        false => ScopedId::hashed(id, partition, token),
-    });
+    let id = (id != RequestId::NONE).then(|| scope(id, partition, token, is_of_format_3, ids));
     let mut batch = Batch {
         id,
         is_of_format_3,
+        fingerprint,
         partition,
         token,
         guards: Vec::new(),
@@ -436,11 +482,11 @@ fn decode_batch<'a>(
         let kind = decoder.byte()?;
         let name = decode_name(decoder)?;
         let change = match kind {
-            PUT => Change::Put(decoder.blob()?, None),
-            PUT_WITH_TTL => Change::Put(decoder.blob()?, decode_age(decoder)?),
+            PUT => Change::Put(value(decoder)?, None),
+            PUT_WITH_TTL => Change::Put(value(decoder)?, decode_age(decoder)?),
             DELETE => Change::Delete,
             INCREMENT => Change::Increment(decoder.varint()? as i64),
-            APPEND => Change::Append(decoder.blob()?),
+            APPEND => Change::Append(value(decoder)?),
             TRIM => Change::Trim(decoder.varint()?),
             SET_MAX_AGE => Change::SetMaxAge(decode_age(decoder)?),
             ERASE => Change::Erase(decoder.varint()?),
@@ -452,6 +498,20 @@ fn decode_batch<'a>(
         batch.changes.push((name, change));
     }
     Ok(batch)
+}
+
+#[inline]
+fn scope(
+    id: RequestId,
+    partition: &[u8],
+    token: Token,
+    is_of_format_3: bool,
+    ids: &IdExpiry,
+) -> ScopedId {
+    match ids.is_summed(id.time(), is_of_format_3) {
+        true => ScopedId::summed(id, partition, token),
+        false => ScopedId::hashed(id, partition, token),
+    }
 }
 
 fn decode_step<'a>(decoder: &mut Decoder<'a>) -> Result<RestoreStep<'a>, Malformed> {

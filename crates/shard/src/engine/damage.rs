@@ -23,6 +23,13 @@ impl Damage {
         Damage { keys: Key::from_slice(keys.start)..Key::from_slice(keys.end), why }
     }
 
+    /// Of what passed every checksum of the disk and the links, and fails its own.
+    #[cold]
+    pub(crate) fn altered(key: &[u8], what: &str) -> EngineError {
+        let why = format!("{what} was altered in memory, on this node or on its way here");
+        Damage::between(key, key, why).error()
+    }
+
     pub fn everywhere(why: String) -> Damage {
         Damage::between(&[], &Space::Records.range().end, why)
     }

@@ -1,5 +1,5 @@
-//! Remembers each write's outcome under its partition and request id, so that a retry does not run
-//! again.
+//! Remembers each write's outcome and fingerprint under its partition and request id, so that a retry
+//! does not run again, and another write with that id is refused.
 //!
 //! [`expiry`] decides for how long. This module decides where.
 //!
@@ -26,7 +26,7 @@ use smallvec::SmallVec;
 
 pub(crate) use self::dates::Dates;
 pub(crate) use self::expiry::IdExpiry;
-pub(crate) use self::outcome::{Outcome, Remembered, reads_too_much};
+pub(crate) use self::outcome::{Encoded, FirstWrite, Outcome, Remembered, reads_too_much};
 pub(crate) use self::set::IdSet;
 use crate::scoped_id::ScopedId;
 use crate::spare::Spare;
@@ -119,14 +119,15 @@ impl RecentIds {
     }
 
     #[inline]
-    pub fn get(&self, id: ScopedId) -> Option<Outcome> {
-        let remembered = self.find(id).filter(|it| *it != Remembered::IN_ENGINE)?;
-        Some(remembered.outcome().expect("outcomes are checked on their way into memory"))
+    pub fn get(&self, id: ScopedId) -> Option<FirstWrite> {
+        let remembered = self.find(id).filter(|it| it.outcome != Encoded::IN_ENGINE)?;
+        Some(remembered.first_write().expect("outcomes are checked on their way into memory"))
     }
 
     #[inline]
     pub fn lacks_outcome_of(&self, id: ScopedId) -> bool {
-        id.time() < self.closed_before && self.find(id) == Some(Remembered::IN_ENGINE)
+        id.time() < self.closed_before
+            && self.find(id).is_some_and(|it| it.outcome == Encoded::IN_ENGINE)
     }
 
     #[inline]

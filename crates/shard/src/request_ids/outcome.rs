@@ -1,6 +1,8 @@
-//! A write's outcome, as it is remembered (format 3).
+//! A write's outcome, as it is remembered (format 5).
 //!
 //! ```text
+//! 1 │ fingerprint u32 │ outcome       formats 3 and 4 have only the outcome
+//!
 //! varint 2 × version                  one effect and no counter: nearly every write
 //! varint 2 × length + 1 │ details     anything else
 //!
@@ -15,23 +17,84 @@
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Effect, Effects, Error, limits};
 
+use crate::seal::Fingerprint;
+
+/// Comes before a fingerprint. As an outcome it would be [`Encoded::IN_ENGINE`], which is never stored.
+const FINGERPRINTED: u8 = 1;
+
 pub(crate) type Outcome = Result<Effects, Error>;
 
+/// The write that first used a request id.
+#[derive(Clone, Debug)]
+pub(crate) struct FirstWrite {
+    fingerprint: Option<Fingerprint>,
+    outcome: Outcome,
+}
+
+impl FirstWrite {
+    /// Of a later write with the same id. One of format 3 or 4 has no fingerprint, and matches any.
+    pub fn is_repeated_by(&self, later: Option<Fingerprint>) -> bool {
+        self.fingerprint.zip(later).is_none_or(|(first, later)| first == later)
+    }
+
+    pub fn answer(self, later: Option<Fingerprint>) -> Outcome {
+        if self.is_repeated_by(later) {
+            return self.outcome;
+        }
+        let why = "the request id was already used for a different write in this partition, and \
+                   that first write stands; give this one a new id";
+        Err(Error::Invalid(why.into()))
+    }
+}
+
+/// A [`FirstWrite`] as it is kept.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Remembered<'a> {
+    pub fingerprint: Option<Fingerprint>,
+    pub outcome: Encoded<'a>,
+}
+
+impl<'a> Remembered<'a> {
+    pub fn first_write(self) -> Result<FirstWrite, Malformed> {
+        Ok(FirstWrite { fingerprint: self.fingerprint, outcome: self.outcome.outcome()? })
+    }
+
+    #[inline]
+    pub fn encode(self, out: &mut Vec<u8>) {
+        if let Some(fingerprint) = self.fingerprint {
+            let [a, b, c, d] = fingerprint.to_bytes();
+            out.extend_from_slice(&[FINGERPRINTED, a, b, c, d]);
+        }
+        self.outcome.encode(out);
+    }
+
+    #[inline]
+    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Remembered<'a>, Malformed> {
+        let mut fingerprint = None;
+        if let [FINGERPRINTED, rest @ ..] = decoder.0 {
+            decoder.0 = rest;
+            fingerprint = Some(Fingerprint::decode(decoder)?);
+        }
+        Ok(Remembered { fingerprint, outcome: Encoded::decode(decoder)? })
+    }
+}
+
+/// An [`Outcome`] as it is kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Remembered<'a> {
+pub(crate) enum Encoded<'a> {
     Version(u64),
     Details(&'a [u8]),
 }
 
-impl<'a> Remembered<'a> {
+impl<'a> Encoded<'a> {
     /// Stands in memory for an outcome that only the engine has. No real one is empty.
-    pub const IN_ENGINE: Self = Remembered::Details(&[]);
+    pub const IN_ENGINE: Self = Encoded::Details(&[]);
 
     /// `scratch` holds the details, if there are any.
     #[inline]
-    pub fn new(outcome: &Outcome, scratch: &'a mut Vec<u8>) -> Remembered<'a> {
+    pub fn new(outcome: &Outcome, scratch: &'a mut Vec<u8>) -> Encoded<'a> {
         match outcome.as_deref() {
-            Ok(&[Effect { version, counter: None }]) => return Remembered::Version(version),
+            Ok(&[Effect { version, counter: None }]) => return Encoded::Version(version),
             Ok(effects) => {
                 scratch.push(0);
                 for effect in effects {
@@ -53,15 +116,15 @@ impl<'a> Remembered<'a> {
             Err(Error::NoSuchRecord) => scratch.push(5),
             Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
         }
-        Remembered::Details(scratch)
+        Encoded::Details(scratch)
     }
 
-    pub fn outcome(self) -> Result<Outcome, Malformed> {
+    fn outcome(self) -> Result<Outcome, Malformed> {
         let mut decoder = match self {
-            Remembered::Version(version) => {
+            Encoded::Version(version) => {
                 return Ok(Ok([Effect { version, counter: None }].into()));
             }
-            Remembered::Details(details) => Decoder(details),
+            Encoded::Details(details) => Decoder(details),
         };
         Ok(match decoder.byte()? {
             0 => Ok(decode_effects(decoder)?),
@@ -79,14 +142,14 @@ impl<'a> Remembered<'a> {
 
     #[inline]
     pub fn details_bytes(self) -> usize {
-        if let Remembered::Details(details) = self { details.len() } else { 0 }
+        if let Encoded::Details(details) = self { details.len() } else { 0 }
     }
 
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
         match self {
-            Remembered::Version(version) => out.varint(version << 1),
-            Remembered::Details(details) => {
+            Encoded::Version(version) => out.varint(version << 1),
+            Encoded::Details(details) => {
                 out.varint((details.len() as u64) << 1 | 1);
                 out.extend_from_slice(details);
             }
@@ -94,11 +157,11 @@ impl<'a> Remembered<'a> {
     }
 
     #[inline]
-    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Remembered<'a>, Malformed> {
+    pub fn decode(decoder: &mut Decoder<'a>) -> Result<Encoded<'a>, Malformed> {
         let code = decoder.varint()?;
         Ok(match code & 1 {
-            0 => Remembered::Version(code >> 1),
-            _ => Remembered::Details(decoder.take((code >> 1) as usize)?),
+            0 => Encoded::Version(code >> 1),
+            _ => Encoded::Details(decoder.take((code >> 1) as usize)?),
         })
     }
 }

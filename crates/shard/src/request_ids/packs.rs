@@ -19,12 +19,12 @@ use std::task::Poll;
 use flotilla_types::WallTime;
 use flotilla_types::codec::{Decoder, Malformed};
 
-use super::{IdSet, Outcome, Remembered};
+use super::{FirstWrite, IdSet, Remembered};
 use crate::keys::{self, Key, Slot};
 use crate::scoped_id::ScopedId;
 use crate::{Direction, EngineError, View};
 
-/// A pack ends with the id that takes it past this size, which is about the 250th of plain writes.
+/// A pack ends with the id that takes it past this size, which is about the 200th of plain writes.
 /// The outcome of a batch can take 80 KiB, so a count of ids would bound neither a pack nor a chunk.
 const PACK_BYTES: usize = 5 << 10;
 /// If a checkpoint has more than this for one period, which is about 1,500 plain writes, it packs none.
@@ -47,7 +47,7 @@ pub(crate) fn write<'a>(
     ids.dedup_by_key(|(id, _)| *id);
     let timely = keys::id_period(during.start).saturating_sub(1)..=keys::id_period(during.end) + 1;
     for ids in ids.chunk_by(|a, b| period(a.0) == period(b.0)) {
-        let bytes = ids.iter().map(|(_, outcome)| size_of::<ScopedId>() + outcome.details_bytes());
+        let bytes = ids.iter().map(|(_, it)| size_of::<ScopedId>() + it.outcome.details_bytes());
         let are_lone = !timely.contains(&period(ids[0].0)) || bytes.sum::<usize>() > PERIOD_BYTES;
         let key = if are_lone { keys::lone_id } else { keys::id_pack };
         for (count, &(id, outcome)) in (1..).zip(ids) {
@@ -96,12 +96,12 @@ impl Search {
         &mut self,
         view: &dyn View,
         max_bytes: usize,
-    ) -> Result<(Poll<Option<Outcome>>, usize), EngineError> {
+    ) -> Result<(Poll<Option<FirstWrite>>, usize), EngineError> {
         let (mut outcome, mut bytes, mut next_key) = (None, 0, None);
         let mut visit = |key: &[u8], pack: &[u8]| {
             for_each(key, pack, |id, remembered| {
                 if id == self.wanted {
-                    outcome = Some(remembered.outcome());
+                    outcome = Some(remembered.first_write());
                 }
             })?;
             bytes += key.len() + pack.len();

@@ -10,8 +10,9 @@ use flotilla_types::WallTime;
 use flotilla_types::codec::Decoder;
 use flotilla_types::prefetch::{prefetch, prefetch_end};
 
-use super::outcome::Remembered;
+use super::outcome::{Encoded, Remembered};
 use crate::scoped_id::ScopedId;
+use crate::seal::Fingerprint;
 
 /// How many entries an insert may move.
 const NEAR_THE_END: usize = 64;
@@ -20,11 +21,15 @@ const DETAILED: u64 = 1 << 63;
 /// A larger outcome is not kept for long in memory, once the engine has it.
 const SMALL_OUTCOME_BYTES: usize = 32;
 
+/// An id, its fingerprint, and its version or where its details are.
+type Entry = (ScopedId, Option<Fingerprint>, u64);
+const _: () = assert!(size_of::<Entry>() == 32);
+
 #[derive(Debug, Default)]
 pub(crate) struct IdSet {
-    sorted: Vec<(ScopedId, u64)>,
+    sorted: Vec<Entry>,
     /// Each is older than the last of `sorted`.
-    stragglers: BTreeMap<ScopedId, u64>,
+    stragglers: BTreeMap<ScopedId, (Option<Fingerprint>, u64)>,
     details: Vec<u8>,
 }
 
@@ -62,7 +67,7 @@ impl IdSet {
 
     pub fn bytes(&self) -> usize {
         let entries = self.sorted.len() + 2 * self.stragglers.len();
-        entries * size_of::<(ScopedId, u64)>() + self.details.len()
+        entries * size_of::<Entry>() + self.details.len()
     }
 
     #[inline]
@@ -88,19 +93,22 @@ impl IdSet {
         if id.rank() > self.sorted.last()?.0.rank() {
             return None;
         }
-        let at = self
-            .place_near_the_end(id)
-            .unwrap_or_else(|| self.sorted.partition_point(|&(other, _)| other.rank() < id.rank()));
-        let (found, code) = self.sorted[at];
-        let code = if found == id { code } else { *self.stragglers.get(&id)? };
-        Some(self.expand(code))
+        let at = self.place_near_the_end(id).unwrap_or_else(|| {
+            self.sorted.partition_point(|&(other, ..)| other.rank() < id.rank())
+        });
+        let (found, fingerprint, code) = self.sorted[at];
+        Some(self.expand(if found == id {
+            (fingerprint, code)
+        } else {
+            *self.stragglers.get(&id)?
+        }))
     }
 
     #[inline]
-    pub fn insert(&mut self, id: ScopedId, outcome: Remembered) {
+    pub fn insert(&mut self, id: ScopedId, Remembered { fingerprint, outcome }: Remembered) {
         let code = match outcome {
-            Remembered::Version(version) => version,
-            Remembered::Details(_) => {
+            Encoded::Version(version) => version,
+            Encoded::Details(_) => {
                 let offset = self.details.len() as u64;
                 outcome.encode(&mut self.details);
                 DETAILED | offset
@@ -111,15 +119,17 @@ impl IdSet {
             self.reserve(4 + self.sorted.len() / 4);
         }
         match self.place_near_the_end(id) {
-            Some(at) => self.sorted.insert(at, (id, code)),
-            None => _ = self.stragglers.insert(id, code),
+            Some(at) => self.sorted.insert(at, (id, fingerprint, code)),
+            None => _ = self.stragglers.insert(id, (fingerprint, code)),
         }
     }
 
-    /// For an id that the engine has too. A large outcome becomes [`Remembered::IN_ENGINE`].
-    pub fn insert_stored(&mut self, id: ScopedId, outcome: Remembered) {
-        let is_large = outcome.details_bytes() > SMALL_OUTCOME_BYTES;
-        self.insert(id, if is_large { Remembered::IN_ENGINE } else { outcome });
+    /// For an id that the engine has too. A large outcome becomes [`Encoded::IN_ENGINE`].
+    pub fn insert_stored(&mut self, id: ScopedId, mut remembered: Remembered) {
+        if remembered.outcome.details_bytes() > SMALL_OUTCOME_BYTES {
+            remembered.outcome = Encoded::IN_ENGINE;
+        }
+        self.insert(id, remembered);
     }
 
     pub fn may_hold_large_outcomes(&self) -> bool {
@@ -128,24 +138,26 @@ impl IdSet {
 
     /// In no particular order.
     pub fn iter(&self) -> impl Iterator<Item = (ScopedId, Remembered<'_>)> {
-        let stragglers = self.stragglers.iter().map(|(&id, &code)| (id, code));
-        self.sorted.iter().copied().chain(stragglers).map(|(id, code)| (id, self.expand(code)))
+        let sorted = self.sorted.iter().map(|&(id, fingerprint, code)| (id, (fingerprint, code)));
+        let stragglers = self.stragglers.iter().map(|(&id, &rest)| (id, rest));
+        sorted.chain(stragglers).map(|(id, rest)| (id, self.expand(rest)))
     }
 
     /// The index of the first entry that is not older than `id`, if it is near the end.
     #[inline]
     fn place_near_the_end(&self, id: ScopedId) -> Option<usize> {
         let from_the_end = self.sorted.iter().rev().take(NEAR_THE_END);
-        let later = from_the_end.take_while(|&&(other, _)| other.rank() >= id.rank()).count();
+        let later = from_the_end.take_while(|&&(other, ..)| other.rank() >= id.rank()).count();
         (later < NEAR_THE_END).then_some(self.sorted.len() - later)
     }
 
     #[inline]
-    fn expand(&self, code: u64) -> Remembered<'_> {
+    fn expand(&self, (fingerprint, code): (Option<Fingerprint>, u64)) -> Remembered<'_> {
         if code & DETAILED == 0 {
-            return Remembered::Version(code);
+            return Remembered { fingerprint, outcome: Encoded::Version(code) };
         }
         let details = &self.details[(code ^ DETAILED) as usize..];
-        Remembered::decode(&mut Decoder(details)).expect("insert encoded it")
+        let outcome = Encoded::decode(&mut Decoder(details)).expect("insert encoded it");
+        Remembered { fingerprint, outcome }
     }
 }

@@ -117,7 +117,7 @@ impl<'a> Chunk<'a> {
             if space == Space::Ids {
                 let id = ScopedId(self.entries.array()?);
                 let outcome = Remembered::decode(&mut self.entries)?;
-                require(outcome.outcome().is_ok() && self.header.keeps(id))?;
+                require(outcome.first_write().is_ok() && self.header.keeps(id))?;
                 take(Some(id.token()), Entry::Id(id, outcome));
                 continue;
             }

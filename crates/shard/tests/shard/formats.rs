@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use expect_test::expect_file;
-use flotilla_shard::{Command, MemEngine, RestoreStep};
-use flotilla_types::{Condition, Epoch, Guard, MaxAgeRule, MaxAgeRules, Mutation, Write};
+use flotilla_shard::{Command, RestoreStep};
+use flotilla_types::{
+    Answer, Condition, Epoch, Guard, Item, MaxAgeRule, MaxAgeRules, Mutation, Query, Write,
+};
 
 use crate::replica::*;
 
@@ -13,9 +15,39 @@ fn hex(all: &[Bytes]) -> String {
     all.iter().map(|bytes| format!("{bytes:x}\n")).collect()
 }
 
-/// Only the kind of a write differs.
-fn of_format_3(command: &Bytes) -> Bytes {
-    [&[if command[0] == 5 { 1 } else { command[0] }], &command[1..]].concat().into()
+fn unhex(lines: &str) -> Vec<Bytes> {
+    let byte = |digits: &[u8]| u8::from_str_radix(str::from_utf8(digits).unwrap(), 16).unwrap();
+    lines.lines().map(|line| line.as_bytes().chunks(2).map(byte).collect()).collect()
+}
+
+/// An old log must lead to the very state that it led to, or replicas would differ.
+#[test]
+fn commands_of_formats_3_and_4_replay_to_exactly_their_old_chunks() {
+    let fixtures = [
+        (include_str!("../fixtures/v3/commands.hex"), include_str!("../fixtures/v3/chunks.hex")),
+        (include_str!("../fixtures/v4/commands.hex"), include_str!("../fixtures/v4/chunks.hex")),
+    ];
+    for (commands, expected) in fixtures {
+        let (mut replica, commands) = (Replica::in_memory(), unhex(commands));
+        // The chunks were made from the first six, with no time between them.
+        for command in &commands[..6] {
+            _ = replica.apply(&[&command[..1], &[0; 4], &command[5..]].concat().into());
+        }
+        assert_eq!(hex(&chunks(replica.shard.snapshot(&replica.view), 80)), expected);
+
+        let mut installed = Replica::in_memory();
+        unhex(expected).iter().for_each(|chunk| installed.shard.install(chunk).unwrap());
+        for replica in [&mut replica, &mut installed] {
+            let get = Query::Get { partition: ROOM, key: "key".into() };
+            let item = Item { key: "key".into(), value: vec![7; 2].into(), version: 2 };
+            assert_eq!(replica.read(get), Answer::Item(Some(item)));
+            assert_eq!(replica.positions(), [1, 6, 7]);
+        }
+        // The twelfth holds no real chunk.
+        for command in commands[6..11].iter().chain(&commands[12..]) {
+            assert!(replica.try_apply(command).is_ok());
+        }
+    }
 }
 
 #[test]
@@ -54,20 +86,6 @@ fn commands_and_chunks_keep_their_bytes() {
     expect_file!["../fixtures/v5/chunks.hex"]
         .assert_eq(&hex(&chunks(replica.shard.snapshot(&replica.view), 80)));
 
-    assert_eq!(
-        include_str!("../fixtures/v5/chunks.hex"),
-        include_str!("../fixtures/v4/chunks.hex")
-    );
-
-    // An old log must lead to the very state that it led to, or replicas would differ.
-    let mut old = Replica::in_memory();
-    for command in &commands {
-        let stamped = old.stamp(command.clone());
-        _ = old.apply(&of_format_3(&stamped));
-    }
-    let chunks = chunks(old.shard.snapshot(&old.view), 80);
-    assert_eq!(hex(&chunks), include_str!("../fixtures/v3/chunks.hex"));
-
     replica.now = START + Duration::from_secs(5);
     commands.push(Command::tick());
     commands.push(Command::jump(300, Epoch(0)));
@@ -79,34 +97,11 @@ fn commands_and_chunks_keep_their_bytes() {
     let stamped: Vec<_> =
         commands.into_iter().map(|it| it.stamp(stamp(Duration::from_secs(5), START))).collect();
     expect_file!["../fixtures/v5/commands.hex"].assert_eq(&hex(&stamped));
-    assert_eq!(hex(&stamped), include_str!("../fixtures/v4/commands.hex"));
-    let old: Vec<_> = stamped.iter().map(of_format_3).collect();
-    assert_eq!(hex(&old), include_str!("../fixtures/v3/commands.hex"));
 }
 
 #[test]
-fn a_write_of_format_3_is_not_run_again_by_a_retry_in_format_4() {
-    let moves: [fn(&mut Replica<MemEngine>); 4] = [
-        |_| {},
-        Replica::reload,
-        |replica| {
-            let mut copy = Replica::in_memory();
-            let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
-            chunks.iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
-            (replica.engine, replica.view, replica.shard) = (copy.engine, copy.view, copy.shard);
-        },
-        |replica| {
-            let mut copy = Replica::in_memory();
-            let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
-            let loads = chunks.iter().map(|chunk| RestoreStep::Chunk(chunk));
-            let finish = RestoreStep::Finish { chunks: chunks.len() as u32 };
-            for step in [RestoreStep::Claim(Epoch(32))].into_iter().chain(loads).chain([finish]) {
-                copy.propose(Command::restore(7, step)).unwrap();
-            }
-            (replica.engine, replica.view, replica.shard) = (copy.engine, copy.view, copy.shard);
-        },
-    ];
-    for (move_state, retries_first) in moves.into_iter().flat_map(|it| [(it, true), (it, false)]) {
+fn a_write_of_format_3_is_not_run_again_by_a_retry_in_a_later_format() {
+    for (move_state, retries_first) in MOVES.into_iter().flat_map(|it| [(it, true), (it, false)]) {
         let (mut replica, mut done) = (Replica::in_memory(), Vec::new());
         // Old and new writes take turns, with dates before, among and after the first ones.
         let rounds = [(true, [10, 20]), (false, [30, 15]), (true, [40, 30]), (false, [5, 20])];
@@ -119,8 +114,8 @@ fn a_write_of_format_3_is_not_run_again_by_a_retry_in_format_4() {
             }
             for second in seconds {
                 let write = replica.new_write(START + Duration::from_secs(second), append(1));
-                let stamped = replica.stamp(Command::write(&write));
-                let outcome = replica.apply(&if is_old { of_format_3(&stamped) } else { stamped });
+                let outcome =
+                    if is_old { replica.send_in_format(3, &write) } else { replica.send(&write) };
                 done.push((write, outcome));
             }
             move_state(&mut replica);

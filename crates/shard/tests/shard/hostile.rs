@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_shard::{Command, MemEngine, Shard, Slot};
+use flotilla_shard::{Command, MemEngine, Shard, Slot, is_intact, reseal};
 use flotilla_types::limits::{BATCH_OPERATIONS, NAME_BYTES, VALUE_BYTES};
 use flotilla_types::{
     Condition, Guard, LogRange, MaxAgeRule, MaxAgeRules, Mutation, Query, Token, Write,
@@ -166,7 +166,9 @@ proptest! {
         let command = command.stamp(stamp(Duration::from_secs(5), replica.now));
         let digest = |it: &mut Replica<_>| it.shard.snapshot(&it.view).digest().unwrap();
         let before = digest(&mut replica);
-        if replica.try_apply(&mangle(&command, edits).into()).is_err() {
+        let mut command = mangle(&command, edits);
+        reseal(&mut command);
+        if is_intact(&command) && replica.try_apply(&command.into()).is_err() {
             assert_eq!(digest(&mut replica), before);
         }
         exercise(replica, &write);

@@ -8,6 +8,7 @@ mod damage;
 mod dates;
 mod differential;
 mod fetches;
+mod fingerprints;
 mod formats;
 mod hostile;
 mod max_age;

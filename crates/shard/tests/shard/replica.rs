@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::*;
+use flotilla_types::codec::Encode;
 use flotilla_types::*;
 
 pub const START: WallTime = WallTime(1_800_000_000_000);
@@ -31,6 +32,29 @@ impl Replica<MemEngine> {
         Replica::new(MemEngine::new())
     }
 }
+
+/// The ways in which a shard's state gets elsewhere: not at all, by a checkpoint, a restart, a snapshot, or a backup.
+pub const MOVES: [fn(&mut Replica<MemEngine>); 5] = [
+    |_| {},
+    Replica::checkpoint,
+    Replica::reload,
+    |replica| {
+        let mut copy = Replica::in_memory();
+        let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
+        chunks.iter().for_each(|chunk| copy.shard.install(chunk).unwrap());
+        (replica.engine, replica.view, replica.shard) = (copy.engine, copy.view, copy.shard);
+    },
+    |replica| {
+        let mut copy = Replica::in_memory();
+        let chunks = chunks(replica.shard.snapshot(&replica.view), 80);
+        let loads = chunks.iter().map(|chunk| RestoreStep::Chunk(chunk));
+        let finish = RestoreStep::Finish { chunks: chunks.len() as u32 };
+        for step in [RestoreStep::Claim(Epoch(32))].into_iter().chain(loads).chain([finish]) {
+            copy.propose(Command::restore(7, step)).unwrap();
+        }
+        (replica.engine, replica.view, replica.shard) = (copy.engine, copy.view, copy.shard);
+    },
+];
 
 pub fn with_filters() -> MemEngine {
     let engine = MemEngine::new();
@@ -107,6 +131,23 @@ impl<E: Engine> Replica<E> {
         self.propose(Command::write(write))
     }
 
+    /// As format 3 or 4 encoded a lone put or append.
+    pub fn send_in_format(&mut self, format: u8, write: &Write) -> Outcome {
+        let (kind, name, value) = match &write.mutations[..] {
+            [Mutation::Put { key, value }] => (1, key, value),
+            [Mutation::Append { log, record }] => (4, log, record),
+            _ => unimplemented!(),
+        };
+        let mut command = vec![if format == 3 { 1 } else { 5 }];
+        command.extend(&self.stamp(Command::tick())[1..17]);
+        command.extend(write.id.0);
+        command.blob(&write.partition);
+        command.extend([0, 1, kind]);
+        command.blob(name);
+        command.blob(value);
+        self.apply(&command.into())
+    }
+
     /// Takes a millisecond, and returns the version.
     pub fn write(&mut self, mutation: Mutation) -> u64 {
         self.now.0 += 1;
@@ -162,6 +203,12 @@ pub fn finish(read: Result<Read, Error>) -> Result<Answer, EngineError> {
         Read::Ready(answer) => Ok(answer),
         Read::Deferred(lookup) => lookup.run(),
     }
+}
+
+pub fn reused_id() -> Outcome {
+    let why = "the request id was already used for a different write in this partition, and that \
+               first write stands; give this one a new id";
+    Err(Error::Invalid(why.into()))
 }
 
 pub fn request_id(made: WallTime, serial: u64) -> RequestId {

@@ -76,8 +76,12 @@ impl<'a> World<'a> {
                 Step::Write { batch, skew_ms, times } => {
                     (0..times).for_each(|_| self.write_anew(batch.clone(), skew_ms));
                 }
-                Step::Retry(_) | Step::Resend(..) if self.sent.is_empty() => {}
+                Step::Retry(_) | Step::Reuse(..) | Step::Resend(..) if self.sent.is_empty() => {}
                 Step::Retry(index) => self.write(&index.get(&self.sent).clone()),
+                Step::Reuse(write, id) => {
+                    let id = id.get(&self.sent).id;
+                    self.write(&Write { id, ..write.get(&self.sent).clone() });
+                }
                 Step::Resend(index, partition) => {
                     let write = Write { partition, ..index.get(&self.sent).clone() };
                     self.write(&write);

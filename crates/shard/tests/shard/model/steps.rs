@@ -21,6 +21,8 @@ pub enum Step {
         times: usize,
     },
     Retry(Index),
+    /// An earlier write is sent with the id of what may be another.
+    Reuse(Index, Index),
     /// An earlier write, with its id, is sent to what may be another partition.
     Resend(Index, Bytes),
     Wait {
@@ -93,6 +95,7 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
     let step = prop_oneof![
         30 => write.prop_map(|(batch, skew_ms, times)| Step::Write { batch, skew_ms, times }),
         10 => any::<Index>().prop_map(Step::Retry),
+        4 => any::<(Index, Index)>().prop_map(|(write, id)| Step::Reuse(write, id)),
         4 => (any::<Index>(), partition()).prop_map(|(index, to)| Step::Resend(index, to)),
         8 => wait_ms.prop_map(|ms| Step::Wait { ms }),
         3 => error_ms.prop_map(|error_ms| Step::SetClock { error_ms }),

@@ -11,7 +11,7 @@ use flotilla_shard::Stamp;
 use flotilla_types::*;
 
 use self::data::Data;
-use crate::replica::Outcome;
+use crate::replica::{Outcome, reused_id};
 
 /// Each with its partition and log.
 pub type Appends = Vec<(Bytes, Bytes, Record)>;
@@ -28,7 +28,7 @@ pub struct Reference {
     readings: Vec<(ShardTime, WallTime)>,
     /// No id from this date on has expired.
     highest_floor: WallTime,
-    outcomes: BTreeMap<(Bytes, RequestId), Outcome>,
+    outcomes: BTreeMap<(Bytes, RequestId), (Write, Outcome)>,
 }
 
 impl Reference {
@@ -56,15 +56,15 @@ impl Reference {
     /// Also gives the records that it appended now.
     pub fn write(&mut self, write: &Write) -> (Outcome, Appends) {
         let id = (write.partition.clone(), write.id);
-        if let Some(outcome) = self.outcomes.get(&id) {
-            return (outcome.clone(), Appends::new());
+        if let Some((first, outcome)) = self.outcomes.get(&id) {
+            return (if first == write { outcome.clone() } else { reused_id() }, Appends::new());
         }
         let mut data = self.data.clone();
         let outcome = data.run(write);
         if outcome.is_ok() {
             self.data = data;
         }
-        self.outcomes.insert(id, outcome.clone());
+        self.outcomes.insert(id, (write.clone(), outcome.clone()));
         (outcome, std::mem::take(&mut self.data.appended))
     }
 }
