@@ -131,11 +131,20 @@ impl Sim {
         self.map.clone().shards().for_each(|shard| self.allow_divergence(shard));
     }
 
+    /// Likewise, and the command that held `text` passes its checksums, as if the processor erred.
+    pub fn forge(&mut self, node: NodeId, text: &'static str) {
+        self.garble(node, text);
+        self.machines[node].forges = true;
+    }
+
     pub(crate) fn as_received(&self, node: NodeId, payload: Bytes) -> Bytes {
         let find = |text: &[u8]| payload.windows(text.len()).position(|window| window == text);
         let Some(at) = self.machines[node].garbled.and_then(find) else { return payload };
         let mut garbled = payload.to_vec();
         garbled[at] ^= 1;
+        if let Some(command) = command_around(at, &payload).filter(|_| self.machines[node].forges) {
+            flotilla_shard::reseal(&mut garbled[command]);
+        }
         garbled.into()
     }
 
@@ -207,4 +216,14 @@ impl DataDirectory {
         (self.condemned, self.tainted, self.suspected) = (false, false, false);
         Ok((custody, stamps))
     }
+}
+
+/// Where the sealed write that includes the byte `at` lies in a frame.
+fn command_around(at: usize, frame: &[u8]) -> Option<std::ops::Range<usize>> {
+    (0..at).rev().find_map(|start| {
+        let mut rest = flotilla_types::codec::Decoder(&frame[start..]);
+        let (command, end) = (rest.blob().ok()?, frame.len() - rest.0.len());
+        let is_sealed = command.first() == Some(&0xe5) && flotilla_shard::is_intact(command);
+        (is_sealed && at < end).then(|| end - command.len()..end)
+    })
 }

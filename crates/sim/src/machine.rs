@@ -89,6 +89,8 @@ pub(crate) struct Machine {
     /// For the stamp file.
     pub other_disk: Arc<SimDisk>,
     pub garbled: Option<&'static [u8]>,
+    /// Whether what it garbles passes its checksums.
+    pub forges: bool,
     pub process: Option<Process>,
     pub boots: u64,
     /// Whether its supervisor restarts the process when it stops.
@@ -121,6 +123,7 @@ impl Machine {
             backup: None,
             other_disk: disk,
             garbled: None,
+            forges: false,
             process: None,
             boots: 0,
             wanted: true,

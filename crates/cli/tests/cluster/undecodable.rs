@@ -9,12 +9,13 @@ use flotilla_disk::RealDisk;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::import_request::Step;
+use flotilla_shard::{is_intact, reseal};
 use flotilla_types::{BatchNo, ShardId, TokenMap};
 use flotilla_wal::{Options, Wal};
 
 use crate::harness::{Cluster, eventually};
 
-/// Writes the WAL again, with good checksums, and with `new` wherever it had `old`.
+/// Writes the WAL again, with good checksums and seals, and with `new` in any write that ends with `old`.
 fn rewrite_wal(data_dir: &Path, old: &[u8], new: &[u8]) {
     let disk = Arc::new(RealDisk::new(data_dir).unwrap());
     let options = Options { segment_bytes: 64 << 10, cap_bytes: 8 << 20 };
@@ -28,7 +29,11 @@ fn rewrite_wal(data_dir: &Path, old: &[u8], new: &[u8]) {
     let mut wal = open();
     for (number, mut batch) in batches {
         if let Some(at) = batch.windows(old.len()).position(|window| window == old) {
+            let end = at + old.len();
+            let is_write = |&start: &usize| batch[start] == 0xe5 && is_intact(&batch[start..end]);
+            let start = (0..at).find(is_write).unwrap();
             batch[at..][..new.len()].copy_from_slice(new);
+            reseal(&mut batch[start..end]);
         }
         wal.append(number, &[batch.into()]);
         wal.sync().unwrap();

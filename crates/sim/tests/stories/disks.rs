@@ -329,7 +329,7 @@ fn the_scrub_replaces_a_replica_that_has_diverged_even_if_it_leads() {
             let victim = cast(sim, ROOM)[victim];
             let absence = sim.inject(Fault::Kill(victim));
             append(sim, ROOM, "the truth");
-            sim.garble(victim, "the truth");
+            sim.forge(victim, "the truth");
             sim.heal(&absence);
             sim.wait_until_settled();
             sim.garble(victim, "nothing more");

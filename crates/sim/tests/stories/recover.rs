@@ -854,7 +854,7 @@ fn find_a_diverged_copy(sim: &mut Sim) -> [NodeId; 3] {
     let [_, victim, _] = cast(sim, ROOM);
     let absence = sim.inject(Fault::Kill(victim));
     append(sim, ROOM, "the truth");
-    sim.garble(victim, "the truth");
+    sim.forge(victim, "the truth");
     sim.heal(&absence);
     sim.wait_until_settled();
     sim.garble(victim, "nothing more");

@@ -109,8 +109,8 @@ fn a_damaged_replica_is_repaired_without_the_third() {
 fn a_replica_that_cannot_decode_a_committed_command_stops_rather_than_skip_it() {
     tell(Shape::plain(3, 2), |sim| {
         let [leader, victim, _] = cast(sim, ROOM);
-        // The kind of mutation and the log's name. It reads a trim, with bytes left over.
-        sim.garble(victim, "\x04\x04chat");
+        // The kind of mutation and the log's name. It reads a trim that lacks its position.
+        sim.forge(victim, "\x04\x04chat");
         append(sim, ROOM, "misread");
         sim.run_for(secs(2));
         sim.garble(victim, "nothing more");
