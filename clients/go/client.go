@@ -8,6 +8,7 @@
 package flotilla
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -18,6 +19,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,6 +34,8 @@ const (
 	maxMessageBytes = 16 << 20
 	// nodeName is in every node's certificate, and in no client's.
 	nodeName = "node.flotilla.internal"
+	// Some editors put byteOrderMark at the start of a file.
+	byteOrderMark = "\ufeff"
 )
 
 // Options configure a [Client]. The zero value suits a cluster that is not secured.
@@ -47,7 +51,7 @@ type Options struct {
 // LoadTLS trusts the authority in caFile. The client certificate is optional: pass "" for both of
 // its files to go without.
 func LoadTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
-	authority, err := os.ReadFile(caFile)
+	authority, err := readPEM(caFile)
 	if err != nil {
 		return nil, err
 	}
@@ -56,13 +60,27 @@ func LoadTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 		return nil, fmt.Errorf("flotilla: %s holds no certificate", caFile)
 	}
 	if certFile != "" || keyFile != "" {
-		certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
+		certificate, err := loadKeyPair(certFile, keyFile)
 		if err != nil {
 			return nil, err
 		}
 		config.Certificates = []tls.Certificate{certificate}
 	}
 	return config, nil
+}
+
+func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
+	certificate, certErr := readPEM(certFile)
+	key, keyErr := readPEM(keyFile)
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
+func readPEM(path string) ([]byte, error) {
+	text, err := os.ReadFile(path)
+	return bytes.TrimPrefix(text, []byte(byteOrderMark)), err
 }
 
 // A Client is safe for concurrent use, and is faster the more goroutines share it.
@@ -99,6 +117,10 @@ func Connect(ctx context.Context, addrs []string, options Options) (*Client, err
 	}
 	if options.Token != "" && options.TLS == nil {
 		return nil, errors.New("flotilla: a token needs TLS")
+	}
+	options.Token = strings.TrimSpace(strings.TrimPrefix(options.Token, byteOrderMark))
+	if strings.ContainsFunc(options.Token, func(r rune) bool { return r < ' ' || r > '~' }) {
+		return nil, errors.New("flotilla: the token has an accent or a control character in it")
 	}
 	options.Timeout = cmp.Or(options.Timeout, 10*time.Second)
 	c := &Client{
@@ -154,7 +176,9 @@ func (c *Client) dial(addr string, received *atomic.Int64) (*grpc.ClientConn, er
 	if c.options.TLS != nil {
 		transport = credentials.NewTLS(c.options.TLS)
 	}
-	return grpc.NewClient("passthrough:///"+addr,
+	return grpc.NewClient(target(addr),
+		grpc.WithResolvers(nameResolver{}),
+		grpc.WithUnaryInterceptor(giveUpUnlessBegun),
 		grpc.WithTransportCredentials(countingTransport{transport, received}),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxMessageBytes)))
 }

@@ -78,6 +78,9 @@ func newLink(c *Client, addr string) *link {
 
 func (l *link) isAnswering() bool { return l.lost == nil && l.store != nil }
 
+// isShared reports whether no node advertises the address. It may then lead to many, even for each call.
+func (l *link) isShared() bool { return !l.client.routes.advertises(l.addr) }
+
 func (l *link) isOutOfReach(now time.Time) bool {
 	return l.lost != nil && now.Sub(l.heard) >= outOfReachAfter
 }

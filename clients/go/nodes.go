@@ -85,10 +85,10 @@ func (c *Client) answering() (links []*link) {
 	return links
 }
 
-// onFailed notes that a call found no majority on a link, or was left unanswered. An address that no
-// node advertises may lead to many, and another connection may do better.
+// onFailed notes that a call found no majority on a link, or was left unanswered. If its address is
+// shared, another connection may do better.
 func (c *Client) onFailed(l *link, now time.Time) {
-	if l.failed = now; now.Sub(l.served) >= patience/2 && !c.routes.advertises(l.addr) {
+	if l.failed = now; now.Sub(l.served) >= patience/2 && l.isShared() {
 		l.served = now
 		l.hangUp(errUseless)
 	}
@@ -99,7 +99,7 @@ func (c *Client) describeLost(shard int) string {
 	var tried []string
 	for _, addr := range slices.Concat(c.routes.replicas(shard), c.seeds[:min(3, len(c.seeds))]) {
 		if l := c.links[addr]; l != nil && l.lost != nil {
-			tried = append(tried, fmt.Sprintf("%s (%v)", addr, l.lost))
+			tried = append(tried, fmt.Sprintf("%s (%v)", addr, cmp.Or(whyUnresolved(addr), l.lost)))
 		}
 	}
 	if len(tried) == 0 {

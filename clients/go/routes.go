@@ -113,6 +113,9 @@ func (c *Client) discover(ctx context.Context) (*routes, error) {
 				last = failure
 			}
 		}
+		if why := whyUnresolved(seed); why != nil {
+			last = unanswered(why)
+		}
 		return errorFrom(seed, last)
 	}
 	for i, seed := range c.seeds {

@@ -62,6 +62,9 @@ func (c *Client) sweep(now time.Time) time.Time {
 // again would add to that. So a large call, or a read whose reply may be large, stays while a probe finds out.
 func (c *Client) recheck(k *call, now time.Time) {
 	k.due = now.Add(recheckPause)
+	if k.isLarge() && k.link.isShared() {
+		k.link.distrustBulk() // Later calls must not hide the silence of the node that has this one.
+	}
 	s := c.searches[k.shard]
 	isScout, stays := s != nil && s.scout == k, k.isLarge() || !k.isWrite() && !k.isProbe()
 	// A sound node forwards a large call itself, which beats starting it again.

@@ -25,6 +25,9 @@ const (
 	bulkSilentSteps = 3
 	// Its first byte takes several round trips, and the stream puts up with 2 s for one.
 	bulkHandshakeSteps = 6
+	// At a shared address it is not pinged, since a balancer or another node would answer.
+	sharedBulkStep        = bulkStep / 2
+	sharedBulkSilentSteps = 4
 )
 
 // A bulk is the connection for large calls. It is closed once it is distrusted and they have ended.
@@ -33,6 +36,7 @@ type bulk struct {
 	received *atomic.Int64 // Bytes.
 	turns    chan struct{}
 	users    sync.WaitGroup
+	isShared bool
 }
 
 // forward uses the stream's own connection, so that its pings speak for this call too.
@@ -46,14 +50,38 @@ func (l *link) forward(k *call, now time.Time) {
 	}
 	ctx, stop := context.WithDeadline(l.ctx, until)
 	k.setUnary(stop)
+	if !k.isWrite() && l.isShared() { // Each attempt waits as long as all before it, in case the read is slow.
+		ctx = context.WithValue(ctx, beginWithin{}, max(patience, now.Sub(k.began)))
+	}
 	go l.callUnary(ctx, l.store, k.request)
+}
+
+// beginWithin is the key of a context's value: how long a unary call waits for its reply to begin.
+type beginWithin struct{}
+
+func giveUpUnlessBegun(ctx context.Context, method string, request, reply any, conn *grpc.ClientConn, usual grpc.UnaryInvoker, options ...grpc.CallOption) error {
+	limit, isLimited := ctx.Value(beginWithin{}).(time.Duration)
+	if !isLimited {
+		return usual(ctx, method, request, reply, conn, options...)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timer := time.AfterFunc(limit, cancel)
+	stream, err := conn.NewStream(ctx, &grpc.StreamDesc{}, method, options...)
+	if err != nil {
+		return err
+	}
+	stream.SendMsg(request) // RecvMsg reports the errors of both.
+	stream.Header()
+	timer.Stop()
+	return stream.RecvMsg(reply)
 }
 
 func (l *link) sendLarge(k *call, now time.Time) {
 	if l.bulk == nil {
 		received := new(atomic.Int64)
 		conn, _ := l.client.dial(l.addr, received) // The same has worked for the stream.
-		l.bulk = &bulk{conn: conn, received: received, turns: make(chan struct{}, bulkCalls)}
+		l.bulk = &bulk{conn: conn, received: received, turns: make(chan struct{}, bulkCalls), isShared: l.isShared()}
 	}
 	k.place, k.due = sent, now.Add(recheckPause)
 	ctx, stop := context.WithDeadline(l.ctx, k.deadline)
@@ -82,14 +110,18 @@ func (l *link) distrustBulk() {
 
 // closeWhenSilent is a goroutine. The connection may have died without a word.
 func (b *bulk) closeWhenSilent(ctx context.Context) {
-	for silentSteps := 0; silentSteps < bulkSilentSteps || b.received.Load() == 0 && silentSteps < bulkHandshakeSteps; {
+	step, steps := bulkStep, bulkSilentSteps
+	if b.isShared {
+		step, steps = sharedBulkStep, sharedBulkSilentSteps
+	}
+	for silentSteps := 0; silentSteps < steps || b.received.Load() == 0 && silentSteps < bulkHandshakeSteps; {
 		counted := b.received.Load()
-		if !sleep(ctx, bulkStep) {
+		if !sleep(ctx, step) {
 			return
 		}
 		if silentSteps++; b.received.Load() != counted {
 			silentSteps = 0
-		} else if silentSteps == 1 {
+		} else if silentSteps == 1 && !b.isShared {
 			go b.ping(ctx)
 		}
 	}

@@ -37,7 +37,7 @@ class AsyncClient:
         tls_key: File = None,
         token: str | None = None,
     ):
-        self._seeds = addrs.split(",") if isinstance(addrs, str) else list(addrs)
+        self._seeds = [it.strip() for it in (addrs.split(",") if isinstance(addrs, str) else addrs)]
         if not self._seeds:
             raise ValueError("no address given")
         self._timeout, self._dialer = timeout, Dialer(tls_ca, tls_cert, tls_key, token)

@@ -6,6 +6,7 @@ from time import monotonic
 
 from .call import PATIENCE
 from .link import Link, Owner
+from .names import why_unresolved
 from .routes import Routes
 from .rpc import Dialer
 
@@ -28,6 +29,7 @@ class Nodes:
             if not addr:
                 return None
             link = self.links[addr] = Link(addr, self.dialer, self.owner)
+            link.is_shared = addr not in self.routes.advertised
         if link.lost:
             link.wanted.set()
             return None
@@ -70,15 +72,15 @@ class Nodes:
     def on_failed(self, link: Link, now: float) -> None:
         """A call found no majority there, or was left unanswered."""
         link.failed = now
-        # An address that no node advertises may lead to many, and a new connection may do better.
-        if now >= link.served + PATIENCE / 2 and link.addr not in self.routes.advertised:
+        if now >= link.served + PATIENCE / 2 and link.is_shared:  # A new connection may do better.
             link.served = now
             link.hang_up("it serves no shard")
 
     def describe_lost(self, shard: int) -> str:
         """Names the shard's replicas and the seeds that cannot be reached, for an error's text."""
         links = map(self.links.get, dict.fromkeys(self.routes.replicas(shard) + self.seeds[:3]))
-        tried = ", ".join(f"{link.addr} ({link.lost})" for link in links if link and link.lost)
+        lost = (link for link in links if link and link.lost)
+        tried = ", ".join(f"{it.addr} ({why_unresolved(it.addr) or it.lost})" for it in lost)
         return tried and f"cannot reach {tried}"
 
     def adopt(self, routes: Routes) -> list[Link]:
@@ -88,6 +90,8 @@ class Nodes:
         redirects, so the guesses stay.
         """
         self.routes = routes
+        for addr, link in self.links.items():
+            link.is_shared = addr not in routes.advertised
         known = routes.advertised.union(self.seeds)
         self.leaders = {shard: addr for shard, addr in self.leaders.items() if addr in known}
         return [self.links.pop(addr) for addr in self.links.keys() - known]

@@ -19,12 +19,15 @@ class FakeNode:
     async def __aenter__(self):
         loop = asyncio.get_running_loop()
         loop.set_debug(False)
-        self.server = await loop.create_server(lambda: Session(self), "127.0.0.1", 0)
+        self.server = await loop.create_server(self.session, "127.0.0.1", 0)
         self.addr = "127.0.0.1:%d" % self.server.sockets[0].getsockname()[1]
         return self
 
     async def __aexit__(self, *_):
         self.server.close()
+
+    def session(self):
+        return Session(self)
 
     def routes(self):
         addrs, replicas = [node.addr for node in (self, *self.others)], self.replicas
