@@ -1,10 +1,10 @@
 //! A directory of the operating system.
 
-use std::fs::{self, OpenOptions};
+use std::fs::{self, DirBuilder, OpenOptions};
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -58,9 +58,13 @@ impl RealDisk {
     }
 
     fn open_with(&self, path: &str, options: &mut OpenOptions) -> io::Result<fs::File> {
-        self.at(path, |path| options.read(true).write(self.writable).open(path))
+        self.at(path, |path| options.read(true).write(self.writable).mode(FILE_MODE).open(path))
     }
 }
+
+/// Other users get nothing. The umask decides what the group gets.
+const FILE_MODE: u32 = 0o660;
+const FOLDER_MODE: u32 = 0o770;
 
 /// Adds the path to an error's message, and keeps its kind.
 fn naming(path: &Path) -> impl FnOnce(io::Error) -> io::Error {
@@ -83,7 +87,7 @@ impl Disk for RealDisk {
     }
 
     fn create_dir(&self, path: &str) -> io::Result<()> {
-        self.at(path, |path| fs::create_dir_all(path))
+        self.at(path, |path| DirBuilder::new().recursive(true).mode(FOLDER_MODE).create(path))
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {

@@ -128,3 +128,17 @@ fn a_batch_that_changes_threads_falls_back_and_still_reads() {
         assert_eq!(batch.read(&file, 0, 10, 20).unwrap(), bytes[10..30]);
     });
 }
+
+#[test]
+fn other_users_cannot_read_what_a_real_disk_creates() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let folder = tempfile::tempdir().unwrap();
+    let disk = RealDisk::new(folder.path()).unwrap();
+    disk.create_dir("wal").unwrap();
+    disk.create("wal/segment").unwrap();
+    for path in ["wal", "wal/segment"] {
+        let mode = folder.path().join(path).metadata().unwrap().permissions().mode();
+        assert_eq!(mode & 0o007, 0, "{path}");
+    }
+}
