@@ -1,11 +1,11 @@
 //! What the replicas of one group say to each other.
 //!
 //! ```text
-//! shard, sender's serial, receiver's serial, term, tag: u8, the body's fields in order
+//! length of the rest, shard, sender's serial, receiver's serial, term, tag: u8, the body's fields in order
 //! ```
 //!
 //! The link supplies both node ids. The decoder admits only what we send, because the `raft`
-//! crate trusts its input.
+//! crate trusts its input. The length lets it go on past a message that it does not admit.
 
 use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -177,6 +177,20 @@ impl Message {
 
     /// An append carries `lent`, if given, in place of its own entries. That spares the leader a copy.
     pub fn encode(&self, shard: ShardId, lent: Option<Run<&[u8]>>, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.push(0);
+        self.encode_fields(shard, lent, out);
+        match out.len() - start - 1 {
+            short @ ..0x80 => out[start] = short as u8,
+            long => {
+                let mut length = Vec::new();
+                length.varint(long as u64);
+                out.splice(start..=start, length);
+            }
+        }
+    }
+
+    fn encode_fields(&self, shard: ShardId, lent: Option<Run<&[u8]>>, out: &mut Vec<u8>) {
         out.varint(shard.0.into());
         out.varint(self.from.serial.into());
         out.varint(self.to.serial.into());
@@ -260,8 +274,19 @@ impl Message {
         }
     }
 
-    /// `input` must lie within `section`.
+    /// `input` must lie within `section`. After an error it is at the next message, or else empty.
     pub fn decode(
+        input: &mut Decoder,
+        section: &Bytes,
+        sender: NodeId,
+        receiver: NodeId,
+    ) -> Result<(ShardId, Message), Malformed> {
+        let fields = &mut Decoder(input.blob().inspect_err(|_| input.0 = &[])?);
+        let decoded = Message::decode_fields(fields, section, sender, receiver)?;
+        fields.is_empty().then_some(decoded).ok_or(Malformed("a message is longer than its fields"))
+    }
+
+    fn decode_fields(
         input: &mut Decoder,
         section: &Bytes,
         sender: NodeId,

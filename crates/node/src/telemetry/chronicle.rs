@@ -40,6 +40,7 @@ pub struct Chronicle {
     slow: Episode,
     overload: Episode,
     duplicate: Episode,
+    bad_frames: Episode,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -61,7 +62,20 @@ impl Chronicle {
         if status.counters.scrub_mismatches > self.before.host.scrub_mismatches {
             error!("a scrub found that a shard's replicas differ");
         }
+        self.watch_frames(now, &status.counters);
         self.before = Totals { host: status.counters, refusals };
+    }
+
+    fn watch_frames(&mut self, now: Instant, host: &Counters) {
+        let has_more = host.bad_frames > self.before.host.bad_frames;
+        if let Some(Turn::Began | Turn::Lasting(_)) =
+            self.bad_frames.step(now, has_more, &self.before)
+        {
+            warn!(
+                so_far = host.bad_frames,
+                "a peer sent a message that this node does not understand. Check that all run the same release"
+            );
+        }
     }
 
     fn call_the_roll(&mut self, now: Instant, status: &Status) {

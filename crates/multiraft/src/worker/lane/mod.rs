@@ -160,8 +160,10 @@ impl Lane {
             let mut input = Decoder(&section);
             while !input.is_empty() {
                 let Ok((shard, message)) = Message::decode(&mut input, &section, peer, me) else {
+                    // It is as good as lost, and groups retransmit nothing without a resync.
                     self.out.counters.bad_frames += 1;
-                    break;
+                    self.out.dropped_messages = true;
+                    continue;
                 };
                 let is_news = message.body != Body::NotLeading
                     || self.replica(shard).is_none_or(|it| !it.knows_not_leading(&message));
@@ -278,5 +280,28 @@ fn turn_away(shard: ShardId, event: Event, env: &Env, out: &mut Outbox) {
             out.fail(request.ticket, Error::NotLeader { leader: env.likely_holder(shard) });
         }
         _ => {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::replica::raft::membership::ReplicaId;
+    use crate::replica::raft::numbers::Term;
+
+    #[test]
+    fn a_message_that_is_not_understood_costs_no_other_and_causes_a_resync() {
+        let [from, to] = [1, 2].map(|node| ReplicaId { node: NodeId(node), serial: node });
+        let message = Message { from, to, term: Term(2), body: Body::TakeOver };
+        let mut section = Vec::new();
+        message.encode(ShardId(0), None, &mut section);
+        *section.last_mut().unwrap() = 0xff;
+        message.encode(ShardId(0), None, &mut section);
+
+        let mut lane = Lane::default();
+        lane.sections.push((from.node, section.into()));
+        lane.decode_sections(to.node);
+        assert!(matches!(&lane.events[..], [Some(Event::Message(it, _))] if *it == message));
+        assert!(lane.out.dropped_messages);
     }
 }

@@ -69,7 +69,9 @@ impl MultiAppends {
             receiver.begin_turn(peer, &mut lists, lanes, env);
         }
         let (check, numbers) = Check::of(&lists);
-        lanes[0].out.counters.bad_frames += numbers.iter().filter(|it| it.is_none()).count() as u64;
+        let malformed = numbers.iter().filter(|it| it.is_none()).count();
+        lanes[0].out.counters.bad_frames += malformed as u64;
+        lanes[0].out.dropped_messages |= malformed > 0;
 
         let steps = check.workload()
             + requests.len()
