@@ -1,5 +1,7 @@
 # A log-only voter that restarted fell back to its last checkpoint
 
+**Partly superseded** by [what `recover` keeps](decisions/what-recover-keeps.md): the failed read is now tried again, and the other open case is a stated limit.
+
 A voter was rebased, and restarted before its next checkpoint. Then both other disks were lost. `recover` went on from the voter's last checkpoint, and so lost
 writes that it had synced and applied, and that were still in its WAL. `recover` is to lose only what had not reached the survivor.
 

@@ -7,7 +7,6 @@ use std::time::Duration;
 
 use flotilla_control::{RecoverError, Recovery, stored_map};
 use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
 use flotilla_multiraft::{Kept, Remnant};
 use flotilla_security::Dialer;
 use flotilla_types::{Epoch, ShardId};
@@ -155,14 +154,14 @@ async fn the_last_copy_keeps_what_other_shards_wrote_after_the_damage_in_its_wal
     assert!(whole > 0, "every shard stopped at the damage");
 }
 
-/// It passes only if a checkpoint happens to come right after the writes.
+/// Writes past the damage cannot be applied without the one in it, unless a checkpoint has saved them.
 #[tokio::test]
-#[known_issue("damaged-last-copy", fails_with = "no such key", sometimes)]
-async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
-    let mut cluster = Cluster::start().await;
+async fn the_last_copy_keeps_an_unbroken_history_up_to_the_damage_in_its_wal_and_says_so() {
+    let mut cluster = Cluster::with_config("checkpoint_interval = '1h'").await;
     cluster.kill([1]);
+    cluster.run("put lobby topic before-the-damage").await.text();
     cluster.run("put lobby topic where-the-damage-is").await.text();
-    cluster.run("put lobby topic after-the-damage").await.text();
+    cluster.run("put lobby later after-the-damage").await.text();
     cluster.kill([0, 2]);
     overwrite(&cluster.data_dir(0).join("wal"), b"where-the-damage-is");
     cluster.wipe(1);
@@ -171,8 +170,11 @@ async fn the_last_copy_keeps_what_follows_the_damage_in_its_wal() {
     await_new_life(&cluster, 0).await;
     await_leaderless(&cluster, 8).await;
 
-    cluster.run("recover --accept-data-loss").await.text();
-    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "after-the-damage");
+    let report = cluster.run("recover --accept-data-loss").await.text();
+    assert!(report.contains("carries on from node 1: writes after entry"), "{report}");
+    assert!(report.contains("node 1 has files that could not be read"), "{report}");
+    assert_eq!(cluster.run("get lobby topic").await.text().trim(), "before-the-damage");
+    cluster.run("get lobby later").await.fails(3, "no such key");
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason::{Behind, Damaged, Malformed, Replaying};
-use flotilla_multiraft::{HighWater, Host, ShardReport};
+use flotilla_multiraft::{HighWater, Host, Remains, Remnant, ShardReport};
 use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Shape, Sim, Trap, ms, secs};
 use flotilla_types::{Mutation, NodeId, ShardId};
 
@@ -946,10 +946,10 @@ fn a_second_rebase_keeps_what_the_first_had_kept() {
     });
 }
 
-/// The write has reached it, but it is cut off before it hears that the leader has it too.
+/// The write has reached it, but it is cut off before it hears that the leader has it too. Both disks
+/// that knew the write to be committed are then destroyed.
 #[test]
-#[known_issue("log-only-drops-entries", fails_with = "left: [b\"before\"]")]
-fn a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_committed() {
+fn a_rescue_from_a_log_only_voter_keeps_what_it_knew_to_be_committed_and_says_where_that_ends() {
     each_seed(with_rare_checkpoints(), |sim| {
         let [leader, _, last] = cast(sim, ROOM);
         append(sim, ROOM, "before");
@@ -975,8 +975,11 @@ fn a_rebase_keeps_an_acknowledged_entry_that_its_voter_did_not_know_to_be_commit
         let third = sim.nodes().into_iter().find(|it| ![leader, last].contains(it)).unwrap();
         sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
         skip_to_the_leader(sim, last, death, third);
+        sim.run_for(secs(1));
+        let survivor = Remains(vec![Remnant::new(last, report(sim, last))]).survivor().unwrap();
+        assert_eq!(survivor.last_index, end, "`recover` announces the loss of all that follows");
         restart_and_recover_alone(sim, last);
-        assert_eq!(sim.read_log(ROOM), ["before", "unconfirmed"]);
+        assert_eq!(sim.read_log(ROOM), ["before"]);
     });
 }
 
@@ -1275,7 +1278,6 @@ fn store_an_earlier_log(sim: &mut Sim, text: &str) -> (NodeId, [Fault; 2]) {
 
 /// The sector can be read again long before the rescue.
 #[test]
-#[known_issue("log-only-drops-entries", fails_with = "left: []")]
 fn a_log_only_voter_tries_again_to_read_back_what_it_had() {
     each_seed(with_rare_checkpoints(), |sim| {
         let (last, [slow_reads, _]) = store_an_earlier_log(sim, "in the bad sector");
@@ -1291,6 +1293,24 @@ fn a_log_only_voter_tries_again_to_read_back_what_it_had() {
         sim.run_for(secs(120));
         recover(sim);
         assert_eq!(sim.read_log(ROOM), ["before"]);
+    });
+}
+
+#[test]
+fn a_rescue_goes_on_without_entries_that_a_log_only_voter_can_never_read_back() {
+    each_seed(with_rare_checkpoints(), |sim| {
+        let (last, [slow_reads, _]) = store_an_earlier_log(sim, "in the bad sector");
+        let death = sim.inject(Fault::Kill(last));
+        sim.heal(&death);
+        sim.damage_block(last, b"in the bad sector", true);
+        sim.map().clone().shards().for_each(|shard| sim.allow_divergence(shard));
+        let others = sim.nodes().into_iter().filter(|&node| node != last);
+        others.for_each(|node| _ = sim.inject(Fault::Wipe(node)));
+        sim.heal(&slow_reads);
+        sim.run_for(secs(440));
+        recover(sim);
+        append(sim, ROOM, "afterwards");
+        assert_eq!(sim.read_log(ROOM), ["afterwards"]);
     });
 }
 

@@ -31,6 +31,8 @@ pub struct EarlierLog {
     /// So too for the entry after any of these. After a restart, nothing says how far the engine has those before.
     stored_after: Range<LogIndex>,
     read_at: Moment,
+    /// Each made the voter give up its gap. It reads again when it takes that up, after a longer pause each time.
+    pub failed_reads: u32,
 }
 
 impl EarlierLog {
@@ -116,7 +118,9 @@ impl Replica {
     pub(in crate::replica) fn earlier_log_at(&self) -> Option<Moment> {
         let stopped = self.stopped.as_deref().filter(|it| it.earlier.may_be_stored)?;
         let is_free = !stopped.reading_for.contains(&self.id) && !self.removed;
-        self.state_awaiting_gap().filter(|_| is_free).map(|_| stopped.earlier.read_at)
+        // Another failure would interrupt the gap that a leader sends.
+        let is_needed = stopped.earlier.failed_reads == 0 || self.consensus.leader().is_none();
+        self.state_awaiting_gap().filter(|_| is_free && is_needed).map(|_| stopped.earlier.read_at)
     }
 
     /// Call once it has applied what it can of its gap.
@@ -141,13 +145,18 @@ impl Replica {
         if let Some((previous, entries)) = found {
             self.recover_into_gap(previous, &entries);
         } else {
-            // A read that has failed has made it give up its gap, and is not tried again.
-            let is_being_written = stopped.takes_gap()
-                && stopped
-                    .log_only
-                    .is_some_and(|it| stopped.earlier.is_next_stored(it.state.index));
+            let is_being_written =
+                stopped.log_only.is_some_and(|it| stopped.earlier.is_next_stored(it.state.index));
             stopped.earlier.may_be_stored = is_being_written;
             stopped.earlier.read_at = env.now + READ_AGAIN_AFTER;
         }
+    }
+
+    /// The failure says nothing of what is stored, nor of the tail, whose replay may have begun since.
+    pub(in crate::replica) fn on_earlier_log_read_failed(&mut self, env: &Env, out: &mut Outbox) {
+        let Some(stopped) = &mut self.stopped else { return };
+        stopped.reading_for.retain(|&id| id != self.id);
+        stopped.earlier.failed_reads = stopped.earlier.failed_reads.saturating_add(1);
+        self.reread_if_due(env, out);
     }
 }

@@ -197,13 +197,6 @@ impl Replica {
         }
     }
 
-    /// That says nothing of the tail, though a replay of it may have begun since.
-    pub(in crate::replica) fn on_earlier_log_read_failed(&mut self, env: &Env, out: &mut Outbox) {
-        let was_damaged = self.stopped.as_ref().is_some_and(|it| it.is_tail_damaged);
-        self.on_tail_read(self.id, None, env, out);
-        self.stopped.iter_mut().for_each(|stopped| stopped.is_tail_damaged = was_damaged);
-    }
-
     /// One bad block can fail every later read of a tail, so no snapshot would ever be replayed. The
     /// tail begins again in the slot of the last snapshot. Call only for a leader that has the state.
     pub(in crate::replica) fn abandon_damaged_tail(&mut self, out: &mut Outbox) {

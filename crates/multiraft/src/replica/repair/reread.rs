@@ -63,7 +63,9 @@ impl Replica {
             self.reread = None;
             return;
         }
-        let reread = self.reread.get_or_insert_with(|| Reread::at(env.now + FIRST_PAUSE));
+        let failures = self.stopped.as_ref().map_or(0, |it| it.earlier.failed_reads);
+        let pause = LONGEST_PAUSE.min(FIRST_PAUSE * (1 << failures.saturating_sub(1).min(8)));
+        let reread = self.reread.get_or_insert_with(|| Reread::at(env.now + pause));
         if reread.due > env.now {
             return;
         }
