@@ -312,6 +312,7 @@ mod tests {
             records: positions.iter().map(record).collect(),
             trimmed_before,
             more,
+            end: None,
         })
     }
 

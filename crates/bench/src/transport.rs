@@ -183,6 +183,7 @@ async fn call(
         Trim(trim) => stub.trim(trim).await,
         SetMaxAge(set) => stub.set_max_age(set).await,
         Batch(batch) => stub.batch(batch).await,
+        other => unreachable!("no workload makes {other:?}"),
     };
     Ok(reply::Result::Write(written?.into_inner()))
 }

@@ -5,15 +5,19 @@ use clap::Command;
 /// The commands that are not here have examples of their own, within a longer explanation.
 #[rustfmt::skip]
 const EXAMPLES: &[(&str, &[&str])] = &[
-    ("put", &["lobby topic 'Small boats'", "lobby owner ada --if-absent", "lobby topic Ships --if-version 7"]),
+    ("put", &["lobby topic 'Small boats'", "lobby owner ada --if-absent", "lobby topic Ships --if-version 7", "lobby online/ada 1 --ttl 30s"]),
     ("get", &["lobby topic", "lobby topic --json --addr 10.0.0.1:7400,10.0.0.2:7400"]),
     ("delete", &["lobby topic", "lobby owner --if-version 8"]),
-    ("scan", &["lobby --prefix member/", "lobby --start a --end n --limit 100"]),
+    ("scan", &["lobby --prefix member/", "lobby --start a --end n --limit 100", "lobby --prefix pin/ --reverse --limit 5"]),
     ("increment", &["lobby visitors", "lobby credit 25"]),
     ("append", &["lobby messages 'ada: hello'"]),
-    ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50"]),
+    ("read", &["lobby messages --latest 10", "lobby messages --from 120 --limit 50", "lobby messages --since 2027-01-08"]),
     ("follow", &["lobby messages --latest 10", "lobby messages --from 120 --json"]),
     ("trim", &["lobby messages --before 120"]),
+    ("erase", &["lobby messages 120"]),
+    ("replace", &["lobby messages 120 'ada: hello, all'"]),
+    ("drop", &["lobby --log typing", "lobby --prefix reaction/120/", "lobby"]),
+    ("list", &["--prefix room/", "lobby"]),
     ("max-age", &["lobby messages 7days", "--prefix room/ messages 30days", "--prefix room/"]),
     ("local", &["--dir /tmp/three", "--dir /tmp/nine --nodes 9 --racks 3 --shards 390"]),
     ("init", &["--shards 64", "--shards 4000 --nodes 30 --addr 10.0.0.1:7400 --timeout 2m"]),

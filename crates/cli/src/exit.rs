@@ -25,14 +25,15 @@ pub fn report(result: anyhow::Result<()>) -> ExitCode {
     if error.downcast_ref().is_some_and(|io: &io::Error| io.kind() == io::ErrorKind::BrokenPipe) {
         return ExitCode::SUCCESS;
     }
-    eprintln!("error: {error:#}");
+    eprintln!("error: {}", crate::terminal::disarmed(format!("{error:#}"), &io::stderr()));
     ExitCode::from(status(&error))
 }
 
 fn status(error: &anyhow::Error) -> u8 {
     match (error.downcast_ref(), error.downcast_ref::<Error>()) {
         (Some(Failure::Usage(_)), _) => 2,
-        (Some(Failure::NotFound(_)), _) | (_, Some(Error::GuardFailed { .. })) => 3,
+        (Some(Failure::NotFound(_)), _)
+        | (_, Some(Error::GuardFailed { .. } | Error::NoSuchRecord)) => 3,
         (_, Some(error)) if error.is_outcome_unknown() => 4,
         _ if error.downcast_ref().is_some_and(AdminError::is_outcome_unknown) => 4,
         _ => 1,

@@ -5,6 +5,7 @@ mod credentials;
 pub mod examples;
 pub mod exit;
 mod options;
+pub mod terminal;
 
 pub use options::ClientOptions;
 

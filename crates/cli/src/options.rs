@@ -59,7 +59,9 @@ impl ClientOptions {
         text: impl std::fmt::Display,
     ) -> anyhow::Result<()> {
         let line = if self.json { serde_json::to_string(value)? } else { text.to_string() };
-        Ok(writeln!(std::io::stdout(), "{line}")?)
+        let mut stdout = std::io::stdout();
+        let line = crate::terminal::disarmed(line, &stdout);
+        Ok(writeln!(stdout, "{line}")?)
     }
 }
 

@@ -102,8 +102,7 @@ impl<T> Call<T> {
     /// What the caller is told if the call ends with `error`, which speaks for one attempt.
     pub fn verdict(&self, error: Error) -> Error {
         use Error::*;
-        let recorded_under_id = matches!(error, GuardFailed { .. } | NotACounter | CounterOverflow);
-        if self.in_doubt && !recorded_under_id && !error.is_outcome_unknown() {
+        if self.in_doubt && !error.is_recorded() && !error.is_outcome_unknown() {
             return match error {
                 Unreachable { tried, .. } => Unreachable { tried, in_doubt: true },
                 _ => Interrupted,

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use flotilla_proto::{Request, Response, prefix_end};
 use flotilla_types::{
     Answer, ClusterId, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, Query,
-    RequestId, ScanPage, Write, Written,
+    RequestId, ScanPage, WallTime, Write, Written,
 };
 use tokio::sync::{mpsc, oneshot};
 
@@ -113,8 +113,19 @@ impl Client {
         Ok(self.mutate(partition.into(), None, put).await?.version)
     }
 
-    /// Fails with [`Error::GuardFailed`] unless `condition` holds. The protocol has only `Absent` and
-    /// `Version`: any other fails with [`Error::Invalid`].
+    /// The key is absent some time after `ttl` has passed, and never before. Returns its new version.
+    pub async fn put_with_ttl(
+        &self,
+        partition: impl Into<Bytes>,
+        key: impl Into<Bytes>,
+        value: impl Into<Bytes>,
+        ttl: Duration,
+    ) -> Result<u64, Error> {
+        let put = Mutation::PutWithTtl { key: key.into(), value: value.into(), ttl };
+        Ok(self.mutate(partition.into(), None, put).await?.version)
+    }
+
+    /// Fails with [`Error::GuardFailed`] unless `condition` holds.
     pub async fn put_if(
         &self,
         partition: impl Into<Bytes>,
@@ -169,7 +180,20 @@ impl Client {
         Ok(self.mutate(partition.into(), None, append).await?.version)
     }
 
-    /// One page of a log. A `limit` of 0 is a full page.
+    /// Appends a record with its original time. Fails with [`Error::TimeOutOfOrder`] if that is before
+    /// the time of the log's last record, or in the future.
+    pub async fn append_at(
+        &self,
+        partition: impl Into<Bytes>,
+        log: impl Into<Bytes>,
+        record: impl Into<Bytes>,
+        time: WallTime,
+    ) -> Result<u64, Error> {
+        let append = Mutation::AppendAt { log: log.into(), record: record.into(), time };
+        Ok(self.mutate(partition.into(), None, append).await?.version)
+    }
+
+    /// One page of a log's data, with no erased record or marker. A `limit` of 0 is a full page.
     pub async fn read(
         &self,
         partition: impl Into<Bytes>,
@@ -235,7 +259,7 @@ impl Client {
         reply.await.ok()?
     }
 
-    async fn mutate(
+    pub(crate) async fn mutate(
         &self,
         partition: Bytes,
         guard: Option<Guard>,
@@ -247,7 +271,8 @@ impl Client {
         Ok(written.effects[0])
     }
 
-    async fn query(&self, query: Query) -> Result<Answer, Error> {
+    /// Makes any read. The item of a get comes without its key.
+    pub async fn query(&self, query: Query) -> Result<Answer, Error> {
         match self.call(Request::Read(query)).await? {
             Response::Answer(answer) => Ok(answer),
             Response::Written(_) => Err(mismatch()),
@@ -262,7 +287,7 @@ impl Client {
     }
 }
 
-fn mismatch() -> Error {
+pub(crate) fn mismatch() -> Error {
     Error::Invalid("the node's reply is of the wrong kind".into())
 }
 

@@ -31,6 +31,8 @@ mod history;
 mod link;
 mod options;
 mod pipeline;
+mod queries;
+mod removal;
 mod retry;
 mod routes;
 mod unary;
@@ -40,8 +42,8 @@ pub use client::Client;
 pub use flotilla_proto::{Request, Response};
 pub use flotilla_security::{Dialer, SetupError, Token};
 pub use flotilla_types::{
-    Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, Query, Record, RequestId,
-    ScanPage, Write, Written,
+    Answer, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, NamePage, Query,
+    Record, RecordKind, RequestId, ScanPage, WallTime, Write, Written,
 };
 pub use follow::{Followed, Follower};
 pub use options::Options;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_proto::v1::store_client::StoreClient;
-use flotilla_proto::v1::{self, call, reply};
-use flotilla_proto::{MAX_MESSAGE_BYTES, Request, error_from_status};
+use flotilla_proto::v1::{self, reply};
+use flotilla_proto::{MAX_MESSAGE_BYTES, Request, call_unary, error_from_status};
 use flotilla_security::Channel;
 use flotilla_types::Error;
 use prost::Message;
@@ -151,31 +151,10 @@ async fn unary(
     until: Instant,
     encoded: Bytes,
 ) -> Result<reply::Result, Status> {
-    fn headed<M>(message: M, history: History, limit: Duration) -> tonic::Request<M> {
-        let mut request = history.request(message);
-        request.set_timeout(limit);
-        request
-    }
-    let limit = until - Instant::now();
     let mut store = StoreClient::new(channel).max_decoding_message_size(MAX_MESSAGE_BYTES);
     let call = v1::Call::decode(encoded).expect("we encoded it");
-    let query = match Request::try_from(call).expect("it was valid when it was submitted") {
-        Request::Read(query) => query,
-        Request::Write(write) => {
-            let batch = headed(v1::BatchRequest::from(write), history, limit);
-            return Ok(reply::Result::Write(store.batch(batch).await?.into_inner()));
-        }
-    };
-    Ok(match query.into() {
-        call::Request::Get(get) => {
-            reply::Result::Get(store.get(headed(get, history, limit)).await?.into_inner())
-        }
-        call::Request::Scan(scan) => {
-            reply::Result::Scan(store.scan(headed(scan, history, limit)).await?.into_inner())
-        }
-        call::Request::Read(read) => {
-            reply::Result::Read(store.read(headed(read, history, limit)).await?.into_inner())
-        }
-        _ => unreachable!("a query is a get, a scan or a read"),
-    })
+    let call = Request::try_from(call).expect("it was valid when it was submitted");
+    let mut request = history.request(call);
+    request.set_timeout(until - Instant::now());
+    call_unary(&mut store, request).await
 }

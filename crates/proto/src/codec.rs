@@ -69,11 +69,17 @@ fn check_parts<U: 'static>(message: &[u8]) -> Result<(), Status> {
 
 /// Of a malformed message, those before the fault, since decoding would get as far.
 fn parts<U: 'static>(message: &[u8]) -> usize {
-    if TypeId::of::<U>() == TypeId::of::<v1::BatchRequest>() {
+    let is_among = |types: &[TypeId]| types.contains(&TypeId::of::<U>());
+    if is_among(&[TypeId::of::<v1::BatchRequest>(), TypeId::of::<v1::BatchIfRequest>()]) {
         outline::<Batch>(message).parts()
-    } else if TypeId::of::<U>() == TypeId::of::<v1::StreamRequest>() {
-        let batches = outline::<MergedCalls>(message).calls.batch;
-        outline::<Calls>(message).calls.len() + batches.parts()
+    } else if is_among(&[TypeId::of::<v1::ListPartitionsRequest>()]) {
+        outline::<Listing>(message).any_of.len()
+    } else if is_among(&[TypeId::of::<v1::StreamRequest>(), TypeId::of::<v1::ReadManyRequest>()]) {
+        let Call { batch, batch_if, listing } = outline::<MergedCalls>(message).calls;
+        outline::<Calls>(message).calls.len()
+            + batch.parts()
+            + batch_if.parts()
+            + listing.any_of.len()
     } else {
         0
     }
@@ -85,7 +91,14 @@ fn outline<M: Message + Default>(message: &[u8]) -> M {
     outline
 }
 
-/// `v1::BatchRequest`.
+/// `v1::ListPartitionsRequest`.
+#[derive(Message)]
+struct Listing {
+    #[prost(message, repeated, tag = 3)]
+    any_of: Vec<()>,
+}
+
+/// `v1::BatchRequest` or `v1::BatchIfRequest`.
 #[derive(Message)]
 struct Batch {
     #[prost(message, repeated, tag = 3)]
@@ -100,7 +113,7 @@ impl Batch {
     }
 }
 
-/// `v1::StreamRequest`.
+/// `v1::StreamRequest` or `v1::ReadManyRequest`.
 #[derive(Message)]
 struct Calls {
     #[prost(message, repeated, tag = 2)]
@@ -119,6 +132,10 @@ struct MergedCalls {
 struct Call {
     #[prost(message, required, tag = 11)]
     batch: Batch,
+    #[prost(message, required, tag = 15)]
+    listing: Listing,
+    #[prost(message, required, tag = 16)]
+    batch_if: Batch,
 }
 
 #[cfg(test)]

@@ -28,7 +28,8 @@ impl From<Error> for v1::Error {
                 wire.message = message;
                 Reason::Invalid
             }
-            Error::NoSuchRecord => Reason::Invalid,
+            Error::NoSuchRecord => Reason::NoSuchRecord,
+            Error::TimeOutOfOrder => Reason::TimeOutOfOrder,
             Error::NoQuorum | Error::Unreachable { in_doubt: false, .. } => Reason::NoQuorum,
             Error::Overloaded(limit) => {
                 wire.limit = limit as i32;
@@ -65,6 +66,8 @@ impl From<v1::Error> for Error {
             Reason::DiskFull => Error::DiskFull,
             Reason::DeadlinePassed => Error::DeadlinePassed,
             Reason::FutureRequestId => Error::FutureRequestId,
+            Reason::NoSuchRecord => Error::NoSuchRecord,
+            Reason::TimeOutOfOrder => Error::TimeOutOfOrder,
             Reason::NotACounter => Error::NotACounter,
             Reason::CounterOverflow => Error::CounterOverflow,
             Reason::Unauthenticated => Error::Unauthenticated,
@@ -112,8 +115,11 @@ fn code(error: &Error) -> Code {
         | Error::Unreachable { .. } => Code::Unavailable,
         Error::Overloaded(_) | Error::DiskFull => Code::ResourceExhausted,
         Error::DeadlinePassed => Code::DeadlineExceeded,
-        Error::Invalid(_) | Error::NoSuchRecord | Error::FutureRequestId => Code::InvalidArgument,
-        Error::GuardFailed { .. } | Error::NotACounter => Code::FailedPrecondition,
+        Error::NoSuchRecord => Code::NotFound,
+        Error::Invalid(_) | Error::FutureRequestId => Code::InvalidArgument,
+        Error::GuardFailed { .. } | Error::NotACounter | Error::TimeOutOfOrder => {
+            Code::FailedPrecondition
+        }
         Error::CounterOverflow => Code::OutOfRange,
         Error::Unauthenticated => Code::Unauthenticated,
         Error::Denied => Code::PermissionDenied,
@@ -151,6 +157,8 @@ mod tests {
             GuardFailed { guard: 2, version: Some(9) },
             GuardFailed { guard: 0, version: None },
             NotACounter,
+            NoSuchRecord,
+            TimeOutOfOrder,
             CounterOverflow,
             Unauthenticated,
             Denied,

@@ -11,6 +11,7 @@ pub mod metadata;
 mod plain;
 mod reply;
 mod request;
+mod unary;
 
 #[allow(clippy::all, rustdoc::all)]
 mod generated {
@@ -22,7 +23,8 @@ pub use error::{error_from_status, status_from_error};
 pub use generated::flotilla::*;
 pub use plain::PlainMessage;
 pub use reply::Response;
-pub use request::{Request, prefix_end};
+pub use request::{Request, Reversed, prefix_end};
+pub use unary::call_unary;
 
 /// Every compiled file, as an encoded `FileDescriptorSet`, for gRPC reflection.
 pub const DESCRIPTOR_SET: &[u8] = include_bytes!(concat!(env!("OUT_DIR"), "/descriptors.bin"));

@@ -2,9 +2,11 @@
 
 use bytes::Bytes;
 use flotilla_types::{
-    Answer, Effect, Error, Item, LogPage, NodeId, Record, ScanPage, ShardId, Written,
+    Answer, Effect, Error, Item, LogPage, NamePage, NodeId, Record, RecordKind, ScanPage, ShardId,
+    WallTime, Written,
 };
 
+use crate::v1::record::Kind;
 use crate::v1::{self, reply};
 
 /// Any successful reply on the stream.
@@ -34,7 +36,7 @@ impl From<Answer> for reply::Result {
             Answer::Item(item) => Self::Get(item.into()),
             Answer::Scan(page) => Self::Scan(page.into()),
             Answer::Log(page) => Self::Read(page.into()),
-            Answer::Names(_) => Error::Invalid("the protocol has no lists".into()).into(),
+            Answer::Names(page) => Self::List(page.into()),
         }
     }
 }
@@ -54,6 +56,7 @@ impl TryFrom<reply::Result> for Response {
             reply::Result::Get(get) => Response::Answer(Answer::Item(get.into())),
             reply::Result::Scan(scan) => Response::Answer(Answer::Scan(scan.into())),
             reply::Result::Read(read) => Response::Answer(Answer::Log(read.into())),
+            reply::Result::List(list) => Response::Answer(Answer::Names(list.into())),
             reply::Result::Error(error) => return Err(error.into()),
         })
     }
@@ -125,6 +128,7 @@ impl From<LogPage> for v1::ReadReply {
             records: page.records.into_iter().map(Into::into).collect(),
             trimmed_before: page.trimmed_before.unwrap_or(0),
             more: page.more,
+            end: page.end,
         }
     }
 }
@@ -135,19 +139,45 @@ impl From<v1::ReadReply> for LogPage {
             records: reply.records.into_iter().map(Into::into).collect(),
             trimmed_before: (reply.trimmed_before != 0).then_some(reply.trimmed_before),
             more: reply.more,
+            end: reply.end,
         }
     }
 }
 
+impl From<NamePage> for v1::ListReply {
+    fn from(NamePage { names, next }: NamePage) -> v1::ListReply {
+        v1::ListReply { names, next }
+    }
+}
+
+impl From<v1::ListReply> for NamePage {
+    fn from(v1::ListReply { names, next }: v1::ListReply) -> NamePage {
+        NamePage { names, next }
+    }
+}
+
 impl From<Record> for v1::Record {
-    fn from(Record { position, value, .. }: Record) -> v1::Record {
-        v1::Record { position, value }
+    fn from(Record { position, time, kind, value }: Record) -> v1::Record {
+        let (kind, target) = match kind {
+            RecordKind::Data => (Kind::Data, 0),
+            RecordKind::Erased => (Kind::Erased, 0),
+            RecordKind::Erasure(target) => (Kind::Erasure, target),
+            RecordKind::Replacement(target) => (Kind::Replacement, target),
+        };
+        v1::Record { position, value, time_ms: time.0, kind: kind.into(), target }
     }
 }
 
 impl From<v1::Record> for Record {
-    fn from(v1::Record { position, value }: v1::Record) -> Record {
-        Record::undated(position, value)
+    fn from(v1::Record { position, value, time_ms, kind, target }: v1::Record) -> Record {
+        let kind = match Kind::try_from(kind) {
+            Ok(Kind::Data) => RecordKind::Data,
+            // One from a newer node is at least no data.
+            Ok(Kind::Erased) | Err(_) => RecordKind::Erased,
+            Ok(Kind::Erasure) => RecordKind::Erasure(target),
+            Ok(Kind::Replacement) => RecordKind::Replacement(target),
+        };
+        Record { position, time: WallTime(time_ms), kind, value }
     }
 }
 

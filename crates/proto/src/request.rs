@@ -3,11 +3,14 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Error, Guard, LogRange, Mutation, Query, RequestId, Write};
+use flotilla_types::{
+    Condition, Error, Guard, LogRange, Mutation, Query, RequestId, Token, WallTime, Write,
+    common_prefixes, limits,
+};
 
 use crate::v1::mutation::Kind;
 use crate::v1::read_request::Range;
-use crate::v1::{self, call};
+use crate::v1::{self, call, condition, read_log_request};
 
 /// Any call on the stream.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -24,6 +27,15 @@ impl Request {
         }
     }
 
+    /// The shard that owns it answers.
+    #[inline]
+    pub fn token(&self) -> Token {
+        match self {
+            Request::Write(write) => Token::of(&write.partition),
+            Request::Read(query) => query.token(),
+        }
+    }
+
     /// Checks the published limits.
     pub fn validate(&self) -> Result<(), Error> {
         match self {
@@ -32,33 +44,12 @@ impl Request {
         }
     }
 
-    /// Refuses what the types can say and the protocol cannot. A node would read it as something else.
+    /// Refuses a write whose id a node would refuse.
     pub fn check_sendable(&self) -> Result<(), Error> {
-        let lacks = |what| Err(Error::Invalid(format!("the protocol has no such {what}")));
-        let write = match self {
-            Request::Read(Query::ListLogs { .. }) => return lacks("query"),
-            Request::Read(Query::Read { range: LogRange::Since(_), .. }) => return lacks("range"),
-            Request::Read(Query::Get { .. } | Query::Scan { .. } | Query::Read { .. }) => {
-                return Ok(());
-            }
-            Request::Write(write) => write,
-        };
-        for guard in &write.guards {
-            match guard.condition {
-                Condition::Absent | Condition::Version(_) => {}
-                Condition::Exists | Condition::LogEndsAt(_) => return lacks("guard"),
-            }
+        match self {
+            Request::Write(write) => RequestId::from_slice(&write.id.0).map(drop),
+            Request::Read(_) => Ok(()),
         }
-        for mutation in write.mutations.iter() {
-            use Mutation::*;
-            match mutation {
-                Put { .. } | Delete { .. } | Increment { .. } => {}
-                Append { .. } | Trim { .. } | SetMaxAge { .. } => {}
-                PutWithTtl { .. } | Erase { .. } => return lacks("mutation"),
-                DropLog { .. } | DropKeys { .. } | DropPartition => return lacks("mutation"),
-            }
-        }
-        RequestId::from_slice(&write.id.0).map(drop)
     }
 }
 
@@ -78,6 +69,11 @@ impl TryFrom<call::Request> for Request {
             call::Request::Get(get) => get.try_into().map(Request::Read),
             call::Request::Scan(scan) => scan.try_into().map(Request::Read),
             call::Request::Read(read) => read.try_into().map(Request::Read),
+            call::Request::ReverseScan(scan) => Reversed(scan).try_into().map(Request::Read),
+            call::Request::ReadLog(read) => read.try_into().map(Request::Read),
+            call::Request::ListLogs(list) => list.try_into().map(Request::Read),
+            call::Request::ListPartitions(list) => list.try_into().map(Request::Read),
+            call::Request::BatchIf(batch) => batch.try_into().map(Request::Write),
             call::Request::Put(put) => put.try_into().map(Request::Write),
             call::Request::Delete(delete) => delete.try_into().map(Request::Write),
             call::Request::Increment(increment) => increment.try_into().map(Request::Write),
@@ -116,6 +112,67 @@ impl TryFrom<v1::ScanRequest> for Query {
     }
 }
 
+/// The request of a `ReverseScan`.
+pub struct Reversed(pub v1::ScanRequest);
+
+impl TryFrom<Reversed> for Query {
+    type Error = Error;
+
+    fn try_from(Reversed(scan): Reversed) -> Result<Query, Error> {
+        let Query::Scan { partition, start, end, limit } = scan.try_into()? else {
+            unreachable!("a scan request is a scan");
+        };
+        Ok(Query::ReverseScan { partition, start, end, limit })
+    }
+}
+
+impl TryFrom<v1::ReadLogRequest> for Query {
+    type Error = Error;
+
+    fn try_from(read: v1::ReadLogRequest) -> Result<Query, Error> {
+        let v1::ReadLogRequest { partition, log, range, limit, edits } = read;
+        let range = match range {
+            Some(read_log_request::Range::From(position)) => LogRange::From(position),
+            Some(read_log_request::Range::Before(position)) => LogRange::Before(position),
+            Some(read_log_request::Range::SinceMs(time)) => LogRange::Since(WallTime(time)),
+            None => LogRange::LATEST,
+        };
+        validated(Query::ReadLog { partition, log, range, limit, edits })
+    }
+}
+
+impl TryFrom<v1::ListLogsRequest> for Query {
+    type Error = Error;
+
+    fn try_from(list: v1::ListLogsRequest) -> Result<Query, Error> {
+        validated(Query::ListLogs {
+            partition: list.partition,
+            after: list.cursor,
+            limit: list.limit,
+        })
+    }
+}
+
+impl TryFrom<v1::ListPartitionsRequest> for Query {
+    type Error = Error;
+
+    fn try_from(list: v1::ListPartitionsRequest) -> Result<Query, Error> {
+        let v1::ListPartitionsRequest { prefix, cursor, any_of, limit } = list;
+        if any_of.len() > limits::LISTED_PREFIXES {
+            return Err(invalid("a listing has too many prefixes"));
+        }
+        let any_of = Vec::from_iter(any_of.into_iter().map(|it| it.prefix));
+        let prefixes =
+            if any_of.is_empty() { vec![prefix] } else { common_prefixes(&any_of, &[prefix]) };
+        if prefixes.is_empty() {
+            return Err(invalid(
+                "no name can start both with the prefix and with one of the others",
+            ));
+        }
+        validated(Query::ListPartitions { prefixes, cursor, limit })
+    }
+}
+
 impl TryFrom<v1::ReadRequest> for Query {
     type Error = Error;
 
@@ -135,7 +192,6 @@ impl TryFrom<v1::ReadRequest> for Query {
 }
 
 impl From<Query> for call::Request {
-    /// One that the protocol lacks becomes an empty batch, which every node refuses.
     fn from(query: Query) -> call::Request {
         match query {
             Query::Get { partition, key } => Self::Get(v1::GetRequest { partition, key }),
@@ -147,11 +203,43 @@ impl From<Query> for call::Request {
                     LogRange::LATEST => None,
                     LogRange::From(position) => Some(Range::From(position)),
                     LogRange::Before(position) => Some(Range::Before(position)),
-                    LogRange::Since(_) => return Self::Batch(v1::BatchRequest::default()),
+                    LogRange::Since(_) => {
+                        return Query::ReadLog { partition, log, range, limit, edits: false }
+                            .into();
+                    }
                 };
                 Self::Read(v1::ReadRequest { partition, log, range, limit })
             }
-            Query::ListLogs { .. } => Self::Batch(v1::BatchRequest::default()),
+            Query::ReverseScan { partition, start, end, limit } => {
+                Self::ReverseScan(v1::ScanRequest {
+                    partition,
+                    prefix: Bytes::new(),
+                    start,
+                    end,
+                    limit,
+                })
+            }
+            Query::ReadLog { partition, log, range, limit, edits } => {
+                let range = match range {
+                    LogRange::LATEST => None,
+                    LogRange::From(position) => Some(read_log_request::Range::From(position)),
+                    LogRange::Before(position) => Some(read_log_request::Range::Before(position)),
+                    LogRange::Since(time) => Some(read_log_request::Range::SinceMs(time.0)),
+                };
+                Self::ReadLog(v1::ReadLogRequest { partition, log, range, limit, edits })
+            }
+            Query::ListLogs { partition, after, limit } => {
+                Self::ListLogs(v1::ListLogsRequest { partition, cursor: after, limit })
+            }
+            Query::ListPartitions { prefixes, cursor, limit } => {
+                let any_of = prefixes.into_iter().map(|prefix| v1::Prefix { prefix }).collect();
+                Self::ListPartitions(v1::ListPartitionsRequest {
+                    prefix: Bytes::new(),
+                    cursor,
+                    any_of,
+                    limit,
+                })
+            }
         }
     }
 }
@@ -214,22 +302,24 @@ impl TryFrom<v1::SetMaxAgeRequest> for Write {
 impl TryFrom<v1::BatchRequest> for Write {
     type Error = Error;
 
-    fn try_from(batch: v1::BatchRequest) -> Result<Write, Error> {
-        let write = Write {
-            id: request_id(&batch.request_id)?,
-            partition: batch.partition,
-            guards: batch.guards.into_iter().map(Guard::from).collect(),
-            mutations: batch
-                .mutations
-                .into_iter()
-                .map(Mutation::try_from)
-                .collect::<Result<_, _>>()?,
-        };
-        write.validate().map(|()| write)
+    fn try_from(request: v1::BatchRequest) -> Result<Write, Error> {
+        let guards = request.guards.into_iter().map(Guard::from).collect();
+        batch(request.partition, &request.request_id, guards, request.mutations)
+    }
+}
+
+impl TryFrom<v1::BatchIfRequest> for Write {
+    type Error = Error;
+
+    fn try_from(request: v1::BatchIfRequest) -> Result<Write, Error> {
+        let guards =
+            request.conditions.into_iter().map(Guard::try_from).collect::<Result<_, _>>()?;
+        batch(request.partition, &request.request_id, guards, request.mutations)
     }
 }
 
 impl From<Write> for v1::BatchRequest {
+    /// A guard that it has no room for never holds. [`call::Request`] chooses the call that has.
     fn from(write: Write) -> v1::BatchRequest {
         v1::BatchRequest {
             partition: write.partition,
@@ -240,10 +330,23 @@ impl From<Write> for v1::BatchRequest {
     }
 }
 
+impl From<Write> for v1::BatchIfRequest {
+    fn from(write: Write) -> v1::BatchIfRequest {
+        v1::BatchIfRequest {
+            partition: write.partition,
+            request_id: Bytes::copy_from_slice(&write.id.0),
+            conditions: write.guards.into_iter().map(Into::into).collect(),
+            mutations: write.mutations.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
 impl From<Write> for call::Request {
     /// A lone, unguarded mutation travels as the call of its name, which is cheaper to decode.
     fn from(mut write: Write) -> call::Request {
-        if !write.guards.is_empty() || write.mutations.len() != 1 {
+        if !has_plain_guards(&write) {
+            return Self::BatchIf(write.into());
+        } else if !write.guards.is_empty() || write.mutations.len() != 1 {
             return Self::Batch(write.into());
         }
         let (partition, request_id) = (write.partition, Bytes::copy_from_slice(&write.id.0));
@@ -294,10 +397,37 @@ impl From<Guard> for v1::Guard {
             // No key is ever at version 0, nor at this one, so the guard fails as it should.
             Condition::Version(0) => u64::MAX,
             Condition::Version(version) => version,
-            // The protocol lacks these, so they must never hold.
             Condition::Exists | Condition::LogEndsAt(_) => u64::MAX,
         };
         v1::Guard { key: guard.key, version }
+    }
+}
+
+impl TryFrom<v1::Condition> for Guard {
+    type Error = Error;
+
+    fn try_from(v1::Condition { name: key, kind }: v1::Condition) -> Result<Guard, Error> {
+        let condition = match kind.ok_or_else(|| invalid("a condition has no kind"))? {
+            condition::Kind::Version(version) => return Ok(v1::Guard { key, version }.into()),
+            condition::Kind::Exists(true) => Condition::Exists,
+            condition::Kind::Exists(false) => Condition::Absent,
+            condition::Kind::LogEndsAt(end) => Condition::LogEndsAt(end),
+        };
+        Ok(Guard { key, condition })
+    }
+}
+
+impl From<Guard> for v1::Condition {
+    fn from(guard: Guard) -> v1::Condition {
+        let name = guard.key.clone();
+        let kind = match guard.condition {
+            Condition::Absent | Condition::Version(_) => {
+                condition::Kind::Version(v1::Guard::from(guard).version)
+            }
+            Condition::Exists => condition::Kind::Exists(true),
+            Condition::LogEndsAt(end) => condition::Kind::LogEndsAt(end),
+        };
+        v1::Condition { name, kind: Some(kind) }
     }
 }
 
@@ -312,7 +442,25 @@ impl TryFrom<v1::Mutation> for Mutation {
             Some(Kind::Append(record)) => Mutation::Append { log: name, record },
             Some(Kind::TrimBefore(before)) => Mutation::Trim { log: name, before },
             Some(Kind::MaxAgeMs(ms)) => Mutation::SetMaxAge { log: name, max_age: max_age(ms) },
-            Some(Kind::Delete(false)) | None => return Err(invalid("a mutation has no kind")),
+            Some(Kind::Erase(position)) => Mutation::Erase { log: name, position },
+            Some(Kind::Replace(v1::Replace { position, record })) => {
+                Mutation::Replace { log: name, position, record }
+            }
+            Some(Kind::DropLog(true)) => Mutation::DropLog { log: name },
+            Some(Kind::DropKeys(true)) => Mutation::DropKeys { prefix: name },
+            Some(Kind::DropPartition(true)) if name.is_empty() => Mutation::DropPartition,
+            Some(Kind::DropPartition(true)) => {
+                return Err(invalid("a drop of the whole partition takes no name"));
+            }
+            Some(Kind::PutWithTtl(v1::PutWithTtl { value, ttl_ms })) => {
+                Mutation::PutWithTtl { key: name, value, ttl: Duration::from_millis(ttl_ms) }
+            }
+            Some(Kind::AppendAt(v1::AppendAt { record, time_ms })) => {
+                Mutation::AppendAt { log: name, record, time: WallTime(time_ms) }
+            }
+            Some(Kind::Delete(false) | Kind::DropLog(false))
+            | Some(Kind::DropKeys(false) | Kind::DropPartition(false))
+            | None => return Err(invalid("a mutation has no kind")),
         })
     }
 }
@@ -326,12 +474,20 @@ impl From<Mutation> for v1::Mutation {
             Mutation::Append { log, record } => (log, Kind::Append(record)),
             Mutation::Trim { log, before } => (log, Kind::TrimBefore(before)),
             Mutation::SetMaxAge { log, max_age } => (log, Kind::MaxAgeMs(max_age_ms(max_age))),
-            // The protocol lacks these. Every node refuses a mutation of no kind.
-            Mutation::PutWithTtl { .. }
-            | Mutation::Erase { .. }
-            | Mutation::DropLog { .. }
-            | Mutation::DropKeys { .. }
-            | Mutation::DropPartition => return v1::Mutation::default(),
+            Mutation::PutWithTtl { key, value, ttl } => {
+                let ttl_ms = ttl.as_nanos().div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
+                (key, Kind::PutWithTtl(v1::PutWithTtl { value, ttl_ms }))
+            }
+            Mutation::AppendAt { log, record, time } => {
+                (log, Kind::AppendAt(v1::AppendAt { record, time_ms: time.0 }))
+            }
+            Mutation::Erase { log, position } => (log, Kind::Erase(position)),
+            Mutation::Replace { log, position, record } => {
+                (log, Kind::Replace(v1::Replace { position, record }))
+            }
+            Mutation::DropLog { log } => (log, Kind::DropLog(true)),
+            Mutation::DropKeys { prefix } => (prefix, Kind::DropKeys(true)),
+            Mutation::DropPartition => (Bytes::new(), Kind::DropPartition(true)),
         };
         v1::Mutation { name, kind: Some(kind) }
     }
@@ -345,6 +501,11 @@ pub fn prefix_end(prefix: &[u8]) -> Option<Bytes> {
     Some(end.into())
 }
 
+/// Whether a `BatchRequest` can hold them.
+pub(crate) fn has_plain_guards(write: &Write) -> bool {
+    write.guards.iter().all(|it| matches!(it.condition, Condition::Absent | Condition::Version(_)))
+}
+
 fn single(
     partition: Bytes,
     id: &[u8],
@@ -352,6 +513,17 @@ fn single(
     mutation: Mutation,
 ) -> Result<Write, Error> {
     let write = Write { id: request_id(id)?, partition, guards, mutations: [mutation].into() };
+    write.validate().map(|()| write)
+}
+
+fn batch(
+    partition: Bytes,
+    id: &[u8],
+    guards: Vec<Guard>,
+    mutations: Vec<v1::Mutation>,
+) -> Result<Write, Error> {
+    let mutations = mutations.into_iter().map(Mutation::try_from).collect::<Result<_, _>>()?;
+    let write = Write { id: request_id(id)?, partition, guards, mutations };
     write.validate().map(|()| write)
 }
 
@@ -399,14 +571,27 @@ mod tests {
             Mutation::Trim { log: name.clone(), before: 0 },
             Mutation::SetMaxAge { log: name.clone(), max_age: Some(Duration::from_secs(60)) },
             Mutation::SetMaxAge { log: name.clone(), max_age: None },
+            Mutation::PutWithTtl {
+                key: name.clone(),
+                value: "v".into(),
+                ttl: Duration::from_secs(9),
+            },
+            Mutation::AppendAt { log: name.clone(), record: "old".into(), time: WallTime(7) },
+            Mutation::Erase { log: name.clone(), position: 3 },
+            Mutation::Replace { log: name.clone(), position: 3, record: Bytes::new() },
+            Mutation::DropLog { log: name.clone() },
+            Mutation::DropKeys { prefix: Bytes::new() },
+            Mutation::DropPartition,
         ];
         let write = |guards, mutations: &[Mutation]| {
             let (id, partition) = (RequestId::generate(), "room".into());
             Request::Write(Write { id, partition, guards, mutations: mutations.into() })
         };
         mutations.chunks(1).for_each(|alone| round_trip(write(Vec::new(), alone)));
-        let guards = [Condition::Absent, Condition::Version(4)]
-            .map(|condition| Guard { key: name.clone(), condition });
+        let guards =
+            [Condition::Absent, Condition::Version(4), Condition::Exists, Condition::LogEndsAt(0)]
+                .map(|condition| Guard { key: name.clone(), condition });
+        round_trip(write(guards[..2].into(), &mutations));
         round_trip(write(guards.into(), &mutations));
     }
 

@@ -128,6 +128,10 @@ impl Pass {
         if covered && self.role >= role { Ok(()) } else { Err(Error::Denied) }
     }
 
+    pub fn prefixes(&self) -> &[String] {
+        &self.prefixes
+    }
+
     /// Whether any partition that begins with `prefix` is one of its own.
     pub fn overlaps(&self, prefix: &[u8]) -> bool {
         let mut own = self.prefixes.iter().map(String::as_bytes);

@@ -53,6 +53,8 @@ const ERASE: u8 = 8;
 const DROP_LOG: u8 = 9;
 const DROP_KEYS: u8 = 10;
 const DROP_PARTITION: u8 = 11;
+const REPLACE: u8 = 12;
+const APPEND_AT: u8 = 13;
 
 /// About what a shard adds to an operation, besides its partition.
 const OPERATION_BYTES: usize = 32;
@@ -242,6 +244,7 @@ fn most_read_mib(write: &Write) -> u8 {
     for mutation in &write.mutations {
         match mutation {
             Mutation::Increment { .. } | Mutation::Erase { .. } => values += 1,
+            Mutation::Replace { .. } | Mutation::AppendAt { .. } => values += 1,
             Mutation::Trim { .. } | Mutation::SetMaxAge { .. } => marks += 1,
             _ => {}
         }
@@ -288,6 +291,12 @@ fn encode_batch<'a>(write: &'a Write, out: &mut impl Encode, mut set_apart: impl
                 (SET_MAX_AGE, log, None, Some(age_code(*max_age)))
             }
             Mutation::Erase { log, position } => (ERASE, log, None, Some(*position)),
+            Mutation::Replace { log, position, record } => {
+                (REPLACE, log, Some(record), Some(*position))
+            }
+            Mutation::AppendAt { log, record, time } => {
+                (APPEND_AT, log, Some(record), Some(time.0))
+            }
             Mutation::DropLog { log } => (DROP_LOG, log, None, None),
             Mutation::DropKeys { prefix } => (DROP_KEYS, prefix, None, None),
             Mutation::DropPartition => (DROP_PARTITION, &Bytes::new(), None, None),
@@ -368,7 +377,9 @@ pub(crate) enum Change<'a> {
     Append(&'a [u8]),
     Trim(u64),
     SetMaxAge(Option<Duration>),
-    Erase(u64),
+    /// Replaces the record at this position, or with no bytes erases it.
+    Edit(Option<&'a [u8]>, u64),
+    AppendAt(&'a [u8], WallTime),
     DropLog,
     DropKeys,
     DropPartition,
@@ -489,7 +500,9 @@ fn decode_batch<'a>(
             APPEND => Change::Append(value(decoder)?),
             TRIM => Change::Trim(decoder.varint()?),
             SET_MAX_AGE => Change::SetMaxAge(decode_age(decoder)?),
-            ERASE => Change::Erase(decoder.varint()?),
+            ERASE => Change::Edit(None, decoder.varint()?),
+            REPLACE => Change::Edit(Some(value(decoder)?), decoder.varint()?),
+            APPEND_AT => Change::AppendAt(value(decoder)?, WallTime(decoder.varint()?)),
             DROP_LOG => Change::DropLog,
             DROP_KEYS => Change::DropKeys,
             DROP_PARTITION => Change::DropPartition,

@@ -93,16 +93,23 @@ impl Header {
         self.tokens.contains(id.token()) && self.ids.keeps(id.time())
     }
 
-    /// Dates a new record by the latest reading, so that a clock that was wrong leaves no mark.
+    /// Those of a record that is appended now. It is dated by the latest reading, so that a clock that
+    /// was wrong leaves no mark.
+    #[inline]
+    pub fn times(&self) -> Times {
+        let reading = self.ids.wall();
+        match reading + CLOCK_JITTER < self.last_date {
+            true => Times { shard: self.time, wall: reading, era: self.era.saturating_add(1) },
+            false => Times { shard: self.time, wall: self.last_date.max(reading), era: self.era },
+        }
+    }
+
     #[inline]
     pub fn note_append(&mut self) -> Times {
-        let reading = self.ids.wall();
-        if reading + CLOCK_JITTER < self.last_date {
-            (self.last_date, self.era) = (reading, self.era.saturating_add(1));
-        }
-        self.last_date = self.last_date.max(reading);
+        let times = self.times();
+        (self.last_date, self.era) = (times.wall, times.era);
         self.appends.note(self.time);
-        Times { shard: self.time, wall: self.last_date, era: self.era }
+        times
     }
 
     #[inline]

@@ -4,11 +4,13 @@
 
 use std::ops::Range;
 
+use flotilla_types::limits::PAGE_BYTES;
 use flotilla_types::{RecordKind, ShardTime, WallTime};
 use smallvec::SmallVec;
 
-use crate::keys;
+use crate::keys::{self, Key};
 use crate::pack::{self, Packed, Times};
+use crate::values::Erasure;
 use crate::{Direction, EngineError, View};
 
 #[derive(Clone, Copy)]
@@ -32,9 +34,18 @@ impl From<Packed<'_>> for Found {
     }
 }
 
-impl Found {
-    pub fn erased_if(self, is_erased: bool) -> Found {
-        Found { kind: if is_erased { RecordKind::Erased } else { self.kind }, ..self }
+/// Some of a log's erasures, as they are stored, by position.
+pub(crate) struct Erasures {
+    stored: Vec<(u64, Key)>,
+    /// It lacks none of these positions' that were asked for.
+    pub covered: Range<u64>,
+}
+
+impl Erasures {
+    #[inline]
+    pub fn of(&self, position: u64) -> Option<Erasure<'_>> {
+        let at = self.stored.binary_search_by_key(&position, |it| it.0).ok()?;
+        Some(Erasure::decode(&self.stored[at].1).expect("it was checked"))
     }
 }
 
@@ -84,7 +95,7 @@ impl Log<'_> {
     }
 
     /// The newest record at `positions`.
-    fn last(self, positions: Range<u64>) -> Result<Option<Found>, EngineError> {
+    pub fn last(self, positions: Range<u64>) -> Result<Option<Found>, EngineError> {
         let mut found = None;
         self.newest_first(positions, |record| {
             found = Some(record.into());
@@ -93,22 +104,35 @@ impl Log<'_> {
         Ok(found)
     }
 
-    /// The erased `positions`, or the first `limit` of them in the order of `direction`'s keys.
-    pub fn erased(
+    /// The erasures at `positions`, in the order of `direction`'s keys, until it has `limit` of them or
+    /// their replacements would fill a page.
+    pub fn erasures(
         self,
         positions: Range<u64>,
         direction: Direction,
         limit: usize,
-    ) -> Result<Vec<u64>, EngineError> {
-        let mut erased = Vec::new();
+    ) -> Result<Erasures, EngineError> {
+        let (mut stored, mut covered, mut bytes) = (Vec::new(), 0..u64::MAX, 0);
         if !positions.is_empty() {
-            self.view.scan(&keys::erasures(self.key, positions), direction, &mut |key, _| {
-                erased.push(keys::position_of(key)?);
-                Ok(erased.len() < limit)
-            })?;
+            self.view.scan(
+                &keys::erasures(self.key, positions),
+                direction,
+                &mut |key, value| {
+                    let position = keys::position_of(key)?;
+                    bytes += Erasure::decode(value)?.replacement.map_or(0, <[u8]>::len);
+                    stored.push((position, Key::from_slice(value)));
+                    let has_room = stored.len() < limit && bytes <= PAGE_BYTES;
+                    match direction {
+                        _ if has_room => {}
+                        Direction::Forward => covered.start = position,
+                        Direction::Backward => covered.end = position + 1,
+                    }
+                    Ok(has_room)
+                },
+            )?;
         }
-        erased.sort_unstable();
-        Ok(erased)
+        stored.sort_unstable_by_key(|it| it.0);
+        Ok(Erasures { stored, covered })
     }
 
     /// The first position from `start` on above all the records that were appended before `time`.

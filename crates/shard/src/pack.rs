@@ -3,7 +3,8 @@
 //! ```text
 //! pack     origin u8 │ record │ (gap in positions │ record)*       newest first; varints
 //! record   length × 8 + 4 if an era follows + kind │ shard time │ wall time │ [era] │ content
-//! content  the value (kind 0), nothing if erased (1), or the position that a marker names (2)
+//! content  the value (kind 0), nothing if erased (1), or the position that a marker names: that of
+//!          an erasure (2), or since format 5 of a replacement (2, with 1 for its length)
 //! ```
 //!
 //! The key has the first position. The shard time, and the wall time's lead over it, are zigzag
@@ -19,6 +20,7 @@ use flotilla_types::{Record, RecordKind, ShardTime, WallTime};
 use crate::EngineError;
 use crate::checkpoint::Store;
 use crate::keys::{self, Key};
+use crate::values::Erasure;
 
 /// Packs are joined up to this size. It holds a chat room's latest ten, and fits in a block.
 const PACK_BYTES: usize = 4000;
@@ -54,6 +56,16 @@ impl<'a> Packed<'a> {
         Packed { position: self.position, times: self.times, kind: RecordKind::Erased, value: &[] }
     }
 
+    /// As readers see it, given its erasure, if it has one.
+    #[inline]
+    pub fn after(self, erasure: Option<Erasure<'a>>) -> Packed<'a> {
+        match erasure.map(|it| it.replacement) {
+            None => self,
+            Some(None) => self.erased(),
+            Some(Some(value)) => Packed { kind: RecordKind::Data, value, ..self },
+        }
+    }
+
     pub fn to_record(self) -> Record {
         let Packed { position, times, kind, value } = self;
         Record { position, time: times.wall, kind, value: bytes::Bytes::copy_from_slice(value) }
@@ -69,20 +81,21 @@ impl<'a> Packed<'a> {
     #[inline]
     fn encode(self, before: Times, out: &mut Vec<u8>) {
         let Times { shard, wall, era } = self.times;
-        let kind = match self.kind {
-            RecordKind::Data => 0,
-            RecordKind::Erased => 1,
-            RecordKind::Erasure(_) => 2,
+        let (kind, length) = match self.kind {
+            RecordKind::Data => (0, self.value.len() as u64),
+            RecordKind::Erased => (1, 0),
+            RecordKind::Erasure(_) => (2, 0),
+            RecordKind::Replacement(_) => (2, 1),
         };
         let new_era = if era == before.era { 0 } else { NEW_ERA };
-        out.varint((self.value.len() as u64) << 3 | new_era | kind);
+        out.varint(length << 3 | new_era | kind);
         let step = shard.0.wrapping_sub(before.shard.0);
         out.varint(zigzag(step));
         out.varint(zigzag(wall.0.wrapping_sub(before.wall.0).wrapping_sub(step)));
         if era != before.era {
             out.varint(era.into());
         }
-        if let RecordKind::Erasure(position) = self.kind {
+        if let Some(position) = self.kind.target() {
             out.varint(position);
         }
         out.extend_from_slice(self.value);
@@ -101,9 +114,11 @@ impl<'a> Packed<'a> {
             (0, _) => RecordKind::Data,
             (1, 0) => RecordKind::Erased,
             (2, 0) => RecordKind::Erasure(input.varint()?),
+            (2, 1) => RecordKind::Replacement(input.varint()?),
             _ => return Err(Malformed("unknown kind of record")),
         };
-        Ok(Packed { position, times, kind, value: input.take((code >> 3) as usize)? })
+        let length = if kind == RecordKind::Data { code >> 3 } else { 0 };
+        Ok(Packed { position, times, kind, value: input.take(length as usize)? })
     }
 }
 

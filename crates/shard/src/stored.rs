@@ -23,14 +23,28 @@ pub(crate) fn item(
     Ok((StoredItem::decode(&stored)?.version >= dropped_at).then_some(stored))
 }
 
-/// Visits the items of one partition within `range`, in order, until `visit` returns false. They may
+/// Visits the items of one partition within `range`, in `direction`, until `visit` returns false. They may
 /// have expired.
 pub(crate) fn items(
     view: &dyn View,
     range: &Range<Key>,
+    direction: Direction,
     last_drop: u64,
     mut visit: impl FnMut(&[u8], StoredItem) -> bool,
 ) -> Result<(), EngineError> {
+    let drops = drops(view, range, last_drop)?;
+    view.scan(range, direction, &mut |key, stored| {
+        let item = StoredItem::decode(stored)?;
+        Ok(drops.hide(key, item.version) || visit(key, item))
+    })
+}
+
+/// Those of the partition that has the items in `range`.
+pub(crate) fn drops(
+    view: &dyn View,
+    range: &Range<Key>,
+    last_drop: u64,
+) -> Result<Drops, EngineError> {
     let mut drops = Drops::default();
     if last_drop > 0 {
         let partition = Parts::of(&range.start)?.partition;
@@ -39,10 +53,7 @@ pub(crate) fn items(
             Ok(true)
         })?;
     }
-    view.scan(range, Direction::Forward, &mut |key, stored| {
-        let item = StoredItem::decode(stored)?;
-        Ok(drops.hide(key, item.version) || visit(key, item))
-    })
+    Ok(drops)
 }
 
 pub(crate) fn log_state(

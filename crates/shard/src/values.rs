@@ -4,7 +4,7 @@
 //! item      version × 2, + 1 with a TTL │ [shard time of its expiry] │ value
 //! log       version │ trim mark │ maximum age │ expired before │ first generation │ last erased
 //! drop      version
-//! erasure   shard time of the record
+//! erasure   shard time of the record │ [1 │ the bytes that replace it]      those since format 5
 //! ```
 
 use std::time::Duration;
@@ -49,7 +49,35 @@ pub(crate) fn parse_counter(value: &[u8]) -> Option<i64> {
     str::from_utf8(value).ok()?.parse().ok()
 }
 
-/// The value of a drop or an erasure.
+/// What became of a record. Its pack only ever loses its bytes, so no pack grows: those that replace
+/// them stay here for as long as the record lasts.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Erasure<'a> {
+    pub appended_at: ShardTime,
+    pub replacement: Option<&'a [u8]>,
+}
+
+impl<'a> Erasure<'a> {
+    pub fn decode(stored: &'a [u8]) -> Result<Erasure<'a>, Malformed> {
+        let mut decoder = Decoder(stored);
+        let appended_at = ShardTime(decoder.varint()?);
+        match decoder.0 {
+            [] => Ok(Erasure { appended_at, replacement: None }),
+            [1, bytes @ ..] => Ok(Erasure { appended_at, replacement: Some(bytes) }),
+            _ => Err(Malformed("unknown kind of erasure")),
+        }
+    }
+
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.varint(self.appended_at.0);
+        if let Some(bytes) = self.replacement {
+            out.push(1);
+            out.extend_from_slice(bytes);
+        }
+    }
+}
+
+/// The value of a drop, or the time in an erasure.
 pub(crate) fn number(stored: &[u8]) -> Result<u64, Malformed> {
     Decoder(stored).varint()
 }

@@ -26,8 +26,12 @@ pub enum Error {
     NotACounter,
     #[error("not applied: the counter would overflow")]
     CounterOverflow,
-    #[error("not applied: the log has no record to erase at that position")]
+    #[error("not applied: the log has no record at that position")]
     NoSuchRecord,
+    #[error(
+        "not applied: the record's time is before that of the log's last one, or in the future"
+    )]
+    TimeOutOfOrder,
     #[error("not applied: the cluster needs TLS, and a token or client certificate that it knows")]
     Unauthenticated,
     #[error("not applied: permission denied; the user's role or prefixes do not allow this")]
@@ -46,6 +50,15 @@ impl Error {
     pub fn is_outcome_unknown(&self) -> bool {
         use Error::*;
         matches!(self, Interrupted | ExpiredRequestId | Unreachable { in_doubt: true, .. })
+    }
+
+    /// Whether it is the outcome of the request id, and so of every attempt that was made with it.
+    pub fn is_recorded(&self) -> bool {
+        use Error::*;
+        matches!(
+            self,
+            GuardFailed { .. } | NotACounter | CounterOverflow | NoSuchRecord | TimeOutOfOrder
+        )
     }
 
     /// Whether the same request, sent again soon or elsewhere, may get a different answer.

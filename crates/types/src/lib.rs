@@ -18,7 +18,9 @@ pub use epoch_start::EpochStart;
 pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
 pub use max_age::{MaxAgeRule, MaxAgeRules};
-pub use read::{Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage};
+pub use read::{
+    Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage, common_prefixes,
+};
 pub use refusal::Limit;
 pub use time::{Moment, Now, ShardTime, WallTime};
 pub use token_map::TokenMap;

@@ -18,6 +18,12 @@ pub const BATCH_OPERATIONS: usize = 4096;
 pub const PAGE_ITEMS: u32 = 1000;
 /// A page ends with the item that takes it past this size.
 pub const PAGE_BYTES: usize = 1 << 20;
+/// Reads in one call.
+pub const MANY_READS: usize = 1000;
+/// Of their answers. The read that takes them past this is the last to be answered.
+pub const MANY_READ_BYTES: usize = 8 << 20;
+/// Prefixes in one listing.
+pub const LISTED_PREFIXES: usize = 1000;
 /// Maximum ages that are set by a prefix or a name, in one cluster.
 pub const MAX_AGE_RULES: usize = 64;
 /// Of all their prefixes and names. Every shard keeps a copy.

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 
-use crate::limits::check_name;
-use crate::{Error, WallTime};
+use crate::limits::{self, check, check_name};
+use crate::{Error, Token, WallTime};
 
 /// A `limit` is clamped to [`PAGE_ITEMS`](crate::limits::PAGE_ITEMS); 0 asks for that many.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -19,17 +19,41 @@ pub enum Query {
         end: Option<Bytes>,
         limit: u32,
     },
+    /// The same keys, from the last to the first.
+    ReverseScan {
+        partition: Bytes,
+        start: Bytes,
+        end: Option<Bytes>,
+        limit: u32,
+    },
+    /// Only data, so that neither an erased record nor a marker counts toward `limit`.
     Read {
         partition: Bytes,
         log: Bytes,
         range: LogRange,
         limit: u32,
     },
+    /// A read that always finds the log's [end](LogPage::end), which may take one more lookup.
+    ReadLog {
+        partition: Bytes,
+        log: Bytes,
+        range: LogRange,
+        limit: u32,
+        /// Whether erased records and markers are wanted too.
+        edits: bool,
+    },
     /// The names of the logs that hold a record, in no promised order.
     ListLogs {
         partition: Bytes,
-        /// The last name of the page before.
+        /// The `next` of the page before.
         after: Option<Bytes>,
+        limit: u32,
+    },
+    /// The names of one shard's partitions that hold a key or a record, and begin with any of `prefixes`.
+    ListPartitions {
+        prefixes: Vec<Bytes>,
+        /// The `next` of the page before, or empty. It begins with the [token](Query::token).
+        cursor: Bytes,
         limit: u32,
     },
 }
@@ -67,7 +91,7 @@ pub struct Item {
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ScanPage {
     pub items: Vec<Item>,
-    /// The `start` of the next page, unless this is the last.
+    /// The `start` of the next page, or in reverse its `end`, unless this is the last.
     pub next: Option<Bytes>,
 }
 
@@ -88,13 +112,25 @@ pub enum RecordKind {
     Erased,
     /// The marker that erasing the record at this position appended.
     Erasure(u64),
+    /// The marker that replacing the record at this position appended. The bytes are at that position.
+    Replacement(u64),
+}
+
+impl RecordKind {
+    /// The position of the record that a marker tells of.
+    pub fn target(self) -> Option<u64> {
+        match self {
+            RecordKind::Data | RecordKind::Erased => None,
+            RecordKind::Erasure(target) | RecordKind::Replacement(target) => Some(target),
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct NamePage {
     pub names: Vec<Bytes>,
-    /// Whether a limit ended the page, so that there may be more.
-    pub more: bool,
+    /// Where the next page begins, unless this is the last. A page before the last may be empty.
+    pub next: Option<Bytes>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -105,6 +141,9 @@ pub struct LogPage {
     pub trimmed_before: Option<u64>,
     /// Whether a limit ended the page, so that the range may hold more.
     pub more: bool,
+    /// The position of the log's last record, which may be a marker, or 0 if it has none. Known for
+    /// the [latest](LogRange::LATEST) records, and for any [`Query::ReadLog`].
+    pub end: Option<u64>,
 }
 
 impl Record {
@@ -115,12 +154,29 @@ impl Record {
 }
 
 impl Query {
+    /// Empty for a listing of partitions, which is of no one partition.
     pub fn partition(&self) -> &Bytes {
-        let (Query::Get { partition, .. }
-        | Query::Scan { partition, .. }
-        | Query::Read { partition, .. }
-        | Query::ListLogs { partition, .. }) = self;
-        partition
+        static NONE: Bytes = Bytes::new();
+        match self {
+            Query::Get { partition, .. }
+            | Query::Scan { partition, .. }
+            | Query::ReverseScan { partition, .. }
+            | Query::Read { partition, .. }
+            | Query::ReadLog { partition, .. }
+            | Query::ListLogs { partition, .. } => partition,
+            Query::ListPartitions { .. } => &NONE,
+        }
+    }
+
+    /// The shard that owns it answers.
+    #[inline]
+    pub fn token(&self) -> Token {
+        match self {
+            Query::ListPartitions { cursor, .. } => {
+                cursor.first_chunk().map_or(Token::MIN, |&token| Token(u32::from_be_bytes(token)))
+            }
+            _ => Token::of(self.partition()),
+        }
     }
 
     /// Checks the published limits.
@@ -128,14 +184,30 @@ impl Query {
         check_name("partition", self.partition())?;
         match self {
             Query::Get { key, .. } => check_name("key", key),
-            Query::Scan { start, end, .. } => {
+            Query::Scan { start, end, .. } | Query::ReverseScan { start, end, .. } => {
                 check_name("start key", start)?;
                 check_name("end key", end.as_deref().unwrap_or_default())
             }
-            Query::Read { log, .. } => check_name("log name", log),
+            Query::Read { log, .. } | Query::ReadLog { log, .. } => check_name("log name", log),
             Query::ListLogs { after, .. } => {
-                check_name("log name", after.as_deref().unwrap_or_default())
+                check_name("cursor", after.as_deref().unwrap_or_default())
+            }
+            Query::ListPartitions { prefixes, .. } if prefixes.is_empty() => {
+                Err(Error::Invalid("a listing needs a prefix, if only an empty one".into()))
+            }
+            Query::ListPartitions { prefixes, cursor, .. } => {
+                check("the length of the cursor", cursor.len(), 3 * limits::NAME_BYTES)?;
+                check("the number of prefixes", prefixes.len(), limits::LISTED_PREFIXES)?;
+                prefixes.iter().try_for_each(|prefix| check_name("prefix", prefix))
             }
         }
     }
+}
+
+/// The prefixes of the names that begin both with one of `prefixes` and with one of `others`.
+pub fn common_prefixes(prefixes: &[Bytes], others: &[impl AsRef<[u8]>]) -> Vec<Bytes> {
+    let others = || others.iter().map(AsRef::as_ref);
+    let narrower = prefixes.iter().filter(|it| others().any(|other| it.starts_with(other)));
+    let wider = |other: &&[u8]| prefixes.iter().any(|it| other.starts_with(it) && it != other);
+    narrower.cloned().chain(others().filter(wider).map(Bytes::copy_from_slice)).collect()
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use smallvec::SmallVec;
 
 use crate::limits::{self, check, check_name};
-use crate::{Error, NodeId, RequestId, ShardId};
+use crate::{Error, NodeId, RequestId, ShardId, WallTime};
 
 /// Guards and mutations in one partition, applied all or nothing and at most once.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +58,13 @@ pub enum Mutation {
         log: Bytes,
         record: Bytes,
     },
+    /// An append with the record's original time, which must be no earlier than that of the log's
+    /// last record, and not in the future. Its age counts from now.
+    AppendAt {
+        log: Bytes,
+        record: Bytes,
+        time: WallTime,
+    },
     /// Drops the records at positions below `before`.
     Trim {
         log: Bytes,
@@ -73,6 +80,12 @@ pub enum Mutation {
     Erase {
         log: Bytes,
         position: u64,
+    },
+    /// Gives a record other bytes, and appends a marker that says so. It keeps its position and time.
+    Replace {
+        log: Bytes,
+        position: u64,
+        record: Bytes,
     },
     /// Trims all of a log's records, and forgets its own maximum age.
     DropLog {
@@ -116,18 +129,31 @@ impl Write {
         let operations = self.guards.len() + self.mutations.len();
         check("the number of operations in the batch", operations, limits::BATCH_OPERATIONS)?;
         check_name("partition", &self.partition)?;
-        let mut bytes = 0;
         for guard in &self.guards {
             check_name("key", &guard.key)?;
-            bytes += guard.key.len();
         }
         for mutation in &self.mutations {
             let (name, value) = mutation.name_and_value();
             check_name("key or log name", name)?;
             check("the length of the value", value.len(), limits::VALUE_BYTES)?;
-            bytes += name.len() + value.len();
+            match mutation {
+                Mutation::PutWithTtl { ttl: Duration::ZERO, .. } => {
+                    return Err(Error::Invalid("a TTL must be above 0".into()));
+                }
+                Mutation::AppendAt { time: WallTime::UNKNOWN, .. } => {
+                    return Err(Error::Invalid("a record's time must be above 0".into()));
+                }
+                _ => {}
+            }
         }
-        check("the length of the batch", bytes, limits::BATCH_BYTES)
+        check("the length of the batch", self.byte_count(), limits::BATCH_BYTES)
+    }
+
+    /// Of all its names and values.
+    pub fn byte_count(&self) -> usize {
+        let mutations = self.mutations.iter().map(Mutation::name_and_value);
+        let guards = self.guards.iter().map(|guard| guard.key.len());
+        mutations.map(|(name, value)| name.len() + value.len()).chain(guards).sum()
     }
 
     /// Whether it only gives space back, and so is allowed on a nearly full disk.
@@ -135,6 +161,7 @@ impl Write {
         use Mutation::*;
         self.mutations.iter().all(|mutation| match mutation {
             Put { .. } | PutWithTtl { .. } | Increment { .. } | Append { .. } => false,
+            AppendAt { .. } | Replace { .. } => false,
             Delete { .. } | Trim { .. } | SetMaxAge { .. } | Erase { .. } => true,
             DropLog { .. } | DropKeys { .. } | DropPartition => true,
         })
@@ -145,7 +172,9 @@ impl Mutation {
     fn name_and_value(&self) -> (&[u8], &[u8]) {
         match self {
             Mutation::Put { key, value } | Mutation::PutWithTtl { key, value, .. } => (key, value),
-            Mutation::Append { log, record } => (log, record),
+            Mutation::Append { log, record }
+            | Mutation::AppendAt { log, record, .. }
+            | Mutation::Replace { log, record, .. } => (log, record),
             Mutation::Delete { key } | Mutation::Increment { key, .. } => (key, &[]),
             Mutation::Trim { log, .. } | Mutation::SetMaxAge { log, .. } => (log, &[]),
             Mutation::Erase { log, .. } | Mutation::DropLog { log } => (log, &[]),

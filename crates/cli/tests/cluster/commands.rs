@@ -46,7 +46,9 @@ async fn logs_are_appended_to_read_followed_and_trimmed() {
         let reply = cluster.run(&append).await.json();
         assert_numbers(&reply, &["position", "shard", "term", "leader"]);
         assert_eq!(cluster.run(&append).await.json()["position"], reply["position"]);
-        records.push(json!({"position": reply["position"], "value": value}));
+        let latest = cluster.run("read lobby messages --json --latest 1").await.json();
+        let time = latest["records"][0]["time_ms"].as_u64().unwrap();
+        records.push(json!({"position": reply["position"], "value": value, "time_ms": time}));
     }
     let read =
         async |range: &str| cluster.run(&format!("read lobby messages --json{range}")).await.json();

@@ -15,7 +15,7 @@ use rand::{Rng, RngExt, SeedableRng};
 use rustix::process::Signal;
 use tokio::time::sleep;
 
-use crate::harness::{Cluster, PATIENCE, seeds};
+use crate::harness::{Cluster, PATIENCE, seeds, undated};
 
 const CONFIG: &str = "memory = '128 MiB'\ncheckpoint_bytes = '2 MiB'\nscrub_interval = '15s'";
 /// The load goes on until the rooms hold this much.
@@ -154,7 +154,7 @@ impl Room {
         while more {
             let from = LogRange::From(found.last().map_or(start, |last| last.position + 1));
             let page = insist(|| client.read(self.name.clone(), LOG, from, limit)).await.unwrap();
-            found.extend(page.records);
+            found.extend(undated(page.records));
             more = page.more;
         }
         let expected = self.records.iter().filter(|record| record.position >= start);

@@ -16,7 +16,7 @@ use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{Request, v1};
 use flotilla_types::{Item, LogPage, Query, Record};
 
-use crate::harness::{Cluster, eventually, flotilla};
+use crate::harness::{Cluster, eventually, flotilla, undated};
 
 /// Released builds made these, so they are never made again.
 const FIXTURES_4: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/v4");
@@ -36,9 +36,10 @@ async fn holds_the_fixtures_data(addr: &str) {
     };
     let records = [(2, "second"), (3, "third"), (7, "logged")];
     let records = records.map(|(position, value)| Record::undated(position, value.into())).into();
+    let page = LogPage::from(store.read(read).await.unwrap().into_inner());
     assert_eq!(
-        LogPage::from(store.read(read).await.unwrap().into_inner()),
-        LogPage { records, trimmed_before: Some(2), more: false }
+        LogPage { records: undated(page.records), ..page },
+        LogPage { records, trimmed_before: Some(2), more: false, end: None }
     );
     for (key, expected) in
         [("topic", Some((4, "boats"))), ("count", Some((8, "7"))), ("gone", None)]
@@ -201,8 +202,8 @@ async fn a_rolling_restart_under_load_fails_no_request() {
             let position = client.append(room.clone(), "log", value.clone()).await.unwrap();
             let record = Record::undated(position, value.into());
             let latest = client.read(room.clone(), "log", LogRange::LATEST, 1).await.unwrap();
-            assert_eq!(latest.records, std::slice::from_ref(&record));
-            assert_eq!(follower.next().await.unwrap(), Followed::Record(record));
+            assert_eq!(undated(latest.records.clone()), [record]);
+            assert_eq!(follower.next().await.unwrap(), Followed::Record(latest.records[0].clone()));
         }
     };
     let roll = async {

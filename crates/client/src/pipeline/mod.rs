@@ -120,7 +120,7 @@ impl<T> Pipeline<T> {
 
     /// Never waits. If the pipeline is full or the leader is swamped, the call completes as `Overloaded`.
     pub fn submit(&mut self, request: Request, token: T) {
-        let (now, partition) = (Instant::now(), Token::of(request.partition()));
+        let (now, partition) = (Instant::now(), request.token());
         let shard = self.routes().tokens().shard_at(partition);
         // Shards that have no leader must leave room for those that do.
         let parts =

@@ -211,6 +211,9 @@ store! {
     get(GetRequest) -> GetReply, scan(ScanRequest) -> ScanReply, read(ReadRequest) -> ReadReply,
     put(PutRequest) -> WriteReply, delete(DeleteRequest) -> WriteReply,
     increment(IncrementRequest) -> WriteReply, append(AppendRequest) -> WriteReply,
+    reverse_scan(ScanRequest) -> ScanReply, read_log(ReadLogRequest) -> ReadReply,
+    list_logs(ListLogsRequest) -> ListReply, list_partitions(ListPartitionsRequest) -> ListReply,
+    read_many(ReadManyRequest) -> ReadManyReply, batch_if(BatchIfRequest) -> WriteReply,
     trim(TrimRequest) -> WriteReply, set_max_age(SetMaxAgeRequest) -> WriteReply;
 
     type StreamStream = Replies<v1::StreamReply>;

@@ -250,8 +250,16 @@ impl Ledger {
 
 #[inline]
 fn is_scan(operation: &Operation) -> bool {
-    matches!(operation, Operation::Read(Query::Scan { limit, .. } | Query::Read { limit, .. })
-        if !(1..=SCAN_ITEMS).contains(limit))
+    let Operation::Read(query) = operation else { return false };
+    match query {
+        Query::Get { .. } => false,
+        Query::Scan { limit, .. }
+        | Query::ReverseScan { limit, .. }
+        | Query::Read { limit, .. }
+        | Query::ReadLog { limit, .. } => !(1..=SCAN_ITEMS).contains(limit),
+        // Whatever their limit, they may pass over much.
+        Query::ListLogs { .. } | Query::ListPartitions { .. } => true,
+    }
 }
 
 #[cfg(test)]

@@ -187,10 +187,8 @@ impl Search {
 
     /// What to tell the client, when `last` ended the last attempt.
     fn verdict(&self, last: Error) -> Error {
-        use Error::*;
-        let recorded = matches!(last, GuardFailed { .. } | NotACounter | CounterOverflow);
-        if self.outcome_unknown && !recorded && !last.is_outcome_unknown() {
-            Interrupted
+        if self.outcome_unknown && !last.is_recorded() && !last.is_outcome_unknown() {
+            Error::Interrupted
         } else {
             last
         }

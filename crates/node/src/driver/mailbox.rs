@@ -159,7 +159,7 @@ impl Waiting {
     }
 }
 
-fn to_wire(tag: u64, reply: Reply) -> v1::Reply {
+pub fn to_wire(tag: u64, reply: Reply) -> v1::Reply {
     match reply {
         Reply::Written(written) => v1::Reply::new(tag, written),
         Reply::Answer(answer) => v1::Reply::new(tag, answer),

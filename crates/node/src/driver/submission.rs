@@ -7,7 +7,7 @@ use flotilla_multiraft::admission::Admitted;
 use flotilla_proto::{PlainMessage, Request, v1};
 use flotilla_security::{Pass, Role};
 use flotilla_shard::Command;
-use flotilla_types::{Error, Moment, ShardId, TokenMap};
+use flotilla_types::{Error, Moment, Query, ShardId, TokenMap, common_prefixes};
 
 use super::mailbox::Mailbox;
 
@@ -63,7 +63,7 @@ pub struct Call {
 
 impl Call {
     pub fn new(tag: u64, request: Request, tokens: &TokenMap) -> Call {
-        let shard = tokens.shard_of(request.partition());
+        let shard = tokens.shard_at(request.token());
         let operation = match request {
             Request::Write(write) => Operation::Write(Command::write(&write)),
             Request::Read(query) => Operation::Read(query),
@@ -76,9 +76,23 @@ impl Call {
     pub fn check(call: v1::Call, pass: Option<&Pass>, tokens: &TokenMap) -> Result<Call, Refusal> {
         let tag = call.tag;
         let request = Request::try_from(call).map_err(|error| (tag, error))?;
-        authorise(pass, &request).map_err(|error| (tag, error))?;
+        let request = confine(pass, request).map_err(|error| (tag, error))?;
         Ok(Call::new(tag, request, tokens))
     }
+}
+
+/// Authorises a request. A listing of partitions is first narrowed to the caller's own prefixes.
+#[inline]
+pub fn confine(pass: Option<&Pass>, mut request: Request) -> Result<Request, Error> {
+    match (pass, &mut request) {
+        (Some(pass), Request::Read(Query::ListPartitions { prefixes, .. })) => {
+            *prefixes = common_prefixes(prefixes, pass.prefixes());
+            // Its role, and whether it has been revoked, are the same for all of them.
+            pass.check(Role::Read, prefixes.first().ok_or(Error::Denied)?)?;
+        }
+        (_, request) => authorise(pass, request)?,
+    }
+    Ok(request)
 }
 
 pub fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use flotilla_control::Membership;
 use flotilla_multiraft::Operation;
 use flotilla_proto::{Request, Response, error_from_status, status_from_error, v1};
-use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, ShardId};
+use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, RecordKind, ShardId};
 use futures::stream::{BoxStream, StreamExt, TryStreamExt};
 use prost::Message;
 use tokio::sync::watch;
@@ -152,7 +152,7 @@ impl Front {
 
 fn next_page(wanted: &v1::FollowRequest) -> Query {
     let v1::FollowRequest { partition, log, from } = wanted.clone();
-    Query::Read { partition, log, range: LogRange::From(from), limit: PAGE_RECORDS }
+    Query::ReadLog { partition, log, range: LogRange::From(from), limit: PAGE_RECORDS, edits: true }
 }
 
 fn advance(wanted: &mut v1::FollowRequest, sent: &v1::FollowReply) {
@@ -194,7 +194,22 @@ impl Resuming {
 }
 
 impl Follower {
+    /// Passes over erased records and markers, which the client would take for data.
     async fn next_reply(&mut self) -> Result<v1::FollowReply, Error> {
+        let began = Instant::now();
+        loop {
+            let mut reply = self.next_with_edits().await?;
+            let had_records = !reply.records.is_empty();
+            reply.records.retain(|it| Record::from(it.clone()).kind == RecordKind::Data);
+            // Many edits in a row must not look like silence.
+            let is_due = !self.behind && began.elapsed() >= SIGN_OF_LIFE;
+            if !had_records || is_due || reply != v1::FollowReply::default() {
+                return Ok(reply);
+            }
+        }
+    }
+
+    async fn next_with_edits(&mut self) -> Result<v1::FollowReply, Error> {
         if !self.behind {
             match self.wait_for_tail().await? {
                 Some(records) => return Ok(self.send(records, None)),

@@ -51,11 +51,13 @@ impl Tail {
             Reply::Watching => self.begun = true,
             Reply::Failed(error) => self.ended = Some(error),
             Reply::Appended(record) => {
+                // A follower that has yet to send an edited record reads it from the shard.
+                self.forgotten = self.forgotten.max(record.kind.target());
                 self.bytes += OVERHEAD_BYTES + record.value.len();
                 self.records.push_back(record);
                 while let Some(oldest) = self.records.pop_front_if(|_| self.bytes > most_bytes) {
                     self.bytes -= OVERHEAD_BYTES + oldest.value.len();
-                    self.forgotten = Some(oldest.position);
+                    self.forgotten = self.forgotten.max(Some(oldest.position));
                 }
             }
             Reply::Written(_) | Reply::Answer(_) => unreachable!("not a reply to a watch"),

@@ -8,8 +8,8 @@ use crate::Shard;
 use crate::change::{ChangeKind, Listener, NewRecord};
 use crate::command::{Batch, Change};
 use crate::keys::{self, Partition};
-use crate::pack::{Origin, Packed};
-use crate::values::{LogState, StoredItem};
+use crate::pack::{Origin, Packed, Times};
+use crate::values::{Erasure, LogState, StoredItem};
 
 impl Shard {
     #[inline]
@@ -33,7 +33,8 @@ impl Shard {
                 Change::Increment(_)
                 | Change::Trim(_)
                 | Change::SetMaxAge(_)
-                | Change::Erase(_) => steps.next(),
+                | Change::Edit(..)
+                | Change::AppendAt(..) => steps.next(),
                 _ => None,
             };
             match (change, step) {
@@ -51,11 +52,20 @@ impl Shard {
                     tell.tell(partition, name, version, ChangeKind::Trimmed { before: state.mark });
                 }
                 (_, Some(Step::Log(Some(state)))) => self.put_log(partition, name, state),
-                (Change::Erase(position), Some(Step::Erase(state, appended_at))) => {
-                    let erasure = keys::erasure(&partition.log(name), position);
-                    self.change().active.put(&erasure, |out| out.varint(appended_at.0));
+                (Change::Edit(replacement, position), Some(Step::Erase(state, appended_at))) => {
+                    let key = keys::erasure(&partition.log(name), position);
+                    let (erasure, bytes) =
+                        (Erasure { appended_at, replacement }, replacement.map_or(0, <[u8]>::len));
+                    self.change().active.put_sized(&key, bytes, |out| erasure.encode(out));
                     self.put_log(partition, name, state);
-                    self.append(partition, name, RecordKind::Erasure(position), &[], tell);
+                    let marker = match replacement {
+                        None => RecordKind::Erasure(position),
+                        Some(_) => RecordKind::Replacement(position),
+                    };
+                    self.append(partition, name, marker, &[], None, tell);
+                }
+                (Change::AppendAt(value, _), Some(Step::Dated(times))) => {
+                    self.append(partition, name, RecordKind::Data, value, Some(times), tell);
                 }
                 (Change::DropLog, _) => {
                     self.put_log(partition, name, LogState::dropped_at(version));
@@ -87,7 +97,9 @@ impl Shard {
     ) -> u64 {
         self.header.counter += 1;
         match change {
-            Change::Append(value) => self.append(partition, name, RecordKind::Data, value, tell),
+            Change::Append(value) => {
+                self.append(partition, name, RecordKind::Data, value, None, tell)
+            }
             Change::Put(value, None) => self.put(partition, name, ShardTime::NEVER, value, tell),
             Change::Put(value, Some(ttl)) => {
                 self.header.lifetimes.get_or_insert_default().note_ttl(ttl, self.header.time);
@@ -119,10 +131,11 @@ impl Shard {
         log: &[u8],
         kind: RecordKind,
         value: &[u8],
+        own_times: Option<Times>,
         tell: &mut Listener,
     ) {
-        let (position, times) = (self.header.counter, self.header.note_append());
-        let record = Packed { position, times, kind, value };
+        let (position, now) = (self.header.counter, self.header.note_append());
+        let record = Packed { position, times: own_times.unwrap_or(now), kind, value };
         let key = partition.record(log, position);
         let write = |out: &mut Vec<u8>| record.encode_alone(Origin::Appended, out);
         self.change().active.put_sized(&key, value.len(), write);

@@ -1,13 +1,14 @@
 //! Decides a batch's outcome. Only the facts are changed, so that later changes in the batch see
 //! earlier ones, and a failure leaves the shard as it was.
 
-use flotilla_types::{Condition, Effect, Effects, Error, RecordKind, ShardTime};
+use flotilla_types::{Condition, Effect, Effects, Error, RecordKind, ShardTime, WallTime};
 
 use crate::Shard;
 use crate::command::{Batch, Change};
 use crate::facts::{Facts, ItemState};
 use crate::keys::{Key, Partition};
 use crate::log::Found;
+use crate::pack::Times;
 use crate::request_ids::{Outcome, reads_too_much};
 use crate::values::{LogState, parse_counter};
 
@@ -22,6 +23,8 @@ pub(super) enum Step {
     Log(Option<LogState>),
     /// Also when the record was appended.
     Erase(LogState, ShardTime),
+    /// Those of a record that brings its own date.
+    Dated(Times),
 }
 
 impl Shard {
@@ -40,13 +43,21 @@ impl Shard {
             last += u64::from(change.takes_a_version());
             let mut effect = Effect { version: last, counter: None };
             match change {
-                Change::Append(_) => {}
+                Change::Append(_) if facts.records.is_empty() => {}
+                Change::Append(_) => {
+                    note_end(partition.log(name), last, self.header.times(), facts)
+                }
+                Change::AppendAt(_, date) => {
+                    let times = self.plan_date(&partition.log(name), date, facts)?;
+                    note_end(partition.log(name), last, times, facts);
+                    steps.push(Step::Dated(times));
+                }
                 Change::Put(..) | Change::Delete if facts.items.is_empty() => {}
                 Change::Put(..) | Change::Delete | Change::Increment(_) => {
                     let item = facts.items.entry(partition.item(name)).or_default();
                     steps.extend(self.plan_item(item, change, &mut effect)?);
                 }
-                Change::Trim(_) | Change::SetMaxAge(_) | Change::Erase(_) => {
+                Change::Trim(_) | Change::SetMaxAge(_) | Change::Edit(..) => {
                     steps.push(self.plan_log(partition.log(name), change, facts, &mut effect)?);
                 }
                 Change::DropLog => {
@@ -111,12 +122,16 @@ impl Shard {
                 effect.version = old.mark;
                 Step::Log(Some(new))
             }
-            Change::Erase(position) => {
+            Change::Edit(replacement, position) => {
                 let record = self.readable_record(&log, position, facts);
                 let record =
                     record.filter(|it| (it.position, it.kind) == (position, RecordKind::Data));
                 let record = record.ok_or(Error::NoSuchRecord)?;
-                facts.records.insert((log.clone(), position), Some(record.erased_if(true)));
+                if replacement.is_none() {
+                    let erased = Found { kind: RecordKind::Erased, ..record };
+                    facts.records.insert((log.clone(), position), Some(erased));
+                }
+                note_end(log.clone(), effect.version, self.header.times(), facts);
                 new.last_erased = old.last_erased.max(position);
                 Step::Erase(new, record.times.shard)
             }
@@ -124,6 +139,18 @@ impl Shard {
         };
         facts.logs.insert(log, new);
         Ok(step)
+    }
+
+    /// Reading from a time bisects each era of a log, so a record that brings its own date joins the
+    /// era of the one before, and must not be earlier. One that was dated in the future binds nothing.
+    fn plan_date(&self, log: &Key, date: WallTime, facts: &Facts) -> Result<Times, Error> {
+        let now = self.header.times();
+        let last = self.readable_record(log, u64::MAX, facts).map(|it| it.times);
+        let last = last.filter(|last| last.wall <= now.wall);
+        if date > now.wall || last.is_some_and(|last| date < last.wall) {
+            return Err(Error::TimeOutOfOrder);
+        }
+        Ok(Times { wall: date, era: last.unwrap_or(now).era, ..now })
     }
 
     /// The log's newest record up to a position, unless that has been trimmed or has expired.
@@ -162,6 +189,13 @@ impl Shard {
             }
         }
         Ok(())
+    }
+}
+
+/// Of a record that the batch appends, if anything in the batch asks where the log ends.
+fn note_end(log: Key, position: u64, times: Times, facts: &mut Facts) {
+    if let Some(end) = facts.records.get_mut(&(log, u64::MAX)) {
+        *end = Some(Found { position, times, kind: RecordKind::Data });
     }
 }
 

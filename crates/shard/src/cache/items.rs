@@ -21,7 +21,7 @@ use super::{Number, Rows, store, valid};
 use crate::buffer::Entry;
 use crate::keys::{self, Key};
 use crate::values::StoredItem;
-use crate::{EngineError, View, stored};
+use crate::{Direction, EngineError, View, stored};
 
 /// A partition whose items take more than this is large.
 const SMALL_BYTES: usize = 4 << 10;
@@ -117,13 +117,19 @@ pub(crate) fn read(
 fn read_partition(view: &dyn View, prefix: &[u8], last_drop: u64) -> Result<Vec<u8>, EngineError> {
     let (mut row, mut stored) = (Vec::with_capacity(SMALL_BYTES), Vec::new());
     row.push(WHOLE);
-    stored::items(view, &keys::starting_with(Key::from_slice(prefix)), last_drop, |key, item| {
-        stored.clear();
-        // No more of a large value than shows that it is large.
-        StoredItem { value: &item.value[..item.value.len().min(SMALL_BYTES)], ..item }
-            .encode(&mut stored);
-        push(&mut row, &key[prefix.len()..], &stored)
-    })?;
+    stored::items(
+        view,
+        &keys::starting_with(Key::from_slice(prefix)),
+        Direction::Forward,
+        last_drop,
+        |key, item| {
+            stored.clear();
+            // No more of a large value than shows that it is large.
+            StoredItem { value: &item.value[..item.value.len().min(SMALL_BYTES)], ..item }
+                .encode(&mut stored);
+            push(&mut row, &key[prefix.len()..], &stored)
+        },
+    )?;
     Ok(row)
 }
 

@@ -51,13 +51,12 @@ pub(crate) fn read(
 ) -> Result<Bytes, EngineError> {
     let (state, stored) = (stored::log_state(view, log, last_drop)?, Log { view, key: log });
     let first = state.mark.max(1);
-    let erased =
-        stored.erased(first..state.last_erased + 1, Direction::Forward, capacity.into())?;
+    // The row is full before it needs more of them.
+    let erasures =
+        stored.erasures(first..state.last_erased + 1, Direction::Forward, capacity.into())?;
     let mut scratch = Scratch::default();
     let mut row = scratch.begin(Tail { capacity, state, ..Tail::decode(EMPTY) });
-    stored.newest_first(first..u64::MAX, |it| {
-        row.push(if erased.contains(&it.position) { it.erased() } else { it })
-    })?;
+    stored.newest_first(first..u64::MAX, |it| row.push(it.after(erasures.of(it.position))))?;
     let row = Bytes::from(row.finish().concat());
     view.rows().inspect(|rows| rows.offer(log, |_| Some(&row)));
     Ok(row)

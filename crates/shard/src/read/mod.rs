@@ -5,7 +5,6 @@ mod list;
 mod records;
 mod scan;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,15 +14,15 @@ use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::prefetch::Reach;
 use flotilla_types::{Answer, Error, Item, LogRange, Query, Record, ShardTime};
 
-use self::list::Lister;
-use self::records::LogRead;
+use self::list::{Lister, Listing};
+use self::records::{LogRead, Wanted};
 use self::scan::ItemScan;
 use crate::batch::{Task, through};
 use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
-use crate::{Access, Blocks, EngineError, Shard, SlotRange, View, stored};
+use crate::{Access, Blocks, Direction, EngineError, Shard, View, stored};
 
 const WELL_FORMED: &str = "buffered entries are well formed";
 
@@ -48,14 +47,14 @@ enum Plan {
     Scan(Box<ItemScan>),
     Log(Box<LogRead>),
     Latest { read: Box<LogRead>, capacity: u8 },
-    Logs { packs: Box<Range<Key>>, expiry: Expiry, room: Room },
-    Partitions { replica: SlotRange, after: Option<Bytes>, expiry: Expiry, room: Room },
+    List { listing: Box<Listing>, expiry: Expiry, room: Room },
 }
 
 impl Shard {
     /// Never waits for the disk, and does a bounded amount of work however large the buffers are.
     pub fn read(&self, query: Query, view: &Arc<dyn View>) -> Result<Read, Error> {
-        let partition = Partition::new(self.slot, query.partition());
+        let partition =
+            Partition { slot: self.slot, token: query.token(), name: query.partition() };
         self.check_serving()?;
         self.check_owns(partition.token)?;
         Ok(match &query {
@@ -67,26 +66,31 @@ impl Shard {
                 };
                 self.get(key, name, view)
             }
-            Query::Scan { start, end, limit, .. } => {
+            Query::Scan { start, end, limit, .. }
+            | Query::ReverseScan { start, end, limit, .. } => {
                 let all = keys::starting_with(partition.item(&[]));
                 let end = end.as_ref().map_or(all.end, |end| partition.item(end));
                 let range = partition.item(start)..end;
                 let view = self.overlay(&[stored::drop_marks(partition), range.clone()], view);
                 let (name_at, room) = (all.start.len(), Room::new(*limit));
-                self.defer(view, Plan::Scan(ItemScan { range, name_at, room }.into()))
+                let is_forward = matches!(query, Query::Scan { .. });
+                let direction = if is_forward { Direction::Forward } else { Direction::Backward };
+                self.defer(view, Plan::Scan(ItemScan { range, name_at, direction, room }.into()))
             }
-            Query::Read { log, range, limit, .. } => {
-                self.read_log(partition, partition.log(log), *range, *limit, view)
+            &Query::Read { ref log, range, limit, .. } => {
+                let wanted = Wanted { range, limit, edits: false, end: range == LogRange::LATEST };
+                self.read_log(partition, partition.log(log), wanted, view)
+            }
+            &Query::ReadLog { ref log, range, limit, edits, .. } => {
+                let wanted = Wanted { range, limit, edits, end: true };
+                self.read_log(partition, partition.log(log), wanted, view)
             }
             Query::ListLogs { after, limit, .. } => {
-                let mut packs = Box::new(partition.keys(Space::Records));
-                if let Some(after) = after {
-                    packs.start =
-                        keys::starting_with(Space::Records.twin(&partition.log(after))).end;
-                }
-                let view = self.overlay(&[partition.keys(Space::Marks), (*packs).clone()], view);
-                let (expiry, room) = (self.expiry(), Room::new(*limit));
-                self.defer(view, Plan::Logs { packs, expiry, room })
+                self.list(Listing::logs(partition, after.as_deref()), *limit, view)
+            }
+            Query::ListPartitions { prefixes, cursor, limit } => {
+                let listing = Listing::partitions(self.slot_range(), prefixes.clone(), cursor)?;
+                self.list(listing, *limit, view)
             }
         })
     }
@@ -97,24 +101,17 @@ impl Shard {
         let partition = Partition::new(self.slot, query.partition());
         let row_key = match query {
             Query::Get { .. } => partition.prefix(Space::Items),
-            Query::Read { log, range: LogRange::LATEST, .. } => partition.log(log),
+            Query::Read { log, range: LogRange::LATEST, .. }
+            | Query::ReadLog { log, range: LogRange::LATEST, .. } => partition.log(log),
             _ => return,
         };
         view.rows().inspect(|rows| rows.prefetch(&row_key, reach));
     }
 
-    /// The names of the partitions that hold a key or a record, in the order of their tokens. `after`
-    /// is the last name of the page before, which may have come from another shard.
-    pub fn list_partitions(
-        &self,
-        after: Option<Bytes>,
-        limit: u32,
-        view: &Arc<dyn View>,
-    ) -> Result<Read, Error> {
-        self.check_serving()?;
-        let view = self.overlay(&[Space::Marks.range().start..Space::Records.range().end], view);
-        let (replica, expiry, room) = (self.slot_range(), self.expiry(), Room::new(limit));
-        Ok(self.defer(view, Plan::Partitions { replica, after, expiry, room }))
+    fn list(&self, listing: Listing, limit: u32, view: &Arc<dyn View>) -> Read {
+        let view = self.overlay(&listing.ranges(), view);
+        let (listing, expiry, room) = (listing.into(), self.expiry(), Room::new(limit));
+        self.defer(view, Plan::List { listing, expiry, room })
     }
 
     #[inline]
@@ -203,13 +200,8 @@ impl Plan {
             Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
             Plan::Log(read) => read.scan(view, last_drop),
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
-            Plan::Logs { packs, expiry, room } => {
-                let lister = Lister { view, expiry: &expiry, last_drop };
-                lister.logs(*packs, room).map(Answer::Names)
-            }
-            Plan::Partitions { replica, after, expiry, room } => {
-                let lister = Lister { view, expiry: &expiry, last_drop };
-                lister.partitions(replica, after, room).map(Answer::Names)
+            Plan::List { listing, expiry, room } => {
+                Lister::new(view, &expiry, last_drop, room).page(*listing).map(Answer::Names)
             }
         }
     }

@@ -2,22 +2,25 @@
 //!
 //! A log begins at its trim mark, or just after its newest expired record if that is later. Only the
 //! first is stored, so the second is found while reading.
+//!
+//! A reader that wants no edits passes over erased records and markers, however many they are: an
+//! empty page would look like the end of the log to it.
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_types::{Answer, LogPage, LogRange, Record, ShardTime};
+use flotilla_types::{Answer, LogPage, LogRange, Record, RecordKind, ShardTime, WallTime};
 use smallvec::SmallVec;
 
 use super::{Plan, Read, Room};
 use crate::cache::tail::{self, Tail};
 use crate::keys::{self, Key, Partition};
-use crate::log::Log;
+use crate::log::{Erasures, Log};
 use crate::max_ages::Expiry;
 use crate::pack::Packed;
 use crate::shard::LONGEST_WALK;
-use crate::values::LogState;
+use crate::values::{Erasure, LogState};
 use crate::{Direction, EngineError, Shard, View, stored};
 
 /// A read of up to this many of a log's latest records leaves them cached.
@@ -25,17 +28,35 @@ const LONGEST_TAIL: u32 = 100;
 /// Records share their row's allocation, unless a few of them could hold on to much.
 const LARGEST_SHARED_ROW_BYTES: usize = 4 << 10;
 
+/// Erasures that are read at a time, once a page's worth has not been enough.
+const FURTHER_ERASURES: usize = 1024;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Wanted {
+    pub range: LogRange,
+    pub limit: u32,
+    /// Erased records and markers.
+    pub edits: bool,
+    /// The position of the log's last record.
+    pub end: bool,
+}
+
 /// A page of a log in the making.
 #[derive(Clone, Debug)]
 pub(super) struct LogRead {
     log: Key,
     range: LogRange,
+    wants_edits: bool,
+    wants_end: bool,
     expiry: Expiry,
     /// `None` while only the engine knows.
     state: Option<LogState>,
     expired_before: ShardTime,
     /// Where the log is so far known to begin.
     mark: u64,
+    /// The last position that has been dealt with.
+    passed: Option<u64>,
+    end: Option<u64>,
     /// In the order of reading.
     pub records: Vec<Record>,
     room: Room,
@@ -46,31 +67,40 @@ impl Shard {
         &self,
         partition: Partition,
         log: Key,
-        range: LogRange,
-        limit: u32,
+        wanted: Wanted,
         view: &Arc<dyn View>,
     ) -> Read {
-        let mut read = LogRead::new(log, range, limit, self.expiry());
+        let Wanted { range, limit, .. } = wanted;
+        let mut read = LogRead::new(log, wanted, self.expiry());
         if let Some(state) = self.buffered_log_state(partition, &read.log) {
             read.learn(state);
         }
         // Erasing rewrites a log's state, so while that is in the engine, so is every erasure.
         let has_erasures = read.state.is_some_and(|state| state.last_erased > 0);
-        let is_erased = |log: &[u8], at| has_erasures && self.is_erased_in_buffers(log, at);
-        let Some(buffered) = self.buffered_page(&read) else {
+        let erasure =
+            |log: &[u8], at| has_erasures.then(|| self.buffered_erasure(log, at)).flatten();
+        let shows_the_end = |page: &SmallVec<_>| match range {
+            LogRange::From(_) => !page.is_empty(),
+            _ => range == LogRange::LATEST,
+        };
+        let buffered = self.buffered_page(&read).filter(|page| !wanted.end || shows_the_end(page));
+        let Some(buffered) = buffered else {
             let positions = read.mark.max(1)..u64::MAX;
             let ranges = [keys::erasures, keys::records].map(|of| of(&read.log, positions.clone()));
             return self.defer(self.overlay(&ranges, view), Plan::Log(read.into()));
         };
+        if matches!(range, LogRange::From(_)) {
+            read.end = buffered.last().map(|last| last.position);
+        }
         let is_full =
-            !buffered.into_iter().all(|it| read.push(it, is_erased(&read.log, it.position)));
+            !buffered.into_iter().all(|it| read.push(it, erasure(&read.log, it.position)));
         if is_full || matches!(range, LogRange::From(_)) || read.mark > self.stored_counter {
             return Read::Ready(read.finish());
         }
         let wants_tail = range == LogRange::LATEST && (1..=LONGEST_TAIL).contains(&limit);
         let capacity = limit as u8;
         let row = wants_tail.then(|| tail::recall(&**view, &read.log, capacity)).flatten();
-        if row.as_ref().is_some_and(|row| read.take_tail(row, is_erased)) {
+        if row.as_ref().is_some_and(|row| read.take_tail(row, erasure)) {
             return Read::Ready(read.finish());
         }
         if has_erasures {
@@ -95,7 +125,7 @@ impl Shard {
             LogRange::From(_) | LogRange::Since(_) => return None,
         };
         let (mut page, mut oldest) = (SmallVec::<[Packed; 16]>::new(), ShardTime::NEVER);
-        let history = self.buffered_records(&read.log)?;
+        let (history, mut hidden) = (self.buffered_records(&read.log)?, 0);
         for (step, record) in history.take_while(|it| it.position >= wanted.start).enumerate() {
             if step == LONGEST_WALK {
                 return None;
@@ -104,7 +134,9 @@ impl Shard {
             if record.position < wanted.end {
                 page.push(record);
             }
-            if page.len() == enough {
+            // Neither a marker nor the record that it may hide would count.
+            hidden += 2 * usize::from(!read.wants_edits && record.kind != RecordKind::Data);
+            if page.len().saturating_sub(hidden) == enough {
                 break;
             }
         }
@@ -124,10 +156,21 @@ impl Shard {
 }
 
 impl LogRead {
-    fn new(log: Key, range: LogRange, limit: u32, expiry: Expiry) -> LogRead {
-        let (records, room) = (Vec::new(), Room::new(limit));
-        let expired_before = ShardTime(0);
-        LogRead { log, range, expiry, state: None, expired_before, mark: 0, records, room }
+    fn new(log: Key, wanted: Wanted, expiry: Expiry) -> LogRead {
+        LogRead {
+            log,
+            range: wanted.range,
+            wants_edits: wanted.edits,
+            wants_end: wanted.end,
+            expiry,
+            state: None,
+            expired_before: ShardTime(0),
+            mark: 0,
+            passed: None,
+            end: None,
+            records: Vec::new(),
+            room: Room::new(wanted.limit),
+        }
     }
 
     fn learn(&mut self, state: LogState) {
@@ -141,14 +184,20 @@ impl LogRead {
     fn positions(&self) -> Range<u64> {
         let first = self.mark.max(1);
         match self.range {
-            LogRange::From(position) => position.max(first)..u64::MAX,
+            LogRange::From(position) => {
+                position.max(first).max(self.passed.map_or(0, |it| it + 1))..u64::MAX
+            }
             LogRange::Since(_) => first..u64::MAX,
-            LogRange::Before(end) => first..self.records.last().map_or(end, |last| last.position),
+            LogRange::Before(end) => first..self.passed.unwrap_or(end),
         }
     }
 
     /// Takes what it wants from a tail's `row`, and returns whether that was all.
-    fn take_tail(&mut self, row: &Bytes, is_erased: impl Fn(&[u8], u64) -> bool) -> bool {
+    fn take_tail<'a>(
+        &mut self,
+        row: &Bytes,
+        erasure: impl Fn(&[u8], u64) -> Option<Erasure<'a>>,
+    ) -> bool {
         let tail = Tail::decode(row);
         let own = |value: &[u8]| match row.len() <= LARGEST_SHARED_ROW_BYTES {
             true => row.slice_ref(value),
@@ -160,7 +209,10 @@ impl LogRead {
         let wants_more = records.all(|it| {
             it.position >= wanted.start
                 && self.is_live(it)
-                && self.push_with(it, is_erased(&self.log, it.position), own)
+                && match erasure(&self.log, it.position) {
+                    None => self.push_with(it, own),
+                    erasure => self.push(it, erasure),
+                }
         });
         !wants_more || tail.whole
     }
@@ -172,7 +224,7 @@ impl LogRead {
         capacity: u8,
     ) -> Result<Answer, EngineError> {
         let row = tail::read(view, &self.log, last_drop, capacity)?;
-        let is_done = self.take_tail(&row, |_, _| false);
+        let is_done = self.take_tail(&row, |_, _| None);
         if is_done { Ok(self.finish()) } else { self.scan(view, last_drop) }
     }
 
@@ -186,44 +238,76 @@ impl LogRead {
             LogRange::From(_) => self.scan_on(log)?,
             LogRange::Before(_) => self.scan_back(log)?,
             LogRange::Since(time) => {
-                self.skip_expired(log)?;
-                // The newest expired record keeps its date, which may show that none was missed.
-                let has_stub = self.state.is_some_and(|state| state.mark < self.mark);
-                let before = log.last_before_date(self.mark - u64::from(has_stub), time)?;
-                self.range = LogRange::From(before.map_or(0, |record| record.position + 1));
+                self.range = LogRange::From(self.position_at(log, time)?);
                 self.scan_on(log)?;
             }
+        }
+        if self.wants_end && self.end.is_none() && self.range != LogRange::LATEST {
+            let last = log.last(self.mark.max(1)..u64::MAX)?;
+            self.end =
+                last.filter(|it| it.times.shard >= self.expired_before).map(|it| it.position);
         }
         Ok(self.finish())
     }
 
+    /// 0 if records of that time may have gone.
+    fn position_at(&mut self, log: Log, time: WallTime) -> Result<u64, EngineError> {
+        self.skip_expired(log)?;
+        let mut before = log.last_before_date(self.mark, time)?;
+        // The newest expired record keeps its date, which may show that none was missed. It is not
+        // searched with the others, since records that were imported after it may be dated earlier.
+        if before.is_none() && self.state.is_some_and(|state| state.mark < self.mark) {
+            before =
+                log.last_before_date(self.mark - 1, time)?.filter(|it| it.position < self.mark);
+        }
+        Ok(before.map_or(0, |record| record.position + 1))
+    }
+
     fn scan_on(&mut self, log: Log) -> Result<(), EngineError> {
+        let mut count = self.room.items;
         loop {
-            let (erased, mut has_expired) = (self.erased(log, Direction::Backward)?, false);
-            log.oldest_first(self.positions().start, |record| {
-                has_expired = record.times.shard < self.expired_before;
-                if has_expired {
-                    self.mark = record.position + 1;
-                }
-                !has_expired && self.push(record, erased.binary_search(&record.position).is_ok())
+            let erasures = self.erasures(log, Direction::Backward, count)?;
+            let (mut has_expired, mut needs_erasures) = (false, false);
+            log.oldest_first(self.positions().start, |it| {
+                has_expired = !self.is_live(it);
+                needs_erasures = it.position >= erasures.covered.end;
+                !has_expired && !needs_erasures && self.push(it, erasures.of(it.position))
             })?;
-            if !has_expired {
+            if has_expired {
+                self.skip_expired(log)?;
+            } else if needs_erasures {
+                (self.passed, count) = (Some(erasures.covered.end - 1), FURTHER_ERASURES);
+            } else {
                 return Ok(());
             }
-            self.skip_expired(log)?;
         }
     }
 
     fn scan_back(&mut self, log: Log) -> Result<(), EngineError> {
-        let (erased, wanted) = (self.erased(log, Direction::Forward)?, self.positions());
-        // Starting at the log's end saves looking for the pack that `wanted.end` cuts.
-        let end = if self.range == LogRange::LATEST { u64::MAX } else { wanted.end };
-        log.newest_first(wanted.start..end, |it| {
-            it.position >= wanted.end
-                || (self.is_live(it) && self.push(it, erased.binary_search(&it.position).is_ok()))
-        })?;
+        let mut count = self.room.items;
+        loop {
+            let (erasures, wanted) =
+                (self.erasures(log, Direction::Forward, count)?, self.positions());
+            // Starting at the log's end saves looking for the pack that `wanted.end` cuts.
+            let is_near_the_end = self.range == LogRange::LATEST && count == self.room.items;
+            let end = if is_near_the_end { u64::MAX } else { wanted.end };
+            let mut needs_erasures = false;
+            log.newest_first(wanted.start..end, |it| {
+                if it.position >= wanted.end {
+                    return true;
+                } else if !self.is_live(it) {
+                    return false;
+                }
+                needs_erasures = it.position < erasures.covered.start;
+                !needs_erasures && self.push(it, erasures.of(it.position))
+            })?;
+            if !needs_erasures {
+                break;
+            }
+            (self.passed, count) = (Some(erasures.covered.start), FURTHER_ERASURES);
+        }
         // The range lay before every live record, so newer ones may have expired too.
-        if self.records.is_empty() && self.range != LogRange::LATEST {
+        if self.passed.is_none() && self.range != LogRange::LATEST {
             self.skip_expired(log)?;
         }
         Ok(())
@@ -237,13 +321,18 @@ impl LogRead {
         Ok(())
     }
 
-    /// The erased positions that the page could reach.
-    fn erased(&self, log: Log, direction: Direction) -> Result<Vec<u64>, EngineError> {
+    /// The next `count` erasures that the page could reach.
+    fn erasures(
+        &self,
+        log: Log,
+        direction: Direction,
+        count: usize,
+    ) -> Result<Erasures, EngineError> {
         let (wanted, last) = (self.positions(), self.state.map_or(0, |state| state.last_erased));
-        log.erased(wanted.start..wanted.end.min(last + 1), direction, self.room.items)
+        log.erasures(wanted.start..wanted.end.min(last + 1), direction, count)
     }
 
-    /// For a reader going back, who has found where the log begins if it is not.
+    /// If it is not, the log begins after it.
     fn is_live(&mut self, record: Packed) -> bool {
         if record.times.shard < self.expired_before {
             self.mark = record.position + 1;
@@ -253,24 +342,23 @@ impl LogRead {
     }
 
     /// Returns whether there is room for another.
-    fn push(&mut self, record: Packed, is_erased: bool) -> bool {
-        self.push_with(record, is_erased, Bytes::copy_from_slice)
+    fn push(&mut self, record: Packed, erasure: Option<Erasure>) -> bool {
+        self.push_with(record.after(erasure), Bytes::copy_from_slice)
     }
 
     #[inline]
-    fn push_with(
-        &mut self,
-        record: Packed,
-        is_erased: bool,
-        own: impl FnOnce(&[u8]) -> Bytes,
-    ) -> bool {
-        if self.records.is_empty() {
-            self.records.reserve(self.room.items.min(16));
-        }
-        let record = if is_erased { record.erased() } else { record };
-        self.room.spend(record.value.len());
+    fn push_with(&mut self, record: Packed, own: impl FnOnce(&[u8]) -> Bytes) -> bool {
         let Packed { position, times, kind, value } = record;
-        self.records.push(Record { position, time: times.wall, kind, value: own(value) });
+        if self.passed.replace(position).is_none() {
+            self.records.reserve(self.room.items.min(16));
+            if self.range == LogRange::LATEST {
+                self.end = Some(position);
+            }
+        }
+        if self.wants_edits || kind == RecordKind::Data {
+            self.room.spend(value.len());
+            self.records.push(Record { position, time: times.wall, kind, value: own(value) });
+        }
         !self.room.is_spent()
     }
 
@@ -285,6 +373,7 @@ impl LogRead {
             }
         };
         let trimmed_before = lowest_wanted.is_some_and(|low| low < self.mark).then_some(self.mark);
-        Answer::Log(LogPage { records: self.records, trimmed_before, more })
+        let end = self.wants_end.then(|| self.end.unwrap_or(0));
+        Answer::Log(LogPage { records: self.records, trimmed_before, more, end })
     }
 }

@@ -7,7 +7,7 @@ use flotilla_types::{Item, ScanPage, ShardTime};
 
 use super::Room;
 use crate::keys::Key;
-use crate::{EngineError, View, stored};
+use crate::{Direction, EngineError, View, stored};
 
 /// A trip to the disk costs as much as reading tens of KiB more, so a scan guesses high.
 const GUESSED_ITEM_BYTES: usize = 2 << 10;
@@ -19,6 +19,7 @@ pub(super) struct ItemScan {
     pub range: Range<Key>,
     /// Where an item's name begins in its key.
     pub name_at: usize,
+    pub direction: Direction,
     pub room: Room,
 }
 
@@ -34,9 +35,9 @@ impl ItemScan {
         now: ShardTime,
         last_drop: u64,
     ) -> Result<ScanPage, EngineError> {
-        let ItemScan { range, name_at, mut room } = self;
+        let ItemScan { range, name_at, direction, mut room } = self;
         let (mut bytes, mut found, mut next) = (Vec::new(), Vec::new(), None);
-        stored::items(view, &range, last_drop, |key, item| {
+        stored::items(view, &range, direction, last_drop, |key, item| {
             let (name, len) = (&key[name_at..], key.len() - name_at + item.value.len());
             if item.expiry <= now {
                 return true;
@@ -52,6 +53,10 @@ impl ItemScan {
             bytes.extend_from_slice(item.value);
             true
         })?;
+        // The `end` of a range is not part of it.
+        if direction == Direction::Backward && next.is_some() {
+            next = found.last().map(|&(at, len, ..)| Bytes::copy_from_slice(&bytes[at..at + len]));
+        }
         // Only what a page holds is counted against the node's memory.
         let is_mostly_unused = bytes.len() < bytes.capacity() / 2;
         let bytes = if is_mostly_unused { Bytes::copy_from_slice(&bytes) } else { bytes.into() };

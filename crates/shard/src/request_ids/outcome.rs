@@ -12,6 +12,7 @@
 //!           3                                      the counter would overflow
 //!           4                                      it would read too much
 //!           5                                      no such record
+//!           6                                      a time is out of order (format 5)
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -114,6 +115,7 @@ impl<'a> Encoded<'a> {
             Err(Error::CounterOverflow) => scratch.push(3),
             Err(error) if *error == reads_too_much() => scratch.push(4),
             Err(Error::NoSuchRecord) => scratch.push(5),
+            Err(Error::TimeOutOfOrder) => scratch.push(6),
             Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
         }
         Encoded::Details(scratch)
@@ -136,6 +138,7 @@ impl<'a> Encoded<'a> {
             3 => Err(Error::CounterOverflow),
             4 => Err(reads_too_much()),
             5 => Err(Error::NoSuchRecord),
+            6 => Err(Error::TimeOutOfOrder),
             _ => return Err(Malformed("unknown kind of outcome")),
         })
     }

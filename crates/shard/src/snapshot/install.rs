@@ -2,8 +2,8 @@
 //! the crate trusts the buffers.
 
 use bytes::Bytes;
+use flotilla_types::Token;
 use flotilla_types::codec::{Decoder, Malformed};
-use flotilla_types::{RecordKind, Token};
 
 use super::FORMAT;
 use crate::header::Header;
@@ -12,7 +12,7 @@ use crate::max_ages::{Lapsed, MaxAges};
 use crate::pack::{self, Origin, Packed, Times};
 use crate::request_ids::Remembered;
 use crate::scoped_id::ScopedId;
-use crate::values::{self, LogState, StoredItem};
+use crate::values::{self, Erasure, LogState, StoredItem};
 use crate::{Shard, Slot};
 
 const IMPOSSIBLE: Malformed = Malformed("a chunk holds an entry that no command makes");
@@ -72,7 +72,7 @@ impl Shard {
                         out.extend_from_slice(&pack[1..]);
                     });
                 }
-                Entry::Stored(Kind::Item, key, item) => {
+                Entry::Stored(Kind::Item | Kind::Erasure, key, item) => {
                     memory.active.put_sized(&key, item.len(), |out| out.extend_from_slice(item));
                 }
                 Entry::Stored(_, key, mark) => memory.active.put_mark(&key, |out| out.extend(mark)),
@@ -164,7 +164,13 @@ impl<'a> Chunk<'a> {
                 *key = keys::record(&log, self.check_pack(newest, value)?);
                 return Ok((token, kind));
             }
-            Kind::KeysDropped | Kind::Erasure => return Err(IMPOSSIBLE),
+            Kind::Erasure => {
+                let (erasure, position) = (Erasure::decode(value)?, keys::position_of(key)?);
+                let is_issued = (1..=counter).contains(&position) && erasure.appended_at <= time;
+                let canonical = keys::erasure(&partition.log(name), position);
+                (canonical, is_issued && erasure.replacement.is_some())
+            }
+            Kind::KeysDropped => return Err(IMPOSSIBLE),
         };
         require(is_possible && canonical == *key).map(|()| (token, kind))
     }
@@ -177,7 +183,7 @@ impl<'a> Chunk<'a> {
         for record in pack::records(newest, pack) {
             let Packed { position, times, kind, .. } = record?;
             let is_in_order = times.shard <= later.shard && times.era <= later.era;
-            require(is_in_order && !matches!(kind, RecordKind::Erasure(at) if at >= position))?;
+            require(is_in_order && kind.target().is_none_or(|at| at < position))?;
             (oldest, later) = (position, times);
         }
         require(oldest > 0).map(|()| oldest)

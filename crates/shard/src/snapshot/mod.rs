@@ -9,7 +9,8 @@
 //!
 //! Only the first chunk has the maximum ages. The first byte of a chunk is 3 in format 4 too.
 //! The entries are the logical state: no slot, no garbage,
-//! no other shard's ids, and no mark that only hides garbage. The order of the ids, and how records
+//! no other shard's ids, and no mark that only hides garbage. So the only erasures are those that
+//! hold a replacement (format 5). The order of the ids, and how records
 //! are packed, depend on the replica that sends them.
 
 mod install;

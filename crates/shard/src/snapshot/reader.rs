@@ -16,10 +16,10 @@ use crate::max_ages::MaxAges;
 use crate::pack::{self, Origin};
 use crate::request_ids::{IdSets, Remembered, packs};
 use crate::scoped_id::ScopedId;
-use crate::values::{self, LogState, StoredItem};
+use crate::values::{self, Erasure, LogState, StoredItem};
 use crate::{Direction, EngineError, Shard, SlotRange, View};
 
-const SPACES: [Space; 3] = [Space::Ids, Space::Items, Space::Records];
+const SPACES: [Space; 4] = [Space::Ids, Space::Marks, Space::Items, Space::Records];
 /// Each can take over 4 KiB, and a chunk is limited. The rest follow as entries.
 const LAPSED_IN_FIRST_CHUNK: usize = 128;
 /// A chunk ends once this much garbage has been passed over, since whoever waits for it takes a long
@@ -180,6 +180,7 @@ impl SnapshotReader {
                 };
                 match space {
                     Space::Ids => self.read_ids(key, value, &mut entry, take)?,
+                    Space::Marks => self.read_replacement(key, value, &mut entry, take)?,
                     Space::Items => self.read_item_or_mark(key, value, &mut entry, take)?,
                     _ => self.read_pack(key, value, packing, &mut entry, take)?,
                 }
@@ -193,7 +194,9 @@ impl SnapshotReader {
                 Ok(going)
             })?;
             // The sieve reads only marks, which lie apart.
-            view.pass(if going { &range.end } else { &self.next_key });
+            if space != Space::Marks {
+                view.pass(if going { &range.end } else { &self.next_key });
+            }
             if !going {
                 return Ok(());
             }
@@ -222,6 +225,23 @@ impl SnapshotReader {
                 take(encode_id(id, outcome, entry));
             }
         })?)
+    }
+
+    /// Other marks are read beside their items, and other erasures with their packs.
+    fn read_replacement(
+        &mut self,
+        key: &[u8],
+        value: &[u8],
+        entry: &mut Vec<u8>,
+        take: &mut impl FnMut(&[u8]),
+    ) -> Result<(), EngineError> {
+        if Parts::of(key)?.kind == Kind::Erasure
+            && Erasure::decode(value)?.replacement.is_some()
+            && self.sieve.judge(key, value, &*self.view)? == Verdict::Keep
+        {
+            take(encode_stored(key, value, entry));
+        }
+        Ok(())
     }
 
     fn read_item_or_mark(

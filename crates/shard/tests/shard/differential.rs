@@ -157,6 +157,7 @@ impl Load {
             25..33 => Mutation::Delete { key },
             33..36 => Mutation::Increment { key: self.name(9).slice(1..), delta: 3 },
             36..39 => Mutation::Erase { log, position },
+            46..49 => Mutation::Replace { log, position, record: value },
             39 | 40 if is_drastic => Mutation::Trim { log, before: position },
             41 if is_drastic => Mutation::SetMaxAge { log, max_age: Some(age) },
             42 if is_drastic => Mutation::SetMaxAge { log, max_age: None },

@@ -62,10 +62,10 @@ fn exercise(mut replica: Replica<MemEngine>, write: &Write) {
             Query::Get { partition: ROOM, key: "key".into() },
             Query::Scan { partition: ROOM, start: Bytes::new(), end: None, limit: 0 },
             Query::ListLogs { partition: ROOM, after: None, limit: 0 },
+            Query::ListPartitions { prefixes: vec![Bytes::new()], cursor: Bytes::new(), limit: 0 },
         ];
         let queries = queries.into_iter().chain(ranges.map(|range| read_log(range, 9)));
         let reads = queries.map(|query| replica.shard.read(query, &replica.view));
-        let reads = reads.chain([replica.shard.list_partitions(None, 0, &replica.view)]);
         // A mangled header may leave the partition to another shard.
         reads.filter(Result::is_ok).for_each(|read| _ = finish(read).unwrap());
         _ = replica.send(write);

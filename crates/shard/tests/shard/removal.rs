@@ -30,7 +30,15 @@ fn an_erased_record_keeps_its_position_and_loses_its_bytes() {
 
     replica.write(Mutation::Erase { log: LOG, position });
     for _ in ["buffered", "stored"] {
-        let Answer::Log(page) = replica.read(read_log(LogRange::LATEST, 9)) else { panic!() };
+        let Answer::Log(page) = replica.read(Query::ReadLog {
+            partition: ROOM,
+            log: LOG,
+            range: LogRange::LATEST,
+            limit: 9,
+            edits: true,
+        }) else {
+            panic!()
+        };
         let found = Vec::from_iter(page.records.iter().map(|it| (it.kind, it.value.len())));
         use RecordKind::*;
         assert_eq!(found, [(Data, 1), (Erased, 0), (Data, 1), (Erasure(position), 0)]);

@@ -160,7 +160,15 @@ impl<E: Engine> Replica<E> {
     }
 
     pub fn positions(&self) -> Vec<u64> {
-        let Answer::Log(page) = self.read(read_log(LogRange::From(0), 0)) else { panic!() };
+        let Answer::Log(page) = self.read(Query::ReadLog {
+            partition: ROOM,
+            log: LOG,
+            range: LogRange::From(0),
+            limit: 0,
+            edits: true,
+        }) else {
+            panic!()
+        };
         page.records.iter().map(|record| record.position).collect()
     }
 
@@ -231,4 +239,23 @@ pub fn read_log(range: LogRange, limit: u32) -> Query {
 
 pub fn chunks(mut reader: SnapshotReader, max_bytes: usize) -> Vec<Bytes> {
     std::iter::from_fn(|| reader.next_chunk(max_bytes).unwrap()).collect()
+}
+
+/// Every page of one shard's listing, with the query that gave it.
+pub fn list_partitions(
+    shard: &Shard,
+    view: &Arc<dyn View>,
+    prefixes: &[Bytes],
+    limit: u32,
+) -> Vec<(Query, NamePage)> {
+    let mut next = Some(Bytes::copy_from_slice(&shard.tokens().first.0.to_be_bytes()));
+    let pages = std::iter::from_fn(|| {
+        let query =
+            Query::ListPartitions { prefixes: prefixes.into(), cursor: next.take()?, limit };
+        shard.tokens().contains(query.token()).then_some(())?;
+        let Ok(Answer::Names(page)) = finish(shard.read(query.clone(), view)) else { panic!() };
+        next = page.next.clone();
+        Some((query, page))
+    });
+    pages.collect()
 }

@@ -36,9 +36,8 @@ fn written_to(place: SlotRange) -> Replica<MemEngine> {
 }
 
 fn partitions(replica: &Replica<MemEngine>) -> Vec<Bytes> {
-    let listed = finish(replica.shard.list_partitions(None, 0, &replica.view));
-    let Ok(Answer::Names(page)) = listed else { panic!() };
-    page.names
+    let pages = list_partitions(&replica.shard, &replica.view, &[Bytes::new()], 0);
+    pages.into_iter().flat_map(|(_, page)| page.names).collect()
 }
 
 fn digest(shard: &mut Shard, engine: &MemEngine) -> u128 {

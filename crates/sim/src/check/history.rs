@@ -121,5 +121,5 @@ impl History {
 
 /// Whether the shard's state, and not the state of one attempt, caused this error.
 pub(crate) fn is_decision(error: &Error) -> bool {
-    matches!(error, Error::GuardFailed { .. } | Error::NotACounter | Error::CounterOverflow)
+    error.is_recorded()
 }

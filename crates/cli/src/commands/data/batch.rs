@@ -8,16 +8,20 @@ use serde_json::json;
 
 use super::max_age::parse_age;
 use super::raw;
-use super::writes::{Target, print, set_max_age};
+use super::writes::{Target, or_stdin, parse_ttl, print, set_max_age};
 use crate::ClientOptions;
 use crate::exit::Failure;
 
 #[derive(clap::Args)]
 #[command(after_help = "\
 Steps:
-  if-absent KEY    if-version KEY V
-  put KEY VALUE    delete KEY           increment KEY DELTA
-  append LOG RECORD    trim LOG POSITION    max-age LOG AGE
+  if-absent KEY    if-exists KEY    if-version KEY V    if-ends-at LOG POSITION
+  put KEY VALUE    put-ttl KEY VALUE TTL    delete KEY    increment KEY DELTA
+  append LOG RECORD    erase LOG POSITION    replace LOG POSITION RECORD
+  trim LOG POSITION    max-age LOG AGE
+  drop-log LOG    drop-prefix PREFIX    drop-partition
+
+One VALUE or RECORD may be `-`, which reads it from stdin.
 
 Example:
   flotilla batch room if-absent member/ann put member/ann 1 append messages 'Ann joined'")]
@@ -33,7 +37,13 @@ pub struct Batch {
 
 impl Batch {
     pub async fn run(self) -> anyhow::Result<()> {
-        let (guards, mutations) = parse(self.steps).map_err(Failure::Usage)?;
+        let (guards, mut mutations) = parse(self.steps).map_err(Failure::Usage)?;
+        let mut piped = mutations.iter_mut().filter_map(value_of).filter(|value| **value == "-");
+        match (piped.next(), piped.next()) {
+            (None, _) => {}
+            (Some(value), None) => *value = or_stdin(value.clone())?,
+            _ => Err(Failure::Usage("only one value can be `-`, which reads all of stdin".into()))?,
+        }
         let written = self.target.write(&self.options, guards, mutations).await?;
         let (mut effects, mut lines) = (Vec::new(), Vec::new());
         for effect in &written.effects {
@@ -42,6 +52,16 @@ impl Batch {
             lines.push(format!("version {}{}", effect.version, counter.unwrap_or_default()));
         }
         print(&self.options, &written, json!({ "effects": effects }), lines.join("\n"))
+    }
+}
+
+fn value_of(mutation: &mut Mutation) -> Option<&mut Bytes> {
+    use Mutation::*;
+    match mutation {
+        Put { value, .. } | PutWithTtl { value, .. } => Some(value),
+        Append { record, .. } | AppendAt { record, .. } | Replace { record, .. } => Some(record),
+        Delete { .. } | Increment { .. } | Trim { .. } | SetMaxAge { .. } | Erase { .. } => None,
+        DropLog { .. } | DropKeys { .. } | DropPartition => None,
     }
 }
 
@@ -57,6 +77,26 @@ fn parse(words: Vec<Bytes>) -> Result<(Vec<Guard>, Vec<Mutation>), String> {
                 guards
                     .push(Guard { key: next()?, condition: Condition::Version(number(next()?)?) });
             }
+            "if-exists" => guards.push(Guard { key: next()?, condition: Condition::Exists }),
+            "if-ends-at" => guards
+                .push(Guard { key: next()?, condition: Condition::LogEndsAt(number(next()?)?) }),
+            "put-ttl" => {
+                let (key, value, ttl) = (next()?, next()?, next()?);
+                mutations.push(Mutation::PutWithTtl {
+                    key,
+                    value,
+                    ttl: parse_ttl(&String::from_utf8_lossy(&ttl))?,
+                });
+            }
+            "erase" => mutations.push(Mutation::Erase { log: next()?, position: number(next()?)? }),
+            "replace" => mutations.push(Mutation::Replace {
+                log: next()?,
+                position: number(next()?)?,
+                record: next()?,
+            }),
+            "drop-log" => mutations.push(Mutation::DropLog { log: next()? }),
+            "drop-prefix" => mutations.push(Mutation::DropKeys { prefix: next()? }),
+            "drop-partition" => mutations.push(Mutation::DropPartition),
             "put" => mutations.push(Mutation::Put { key: next()?, value: next()? }),
             "delete" => mutations.push(Mutation::Delete { key: next()? }),
             "increment" => {

@@ -1,8 +1,13 @@
 //! The commands that read and write data.
 
 mod batch;
+mod follow;
+mod list;
 mod max_age;
 mod reads;
+mod removal;
+mod show;
+mod times;
 mod writes;
 
 use std::ffi::OsString;
@@ -28,9 +33,17 @@ pub enum Command {
     /// Print a log's records
     Read(reads::Read),
     /// Print a log's records as they are appended
-    Follow(reads::Follow),
+    Follow(follow::Follow),
     /// Drop a log's records before a position
     Trim(writes::Trim),
+    /// Remove one record's bytes
+    Erase(removal::Erase),
+    /// Give one record other bytes, at the same position
+    Replace(removal::Replace),
+    /// Remove a whole partition, one of its logs, or its keys with a prefix
+    Drop(removal::Drop),
+    /// List partitions, or one partition's logs
+    List(list::List),
     /// Have records trimmed once they reach an age, in one log or in many
     MaxAge(max_age::MaxAge),
     /// Apply guards and writes in one partition, all or nothing
@@ -48,6 +61,10 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Read(read) => read.run().await,
         Command::Follow(follow) => follow.run().await,
         Command::Trim(trim) => trim.run().await,
+        Command::Erase(erase) => erase.run().await,
+        Command::Replace(replace) => replace.run().await,
+        Command::Drop(drop) => drop.run().await,
+        Command::List(list) => list.run().await,
         Command::MaxAge(max_age) => max_age.run().await,
         Command::Batch(batch) => batch.run().await,
     }

@@ -5,11 +5,16 @@ use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use flotilla_types::{Condition, Error, Guard, Mutation, RequestId, Write, Written, limits};
+use flotilla_client::Client;
+use flotilla_types::{
+    Condition, Error, Guard, LogRange, Mutation, RequestId, Write, Written, limits,
+};
 use serde_json::{Value, json};
 
 use super::raw;
 use crate::ClientOptions;
+use crate::options::parse_duration;
+use crate::terminal::escaped;
 
 /// What every write takes.
 #[derive(clap::Args)]
@@ -26,6 +31,9 @@ struct OnlyIf {
     /// Only if the key does not exist
     #[arg(long, conflicts_with = "if_version")]
     if_absent: bool,
+    /// Only if the key exists
+    #[arg(long, conflicts_with_all = ["if_absent", "if_version"])]
+    if_exists: bool,
     /// Only if the key is at this version
     #[arg(long, value_name = "V")]
     if_version: Option<u64>,
@@ -40,6 +48,9 @@ pub struct Put {
     /// `-` reads it from stdin
     #[arg(value_parser = raw(), allow_negative_numbers = true)]
     value: Bytes,
+    /// Have the key vanish after this long, such as 30s
+    #[arg(long, value_name = "DURATION", value_parser = parse_ttl)]
+    ttl: Option<Duration>,
     #[command(flatten)]
     only_if: OnlyIf,
     #[command(flatten)]
@@ -79,6 +90,9 @@ pub struct Append {
     /// `-` reads it from stdin
     #[arg(value_parser = raw(), allow_negative_numbers = true)]
     record: Bytes,
+    /// Only if the log ends at this position: the `end` of `read --json`, or 0 for no record
+    #[arg(long, value_name = "P")]
+    if_ends_at: Option<u64>,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -102,31 +116,45 @@ pub struct Trim {
 
 impl Target {
     pub async fn write(
-        self,
+        &self,
         options: &ClientOptions,
         guards: Vec<Guard>,
         mutations: impl IntoIterator<Item = Mutation>,
     ) -> anyhow::Result<Written> {
+        let write = self.checked(guards, mutations)?;
+        send(&options.connect().await?, write).await
+    }
+
+    pub fn checked(
+        &self,
+        guards: Vec<Guard>,
+        mutations: impl IntoIterator<Item = Mutation>,
+    ) -> Result<Write, Error> {
         let id = self.request_id.unwrap_or_else(RequestId::generate);
         let mutations = mutations.into_iter().collect();
-        let write = Write { id, partition: self.partition, guards, mutations };
-        write.validate()?;
-        let guards = write.guards.clone();
-        match options.connect().await?.write(write).await {
-            Err(error @ Error::GuardFailed { guard, version }) => {
-                // A reused request id is answered for its first write, whose guards may differ.
-                let Some(guard) = guards.get(guard as usize) else { return Err(error.into()) };
-                let key = String::from_utf8_lossy(&guard.key);
-                Err(error).context(match version {
-                    Some(version) => format!("{key} exists, at version {version}"),
-                    None => format!("{key} does not exist"),
-                })
-            }
-            Err(error) if error.is_outcome_unknown() => {
-                Err(error).context(format!("the write with --request-id {id}"))
-            }
-            result => Ok(result?),
+        let write = Write { id, partition: self.partition.clone(), guards, mutations };
+        write.validate().map(|()| write)
+    }
+}
+
+/// Explains a failed guard, and names the id of a write whose outcome is unknown.
+pub async fn send(client: &Client, write: Write) -> anyhow::Result<Written> {
+    let (id, guards) = (write.id, write.guards.clone());
+    match client.write(write).await {
+        Err(error @ Error::GuardFailed { guard, version }) => {
+            // A reused request id is answered for its first write, whose guards may differ.
+            let Some(guard) = guards.get(guard as usize) else { return Err(error.into()) };
+            let name = escaped(&guard.key);
+            Err(error).context(match (guard.condition, version) {
+                (Condition::LogEndsAt(_), end) => format!("{name} ends at {}", end.unwrap_or(0)),
+                (_, Some(version)) => format!("{name} exists, at version {version}"),
+                (_, None) => format!("{name} does not exist"),
+            })
         }
+        Err(error) if error.is_outcome_unknown() => {
+            Err(error).context(format!("the write with --request-id {id}"))
+        }
+        result => Ok(result?),
     }
 }
 
@@ -135,6 +163,7 @@ impl OnlyIf {
         let condition = match self.if_version {
             Some(version) => Condition::Version(version),
             None if self.if_absent => Condition::Absent,
+            None if self.if_exists => Condition::Exists,
             None => return Vec::new(),
         };
         vec![Guard { key: key.clone(), condition }]
@@ -144,7 +173,11 @@ impl OnlyIf {
 impl Put {
     pub async fn run(self) -> anyhow::Result<()> {
         let guards = self.only_if.guards(&self.key);
-        let put = Mutation::Put { key: self.key, value: or_stdin(self.value)? };
+        let (key, value) = (self.key, or_stdin(self.value)?);
+        let put = match self.ttl {
+            None => Mutation::Put { key, value },
+            Some(ttl) => Mutation::PutWithTtl { key, value, ttl },
+        };
         let written = self.target.write(&self.options, guards, [put]).await?;
         let version = written.effects[0].version;
         print(&self.options, &written, json!({ "version": version }), format!("version {version}"))
@@ -152,11 +185,49 @@ impl Put {
 }
 
 impl Delete {
+    /// Only a guard can tell whether there was a key. Deleting none still succeeds, unless the caller
+    /// gave a guard of its own.
     pub async fn run(self) -> anyhow::Result<()> {
-        let guards = self.only_if.guards(&self.key);
-        let delete = Mutation::Delete { key: self.key };
-        let written = self.target.write(&self.options, guards, [delete]).await?;
-        print(&self.options, &written, json!({}), "deleted".into())
+        let guard = |condition| vec![Guard { key: self.key.clone(), condition }];
+        let (own, delete) =
+            (self.only_if.guards(&self.key), Mutation::Delete { key: self.key.clone() });
+        let is_guarded = !own.is_empty();
+        let guards = if is_guarded { own } else { guard(Condition::Exists) };
+        let write = self.target.checked(guards, [delete])?;
+        let client = self.options.connect().await?;
+        let written = match send(&client, write.clone()).await {
+            Ok(written) if !self.only_if.if_absent => {
+                return print(
+                    &self.options,
+                    &written,
+                    json!({ "deleted": true }),
+                    "deleted".into(),
+                );
+            }
+            Ok(written) => Some(written),
+            Err(error)
+                if is_guarded
+                    || !matches!(error.downcast_ref(), Some(Error::GuardFailed { .. })) =>
+            {
+                return Err(error);
+            }
+            // A failure names no shard, term or leader, so JSON gets them from a write that changes nothing.
+            Err(_) if self.options.json => {
+                let (id, guards) = (RequestId::generate(), guard(Condition::Absent));
+                client.write(Write { id, guards, ..write }).await.ok()
+            }
+            Err(_) => None,
+        };
+        let key = escaped(&self.key);
+        if has_records(&client, &self.target.partition, &self.key).await == Ok(true) {
+            eprintln!("note: the log {key} is no key, and stays; `flotilla drop --log` removes it");
+        }
+        let (fields, text) =
+            (json!({ "deleted": false }), format!("nothing to delete: no key {key}"));
+        match written {
+            Some(written) => print(&self.options, &written, fields, text),
+            None => self.options.print(&fields, text),
+        }
     }
 }
 
@@ -173,8 +244,10 @@ impl Increment {
 
 impl Append {
     pub async fn run(self) -> anyhow::Result<()> {
+        let guard = |end| Guard { key: self.log.clone(), condition: Condition::LogEndsAt(end) };
+        let guards = Vec::from_iter(self.if_ends_at.map(guard));
         let append = Mutation::Append { log: self.log, record: or_stdin(self.record)? };
-        let written = self.target.write(&self.options, Vec::new(), [append]).await?;
+        let written = self.target.write(&self.options, guards, [append]).await?;
         let position = written.effects[0].version;
         let fields = json!({ "position": position });
         print(&self.options, &written, fields, format!("position {position}"))
@@ -184,8 +257,11 @@ impl Append {
 impl Trim {
     pub async fn run(self) -> anyhow::Result<()> {
         let before = self.position.or(self.before).expect("clap requires one of them");
-        let trim = Mutation::Trim { log: self.log, before };
-        let written = self.target.write(&self.options, Vec::new(), [trim]).await?;
+        let trim = Mutation::Trim { log: self.log.clone(), before };
+        let trim = self.target.checked(Vec::new(), [trim])?;
+        let client = self.options.connect().await?;
+        let written = send(&client, trim).await?;
+        note_if_a_key(&client, &self.target.partition, &self.log).await;
         let mark = written.effects[0].version;
         let fields = json!({ "trimmed_before": mark });
         print(&self.options, &written, fields, format!("trimmed before {mark}"))
@@ -209,7 +285,28 @@ pub fn print(
     options.print(&fields, text)
 }
 
-fn or_stdin(argument: Bytes) -> io::Result<Bytes> {
+pub fn parse_ttl(text: &str) -> Result<Duration, String> {
+    let ttl = parse_duration(text).map_err(|error| error.to_string())?;
+    if ttl.is_zero() { Err("a TTL must be above 0".into()) } else { Ok(ttl) }
+}
+
+/// Keys and logs have separate names, which a command on a log may have overlooked.
+pub async fn note_if_a_key(client: &Client, partition: &Bytes, name: &Bytes) {
+    if let Ok(Some(_)) = client.get(partition.clone(), name.clone()).await {
+        eprintln!(
+            "note: the key {} is no log, and stays; `flotilla delete` removes it",
+            escaped(name)
+        );
+    }
+}
+
+pub async fn has_records(client: &Client, partition: &Bytes, log: &Bytes) -> Result<bool, Error> {
+    let page = client.read_log(partition.clone(), log.clone(), LogRange::LATEST, 1, true).await?;
+    Ok(!page.records.is_empty())
+}
+
+/// A value of `-` stands for standard input, in every command.
+pub fn or_stdin(argument: Bytes) -> io::Result<Bytes> {
     if argument != "-" {
         return Ok(argument);
     }

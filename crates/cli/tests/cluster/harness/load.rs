@@ -125,8 +125,11 @@ async fn write(
         let position = insist(&client, append(&room, value.clone())).await.effects[0].version;
         let record = Record::undated(position, value);
         let latest = client.read(room.clone(), LOG, LogRange::LATEST, 1).await.unwrap().records;
-        assert!(latest == [record.clone()], "{room}: a stale read after position {position}");
-        records.push(record);
+        assert!(
+            undated(latest.clone()) == [record],
+            "{room}: a stale read after position {position}"
+        );
+        records.extend(latest);
         count.fetch_add(1, Relaxed);
     }
     records
@@ -147,4 +150,9 @@ impl Acknowledged {
             );
         }
     }
+}
+
+/// A write's reply does not give its record's time.
+pub fn undated(records: impl IntoIterator<Item = Record>) -> Vec<Record> {
+    records.into_iter().map(|it| Record { time: flotilla_types::WallTime::UNKNOWN, ..it }).collect()
 }

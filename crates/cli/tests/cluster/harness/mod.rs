@@ -14,7 +14,7 @@ use tokio::process::Command;
 
 pub use browser::Browser;
 pub use cluster::Cluster;
-pub use load::{Acknowledged, Load, append, read_all, record_value};
+pub use load::{Acknowledged, Load, append, read_all, record_value, undated};
 
 /// How long anything may take before a test gives up.
 pub const PATIENCE: Duration = Duration::from_secs(90);

@@ -4,6 +4,7 @@ mod backup;
 pub mod encoded_replies;
 mod framing;
 mod paced_refusals;
+mod read_many;
 mod stream;
 mod unary;
 
@@ -156,6 +157,40 @@ impl Store for StoreService {
     async fn read(&self, request: Request<v1::ReadRequest>) -> Outcome<v1::ReadReply> {
         let Answer::Log(page) = self.query(request).await? else { unreachable!("not a log") };
         Ok(Response::new(page.into()))
+    }
+
+    async fn reverse_scan(&self, request: Request<v1::ScanRequest>) -> Outcome<v1::ScanReply> {
+        let request = request.map(proto::Reversed);
+        let Answer::Scan(page) = self.query(request).await? else { unreachable!("not a scan") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn read_log(&self, request: Request<v1::ReadLogRequest>) -> Outcome<v1::ReadReply> {
+        let Answer::Log(page) = self.query(request).await? else { unreachable!("not a log") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn list_logs(&self, request: Request<v1::ListLogsRequest>) -> Outcome<v1::ListReply> {
+        let Answer::Names(page) = self.query(request).await? else { unreachable!("not a list") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn list_partitions(
+        &self,
+        request: Request<v1::ListPartitionsRequest>,
+    ) -> Outcome<v1::ListReply> {
+        let Answer::Names(page) = self.query(request).await? else { unreachable!("not a list") };
+        Ok(Response::new(page.into()))
+    }
+
+    async fn read_many(&self, request: Request<v1::ReadManyRequest>) -> Outcome<v1::ReadManyReply> {
+        let (context, membership) = self.0.context(&request).map_err(status_from_error)?;
+        let replies = self.0.read_many(&context, &membership, request.into_inner().calls).await;
+        Ok(Response::new(v1::ReadManyReply { replies: replies.map_err(status_from_error)? }))
+    }
+
+    async fn batch_if(&self, request: Request<v1::BatchIfRequest>) -> Outcome<v1::WriteReply> {
+        self.write(request).await
     }
 
     async fn put(&self, request: Request<v1::PutRequest>) -> Outcome<v1::WriteReply> {

@@ -3,15 +3,13 @@
 use flotilla_control::Membership;
 use flotilla_multiraft::Reply;
 use flotilla_multiraft::admission::{Account, OVERHEAD_BYTES, Permit};
-use flotilla_proto::v1::call;
-use flotilla_proto::{Request, Response};
-use flotilla_types::{Answer, Error, NodeId};
-use prost::Message;
+use flotilla_proto::{Request, Response, call_unary};
+use flotilla_types::{Error, NodeId};
 use tonic::Status;
 
 use crate::api::forward::Hop;
 use crate::api::{Context, Front};
-use crate::driver::{Call, Mailbox, authorise};
+use crate::driver::{Call, Mailbox, confine};
 use crate::server::limits::refusals::refuse;
 
 impl Front {
@@ -22,11 +20,11 @@ impl Front {
         request: Request,
     ) -> Result<Response, Error> {
         // Before any forwarding, since the leader then sees only this node's certificate.
-        authorise(context.pass.as_deref(), &request)?;
+        let request = confine(context.pass.as_deref(), request)?;
         let tokens = membership.map.tokens();
         let here = || self.call_host(context, Call::new(0, request.clone(), tokens));
         let there = |hop| self.call_peer(hop, &context.account, request.clone());
-        let shard = tokens.shard_of(request.partition());
+        let shard = tokens.shard_at(request.token());
         match self.at_leader(&self.forwarder, context, membership, shard, here, there).await {
             Err(Error::Interrupted) if matches!(request, Request::Read(_)) => {
                 Err(Error::DeadlinePassed)
@@ -52,34 +50,18 @@ impl Front {
         account: &Account,
         request: Request,
     ) -> Result<Response, Status> {
-        let query = match request {
-            Request::Read(query) => query,
-            Request::Write(write) => {
-                let batch = flotilla_proto::v1::BatchRequest::from(write);
-                let _held = hold(account, hop.node, batch.encoded_len())?;
-                let reply = hop.client.batch(hop.headers.on(batch)).await?;
-                return Ok(Response::Written(reply.into_inner().into()));
-            }
+        let bytes = match &request {
+            Request::Write(write) => write.byte_count() + size_of_val(&write.mutations[..]),
+            Request::Read(_) => 0,
         };
-        let _held = hold(account, hop.node, 0)?;
-        let Hop { mut client, headers, .. } = hop;
-        Ok(Response::Answer(match query.into() {
-            call::Request::Get(get) => {
-                Answer::Item(client.get(headers.on(get)).await?.into_inner().into())
-            }
-            call::Request::Scan(scan) => {
-                Answer::Scan(client.scan(headers.on(scan)).await?.into_inner().into())
-            }
-            call::Request::Read(read) => {
-                Answer::Log(client.read(headers.on(read)).await?.into_inner().into())
-            }
-            _ => unreachable!("a query is a get, a scan or a read"),
-        }))
+        let _held = hold(account, hop.node, bytes)?;
+        let result = call_unary(&mut hop.client, hop.headers.on(request)).await?;
+        result.try_into().map_err(flotilla_proto::status_from_error)
     }
 }
 
 /// Admits a call that is on its way to another node, since it takes memory here too.
-fn hold(account: &Account, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Status> {
+pub(super) fn hold(account: &Account, leader: NodeId, bytes: usize) -> Result<[Permit; 2], Status> {
     let admitted = account.forward(leader, OVERHEAD_BYTES + bytes);
     admitted.map_err(|limit| flotilla_proto::status_from_error(refuse(limit)))
 }

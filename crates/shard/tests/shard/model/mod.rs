@@ -112,11 +112,17 @@ impl<'a> World<'a> {
                     let time =
                         if records.is_empty() { self.wall() } else { record.get(&records).time };
                     let range = LogRange::Since(WallTime(time.0.strict_add_signed(offset_ms)));
-                    self.read(Query::Read { partition, log, range, limit });
+                    self.read(Query::ReadLog {
+                        partition,
+                        log,
+                        range,
+                        limit,
+                        edits: offset_ms != 0,
+                    });
                 }
-                Step::ListPartitions { after, limit } => {
-                    let answer = self.reference.data.list_partitions(after.as_ref(), limit);
-                    self.subject.expect_partitions(after, limit, answer);
+                Step::ListPartitions { prefixes, limit } => {
+                    let names = self.reference.data.partitions(&prefixes);
+                    self.subject.expect_partitions(prefixes, limit, names);
                 }
                 Step::CheckpointDuringFetch => self.subject.checkpoint_during_fetch = true,
                 Step::Disturb(disturbance) => {
@@ -158,6 +164,11 @@ impl<'a> World<'a> {
         if informed {
             self.inform(&partition, &mut guards, &mut mutations);
         }
+        for mutation in &mut mutations {
+            if let Mutation::AppendAt { time, .. } = mutation {
+                *time = WallTime(self.wall().0 + 1 - time.0);
+            }
+        }
         let id =
             request_id(WallTime(self.wall().0.strict_add_signed(skew_ms)), self.sent.len() as u64);
         let write = Write { id, partition, guards, mutations: mutations.into() };
@@ -176,7 +187,9 @@ impl<'a> World<'a> {
             }
         }
         for mutation in mutations {
-            if let Mutation::Erase { log, position } = mutation {
+            if let Mutation::Erase { log, position } | Mutation::Replace { log, position, .. } =
+                mutation
+            {
                 let records = data.records(partition, log);
                 let record = records.get(*position as usize % records.len().max(1));
                 *position = record.map_or(*position, |record| record.position);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_types::{Condition, Guard, LogRange, MaxAgeRule, Mutation, Query};
+use flotilla_types::{Condition, Guard, LogRange, MaxAgeRule, Mutation, Query, WallTime};
 use proptest::collection::{btree_map, vec};
 use proptest::option;
 use proptest::prelude::*;
@@ -51,7 +51,7 @@ pub enum Step {
         limit: u32,
     },
     ListPartitions {
-        after: Option<Bytes>,
+        prefixes: Vec<Bytes>,
         limit: u32,
     },
     Disturb(Disturbance),
@@ -63,7 +63,7 @@ pub enum Step {
 pub struct Batch {
     pub partition: Bytes,
     pub guards: Vec<Guard>,
-    /// Whether guards are replaced by ones that hold, and erasures aimed at records.
+    /// Whether guards are replaced by ones that hold, and edits aimed at records.
     pub informed: bool,
     pub mutations: Vec<Mutation>,
 }
@@ -107,8 +107,8 @@ pub fn history() -> impl Strategy<Value = Vec<Step>> {
                 Step::ReadSince { partition, log, record, offset_ms, limit }
             }
         ),
-        3 => (option::of(partition()), limit())
-            .prop_map(|(after, limit)| Step::ListPartitions { after, limit }),
+        3 => (vec(partition(), 1..3), limit())
+            .prop_map(|(prefixes, limit)| Step::ListPartitions { prefixes, limit }),
         30 => query().prop_map(Step::Read),
         25 => disturbance().prop_map(Step::Disturb),
         3 => Just(Step::CheckpointDuringFetch),
@@ -124,6 +124,9 @@ pub fn cached_history() -> impl Strategy<Value = Vec<Step>> {
             (partition(), name()).prop_map(|(partition, key)| Query::Get { partition, key }),
             (partition(), log(), select(&[2, 10][..])).prop_map(move |(partition, log, limit)| {
                 Query::Read { partition, log, range, limit }
+            }),
+            (partition(), log(), select(&[2, 10][..])).prop_map(move |(partition, log, limit)| {
+                Query::ReadLog { partition, log, range, limit, edits: true }
             }),
         ]
     };
@@ -180,6 +183,11 @@ fn mutation() -> impl Strategy<Value = Mutation> {
         4 => (log(), position()).prop_map(|(log, before)| Mutation::Trim { log, before }),
         4 => (log(), option::of(age())).prop_map(|(log, max_age)| Mutation::SetMaxAge { log, max_age }),
         8 => (log(), position()).prop_map(|(log, position)| Mutation::Erase { log, position }),
+        8 => (log(), position(), value())
+            .prop_map(|(log, position, record)| Mutation::Replace { log, position, record }),
+        // Its time is how long before the present it is, plus a millisecond.
+        8 => (log(), value(), prop_oneof![0..3u64, 0..20_000u64])
+            .prop_map(|(log, record, ago)| Mutation::AppendAt { log, record, time: WallTime(ago) }),
         1 => log().prop_map(|log| Mutation::DropLog { log }),
         3 => name().prop_map(|prefix| Mutation::DropKeys { prefix }),
         1 => Just(Mutation::DropPartition),
@@ -196,6 +204,10 @@ fn query() -> impl Strategy<Value = Query> {
         1 => (partition(), name()).prop_map(|(partition, key)| Query::Get { partition, key }),
         1 => (partition(), name(), option::of(name()), limit())
             .prop_map(|(partition, start, end, limit)| Query::Scan { partition, start, end, limit }),
+        1 => (partition(), name(), option::of(name()), limit())
+            .prop_map(|(partition, start, end, limit)| Query::ReverseScan { partition, start, end, limit }),
+        3 => (partition(), log(), range.clone(), limit(), any::<bool>())
+            .prop_map(|(partition, log, range, limit, edits)| Query::ReadLog { partition, log, range, limit, edits }),
         3 => (partition(), log(), range, limit())
             .prop_map(|(partition, log, range, limit)| Query::Read { partition, log, range, limit }),
         1 => (partition(), option::of(log()), limit())

@@ -11,7 +11,7 @@ use flotilla_types::{Answer, Error, Query, ShardTime, TokenRange};
 use super::steps::Disturbance;
 use crate::batches::run_together;
 use crate::reference::Appends;
-use crate::replica::{Outcome, chunks, finish};
+use crate::replica::{Outcome, chunks, finish, list_partitions};
 
 pub struct Subject<'a> {
     engine: &'a dyn Engine,
@@ -64,8 +64,14 @@ impl<'a> Subject<'a> {
         self.lookups.push((self.shard.read(query, &self.view), answer));
     }
 
-    pub fn expect_partitions(&mut self, after: Option<Bytes>, limit: u32, answer: Answer) {
-        self.expect_of(&after, answer, |it, view| it.list_partitions(after.clone(), limit, view));
+    pub fn expect_partitions(&mut self, prefixes: Vec<Bytes>, limit: u32, names: Vec<Bytes>) {
+        let mut listed = Vec::new();
+        for (query, page) in list_partitions(&self.shard, &self.view, &prefixes, limit) {
+            assert!(limit == 0 || page.names.len() <= limit as usize);
+            listed.extend(page.names.iter().cloned());
+            self.expect_later(query, Answer::Names(page));
+        }
+        assert_eq!(listed, names, "{prefixes:?}");
     }
 
     fn expect_of(

@@ -64,19 +64,42 @@ impl Data {
                 let (page, _) = page(&mut items, *limit, |item| item.key.len() + item.value.len());
                 Answer::Scan(ScanPage { items: page, next: items.next().map(|item| item.key) })
             }
+            Query::ReverseScan { partition, start, end, limit } => {
+                let items = self.items.iter().rev().filter(|((p, key), _)| {
+                    p == partition && key >= start && end.as_ref().is_none_or(|end| key < end)
+                });
+                let mut items = items.map(|(_, (item, _))| item.clone());
+                let (page, _) = page(&mut items, *limit, |item| item.key.len() + item.value.len());
+                let next = items.next().and(page.last()).map(|item| item.key.clone());
+                Answer::Scan(ScanPage { items: page, next })
+            }
             Query::Read { partition, log, range, limit } => {
-                Answer::Log(self.log(partition, log).read(*range, *limit))
+                let page = self.log(partition, log).read(*range, *limit, false);
+                Answer::Log(LogPage {
+                    end: page.end.filter(|_| *range == LogRange::LATEST),
+                    ..page
+                })
+            }
+            Query::ReadLog { partition, log, range, limit, edits } => {
+                Answer::Log(self.log(partition, log).read(*range, *limit, *edits))
             }
             Query::ListLogs { partition, after, limit } => {
                 let names = self.logs_with_records().filter(|(p, _)| p == partition);
-                list(names.map(|(_, name)| name), after.as_ref(), *limit, |name| name.len() as u32)
+                let names = in_order(names.map(|(_, name)| name), |name| name.len() as u32);
+                let is_new = |name: &Bytes| {
+                    after.as_ref().is_none_or(|it| (name.len(), name) > (it.len(), it))
+                };
+                let (names, more) = page(&mut names.into_iter().filter(is_new), *limit, Bytes::len);
+                Answer::Names(NamePage { next: names.last().filter(|_| more).cloned(), names })
             }
+            Query::ListPartitions { .. } => unreachable!("its cursors are the shard's own"),
         }
     }
 
-    pub fn list_partitions(&self, after: Option<&Bytes>, limit: u32) -> Answer {
+    pub fn partitions(&self, prefixes: &[Bytes]) -> Vec<Bytes> {
         let names = self.items.keys().chain(self.logs_with_records()).map(|(name, _)| name);
-        list(names, after, limit, |name| Token::of(name).0)
+        let names = names.filter(|name| prefixes.iter().any(|prefix| name.starts_with(prefix)));
+        in_order(names, |name| Token::of(name).0)
     }
 
     pub fn run(&mut self, write: &Write) -> Outcome {
@@ -129,14 +152,27 @@ impl Data {
                 self.expire();
             }
             Mutation::Erase { log, position } => {
-                // Only the records from before the batch can be erased.
-                let is_new = self.appended.iter().any(|(.., it)| it.position == position);
-                let mut records = self.log_mut(room, log.clone()).records.iter_mut();
-                let found =
-                    records.find(|(_, it)| (it.position, it.kind) == (position, RecordKind::Data));
-                let (_, record) = found.filter(|_| !is_new).ok_or(Error::NoSuchRecord)?;
+                let record = self.editable(room, &log, position)?;
                 (record.kind, record.value) = (RecordKind::Erased, Bytes::new());
                 self.append(room, log, RecordKind::Erasure(position), Bytes::new());
+            }
+            Mutation::Replace { log, position, record } => {
+                self.editable(room, &log, position)?.value = record;
+                self.append(room, log, RecordKind::Replacement(position), Bytes::new());
+            }
+            Mutation::AppendAt { log, record, time } => {
+                let last = self.log(room, &log).records.pop();
+                self.append(room, log.clone(), RecordKind::Data, record);
+                let last = last.filter(|(_, last)| last.time <= self.last_record_time);
+                if time > self.last_record_time
+                    || last.as_ref().is_some_and(|(_, it)| time < it.time)
+                {
+                    return Err(Error::TimeOutOfOrder);
+                }
+                self.appended.last_mut().unwrap().2.time = time;
+                let (stamped, record) = self.log_mut(room, log).records.last_mut().unwrap();
+                stamped.steps_back = last.map_or(stamped.steps_back, |(at, _)| at.steps_back);
+                record.time = time;
             }
             Mutation::DropLog { log } => self.log_mut(room, log).drop_at(version),
             Mutation::DropKeys { prefix } => {
@@ -150,6 +186,14 @@ impl Data {
             }
         }
         Ok(Effect { version, counter })
+    }
+
+    /// Only the records from before the batch can be edited.
+    fn editable(&mut self, room: &Bytes, log: &Bytes, position: u64) -> Result<&mut Record, Error> {
+        let is_new = self.appended.iter().any(|(.., it)| it.position == position);
+        let mut records = self.log_mut(room, log.clone()).records.iter_mut().map(|(_, it)| it);
+        let found = records.find(|it| (it.position, it.kind) == (position, RecordKind::Data));
+        found.filter(|_| !is_new).ok_or(Error::NoSuchRecord)
     }
 
     fn put(&mut self, room: &Bytes, key: Bytes, value: Bytes, last: ShardTime) {
@@ -211,15 +255,10 @@ fn max_age(rules: &[MaxAgeRule], (room, name): &(Bytes, Bytes), log: &Log) -> Op
 }
 
 /// No order is promised, but pages can only be compared in the shard's.
-fn list<'a>(
+fn in_order<'a>(
     names: impl Iterator<Item = &'a Bytes>,
-    after: Option<&Bytes>,
-    limit: u32,
     rank: impl Fn(&Bytes) -> u32,
-) -> Answer {
-    let place = |name: &Bytes| (rank(name), name.clone());
-    let names: BTreeSet<_> =
-        names.map(place).filter(|it| Some(it) > after.map(place).as_ref()).collect();
-    let (names, more) = page(&mut names.into_iter().map(|(_, name)| name), limit, Bytes::len);
-    Answer::Names(NamePage { names, more })
+) -> Vec<Bytes> {
+    let names: BTreeSet<_> = names.map(|name| (rank(name), name.clone())).collect();
+    names.into_iter().map(|(_, name)| name).collect()
 }

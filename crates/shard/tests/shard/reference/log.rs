@@ -41,21 +41,24 @@ impl Log {
     fn position_at(&self, time: WallTime) -> u64 {
         let all = Vec::from_iter(self.last_expired.iter().chain(&self.records));
         let Some((now, newest)) = all.last() else { return 0 };
-        let earlier = all.iter().take_while(|(at, record)| {
+        let is_earlier = |(at, record): &&(Stamped, Record)| {
             let was_ahead =
                 at.steps_back < now.steps_back && newest.time - (now.time - at.time) < time;
             record.time < time || was_ahead
-        });
-        earlier.last().map_or(0, |(_, record)| record.position + 1)
+        };
+        let earlier = self.records.iter().take_while(is_earlier).last();
+        let earlier = earlier.or(self.last_expired.iter().find(is_earlier));
+        earlier.map_or(0, |(_, record)| record.position + 1)
     }
 
-    pub fn read(&self, range: LogRange, limit: u32) -> LogPage {
+    pub fn read(&self, range: LogRange, limit: u32, edits: bool) -> LogPage {
         let all = self.records.iter().map(|(_, record)| record.clone());
+        let all = all.filter(|record| edits || record.kind == RecordKind::Data);
         let mark = self.last_expired.as_ref().map_or(self.mark, |(_, record)| record.position + 1);
         let size = |record: &Record| record.value.len();
         let (records, more, reached_below) = match range {
             LogRange::Since(time) => {
-                return self.read(LogRange::From(self.position_at(time)), limit);
+                return self.read(LogRange::From(self.position_at(time)), limit, edits);
             }
             LogRange::From(from) => {
                 let (records, more) = page(&mut all.filter(|r| r.position >= from), limit, size);
@@ -68,7 +71,8 @@ impl Log {
                 (records, more, !more)
             }
         };
-        LogPage { records, trimmed_before: (reached_below && mark > 1).then_some(mark), more }
+        let end = Some(self.records.last().map_or(0, |(_, record)| record.position));
+        LogPage { records, trimmed_before: (reached_below && mark > 1).then_some(mark), more, end }
     }
 }
 
