@@ -8,7 +8,7 @@ DURATION := 1h
 STAGE_LIMIT := 30m
 stage = scripts/within.sh $(STAGE_LIMIT)
 
-.PHONY: drills build test sim planted test-clients stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
+.PHONY: drills build test lint sim planted test-clients stubs fixtures test-faults known-stalls long-checks faults client-faults drivers faults-tool bench fuzz demo audit tools
 
 # Leaves the binary at target/release/flotilla.
 build: tools
@@ -19,6 +19,7 @@ test: tools
 	$(stage) cargo fmt --all --check
 	$(stage) faults/planted/check.sh
 	$(stage) scripts/known-issues.sh
+	$(stage) $(MAKE) lint
 	$(stage) cargo clippy $(CARGO_FLAGS) --workspace --all-targets -- --deny warnings
 	$(stage) cargo check $(CARGO_FLAGS) --manifest-path fuzz/Cargo.toml --target-dir target --all-targets
 	$(stage) cargo test $(CARGO_FLAGS) --workspace --no-run
@@ -28,6 +29,12 @@ test: tools
 	$(stage) $(MAKE) build drivers faults-tool
 	$(MAKE) test-clients
 	$(MAKE) test-faults
+
+# Lints all Python, type-checks what is not a test, and follows the documents' links.
+lint: target/venv/installed
+	target/venv/bin/ruff check --no-cache --quiet .
+	target/venv/bin/mypy
+	target/venv/bin/python -B scripts/check_links.py
 
 # Runs the simulator over many seeds, on every core: see docs/simulator.md.
 sim: tools

@@ -18,7 +18,7 @@ A checkpoint notes the log's position and then saves each changed replica, a few
 and whole unapplied tail. Once the log is synced that far, one file enters the engine. Replay starts from the noted position,
 and no group needs anything older. Older log is kept only as a favour to followers, and only while the cap allows. The price
 is that replay meets records that a replica's saved state already includes, and must skip them. See
-[`checkpoint.rs`](../crates/multiraft/src/checkpoint.rs).
+[`checkpoint.rs`](../crates/multiraft/src/supervisor/checkpoint.rs).
 
 ## How large
 

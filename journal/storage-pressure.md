@@ -53,7 +53,7 @@ followed the checkpoints' own rate (`4069cac^`) could not tell that the disk had
 
 ## The throttle
 
-[`pressure.rs`](../crates/multiraft/src/pressure.rs) and [`throttle.rs`](../crates/multiraft/src/throttle.rs). Only the last was built.
+[`pressure.rs`](../crates/multiraft/src/supervisor/pressure.rs) and [`throttle.rs`](../crates/multiraft/src/worker/throttle.rs). Only the last was built.
 
 | Option | |
 |---|---|
