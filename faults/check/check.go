@@ -22,6 +22,7 @@ const (
 	Linearizable     Promise = "linearizable"
 	Durable          Promise = "durable"
 	AtMostOnce       Promise = "at-most-once"
+	FirstWriteStands Promise = "first-write-stands"
 	NotAppliedIsTrue Promise = "not-applied"
 	NothingInvented  Promise = "nothing-invented"
 	AtomicBatch      Promise = "atomic-batch"
@@ -83,14 +84,15 @@ func (f *findings) latest() *Violation { return &(*f)[len(*f)-1] }
 // All runs every check.
 func All(record *history.Record, options Options) *Verdict {
 	var found findings
+	shared := findNamesakes(record)
 	// The other checks may take the shape of replies for granted.
-	if checkReplies(record, &found); len(found) > 0 {
+	if checkReplies(record, shared, &found); len(found) > 0 {
 		return &Verdict{Violations: found}
 	}
-	verdict := checkRooms(splitIntoRooms(record), options.SearchTime)
+	verdict := checkRooms(splitIntoRooms(record), shared, options.SearchTime)
 	verdict.Stalls = findStalls(record)
 
-	checkRetries(record, &found)
+	checkRetries(record, shared, &found)
 	checkLeaders(record, &found)
 	checkPositions(record, &found)
 	checkResumption(record, verdict.Stalls, options.MaxStall, &found)
@@ -102,7 +104,7 @@ func All(record *history.Record, options Options) *Verdict {
 	return verdict
 }
 
-func checkRooms(rooms map[string]*room, searchTime time.Duration) *Verdict {
+func checkRooms(rooms map[string]*room, shared namesakes, searchTime time.Duration) *Verdict {
 	var (
 		verdict Verdict
 		mu      sync.Mutex
@@ -114,6 +116,7 @@ func checkRooms(rooms map[string]*room, searchTime time.Duration) *Verdict {
 			for r := range queue {
 				var found findings
 				r.checkSightings(&found)
+				r.checkReusedIDs(shared, &found)
 				r.checkDurability(&found)
 				r.checkBatches(&found)
 				r.checkFollows(&found)

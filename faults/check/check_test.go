@@ -54,6 +54,17 @@ var doctorings = []struct {
 		reply(s.lostAppend).Reason, s.Conditions[1].ClocksBehind = history.FutureID, true
 	}},
 
+	{FirstWriteStands, "a reused id that gets the first write's outcome", func(s *story) { s.attempt(s.reuse, done(2)); s.reuse.Attempts = s.reuse.Attempts[1:] }},
+	{FirstWriteStands, "a reused id whose write shows", func(s *story) {
+		s.reuse.Mutations[0], reply(s.reuse).Outcome, reply(s.reuse).Reason = put("k", "again"), history.Unknown, ""
+		reply(s.get).Items[0] = item("k", "again", 3)
+	}},
+	{FirstWriteStands, "a true retry that is refused", func(s *story) {
+		s.attempt(s.reuse, history.Attempt{Outcome: history.Unknown})
+		s.attempt(s.overwrite, history.Attempt{Outcome: history.NotApplied, Reason: history.Invalid})
+	}},
+	{WellFormed, "a fresh id that is called reused", func(s *story) { s.reuse.ID = "fresh" }},
+
 	{NotAppliedIsTrue, "a refused put that shows", func(s *story) { reply(s.get).Items[0] = item("k", "refused", 3) }},
 	{NotAppliedIsTrue, "a failed guard's put that shows", func(s *story) { reply(s.get).Items[0] = item("k", "guarded", 3) }},
 	{NothingInvented, "a damaged value", func(s *story) { reply(s.get).Items[0].Value = "twp" }},

@@ -46,7 +46,7 @@ func (r *room) steps() []porcupine.Operation {
 	var steps []porcupine.Operation
 	for _, op := range r.operations {
 		s := &step{Operation: op, answer: op.Answer(), versions: make([]uint64, len(op.Mutations))}
-		if s.answer == nil && (!op.IsWrite() || op.Earliest() == history.Never) {
+		if s.answer == nil && (!op.IsWrite() || op.Earliest() == history.Never || wasCalledInvalid(op)) {
 			continue
 		}
 		end := history.Never // A write that comes last is as good as one that never ran.

@@ -14,10 +14,10 @@ func everyOperation(record *history.Record) []*history.Operation {
 }
 
 // checkReplies finds acknowledgements that lack a part, and valid requests that were called invalid.
-func checkReplies(record *history.Record, found *findings) {
+func checkReplies(record *history.Record, shared namesakes, found *findings) {
 	for _, op := range everyOperation(record) {
 		for _, a := range op.Attempts {
-			if a.Reason == history.Invalid {
+			if a.Reason == history.Invalid && !shared.explains(op, a) {
 				found.add(WellFormed, a.Received, op.Room, "%s called a valid request invalid: %+v", a.Node, op.Request)
 			}
 			if a.Outcome != history.Done || !op.IsWrite() {
@@ -35,12 +35,9 @@ func checkReplies(record *history.Record, found *findings) {
 }
 
 // checkRetries requires the first outcome for every retry, for as long as the id must be remembered.
-func checkRetries(record *history.Record, found *findings) {
+func checkRetries(record *history.Record, shared namesakes, found *findings) {
 	for _, op := range everyOperation(record) {
-		first, made := op.Answer(), history.Never
-		for _, a := range op.Attempts {
-			made = min(made, a.Sent)
-		}
+		first, made := op.Answer(), shared.firstSent(op)
 		for _, a := range op.Attempts {
 			if a.IsAnswer() && !sameOutcome(first, &a) {
 				found.add(AtMostOnce, a.Received, op.Room, "write %s got %+v and then %+v", op.ID, *first, a)

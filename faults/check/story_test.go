@@ -13,6 +13,7 @@ type story struct {
 	now history.Time
 
 	put, overwrite, get, refusedPut, guardedPut *history.Operation
+	reuse                                       *history.Operation
 	increment, getCounter                       *history.Operation
 	batch, scan                                 *history.Operation
 	firstAppend, retriedAppend, lostAppend      *history.Operation
@@ -44,6 +45,8 @@ func honestStory() *story {
 func (s *story) tellOfKeys() {
 	s.put = s.write(done(1), put("k", "one"))
 	s.overwrite = s.write(done(2), put("k", "two"))
+	s.reuse = s.write(history.Attempt{Outcome: history.NotApplied, Reason: history.Invalid}, history.Mutation{Kind: history.Delete, Name: "absent"})
+	s.reuse.ID = s.overwrite.ID
 	s.refusedPut = s.write(history.Attempt{Outcome: history.NotApplied}, put("k", "refused"))
 	s.guardedPut = s.write(history.Attempt{Outcome: history.Rejected, Reason: history.GuardFailed, FoundVersion: 2}, put("k", "guarded"))
 	s.guardedPut.Guards = []history.Guard{{Key: "k", Version: 1}}

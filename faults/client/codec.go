@@ -4,6 +4,7 @@ package client
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"time"
 
 	"github.com/google/uuid"
@@ -47,7 +48,11 @@ func encodeWrite(r *history.Request) *api.Call {
 		guard = &r.Guards[0].Version
 	}
 	call := &api.Call{}
-	switch r.Kind {
+	kind := r.Kind
+	if rand.IntN(10) == 0 { // A batch of one is the same write, so a retry may take either form.
+		kind = history.Batch
+	}
+	switch kind {
 	case history.Put:
 		call.Request = &api.Call_Put{Put: &api.PutRequest{Partition: room, RequestId: id, Key: name, Value: inflate(m.Value), IfVersion: guard}}
 	case history.Delete:

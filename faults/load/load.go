@@ -23,6 +23,7 @@ type Options struct {
 	Rate          int           // Operations a second, at most.
 	ProbeInterval time.Duration // For each shard.
 	Bulky         bool          // Larger values, so that the nodes have much to merge.
+	Basic         bool          // Only what a node of format version 4 offers.
 	// Probes keep a shard busy. With this, at least seven in eight get none, and so are mostly idle when a fault strikes.
 	LetShardsIdle bool
 }

@@ -23,11 +23,16 @@ func pick[T any](choices ...T) T { return choices[rand.IntN(len(choices))] }
 func anyLog() string { return pick(logs[0], logs[0], logs[1]) }
 
 func (r *room) nextRequest() history.Request {
-	request := history.Request{Room: r.name}
-	switch dice := rand.IntN(100); {
-	case dice < 30:
+	if rand.IntN(100) < 30 {
 		return r.nextRead()
-	case dice < 45:
+	}
+	return r.nextWrite(r.ids.next(r.name))
+}
+
+func (r *room) nextWrite(id string) history.Request {
+	request := history.Request{Room: r.name, ID: id}
+	switch dice := rand.IntN(70); {
+	case dice < 15:
 		request.Kind = history.Batch
 		request.Guards, request.Mutations = r.nextBatch()
 	default:
@@ -37,7 +42,6 @@ func (r *room) nextRequest() history.Request {
 			request.Guards = []history.Guard{r.nextGuard(m.Name)}
 		}
 	}
-	request.ID = r.ids.next(r.name)
 	return request
 }
 

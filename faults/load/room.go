@@ -13,10 +13,11 @@ import (
 )
 
 const (
-	clientsPerRoom    = 5
-	operationsPerRoom = 300
-	unknownsPerRoom   = 5
-	followerPatience  = 7 * time.Second
+	clientsPerRoom       = 5
+	operationsPerRoom    = 300
+	unknownsPerRoom      = 5
+	followerPatience     = 7 * time.Second
+	reuseSoon, reuseLate = 50 * time.Millisecond, 20 * time.Second
 )
 
 // A room is one partition while it is busy, and what its clients have seen of it.
@@ -82,6 +83,9 @@ func (l *Load) perform(r *room, op *history.Operation) {
 	if op.IsWrite() && rand.IntN(50) == 0 {
 		l.retries.Go(func() { l.retry(op) })
 	}
+	if op.IsWrite() && !l.options.Basic && rand.IntN(40) == 0 {
+		l.reuseID(r, op)
+	}
 	unknown := false
 	for range 1 + rand.IntN(3) {
 		attempt := l.Attempt(op, l.anyTarget(op.Shard), anyTimeout())
@@ -118,7 +122,8 @@ func (l *Load) retryLater(op *history.Operation) {
 func (l *Load) retry(op *history.Operation) {
 	for pause := 200 * time.Millisecond; ; pause = min(2*pause, 5*time.Second) {
 		attempt := l.Attempt(op, l.anyTarget(op.Shard), time.Second)
-		if attempt.IsAnswer() || attempt.Reason == history.ExpiredID || !sleep(l.retriesRun, rand.N(pause)) {
+		isFinal := attempt.IsAnswer() || attempt.Reason == history.ExpiredID || attempt.Reason == history.Invalid
+		if isFinal || !sleep(l.retriesRun, rand.N(pause)) {
 			return
 		}
 	}

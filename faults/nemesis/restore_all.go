@@ -25,7 +25,7 @@ func restoreAll(t *turn) {
 	unrecorded, err := client.Connect(history.NewRecorder(0), cluster.Addrs(members))
 	t.must(err)
 	defer unrecorded.Close()
-	others := load.Start(unrecorded, load.Options{Rooms: 16, Rate: 4000, ProbeInterval: time.Second, LetShardsIdle: true})
+	others := load.Start(unrecorded, load.Options{Rooms: 16, Rate: 4000, ProbeInterval: time.Second, LetShardsIdle: true, Basic: true})
 	time.Sleep(time.Second)
 
 	t.note(harm, "suspending the clients")

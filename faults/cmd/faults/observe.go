@@ -25,6 +25,7 @@ func observe(ctx context.Context, args []string) error {
 	patience := flags.Duration("patience", time.Minute, "how long the cluster may take to recover afterwards")
 	flags.IntVar(&options.Rooms, "rooms", 64, "busy at once")
 	flags.IntVar(&options.Rate, "rate", 8000, "operations a second, if each took no time")
+	flags.BoolVar(&options.Basic, "basic", false, "demand only what a node of format version 4 offers")
 	probeRate := flags.Int("probe-rate", 2000, "probes a second at most, shared among the shards")
 	checks := checkFlags(flags)
 	flags.Parse(args)

@@ -42,7 +42,8 @@ func judge(record *history.Record, options check.Options, dir string) (*check.Ve
 
 func roomsToDraw(verdict *check.Verdict) (rooms []string) {
 	for _, v := range verdict.Violations {
-		if v.Room != "" && len(rooms) < fewOfEach && !slices.Contains(rooms, v.Room) {
+		// A reply that lacks a part has no place in a picture.
+		if v.Room != "" && v.Promise != check.WellFormed && len(rooms) < fewOfEach && !slices.Contains(rooms, v.Room) {
 			rooms = append(rooms, v.Room)
 		}
 	}

@@ -81,6 +81,7 @@ func parseCampaign(args []string) (*campaign, error) {
 	flags.IntVar(&c.load.Rooms, "rooms", 24, "busy at once")
 	flags.IntVar(&c.load.Rate, "rate", 12000, "operations a second, if each took no time")
 	flags.BoolVar(&c.load.Bulky, "bulky", false, "write larger values to a larger log, so that faults meet long merges")
+	flags.BoolVar(&c.load.Basic, "basic", false, "demand only what a node of format version 4 offers")
 	only := flags.String("only", "", "faults to use, with commas, among: "+faultNames(nemesis.Catalogue))
 	except := flags.String("except", "", "faults to leave out")
 	c.knownIssue.addFlags(flags)
