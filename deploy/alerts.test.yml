@@ -45,6 +45,19 @@ tests:
           - { labels: '{alertname="FlotillaClockWrong", instance="alone"}', value: 1 }
           - { labels: '{alertname="FlotillaClockWrong", instance="together"}', value: 1 }
 
+  - name: rules that await confirmation raise one alarm, until no node has them
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_max_ages_unconfirmed{job="flotilla", instance="a"}', values: 0 1x4 0x4 }
+      - { series: 'flotilla_max_ages_unconfirmed{job="flotilla", instance="b"}', values: 0 1x4 0x4 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{ labels: '{alertname="FlotillaMaxAgesUnconfirmed"}', value: 1 }]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: []
+
   - name: a node that keeps refusing raises an alarm that names the limit
     interval: 30s
     input_series:

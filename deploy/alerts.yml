@@ -101,6 +101,12 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} keeps out a second copy of a node. Its log says which."
 
+      - alert: FlotillaMaxAgesUnconfirmed
+        expr: max(flotilla_max_ages_unconfirmed{job="flotilla"}) == 1
+        labels: { severity: warning }
+        annotations:
+          summary: "The directory was recovered, so no rule expires records and disks grow. Check the rules, and run `flotilla max-age --confirm`."
+
       - alert: FlotillaWritesSlow
         expr: histogram_quantile(0.99, rate(flotilla_write_seconds_bucket{job="flotilla"}[1m])) > 0.1
         for: 5m

@@ -70,6 +70,8 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Backup](backup.md) | Each shard's snapshot is streamed out, and comes back as Raft commands | Copying files, or replaying writes: on paper |
 | [The layout](layout.md) | Keys by token, marks stored twice, packed records, and ages that need no sweep | Sweeps `d949b89`; a floor position for each rule: on paper |
 | [Epochs](epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
+| [Histories without dates](decisions/histories-without-dates.md) | Ballots order recoveries, an epoch starts at random, and a shard takes only cursors from its own spans | Ordering by the date `5a2d934e`; refusing only what is beyond the next position: on paper |
+| [Rules after a recovery](decisions/rules-after-a-recovery.md) | A recovered directory has no rule in force until an operator confirms a whole list | Reconciling with the shards `5a2d934e` |
 | [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
 | [Periods](periods.md) | A resting node holds its frames for the sync, and so can afford a period of 5 ms | Sending at once, every 3 ms: `d20a4e0` |
 | [HTTP/2](http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |

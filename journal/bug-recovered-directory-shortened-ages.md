@@ -1,5 +1,7 @@
 # A recovered directory put shorter ages back on every shard
 
+*Superseded: see [Rules after a recovery](decisions/rules-after-a-recovery.md) and [Histories without dates](decisions/histories-without-dates.md).*
+
 **How it showed.** A rule was raised while one node was down. The directory was then recovered from that node, while two others were switched off.
 When they returned, their shards had lost nothing, and yet expired their records under the old rule.
 

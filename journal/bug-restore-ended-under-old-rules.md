@@ -1,5 +1,7 @@
 # A leader that had missed the rules of a restore expired its records
 
+*Superseded in part, and what stayed open is closed: see [Rules after a recovery](decisions/rules-after-a-recovery.md) and [Histories without dates](decisions/histories-without-dates.md).*
+
 **How it showed.** The new cluster had a short rule for `room/`, and the backup ten years for `room/legal/`. A node was away while the restore added that rule.
 It returned during the loading, could not store the new map, and led some shards. The restore succeeded, and those shards were empty.
 

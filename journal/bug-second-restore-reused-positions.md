@@ -1,5 +1,7 @@
 # A second restore or recovery handed out the same positions again
 
+*Superseded in part. Random starts have replaced the date: see [Histories without dates](decisions/histories-without-dates.md).*
+
 **How it showed.** Two restores of one backup both began at the base of the same epoch. So did two runs of `recover` on the same copies.
 A client of the first history could then pass a stale guard in the second, or skip its records.
 

@@ -1,5 +1,7 @@
 # Epochs
 
+*Superseded in part. The date no longer orders anything, and an epoch begins at a random offset: see [Histories without dates](decisions/histories-without-dates.md).*
+
 `recover` and `restore` both lose history, and both moved the shard's counter on by 2^40. A review took a backup, recovered the old
 cluster and restored the backup: both clusters then handed out position 1099511627778. Looking further, a shard that lost every
 replica twice began at 2^48 both times (measured: the tests in `epochs.rs`). A leap from a number that both histories share, or from

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use flotilla_disk::{Disk, RealDisk, read_checked, write_atomic};
-use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk};
+use flotilla_shard::{MAX_CHUNK_BYTES, check_chunk, epoch_of_chunk};
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{ClusterId, Epoch, MaxAgeRules, ShardId, Token, TokenRange, WallTime};
 use tokio::fs::File;
@@ -38,7 +38,7 @@ pub struct Manifest {
     pub cluster: ClusterId,
     /// The backup holds every write that was acknowledged before this.
     pub began: WallTime,
-    /// The cluster's, when the backup was taken.
+    /// The latest that the cluster or any of its shards was in when the backup was taken.
     pub epoch: Epoch,
     /// The rules for many logs at once. A log's own setting is with its records.
     pub(crate) max_ages: MaxAgeRules,
@@ -104,10 +104,10 @@ impl Manifest {
     }
 
     fn read(directory: &Path) -> Result<Manifest, Error> {
-        // Opening the disk would create it.
+        // A directory that is not there would seem to be a backup without its manifest.
         directory.metadata()?;
         let damaged = || Error::Damaged("its manifest is unreadable".into());
-        match read_checked(&RealDisk::new(directory)?, MANIFEST) {
+        match read_checked(&RealDisk::for_reading(directory), MANIFEST) {
             Err(error) if error.kind() == ErrorKind::InvalidData => Err(damaged()),
             found => match found?.ok_or(Error::Incomplete)?.split_first().ok_or_else(damaged)? {
                 (&(OLDEST_FORMAT..=FORMAT), fields) => {
@@ -150,18 +150,21 @@ impl Archive {
         progress: &dyn Fn(Progress),
     ) -> Result<Archive, Error> {
         manifest.check_tiling()?;
-        let archive = Archive { directory: directory.into(), manifest };
+        let mut archive = Archive { directory: directory.into(), manifest };
         let shards = archive.manifest.shard_count();
         let meter = Meter::new("verifying", shards, u64::MAX, progress);
-        for_each_shard(shards, 4, async |shard| {
-            let mut file = archive.open(shard).await?;
+        let epochs = for_each_shard(shards, 4, async |shard| {
+            let (mut file, mut epoch) = (archive.open(shard).await?, None);
             while let Some(chunk) = file.next_chunk().await? {
+                epoch = epoch.or_else(|| epoch_of_chunk(&chunk));
                 meter.pace(chunk.len()).await;
             }
             meter.finish_shard();
-            Ok(())
+            Ok(epoch.unwrap_or_default())
         })
         .await?;
+        // Before format 5, a recovery could leave the map in an earlier epoch than the shards.
+        archive.manifest.epoch = epochs.into_iter().fold(archive.manifest.epoch, Epoch::max);
         Ok(archive)
     }
 

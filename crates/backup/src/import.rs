@@ -44,10 +44,8 @@ pub async fn restore(
     }
     let with_rules = restore.add_max_ages().await?;
     // Leaders tell by the epoch whether their map has the rules, so it must rise above that of one that has.
-    // It has if an earlier run got past the claims.
     restore.leaders.learn_routes(settings.addrs, with_rules).await?;
-    let has_risen = found.iter().any(|shard| shard.chunks > 0);
-    restore.epoch = epoch.max(restore.leaders.epoch().plus(u16::from(!has_risen)));
+    restore.epoch = epoch.max(restore.leaders.epoch().plus(1));
     let claimed = restore.pass("claiming", |_| Some(Step::Claim(true))).await?;
     let meter = restore.meter("loading");
     let load = async |shard: ShardId| restore.load(shard, claimed[shard.0 as usize], &meter).await;
@@ -91,8 +89,8 @@ impl Restore<'_> {
         if rules.is_empty() {
             return Ok(before.map_version);
         }
-        admin.set_max_ages(&rules).await?;
-        Ok(admin.latest_max_ages().await?.map_version)
+        // A shard that an earlier run has claimed takes no list until it is restored.
+        Ok(admin.save_max_ages(&rules).await?)
     }
 
     async fn pass(

@@ -110,15 +110,47 @@ impl Admin {
     /// Sets all of `rules` together, and waits until every shard goes by them. An age of zero removes
     /// a rule. After a timeout they may still be set.
     pub async fn set_max_ages(&self, rules: &[MaxAgeRule]) -> Result<(), AdminError> {
-        let rules: &Vec<v1::MaxAgeRule> = &rules.iter().cloned().map(Into::into).collect();
         let deadline = Instant::now() + self.timeout;
+        self.await_max_ages(self.save_max_ages(rules).await?, deadline).await
+    }
+
+    /// Sets them without waiting for any shard, and returns a version of the map that has them.
+    pub async fn save_max_ages(&self, rules: &[MaxAgeRule]) -> Result<u64, AdminError> {
+        let rules: &Vec<v1::MaxAgeRule> = &rules.iter().cloned().map(Into::into).collect();
         let was_sent = &AtomicBool::new(false);
         let set = |mut node: AdminClient<Channel>| async move {
             let if_version = Some(node.max_ages(v1::MaxAgesRequest {}).await?.get_ref().version);
             was_sent.store(true, Relaxed);
             node.set_max_ages(v1::SetMaxAgesRequest { rules: rules.clone(), if_version }).await
         };
-        let version = self.ask(set).await.map_err(|error| error.of_change(was_sent))?.map_version;
+        Ok(self.ask(set).await.map_err(|error| error.of_change(was_sent))?.map_version)
+    }
+
+    /// Puts `rules` in force in place of the proposal that was read at `version`, and waits until every shard
+    /// goes by them. If that proposal has been settled otherwise meanwhile, it is refused.
+    pub async fn confirm_max_ages(
+        &self,
+        rules: &[v1::MaxAgeRule],
+        version: u64,
+    ) -> Result<(), AdminError> {
+        let (deadline, was_sent) = (Instant::now() + self.timeout, &AtomicBool::new(false));
+        let confirm = |mut node: AdminClient<Channel>| async move {
+            let now = node.max_ages(v1::MaxAgesRequest {}).await?.into_inner();
+            if now.version > version {
+                let is_done = !now.unconfirmed && now.rules == rules;
+                let reply = Response::new(v1::SetMaxAgesReply { map_version: now.map_version });
+                let refusal = || Status::failed_precondition("the rules have changed meanwhile");
+                return is_done.then_some(reply).ok_or_else(refusal);
+            }
+            was_sent.store(true, Relaxed);
+            let request = v1::SetMaxAgesRequest { rules: rules.into(), if_version: Some(version) };
+            node.confirm_max_ages(request).await
+        };
+        let reply = self.ask(confirm).await.map_err(|error| error.of_change(was_sent))?;
+        self.await_max_ages(reply.map_version, deadline).await
+    }
+
+    async fn await_max_ages(&self, version: u64, deadline: Instant) -> Result<(), AdminError> {
         let has_spread = |mut node: AdminClient<Channel>| async move {
             let reply = node.max_ages(v1::MaxAgesRequest {}).await?;
             match reply.get_ref() {

@@ -188,7 +188,8 @@ async fn decide<L: LocalNode>(
     loop {
         let decision;
         (decision, batch) = blocking(move || {
-            (policy::decide(&map, &batch.survey, &mut batch.planner, &batch.changes), batch)
+            let Batch { changes, survey, planner } = &mut batch;
+            (policy::decide(&map, survey, planner, changes, rand::random()), batch)
         })
         .await;
         let Some((delta, next)) = decision.outcome else { return Ok(decision.verdicts) };

@@ -7,6 +7,7 @@
 //! [`init`], [`Admin`] and [`Recovery`] are the operator's side, for the command line.
 
 mod admin;
+mod ballot;
 mod capacity;
 mod control;
 mod controller;
@@ -38,6 +39,7 @@ pub use init::{Founded, InitError, InitOptions, init};
 pub use join::ABOUT_INIT;
 pub use local::LocalNode;
 pub use longer_ages::longer_ages;
+pub use max_ages::UNCONFIRMED;
 pub use overview::{Overview, ShardSummary};
 pub use recover::{RecoverError, Recovery, Rescue};
 pub use seat::{FOUNDING_FILE, MEMBERSHIP_FILE, Membership, founding_map, stored_map};

@@ -59,7 +59,6 @@ fn rank(rule: &MaxAgeRule) -> (usize, bool) {
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::codec::Decoder;
     use flotilla_types::limits::MAX_AGE_RULES;
 
     use super::*;
@@ -118,22 +117,6 @@ mod tests {
                 let [first, last, both] = [first, &last, &both].map(|it| age(it, partition, log));
                 assert!(both >= first.max(last));
             }
-        }
-    }
-
-    /// Or a shard would hold back the very list that was made for it.
-    #[test]
-    fn a_shortening_is_told_exactly_and_the_longer_ages_are_none() {
-        let lists = Vec::from_iter(every_list().into_iter().step_by(7));
-        for (one, other) in lists.iter().flat_map(|one| lists.iter().map(move |it| (one, it))) {
-            let mut logs = PREFIXES.iter().flat_map(|it| [(it, "x"), (it, "y")]);
-            let is_shorter = logs.any(|(it, log)| age(one, it, log) < age(other, it, log));
-            assert_eq!(one.shortens(other), is_shorter);
-
-            let mut stored = Vec::new();
-            longer_ages(one, other).encode(&mut stored);
-            let both = MaxAgeRules::decode(&mut Decoder(&stored)).unwrap();
-            assert!(!both.shortens(one) && !both.shortens(other));
         }
     }
 

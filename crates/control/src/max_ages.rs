@@ -3,25 +3,30 @@
 //! The whole list is part of the map, so the directory puts all changes in one order, and the map
 //! takes them to every node. A leader whose shard has an older list proposes the map's. A shard takes
 //! only a newer list than it has, so no failure and no late message can take it back.
+//!
+//! A recovered directory may have missed a raise, so its list is empty until an operator confirms a whole
+//! one. An edit of a part could bring in a short rule without the longer one that spared some of its logs.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
-use bytes::Bytes;
-use flotilla_placement::{ClusterMap, is_leap};
+use flotilla_placement::ClusterMap;
 use flotilla_proto::v1;
 use flotilla_types::limits::MAX_AGE_HISTORY_BYTES;
-use flotilla_types::{MaxAgeRule, MaxAgeRules, Query, ShardId};
+use flotilla_types::{MaxAgeRule, MaxAgeRules, ShardId};
 use tonic::{Code, Status};
 
 use crate::control::Shared;
 use crate::survey::{self, Survey};
 use crate::wire::change::Kind;
-use crate::{LocalNode, controller, longer_ages, spread};
+use crate::{LocalNode, controller, spread};
+
+/// What an operator is told for as long as the rules await confirmation.
+pub const UNCONFIRMED: &str = "the directory has been recovered, so no rule for maximum ages is in \
+    force, or can be changed. Check the proposed ones with `flotilla max-age --prefix ''`, and then \
+    run `flotilla max-age --confirm`, or `--discard`";
 
 /// Of a change that others keep overtaking.
 const MOST_TRIES: u32 = 8;
-const READ_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// How much every shard may keep of past and present rules.
 #[derive(Clone, Copy)]
@@ -71,43 +76,13 @@ pub(crate) fn amend(
     Ok(list)
 }
 
-/// If a shard's list is from a version that `map` has passed and does not know, the change that gives
-/// each log the longer of its two ages. None is shortened, since a log's own age may have been lost too.
-pub(crate) fn reinstate(map: &ClusterMap, seen: &MaxAgeRules) -> Option<v1::SetMaxAgesRequest> {
-    let list = map.max_ages();
-    (list.version < seen.version && seen.version <= map.version()).then(|| lengthen(list, seen))
-}
-
-fn lengthen(list: &MaxAgeRules, seen: &MaxAgeRules) -> v1::SetMaxAgesRequest {
-    let removals = list.rules.iter().map(|it| MaxAgeRule { max_age: Duration::ZERO, ..it.clone() });
-    let rules = removals.chain(longer_ages(list, seen).rules).map(Into::into).collect();
-    v1::SetMaxAgesRequest { rules, if_version: Some(list.version) }
-}
-
-/// The same change, for a shard whose leader holds back the list of `map`.
-pub(crate) async fn reinstate_held(
-    map: &ClusterMap,
-    local: &impl LocalNode,
-) -> Option<v1::SetMaxAgesRequest> {
-    let (shard, _) = local.max_ages_to_keep().await.filter(|it| it.0.0 < map.shard_count())?;
-    // A leader that was deposed, or has yet to apply its log, could undo a shortening that was meant.
-    let partition = map.range(shard).any_partition().to_vec().into();
-    local.read(shard, Query::Get { partition, key: Bytes::new() }, READ_TIMEOUT).await.ok()?;
-    let (_, own) = local.max_ages_to_keep().await.filter(|it| it.0 == shard)?;
-    let list = map.max_ages();
-    let is_older = own.version > 0 && is_leap(own.version, list.version);
-    (is_older && list.shortens(&own)).then(|| lengthen(list, &own))
-}
-
-/// A shard with a list from before a recovery would take a shortening for a lost raise, and undo it.
-pub(crate) fn check_shortening(map: &ClusterMap, survey: &Survey) -> Result<(), Status> {
-    if is_leap(map.max_ages().version, map.version() + 1) || shards_behind(map, survey) > 0 {
-        return Err(Status::aborted(
-            "the directory has been recovered, so an age can be shortened only while every shard has a \
-             leader and the present rules. Bring back the nodes that are down, or finish `recover`",
-        ));
+/// An edit is taken only while no list awaits confirmation, and a confirmation only while one does.
+pub(crate) fn check_turn(is_unconfirmed: bool, confirms: bool) -> Result<(), Status> {
+    match (is_unconfirmed, confirms) {
+        (true, false) => Err(Status::failed_precondition(UNCONFIRMED)),
+        (false, true) => Err(Status::failed_precondition("no rules await confirmation")),
+        _ => Ok(()),
     }
-    Ok(())
 }
 
 /// Submits a change within `limit`. `bytes_with` gives what counts against that under a list.
@@ -178,7 +153,9 @@ pub(crate) async fn report<L>(node: &Shared<L>) -> Result<v1::MaxAgesReply, Stat
     let MaxAgeRules { version, rules } = map.max_ages().clone();
     let rules = rules.into_iter().map(Into::into).collect();
     let shards_behind = shards_behind(&map, &snapshot.survey);
-    Ok(v1::MaxAgesReply { version, rules, shards_behind, map_version: map.version() })
+    let (unconfirmed, map_version) = (map.proposed_max_ages().is_some(), map.version());
+    let proposed = map.proposed_max_ages().into_iter().flatten().cloned().map(Into::into).collect();
+    Ok(v1::MaxAgesReply { version, rules, shards_behind, map_version, unconfirmed, proposed })
 }
 
 fn shards_behind(map: &ClusterMap, survey: &Survey) -> u32 {

@@ -147,6 +147,7 @@ impl Survey {
             moving: count(&|shard| !map.previous_replicas(shard).is_empty()),
             unplaced: map.unplaced(),
             crowded: map.crowded(),
+            max_ages_unconfirmed: map.proposed_max_ages().is_some(),
             directory_leader: leaders.get(&ShardId::DIRECTORY).map(|node| node.0),
             nodes: present(map).map(node_status).collect(),
         }

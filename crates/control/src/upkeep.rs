@@ -1,6 +1,6 @@
 //! What each node tells the controller of its own accord, so that the controller need not poll:
 //! moves that have finished, neighbours that seem gone for good, that it cannot be dialled or has
-//! lost its replicas, its own return, shards that wait for room, and maximum ages that the map has lost.
+//! lost its replicas, its own return, and shards that wait for room.
 //!
 //! It also invites the nodes that it misses, in case they know nobody to ask.
 //!
@@ -19,7 +19,7 @@ use crate::control::Shared;
 use crate::dial::{Client, call, is_refusal};
 use crate::dial_back::{self, Reachability};
 use crate::wire::change::Kind;
-use crate::{LocalNode, Membership, controller, max_ages, spread, wire};
+use crate::{LocalNode, Membership, controller, spread, wire};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A refusal, as in an outage, costs the controller a survey, so silence is reported less often.
@@ -38,7 +38,6 @@ pub(crate) async fn run<L: LocalNode>(node: &Shared<L>) {
         report_reachability(node),
         report_lack_of_room(node),
         report_empty_disk(node),
-        report_lost_max_ages(node),
         invite_the_missing(node),
         invite_the_removed(node)
     );
@@ -122,27 +121,6 @@ async fn report_empty_disk<L: LocalNode>(node: &Shared<L>) {
         let emptied = Kind::Emptied(wire::Emptied { node: me.0, refill_bytes });
         if controller::submit(node, emptied).await.err().is_none_or(|status| is_refusal(&status)) {
             return;
-        }
-    }
-}
-
-/// Otherwise the next change of any rule would give every shard the ages that a recovered directory went back to.
-async fn report_lost_max_ages<L: LocalNode>(node: &Shared<L>) {
-    loop {
-        sleep(LOOK_EVERY).await;
-        let map = node.member().map;
-        if map.may_have_lost_max_ages()
-            && let Some(seen) = node.local.newest_max_ages().await
-            && let Some(change) = max_ages::reinstate(&map, &seen)
-        {
-            tell(node, Kind::MaxAges(change)).await;
-        } else if map.has_leapt()
-            && let Some(change) = max_ages::reinstate_held(&map, &node.local).await
-        {
-            tracing::warn!(
-                "a shard has longer maximum ages than the recovered directory: keeping them"
-            );
-            tell(node, Kind::MaxAges(change)).await;
         }
     }
 }

@@ -5,6 +5,7 @@
 //!          list(node) list(ids) list(shard ids)     nodes, targets (directory last), previous
 //!          list(token)                              splits: the first tokens of the last shards
 //!          rules                                    maximum ages: `types/src/max_age.rs`
+//!          list(rules)                              those that await confirmation, if any do
 //! delta  = format:u8(3) version epoch
 //!          list(node) list(shard ids) list(shard)   nodes, targets, settled
 //!          list(token) list(rules)                  splits, maximum ages if they change
@@ -14,10 +15,12 @@
 //! list(x) = count x...
 //! ```
 //!
-//! Format 2 has only the number of an epoch, and a map only its latest.
+//! Format 2 has only the number of an epoch, a map only its latest, and no rules that await confirmation.
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{ClusterId, EpochStart, Life, MaxAgeRules, NodeId, ShardId, Token, TokenMap};
+use flotilla_types::{
+    ClusterId, EpochStart, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token, TokenMap,
+};
 
 use crate::{ClusterMap, Delta, NodeInfo, NodeState, REPLICAS, Replicas};
 
@@ -46,6 +49,7 @@ impl ClusterMap {
         });
         put_tokens(&mut out, self.tokens.splits());
         self.max_ages.encode(&mut out);
+        put_rules(&mut out, self.max_ages.version, &self.proposed_max_ages);
         out
     }
 
@@ -75,6 +79,7 @@ impl ClusterMap {
             targets,
             previous,
             max_ages: MaxAgeRules::decode(input)?,
+            proposed_max_ages: if *format == OLDEST_FORMAT { None } else { rules(input)? },
         };
         let named = map.targets.iter().flat_map(|target| target.iter());
         let consistent = input.is_empty()
@@ -97,9 +102,7 @@ impl Delta {
         });
         put_list(&mut out, &self.settled, |out, shard| out.varint(shard.0.into()));
         put_tokens(&mut out, &self.splits);
-        put_list(&mut out, &self.max_ages, |out, rules| {
-            MaxAgeRules { version: self.version, rules: rules.clone() }.encode(out)
-        });
+        put_rules(&mut out, self.version, &self.max_ages);
         out
     }
 
@@ -112,7 +115,7 @@ impl Delta {
             targets: list(input, |input| Ok((shard(input)?, replicas(input)?)))?,
             settled: list(input, shard)?,
             splits: list(input, token)?,
-            max_ages: list::<_, Vec<_>>(input, MaxAgeRules::decode)?.pop().map(|it| it.rules),
+            max_ages: rules(input)?,
         };
         input.is_empty().then_some(delta).ok_or(Malformed("bytes follow the delta"))
     }
@@ -141,6 +144,10 @@ fn put_epoch(out: &mut Vec<u8>, start: &EpochStart) {
     out.varint(start.offset());
 }
 
+fn put_rules(out: &mut Vec<u8>, version: u64, rules: &Option<Vec<MaxAgeRule>>) {
+    put_list(out, rules, |out, rules| MaxAgeRules { version, rules: rules.clone() }.encode(out));
+}
+
 fn put_node(out: &mut Vec<u8>, node: &NodeInfo) {
     out.varint(node.id.0.into());
     out.blob(node.addr.as_bytes());
@@ -167,6 +174,10 @@ fn list<T, C: FromIterator<T>>(
     item: impl Fn(&mut Decoder) -> Result<T, Malformed>,
 ) -> Result<C, Malformed> {
     (0..input.varint()?).map(|_| item(input)).collect()
+}
+
+fn rules(input: &mut Decoder) -> Result<Option<Vec<MaxAgeRule>>, Malformed> {
+    Ok(list::<_, Vec<_>>(input, MaxAgeRules::decode)?.pop().map(|it| it.rules))
 }
 
 fn shard(input: &mut Decoder) -> Result<ShardId, Malformed> {

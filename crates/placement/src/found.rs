@@ -64,6 +64,7 @@ pub fn found(
         targets,
         previous,
         max_ages: MaxAgeRules::default(),
+        proposed_max_ages: None,
     })
 }
 

@@ -14,7 +14,7 @@ mod shares;
 mod survey;
 
 pub use found::{DEFAULT_NEIGHBOURS, FoundError, MAX_SHARDS, found};
-pub use map::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState, REPLICAS, Replicas, is_leap};
+pub use map::{ClusterMap, Delta, DeltaError, NodeInfo, NodeState, REPLICAS, Replicas, leap_past};
 pub use plan::{Planner, plan};
 pub use shares::{Capacities, have_room, skews};
 pub use survey::NodeSurvey;

@@ -9,18 +9,17 @@ use std::ops::Deref;
 
 use flotilla_types::{
     ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token,
-    TokenMap, TokenRange, WallTime,
+    TokenMap, TokenRange,
 };
 
 /// Replicas of each shard. Only a cluster of fewer nodes has fewer.
 pub const REPLICAS: usize = 3;
-/// In versions.
+/// More versions than lost nodes can have reached without a survivor's hearing of it.
 const LEAP: u64 = 1_000_000;
-const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
 
-/// Whether a [leap](ClusterMap::leap) may lie between two versions. One that was lost is a little past its start.
-pub fn is_leap(earlier: u64, later: u64) -> bool {
-    later.saturating_sub(earlier) >= LEAP / 2
+/// The version at which a recovered directory goes on, if `highest` is the last that anyone knows of.
+pub fn leap_past(highest: u64) -> u64 {
+    highest.saturating_add(LEAP)
 }
 
 /// A seat in the cluster.
@@ -116,6 +115,7 @@ pub struct ClusterMap {
     pub(crate) targets: Vec<Replicas>,
     pub(crate) previous: BTreeMap<ShardId, Vec<NodeId>>,
     pub(crate) max_ages: MaxAgeRules,
+    pub(crate) proposed_max_ages: Option<Vec<MaxAgeRule>>,
 }
 
 /// What changes between one version of the map and the next.
@@ -132,7 +132,7 @@ pub struct Delta {
     pub targets: Vec<(ShardId, Replicas)>,
     /// Shards that are confirmed to have reached the target they had before this delta.
     pub settled: Vec<ShardId>,
-    /// The whole list, if it gets a new version.
+    /// The whole list, if it gets a new version. It settles any proposal.
     pub max_ages: Option<Vec<MaxAgeRule>>,
 }
 
@@ -184,6 +184,12 @@ impl ClusterMap {
     /// Their version is that of the map that last changed them. Leaders pass them on to their shards.
     pub fn max_ages(&self) -> &MaxAgeRules {
         &self.max_ages
+    }
+
+    /// From a recovery of the directory until an operator confirms a list, the last rules that were known.
+    /// None is in force meanwhile.
+    pub fn proposed_max_ages(&self) -> Option<&[MaxAgeRule]> {
+        self.proposed_max_ages.as_deref()
     }
 
     /// Not counting the directory.
@@ -260,25 +266,19 @@ impl ClusterMap {
         Delta { version: self.version + 1, ..Delta::default() }
     }
 
-    /// Moves the version past any that a node out of reach may hold, for a directory that carries on
-    /// from this map after losing its majority. No delta crosses the gap, so all take the map whole.
+    /// Moves to `version`, for a directory that carries on from this map after losing its majority. No delta
+    /// crosses the gap, so all take the map whole.
     ///
-    /// An earlier recovery that this map has missed has leapt too. Only `date` can put this one past it.
-    pub fn leap(&mut self, date: WallTime) {
-        let seconds = date.0.saturating_sub(START_OF_2026.0) / 1000;
-        self.version = LEAP + self.version.max(seconds.min(u32::MAX.into()) * LEAP);
-        self.moves_version = self.version;
-    }
-
-    /// Whether shards may have later maximum ages than the map, from versions that a leap passed over.
-    /// They keep those until the map's list changes.
-    pub fn may_have_lost_max_ages(&self) -> bool {
-        self.version.saturating_sub(self.max_ages.version) >= LEAP
-    }
-
-    /// Whether its directory may ever have been recovered.
-    pub fn has_leapt(&self) -> bool {
-        is_leap(0, self.version + 1)
+    /// The lost versions may have raised a maximum age, so the rules become a mere proposal. `newest` is the
+    /// latest list that any replica goes by.
+    pub fn leap(&mut self, version: u64, newest: MaxAgeRules) {
+        assert!(version > self.version.max(newest.version), "a leap passes every known version");
+        (self.version, self.moves_version) = (version, version);
+        let own = std::mem::replace(&mut self.max_ages, MaxAgeRules { version, rules: Vec::new() });
+        if newest.version > own.version {
+            self.proposed_max_ages = Some(newest.rules);
+        }
+        self.proposed_max_ages.get_or_insert(own.rules);
     }
 
     /// Advances to the next version. After an error nothing has changed.
@@ -291,6 +291,7 @@ impl ClusterMap {
         }
         if let Some(rules) = &delta.max_ages {
             self.max_ages = MaxAgeRules { version: delta.version, rules: rules.clone() };
+            self.proposed_max_ages = None;
         }
         for node in &delta.nodes {
             match self.nodes.get_mut(node.id.0 as usize - 1) {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_placement::{ClusterMap, Delta, NodeInfo, NodeState};
 use flotilla_types::{
-    ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, NodeId, ShardId, Token,
+    ClusterId, Epoch, EpochStart, Error, Life, MaxAgeRule, MaxAgeRules, NodeId, ShardId, Token,
 };
 
 /// Three nodes, one shard and the directory. Node 3 is leaving, and the shard is moving off it.
@@ -33,7 +33,7 @@ fn a_map_of_format_2_is_read() {
     assert_eq!(map.replicas(ShardId(0)), [2, 1].map(NodeId));
     assert_eq!(map.replicas(ShardId::DIRECTORY), [1, 2, 3].map(NodeId));
     assert_eq!(map.previous_replicas(ShardId(0)), [NodeId(3)]);
-    assert_eq!(map.encode(), [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..]].concat());
+    assert_eq!(map.encode(), [&[3], &MAP[1..11], b"\x01\x05\x00", &MAP[12..], &[0]].concat());
     assert_eq!(ClusterMap::decode(&map.encode()), Ok(map));
 }
 
@@ -97,4 +97,25 @@ fn a_stored_map_knows_the_epochs_of_its_own_history_from_those_of_another() {
         assert_eq!(map.check_history(foreign), Err(Error::from_another_history()));
     }
     assert_eq!(map.check_history(start(9, 300)), Err(Error::NoQuorum), "the node may be behind");
+}
+
+#[test]
+fn a_leap_turns_the_latest_rules_into_a_proposal_that_outlasts_all_but_a_new_list() {
+    let mut map = ClusterMap::decode(MAP).unwrap();
+    map.apply(&Delta::decode(DELTA).unwrap()).unwrap();
+    let own = map.max_ages().clone();
+    let raise = MaxAgeRule { max_age: Duration::from_secs(9), ..own.rules[0].clone() };
+    let raised = MaxAgeRules { version: own.version + 1, rules: vec![raise] };
+    for (of_replicas, proposed) in [(MaxAgeRules::default(), &own), (raised.clone(), &raised)] {
+        let mut map = map.clone();
+        map.leap(100, of_replicas);
+        map.apply(&map.next_delta()).unwrap();
+        map.leap(200, map.max_ages().clone());
+        let mut map = ClusterMap::decode(&map.encode()).unwrap();
+        assert_eq!(map.max_ages(), &MaxAgeRules { version: 200, rules: Vec::new() });
+        assert_eq!(map.proposed_max_ages(), Some(&proposed.rules[..]));
+
+        map.apply(&Delta { max_ages: Some(Vec::new()), ..map.next_delta() }).unwrap();
+        assert_eq!(map.proposed_max_ages(), None);
+    }
 }

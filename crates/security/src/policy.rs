@@ -26,14 +26,13 @@ impl Need {
                 "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch",
             )
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
-            ("flotilla.v1.Admin", "ChangeNodes") | ("flotilla.v1.Backup", "Export" | "Import") => {
-                Role::Admin
-            }
+            ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges")
+            | ("flotilla.v1.Backup", "Export" | "Import") => Role::Admin,
             // What `init`, `drain` and `recover` call. Asking for a seat, or offering one, is for nodes.
             (
                 "flotilla.internal.v1.Control",
                 "Probe" | "Promise" | "Found" | "FetchMap" | "Report" | "ReportShards" | "Rescue"
-                | "Submit" | "CheckStoppable",
+                | "PromiseRecovery" | "Submit" | "CheckStoppable",
             ) => Role::Admin,
             _ => Role::Node,
         })

@@ -7,6 +7,7 @@
 //!             guard      key or log │ 0 (absent), 1 │ version, 2 (exists), or 3 │ the log's end
 //!             mutation   kind u8 │ key, prefix or log │ [number]     it may take the next value
 //! 2 jump    count of versions to skip │ epoch to reach
+//! 6 start   count of versions to skip │ epoch │ its offset       a jump that starts a span
 //! 3 ages    the list of rules for maximum ages
 //! 4 restore backup's id │ 0 (ask), 1 (claim) │ epoch, 2 │ chunk, or 3 (finish) │ count of chunks
 //! ```
@@ -23,7 +24,7 @@ use bytes::Bytes;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::prefetch::prefetch_start;
 use flotilla_types::{
-    Condition, Epoch, MaxAgeRules, Mutation, RequestId, Token, WallTime, Write, limits,
+    Condition, Epoch, EpochStart, MaxAgeRules, Mutation, RequestId, Token, WallTime, Write, limits,
 };
 use smallvec::SmallVec;
 
@@ -41,6 +42,7 @@ const JUMP: u8 = 2;
 const SET_MAX_AGES: u8 = 3;
 const RESTORE: u8 = 4;
 const WRITE: u8 = 5;
+const START_EPOCH: u8 = 6;
 
 const PUT: u8 = 1;
 const DELETE: u8 = 2;
@@ -116,9 +118,24 @@ impl Command {
         }
     }
 
-    /// Moves a shard that may have lost its latest writes past their versions and positions.
-    pub fn begin_epoch(epoch: Epoch) -> Command {
-        Command::jump(LEAP, epoch)
+    /// Has the shard go on from `start`, unless it is past that.
+    pub fn start_epoch(start: EpochStart) -> Command {
+        Command::start_epoch_past(0, start)
+    }
+
+    /// The same, but a shard that is past it also skips whatever writes it may have lost.
+    pub fn start_epoch_after_loss(start: EpochStart) -> Command {
+        Command::start_epoch_past(LEAP, start)
+    }
+
+    fn start_epoch_past(count: u64, start: EpochStart) -> Command {
+        // Such an epoch began before format 5, and its other shards began it so.
+        if start.offset() == 0 {
+            return Command::jump(count, start.epoch());
+        }
+        let mut body = Vec::new();
+        [count, start.epoch().0.into(), start.offset()].into_iter().for_each(|it| body.varint(it));
+        Command { counts_time: false, ..Command::chore(START_EPOCH, &body) }
     }
 
     /// Skips `count` versions and positions, and any more that lie before `epoch`.
@@ -351,6 +368,7 @@ impl Stamp {
 pub(crate) enum Body<'a> {
     Write(Batch<'a>),
     Jump(u64, Epoch),
+    StartEpoch(u64, EpochStart),
     SetMaxAges(MaxAgeRules),
     Restore(u64, RestoreStep<'a>),
 }
@@ -447,6 +465,10 @@ pub(crate) fn decode<'a>(
             Body::Write(decode_batch(decoder, value, fingerprint, kind != WRITE, ids)?)
         }
         (JUMP, _) => Body::Jump(decoder.varint()?, decoder.varint32()?.try_into()?),
+        (START_EPOCH, _) => {
+            let (count, epoch) = (decoder.varint()?, decoder.varint32()?.try_into()?);
+            Body::StartEpoch(count, EpochStart::from_parts(epoch, decoder.varint()?)?)
+        }
         (SET_MAX_AGES, _) => Body::SetMaxAges(MaxAgeRules::decode(decoder)?),
         (RESTORE, _) => Body::Restore(decoder.varint()?, decode_step(decoder)?),
         _ => return Err(Malformed("unknown kind of command").into()),

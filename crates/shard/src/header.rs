@@ -1,25 +1,27 @@
 //! The few numbers of a shard's replicated state that are always in memory.
 //!
-//! Stored as varints, in the order of the fields (format 4). The origin is a backup's id or 0, and
-//! after an id, `chunks taken << 1 | finished`. The lifetimes follow a 1, or are a 0. In the engine, the number of the freeze follows.
+//! Stored as varints, in the order of the fields (format 5). The origin is a backup's id or 0, and
+//! after an id, `chunks taken << 1 | finished`. A byte says whether lifetimes (1) and spans (2) follow it.
+//! In the engine, the number of the freeze follows.
 
 use std::time::Duration;
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Epoch, ShardTime, TokenRange, WallTime};
+use flotilla_types::{Epoch, EpochStart, Error, ShardTime, TokenRange, WallTime};
 
 use crate::lifetimes::{Lifetimes, OwnLifetimes, Writes};
 use crate::pack::Times;
 use crate::request_ids::IdExpiry;
 use crate::restore::Origin;
 use crate::scoped_id::ScopedId;
+use crate::spans::Spans;
 
 /// The least that a shard skips when it has lost some history. The epoch normally takes it further,
-/// but this holds even for a shard that has used up an epoch. It may be less than the lost history
-/// [skipped](Header::enter_epoch), so only a later epoch is sure to be above that.
+/// but this holds even for a shard that has used up an epoch.
 pub(crate) const LEAP: u64 = 1 << 40;
 /// Jumps stop here, which leaves more versions than any shard will use and a spare bit above them.
 pub(crate) const LONGEST_JUMP: u64 = 1 << 61;
+/// No position reaches this, so a cursor from here on means the end.
 const LARGEST_COUNTER: u64 = 1 << 62;
 const START_OF_2026: WallTime = WallTime(1_767_225_600_000);
 /// Clocks in good order differ by less. Records' dates stand still through so small a step back.
@@ -42,6 +44,8 @@ pub(crate) struct Header {
     pub era: u32,
     /// Most shards have none.
     pub lifetimes: Option<Box<OwnLifetimes>>,
+    /// None until a recovery or a restore.
+    pub spans: Option<Box<Spans>>,
     pub origin: Origin,
 }
 
@@ -57,6 +61,7 @@ impl Header {
             last_date: WallTime::UNKNOWN,
             era: 0,
             lifetimes: None,
+            spans: None,
             origin: Origin::NONE,
         }
     }
@@ -68,12 +73,37 @@ impl Header {
         self.counter = self.counter.max(target.min(LONGEST_JUMP));
     }
 
-    /// Before the first write of any epoch but 0, skips 8,000 versions for each second since 2026, and
-    /// half of the epoch at most.
-    ///
-    /// Two restores of one backup, or two recoveries from the same copies, know nothing of each other
-    /// and take the same epoch. This puts the later above the earlier, unless that took writes faster
-    /// or a clock is wrong. A wrong clock does no other harm.
+    /// Goes on in a new span from `start`, having skipped at least `count` versions.
+    pub fn start_epoch(&mut self, count: u64, start: EpochStart) {
+        let start = self.counter.saturating_add(count).max(start.0).min(LONGEST_JUMP);
+        if start > self.counter {
+            self.spans = Some(self.spans_then(start));
+            self.counter = start;
+        }
+    }
+
+    /// The spans of a history that goes on from this one at `start`.
+    pub fn spans_then(&self, start: u64) -> Box<Spans> {
+        Box::new(match &self.spans {
+            Some(spans) => spans.then(self.counter, start),
+            None if self.is_unused() => Spans::first(self.counter, self.counter, start),
+            None => Spans::first(0, self.counter, start),
+        })
+    }
+
+    /// Refuses a cursor or a trim that could pass over records which its sender has not seen.
+    #[inline]
+    pub fn check_cursor(&self, cursor: u64, next_position: u64) -> Result<(), Error> {
+        let is_ours = self.spans.as_ref().is_none_or(|it| it.admit(cursor, next_position));
+        if is_ours || cursor >= LARGEST_COUNTER {
+            Ok(())
+        } else {
+            Err(Error::from_another_history())
+        }
+    }
+
+    /// Format 4 began an epoch at its base, and its first write then skipped 8,000 versions for each second
+    /// since 2026. Its logs must replay so. An epoch with a random start is already past the base.
     #[inline]
     pub fn enter_epoch(&mut self, date: WallTime) {
         let base = Epoch::of(self.counter).base();
@@ -83,9 +113,9 @@ impl Header {
         }
     }
 
-    /// Whether no version has been handed out. Only then does a jump end at an epoch's very base.
+    /// Whether no version has been handed out. Without spans, only then does a jump end at an epoch's very base.
     pub fn is_unused(&self) -> bool {
-        self.counter == Epoch::of(self.counter).base()
+        self.counter == self.spans.as_ref().map_or(Epoch::of(self.counter).base(), |it| it.floor())
     }
 
     /// Whether the id, if it was ever applied, is this shard's and must still be kept.
@@ -131,15 +161,18 @@ impl Header {
         self.appends.encode(out);
         out.varint(self.last_date.0);
         out.varint(self.era.into());
-        out.push(self.lifetimes.is_some().into());
+        out.push(u8::from(self.lifetimes.is_some()) | u8::from(self.spans.is_some()) << 1);
         if let Some(lifetimes) = &self.lifetimes {
             lifetimes.encode(out);
+        }
+        if let Some(spans) = &self.spans {
+            spans.encode(out);
         }
         self.origin.encode(out);
     }
 
     pub fn decode(decoder: &mut Decoder) -> Result<Header, Malformed> {
-        let header = Header {
+        let mut header = Header {
             tokens: TokenRange::decode(decoder)?,
             counter: decoder.varint()?,
             time: ShardTime(decoder.varint()?),
@@ -148,12 +181,18 @@ impl Header {
             appends: Writes::decode(decoder)?,
             last_date: WallTime(decoder.varint()?),
             era: decoder.varint32()?,
-            lifetimes: match decoder.byte()? {
-                0 => None,
-                _ => Some(OwnLifetimes::decode(decoder)?.into()),
-            },
-            origin: Origin::decode(decoder)?,
+            lifetimes: None,
+            spans: None,
+            origin: Origin::NONE,
         };
+        let parts = decoder.byte()?;
+        if parts & 1 != 0 {
+            header.lifetimes = Some(OwnLifetimes::decode(decoder)?.into());
+        }
+        if parts & 2 != 0 {
+            header.spans = Some(Spans::decode(decoder, header.counter)?.into());
+        }
+        header.origin = Origin::decode(decoder)?;
         if header.counter > LARGEST_COUNTER || header.last_drop > header.counter {
             return Err(Malformed("a shard's counter is out of range"));
         }

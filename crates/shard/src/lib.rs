@@ -39,6 +39,7 @@ mod scoped_id;
 mod seal;
 mod shard;
 mod snapshot;
+mod spans;
 mod spare;
 mod stored;
 mod tail;
@@ -60,7 +61,9 @@ pub use keys::{Slot, SlotRange, is_partition_key};
 pub use max_ages::MaxAgeHistory;
 pub use read::{Lookup, Read};
 pub use request_ids::FAR_AHEAD;
-pub use restore::{MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk, max_ages_of_chunk};
+pub use restore::{
+    MAX_CHUNK_BYTES, RestoreProgress, RestoreStep, check_chunk, epoch_of_chunk, max_ages_of_chunk,
+};
 pub use seal::{Fingerprint, is_intact, reseal};
 pub use shard::Shard;
 pub use snapshot::SnapshotReader;

@@ -50,15 +50,15 @@ pub struct RestoreProgress {
 
 /// The backup that a shard comes from.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(Rust, packed(4))]
 pub(crate) struct Origin {
     /// 0 for none.
     backup: u64,
-    progress: RestoreProgress,
+    /// Packed, since a node holds tens of thousands of headers.
+    progress: u32,
 }
 
 impl RestoreProgress {
-    const NONE: RestoreProgress = RestoreProgress { chunks: 0, finished: false };
-
     /// Reads the outcome of a step.
     pub fn of(effects: &Effects) -> RestoreProgress {
         RestoreProgress::unpack(effects[0].version)
@@ -74,19 +74,28 @@ impl RestoreProgress {
 }
 
 impl Origin {
-    pub const NONE: Origin = Origin { backup: 0, progress: RestoreProgress::NONE };
+    pub const NONE: Origin = Origin { backup: 0, progress: 0 };
+
+    fn new(backup: u64, progress: RestoreProgress) -> Origin {
+        Origin { backup, progress: progress.pack() as u32 }
+    }
+
+    #[inline]
+    fn progress(self) -> RestoreProgress {
+        RestoreProgress::unpack(self.progress.into())
+    }
 
     pub fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.backup);
         if self.backup != 0 {
-            out.varint(self.progress.pack());
+            out.varint(self.progress.into());
         }
     }
 
     pub fn decode(decoder: &mut Decoder) -> Result<Origin, Malformed> {
         Ok(match decoder.varint()? {
             0 => Origin::NONE,
-            backup => Origin { backup, progress: RestoreProgress::unpack(decoder.varint()?) },
+            backup => Origin { backup, progress: decoder.varint32()? },
         })
     }
 }
@@ -100,8 +109,8 @@ impl Shard {
     /// A shard that holds only part of a backup must answer no read and take no write.
     #[inline]
     pub fn check_serving(&self) -> Result<(), Error> {
-        let Origin { backup, progress } = self.header.origin;
-        if backup != 0 && !progress.finished {
+        let origin = self.header.origin;
+        if origin.backup != 0 && !origin.progress().finished {
             return Err(invalid("the shard is being restored; let `flotilla restore` finish"));
         }
         Ok(())
@@ -115,7 +124,7 @@ impl Shard {
             _ if !is_ours && !is_blank => {
                 return Err(invalid("the shard already holds data; restore into a new cluster"));
             }
-            _ if origin.progress.finished => {}
+            _ if origin.progress().finished => {}
             RestoreStep::Ask => {}
             RestoreStep::Claim(epoch) => {
                 self.header.origin.backup = backup;
@@ -124,8 +133,9 @@ impl Shard {
             RestoreStep::Chunk(chunk) if is_ours => {
                 self.take_chunk(chunk).map_err(|malformed| invalid(&malformed.to_string()))?;
             }
-            RestoreStep::Finish { chunks } if is_ours && chunks == origin.progress.chunks => {
-                self.header.origin.progress.finished = true;
+            RestoreStep::Finish { chunks } if is_ours && chunks == origin.progress().chunks => {
+                self.header.origin =
+                    Origin::new(backup, RestoreProgress { chunks, finished: true });
                 // This cluster has its own rules, and counts their versions from the start.
                 if *self.max_ages() != MaxAgeRules::default() {
                     self.replace_max_ages(MaxAgeRules::default());
@@ -133,22 +143,23 @@ impl Shard {
             }
             _ => return Err(invalid("a step of the restore is out of order")),
         }
-        Ok([Effect { version: self.header.origin.progress.pack(), counter: None }].into())
+        Ok([Effect { version: self.header.origin.progress.into(), counter: None }].into())
     }
 
     fn take_chunk(&mut self, chunk: &[u8]) -> Result<(), Malformed> {
         let (chunk, ours) = (open_chunk(chunk)?, &self.header);
-        let (theirs, mut origin) = (&chunk.header, ours.origin);
-        if chunk.number < origin.progress.chunks {
+        let (theirs, taken) = (&chunk.header, ours.origin.progress().chunks);
+        if chunk.number < taken {
             return Ok(());
         }
-        if chunk.number > origin.progress.chunks {
+        if chunk.number > taken {
             return Err(OUT_OF_ORDER);
         }
         if theirs.tokens.intersection(ours.tokens) != Some(ours.tokens) {
             return Err(Malformed("a chunk is of a shard that did not hold all these tokens"));
         }
-        origin.progress.chunks = chunk.number.saturating_add(1);
+        let progress = RestoreProgress { chunks: taken + 1, finished: false };
+        let origin = Origin::new(ours.origin.backup, progress);
         // The shard's time goes on from the backup's, and ids may have been forgotten since.
         let Header { time, ids, .. } = if chunk.number == 0 { theirs } else { ours };
         // These bound the entries, and those of earlier chunks have been taken already.
@@ -156,9 +167,17 @@ impl Shard {
         if theirs.time > *time || (chunk.number > 0 && bounds(theirs) != bounds(ours)) {
             return Err(Malformed("a chunk is from another snapshot"));
         }
+        let counter = ours.counter.max(theirs.counter + LEAP);
+        // Cursors of the history that was backed up stay good. A restore of format 4 made no spans.
+        let has_spans = ours.spans.is_some() || theirs.spans.is_some();
+        let spans = match chunk.number {
+            0 => has_spans.then(|| theirs.spans_then(counter)),
+            _ => ours.spans.clone(),
+        };
         let header = Header {
             tokens: ours.tokens,
-            counter: ours.counter.max(theirs.counter + LEAP),
+            counter,
+            spans,
             time: *time,
             ids: ids.clone(),
             origin,
@@ -176,6 +195,11 @@ pub fn check_chunk(chunk: &[u8], number: u32) -> Result<(), Malformed> {
         return Err(OUT_OF_ORDER);
     }
     chunk.check_entries()
+}
+
+/// The epoch that the shard was in, if `chunk` is sound.
+pub fn epoch_of_chunk(chunk: &[u8]) -> Option<Epoch> {
+    Some(Epoch::of(open_chunk(chunk).ok()?.header.counter))
 }
 
 /// The rules that the shard went by, if `chunk` is a sound first chunk.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_multiraft::Input;
 use flotilla_placement::{ClusterMap, DEFAULT_NEIGHBOURS, Delta, NodeInfo, NodeState, found, plan};
-use flotilla_types::{ClusterId, Epoch, MaxAgeRule, NodeId};
+use flotilla_types::{ClusterId, EpochStart, MaxAgeRule, NodeId};
 
 use crate::coverage::Rare;
 use crate::dice::{ms, us};
@@ -83,9 +83,11 @@ impl Sim {
         }
     }
 
-    pub(crate) fn begin_epoch(&mut self) -> Epoch {
-        self.publish(Delta { epoch: self.map.epoch().plus(1).into(), ..self.map.next_delta() });
-        self.map.epoch()
+    pub(crate) fn begin_epoch(&mut self) {
+        // The moment is as good as a draw, and leaves the dice as they were.
+        let random = self.now().0.wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        let epoch = EpochStart::drawn(self.map.epoch().plus(1), random);
+        self.publish(Delta { epoch, ..self.map.next_delta() });
     }
 
     fn nodes_in(&self, state: NodeState) -> Vec<NodeId> {

@@ -100,7 +100,7 @@ impl Sim {
             self.note_received(node, *peer, *channel, payload);
             *payload = self.as_received(node, std::mem::take(payload));
         }
-        if let Input::Rescue(shard, ..) | Input::StartAfresh(shard, _) = input {
+        if let Input::Rescue(shard, ..) | Input::StartAfresh(shard) = input {
             self.allow_divergence(shard);
         }
         if let Input::KeepLog(shard) = input {

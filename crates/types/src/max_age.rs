@@ -39,24 +39,6 @@ impl MaxAgeRule {
 }
 
 impl MaxAgeRules {
-    /// Whether any log has a shorter age under this list than under `other`. It can take milliseconds.
-    pub fn shortens(&self, other: &MaxAgeRules) -> bool {
-        // Every log has the same rules as one of these. `None` is a name that no rule has.
-        let rules = || self.rules.iter().chain(&other.rules);
-        let names = || rules().filter_map(|it| it.log.as_ref()).map(Some).chain([None]);
-        let mut logs = rules().flat_map(|it| names().map(move |name| (&it.prefix, name)));
-        logs.any(|(prefix, name)| self.age_ms(prefix, name) < other.age_ms(prefix, name))
-    }
-
-    /// No rule counts as the longest age that can be stored.
-    fn age_ms(&self, partition: &[u8], name: Option<&Bytes>) -> u64 {
-        let rules = self.rules.iter().filter(|it| {
-            partition.starts_with(&it.prefix) && (it.log.is_none() || it.log.as_ref() == name)
-        });
-        let winner = rules.max_by_key(|it| (it.prefix.len(), it.log.is_some()));
-        winner.and_then(|it| it.max_age.as_millis().try_into().ok()).unwrap_or(u64::MAX)
-    }
-
     /// Checks the published limits.
     pub fn validate(&self) -> Result<(), Error> {
         check("the number of maximum ages", self.rules.len(), limits::MAX_AGE_RULES)?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
-use flotilla_control::{Recovery, Rescue};
+use flotilla_control::{Recovery, Rescue, UNCONFIRMED};
 use flotilla_types::{Epoch, NodeId, ShardId};
 use serde_json::{Value, json};
 
@@ -33,7 +33,7 @@ pub struct Args {
     abandon_later_entries: bool,
 
     /// Begin this epoch or a later one. If the nodes were restored from copies that are older than an
-    /// earlier recovery, give one above the epoch that that one printed
+    /// earlier recovery, one above the epoch that that one printed keeps positions rising
     #[arg(long, default_value_t = 0, hide_default_value = true)]
     epoch: u16,
 
@@ -56,6 +56,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let outcome = match epoch {
         Some(epoch) => {
+            if recovery.rescues_directory() {
+                eprintln!("{UNCONFIRMED}");
+            }
             let end = if recovery.waiting.is_empty() { "\nDone." } else { "" };
             format!("new versions and positions are in epoch {epoch}{end}")
         }
@@ -111,7 +114,8 @@ fn describe(recovery: &Recovery) -> Result<String, std::fmt::Error> {
     for Rescue { node, .. } in directory {
         writeln!(
             text,
-            "the directory carries on at node {node}, from the newest map that any node has"
+            "the directory carries on at node {node}, from the newest map that any node has. No rule \
+             for maximum ages is in force then, until you confirm them"
         )?;
     }
     for Rescue { shard, node, survivor } in shards.iter().take(LISTED_SHARDS) {

@@ -66,6 +66,9 @@ fn summary(status: &ClusterStatus) -> String {
     for (shards, problem) in lacks_of_room.into_iter().filter(|&(shards, _)| shards > 0) {
         text += &format!("\n{shards} shards {problem}");
     }
+    if status.max_ages_unconfirmed {
+        text += &format!("\n{}", flotilla_control::UNCONFIRMED);
+    }
     text
 }
 

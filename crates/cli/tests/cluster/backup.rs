@@ -8,7 +8,6 @@ use std::time::Duration;
 use flotilla_client::Client;
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::import_request::Step;
@@ -17,7 +16,10 @@ use rustix::process::{Pid, Signal, kill_process};
 use tempfile::TempDir;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{Cluster, Load, PATIENCE, eventually, flotilla, read_all, run};
+use crate::harness::{
+    BINARY, Cluster, Load, PATIENCE, eventually, finish, flotilla, read_all, run,
+};
+use crate::recover::recover_without;
 
 const SHARDS: u32 = 8;
 
@@ -139,22 +141,15 @@ async fn interrupt_a_restore_and_remove_its_rule(directory: &Path) -> Cluster {
     new
 }
 
-/// The first run times out, since it sets the rule again.
 #[tokio::test]
 async fn a_restore_can_be_run_again_though_one_of_its_rules_was_removed() {
     let (_parent, directory) = new_directory();
     let new = interrupt_a_restore_and_remove_its_rule(&directory).await;
-    let restore = format!("restore {} --timeout 2s", directory.display());
-    eventually("the restore has ended", async || {
-        let run = new.run(&restore).await;
-        run.status == Some(0) || run.stderr.contains("already been restored")
-    })
-    .await;
+    new.run(&format!("restore {}", directory.display())).await.text();
     assert_eq!(read_all(&new.client().await, "large").await.len(), 12);
 }
 
 #[tokio::test]
-#[known_issue("restore-never-ends", fails_with = "cannot copy the maximum ages")]
 async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
     let (_parent, directory) = new_directory();
     let mut new = interrupt_a_restore_and_remove_its_rule(&directory).await;
@@ -173,8 +168,12 @@ async fn a_restore_can_be_run_again_after_the_directory_has_been_recovered() {
 
     let addr = new.addr(survivor);
     let restore = format!("restore {} --addr {addr} --timeout 3s", directory.display());
-    run(&restore).await;
+    run(&restore).await.fails(1, "max-age --confirm");
+    // A shard that is being restored takes no list.
+    let confirm = format!("max-age --confirm --addr {addr} --timeout 3s");
+    run(&confirm).await.fails(4, "the setting is saved");
     run(&restore).await.text();
+    assert!(new.run("max-age --prefix room/").await.text().starts_with("1day"));
 }
 
 #[tokio::test]
@@ -472,6 +471,24 @@ async fn a_restore_that_is_refused_writes_nothing() {
     }
 }
 
+/// A mount in a namespace of the command's own, since root may write whatever the files' modes say.
+#[tokio::test]
+async fn a_backup_is_verified_and_restored_from_a_read_only_mount() {
+    let (old, (_parent, directory)) = (new_cluster(1, 1).await, new_directory());
+    old.run("put room key old").await.text();
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let new = new_cluster(1, 1).await;
+    let script = format!(
+        "mount --bind -o ro $1 $1 && ! touch $1/manifest && $0 restore $1 --verify-only && \
+         $0 restore $1 --addr {} --timeout {PATIENCE:?}",
+        new.addr(0)
+    );
+    let mut command = tokio::process::Command::new("unshare");
+    command.args(["--map-root-user", "--mount", "sh", "-c", &script, BINARY]).arg(&directory);
+    finish(command).await.text();
+    assert_eq!(new.run("get room key").await.text(), "old\n");
+}
+
 #[tokio::test]
 async fn only_an_admin_may_back_up_or_restore() {
     let (mut cluster, (_parent, directory)) = (Cluster::stopped(1, ""), new_directory());
@@ -511,39 +528,37 @@ pub fn roles(cluster: &Cluster) -> [usize; 5] {
     nodes
 }
 
-/// The survivor is down, and the directory goes back to its map.
+/// Keeps the map of each node that is not the directory's.
+async fn save_maps(cluster: &Cluster, [.., c, d]: [usize; 5]) {
+    cluster.shell(&format!("for n in {c} {d}; do cp node-$n/membership map-$n; done")).await;
+}
+
+/// The survivor is down, and the others that are left go back to their saved maps. So only shards know of a restore.
 async fn recover_the_directory(cluster: &mut Cluster, [a, b, survivor, c, d]: [usize; 5]) {
     cluster.kill([a, b, c, d]);
-    cluster.restart(survivor);
-    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    let is_recovered = async || cluster.run(&recover).await.stderr.contains("were left down");
-    eventually("it is recovered", is_recovered).await;
-    [c, d].into_iter().for_each(|node| cluster.restart(node));
-    eventually("every shard is back", async || {
-        cluster.run(&recover).await.status == Some(0) && cluster.status().await.leaderless == 0
-    })
-    .await;
+    cluster.shell(&format!("for n in {c} {d}; do cp map-$n node-$n/membership; done")).await;
+    [survivor, c, d].into_iter().for_each(|node| cluster.restart(node));
+    recover_without(cluster, &[a, b]).await;
 }
 
 #[tokio::test]
-#[known_issue("rules-never-apply", fails_with = "it was taken only once")]
 async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_restore() {
     let (_parent, directory) = new_directory();
     let (old, mut new) = tokio::join!(new_cluster(1, SHARDS), new_cluster(5, 40));
     old.run(&format!("backup {}", directory.display())).await.text();
     let roles @ [_, _, survivor, ..] = roles(&new);
+    save_maps(&new, roles).await;
     new.kill([survivor]);
     new.run(&format!("restore {}", directory.display())).await.text();
     recover_the_directory(&mut new, roles).await;
-    let first = new.run("max-age --prefix room/ 1day --timeout 3s").await;
-    new.run("recover --epoch 32 --accept-data-loss").await.text();
+    new.run("max-age --confirm").await.text();
     new.run("max-age --prefix room/ 1day").await.text();
-    assert_eq!(first.status, Some(0), "it was taken only once the map had the restore's epoch");
 }
 
 /// One shard ends its restore only afterwards, so it never has the list that spares its room.
 #[tokio::test]
-async fn a_rule_from_before_that_restore_stays_and_expires_nothing_that_the_backup_spared() {
+async fn a_rule_from_before_a_forgotten_restore_is_proposed_and_expires_nothing_that_the_backup_spared()
+ {
     let mut new = new_cluster(5, 40).await;
     let roles @ [_, _, survivor, c, d] = roles(&new);
     new.run("max-age --prefix room/ 1ms").await.text();
@@ -569,16 +584,16 @@ async fn a_rule_from_before_that_restore_stays_and_expires_nothing_that_the_back
         .await
     };
 
+    save_maps(&new, roles).await;
     new.kill([survivor]);
     import(&new, Step::Claim(true)).await;
     recover_the_directory(&mut new, roles).await;
     import(&new, Step::Finish(0)).await;
     new.run(&format!("append {room} messages kept")).await.text();
-    // Nodes look for rules to mend each second.
     sleep(Duration::from_secs(4)).await;
-    assert_eq!(map().max_ages().rules, founded.max_ages().rules);
-    // Nor does a later list bring the short rule to that shard, whether or not it is taken.
-    new.run("max-age --prefix other/ 1day --timeout 2s").await;
+    assert_eq!(map().proposed_max_ages(), Some(&founded.max_ages().rules[..]));
+    // Nor does a later list bring the short rule to that shard.
+    new.run("max-age --prefix other/ 1day").await.fails(1, "max-age --confirm");
     new.run(&format!("put {room} key value")).await.text();
     assert!(new.run(&format!("read {room} messages")).await.text().contains("kept"));
 }

@@ -292,11 +292,13 @@ async fn a_node_that_alone_had_a_newer_map_takes_up_that_of_the_recovered_direct
     cluster.restart(survivor);
     cluster.restart(other);
     let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    // The epoch is printed only once all else has succeeded. Shards may be left down for the absent node.
-    let is_recovered = async || cluster.run(&recover).await.stdout.contains("are in epoch");
-    eventually("it is recovered", is_recovered).await;
+    let awaited = format!("waits for nodes [{}]", absent + 1);
+    eventually("it is refused", async || cluster.run(&recover).await.stderr.contains(&awaited))
+        .await;
 
-    cluster.restart(absent);
+    [absent, 5].into_iter().for_each(|node| cluster.restart(node));
+    crate::recover::recover_without(&cluster, &[a, b]).await;
+    assert_eq!(map_of(&cluster, survivor).nodes().len(), 6, "the join was undone");
     eventually("there is one map", async || map_of(&cluster, absent) == map_of(&cluster, survivor))
         .await;
 }

@@ -1,26 +1,21 @@
 //! Maximum ages that are set by a prefix or a name.
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use flotilla_client::Client;
-use flotilla_control::{Recovery, stored_map};
-use flotilla_disk::RealDisk;
-use flotilla_known_issue::known_issue;
-use flotilla_placement::ClusterMap;
 use flotilla_proto::v1::SetMaxAgesRequest;
 use flotilla_proto::v1::admin_client::AdminClient;
-use flotilla_types::{Epoch, MaxAgeRule, NodeId, RequestId, ShardId};
+use flotilla_types::{MaxAgeRule, NodeId, RequestId};
 use futures::future::join_all;
-use rustix::process::Signal;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use serde_json::json;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use crate::backup::roles;
 use crate::greedy::endpoint;
 use crate::harness::{Cluster, eventually, read_all};
+use crate::recover::{map_of, recover_without};
 
 /// Enough to have some in every shard.
 fn rooms(prefix: &str) -> impl Iterator<Item = String> {
@@ -112,90 +107,22 @@ async fn a_backup_keeps_the_settings_but_those_of_the_new_cluster_stand() {
     assert_eq!(count(&client, "a/").await + count(&client, "b/legal/").await, 100);
 }
 
-/// The directory is recovered from a node that missed the raising of a rule. Two that know of it
-/// return later, and other rules may be changed before they do.
-async fn recover_from_before_a_raise(are_others_changed: bool) {
-    let mut cluster = Cluster::stopped(5, "");
-    cluster.found(5, 40).await;
-    let map = stored_map(&RealDisk::new(cluster.data_dir(0)).unwrap()).unwrap().unwrap();
-    let holds = |shard, node: usize| map.replicas(shard).contains(&NodeId(node as u32 + 1));
-    let (holders, absent): (Vec<_>, Vec<_>) = (0..5).partition(|&it| holds(ShardId::DIRECTORY, it));
-    let [a, b, survivor] = holders.try_into().unwrap();
-    let is_spared = |room: &String| {
-        absent.iter().all(|&node| holds(map.tokens().shard_of(room.as_bytes()), node))
-    };
-    let room = rooms("room/").find(is_spared).unwrap();
-    cluster.run("max-age --prefix other/ 1day").await.text();
-    cluster.run("max-age --prefix room/ 1ms").await.text();
-    let has_rule = async || {
-        let map = stored_map(&RealDisk::new(cluster.data_dir(survivor)).unwrap()).unwrap();
-        map.unwrap().max_ages().rules.len() == 2
-    };
-    eventually("the survivor has the rule", has_rule).await;
-
-    cluster.kill([survivor]);
-    cluster.run("max-age --prefix room/ 10years").await.text();
-    cluster.run(&format!("append {room} messages kept")).await.text();
-    cluster.kill([a, b, absent[0], absent[1]]);
-    cluster.restart(survivor);
-    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    // It does what it can, and fails for the shards that wait for the absent nodes.
-    let is_recovered = async || {
-        let run = cluster.run(&recover).await;
-        let awaited = format!("left down, since nodes [{}, {}] did", absent[0] + 1, absent[1] + 1);
-        run.status == Some(1) && run.stderr.contains(&awaited)
-    };
-    eventually("it is recovered", is_recovered).await;
-    let shown = async |cluster: &Cluster, prefix| {
-        cluster.run(&format!("max-age --prefix {prefix}")).await.text()
-    };
-    if are_others_changed {
-        eventually("a raise is saved", async || {
-            cluster.run("max-age --prefix other/ 2days --timeout 2s").await;
-            shown(&cluster, "other/").await.starts_with("2days")
-        })
-        .await;
-        eventually("a new rule is saved or put off", async || {
-            let outcome = cluster.run("max-age --prefix new/ 1day --timeout 2s").await;
-            outcome.stderr.contains("has been recovered")
-                || shown(&cluster, "new/").await.starts_with("1day")
-        })
-        .await;
-        // The reason is not hidden by the nodes that are down.
-        cluster.run("max-age --prefix new/ 1h --timeout 5s").await.fails(4, "has been recovered");
+#[tokio::test]
+async fn the_command_says_what_it_did_and_takes_no_half_of_an_age_for_a_log() {
+    let mut cluster = Cluster::stopped(1, "");
+    cluster.found(1, 1).await;
+    for split in ["--prefix room/ 1h 30m", "room/1 1h 30m"] {
+        cluster.run(&format!("max-age {split}")).await.fails(2, "`1h30m`");
     }
+    assert_eq!(cluster.admin().max_ages().await.unwrap().rules, []);
+    let said = cluster.run("max-age --prefix room/ --log 1h 30m").await.text();
+    assert_eq!(said, "set the rule for prefix \"room/\", log \"1h\": 30m\n");
 
-    absent.iter().for_each(|&node| cluster.restart(node));
-    eventually("every shard is back", async || {
-        cluster.run(&recover).await.status == Some(0) && cluster.status().await.leaderless == 0
-    })
-    .await;
-    let is_kept = async || {
-        cluster.run(&format!("put {room} key value")).await.text();
-        cluster.run(&format!("read {room} messages")).await.text().contains("kept")
-    };
-    assert!(is_kept().await, "the record has expired");
-    let has_raise = async || shown(&cluster, "room/").await.starts_with("10years");
-    eventually("the map has the raise", has_raise).await;
-    cluster.run("max-age --prefix third/ 1day").await.text();
-    assert!(is_kept().await, "the next change has expired it");
-    assert!(shown(&cluster, "third/").await.starts_with("1day"), "that change was undone");
-    let other = if are_others_changed { "2days" } else { "1day" };
-    assert!(shown(&cluster, "other/").await.starts_with(other));
-}
-
-#[tokio::test]
-async fn a_recovered_directory_learns_of_a_raised_rule_from_the_shards() {
-    recover_from_before_a_raise(false).await;
-}
-
-#[tokio::test]
-async fn a_recovered_directory_learns_of_a_raised_rule_though_another_is_set_first() {
-    recover_from_before_a_raise(true).await;
-}
-
-fn map_of(cluster: &Cluster, node: usize) -> ClusterMap {
-    stored_map(&RealDisk::new(cluster.data_dir(node)).unwrap()).unwrap().unwrap()
+    cluster.run("put room/1 topic boats").await.text();
+    let outcome = cluster.run("max-age room/1 topic 1h").await;
+    assert!(outcome.stderr.contains("the key topic is no log, and stays"), "{outcome:?}");
+    assert_eq!(outcome.text(), "set the maximum age of the log \"topic\" to 1h\n");
+    assert_eq!(cluster.run("max-age room/1 messages 1h").await.stderr, "");
 }
 
 async fn await_list(cluster: &Cluster, node: usize) {
@@ -204,203 +131,139 @@ async fn await_list(cluster: &Cluster, node: usize) {
         .await;
 }
 
-/// Recovers the directory while some shards are away, and raises the rule for `other/`. Returns the command.
-async fn recover_and_raise(cluster: &Cluster, [a, b]: [usize; 2]) -> String {
-    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    let is_recovered = async || cluster.run(&recover).await.stderr.contains("left down");
-    eventually("it is recovered", is_recovered).await;
-    eventually("the raise is saved", async || {
-        cluster.run("max-age --prefix other/ 2days --timeout 2s").await;
-        cluster.run("max-age --prefix other/").await.text().starts_with("2days")
-    })
-    .await;
-    recover
+async fn shown(cluster: &Cluster, prefix: &str) -> String {
+    cluster.run(&format!("max-age --prefix {prefix}")).await.text()
 }
 
-/// The room's shard knows of one raise and the map of another, and the directory is not there to join them.
-async fn hold_back_a_raise(config: &str) -> (Cluster, String) {
-    let mut cluster = Cluster::stopped(5, config);
+/// A write passes the time that has gone by on to the room's shard.
+async fn is_kept(cluster: &Cluster, room: &str) -> bool {
+    cluster.run(&format!("put {room} key value")).await.text();
+    cluster.run(&format!("read {room} messages")).await.text().contains("kept")
+}
+
+/// Node 3 alone is left, and has missed that the rule for `room/` was raised from 1 ms.
+async fn lose_a_raise(config: &str) -> Cluster {
+    let mut cluster = Cluster::with_config(config).await;
+    cluster.run("max-age --prefix room/ 1ms").await.text();
+    await_list(&cluster, 2).await;
+    cluster.kill([2]);
+    cluster.run("max-age --prefix room/ 10years").await.text();
+    cluster.kill([0, 1]);
+    cluster.restart(2);
+    let said = recover_without(&cluster, &[0, 1]).await.stderr;
+    assert!(said.contains("max-age --confirm"), "{said}");
+    cluster
+}
+
+#[tokio::test]
+async fn a_recovered_directory_expires_nothing_until_its_rules_are_confirmed() {
+    let mut cluster = lose_a_raise("").await;
+    fill(&cluster.client().await, "room/").await;
+    cluster.kill([2]);
+    cluster.restart(2);
+    for edit in ["room/ 10years", "room/ 0s", "other/ 1day"] {
+        cluster.run(&format!("max-age --prefix {edit}")).await.fails(1, "max-age --confirm");
+    }
+    assert_eq!(
+        shown(&cluster, "room/").await,
+        "none\n  proposed: prefix \"room/\", every log: 1ms\n"
+    );
+    assert!(cluster.run("status").await.text().contains("max-age --confirm"));
+    let is_alerted = async || cluster.metric(2, "flotilla_max_ages_unconfirmed").await == 1;
+    eventually("the metric says so", is_alerted).await;
+    sleep(Duration::from_secs(2)).await;
+    let client = cluster.client().await;
+    fill(&client, "room/").await;
+    assert_eq!(count(&client, "room/").await, 100);
+
+    assert!(cluster.run("max-age --confirm").await.text().contains("every log: 1ms"));
+    eventually("the records expire", async || count(&client, "room/").await == 0).await;
+    assert!(!is_alerted().await && !cluster.status().await.max_ages_unconfirmed);
+    assert!(cluster.run("max-age --discard").await.text().contains("nothing has changed"));
+    assert!(shown(&cluster, "room/").await.starts_with("1ms"));
+}
+
+#[tokio::test]
+async fn proposed_rules_that_are_discarded_never_apply() {
+    let cluster = lose_a_raise("").await;
+    cluster.run("append room/1 messages kept").await.text();
+    cluster.run("max-age --discard").await.text();
+    cluster.run("max-age --prefix other/ 1day").await.text();
+    assert_eq!(shown(&cluster, "room/").await, "none\n");
+    assert!(is_kept(&cluster, "room/1").await);
+}
+
+/// An id stays on disk for as long as a retry would be answered: its window, and any time for which its
+/// shard has lately been down.
+#[tokio::test]
+async fn a_shard_forgets_request_ids_while_the_rules_await_confirmation() {
+    let began = Instant::now();
+    let cluster = lose_a_raise("request_id_window = '1s'").await;
+    let longest_outage = began.elapsed();
+    let write = format!("put room/1 key value --request-id {}", RequestId::generate());
+    cluster.run(&write).await.text();
+    let due = Instant::now() + longest_outage + Duration::from_secs(4);
+    loop {
+        let is_due = Instant::now() > due;
+        cluster.run("put room/1 key other").await.text();
+        if cluster.run(&write).await.stderr.contains("too old") {
+            break;
+        }
+        assert!(!is_due, "it is remembered long after its window");
+        sleep(Duration::from_millis(500)).await;
+    }
+}
+
+/// The directory's survivor missed the raising of a rule. Two other nodes know of it, and are away at first.
+#[tokio::test]
+async fn a_raise_that_any_surviving_node_knows_of_is_proposed() {
+    let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 40).await;
     let ([a, b, survivor, c, d], map) = (roles(&cluster), map_of(&cluster, 0));
     let holds = |room: &String, node: usize| {
         map.replicas(map.tokens().shard_of(room.as_bytes())).contains(&NodeId(node as u32 + 1))
     };
-    let mut rooms = (0..1000).map(|it| format!("other/{it}"));
-    let room = rooms.find(|it| holds(it, c) && holds(it, d) && !holds(it, survivor)).unwrap();
-    cluster.run("max-age --prefix other/ 1s").await.text();
-    cluster.run("max-age --prefix room/ 1day").await.text();
+    let mut rooms = (0..1000).map(|it| format!("room/{it}"));
+    let room = rooms.find(|it| holds(it, c) && holds(it, d)).unwrap();
+    cluster.run("max-age --prefix room/ 1ms").await.text();
     await_list(&cluster, survivor).await;
     cluster.kill([survivor]);
     cluster.run("max-age --prefix room/ 10years").await.text();
+    cluster.run(&format!("append {room} messages kept")).await.text();
+    await_list(&cluster, c).await;
     cluster.kill([a, b, c, d]);
     cluster.restart(survivor);
-    recover_and_raise(&cluster, [a, b]).await;
+    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
+    let awaited = format!("waits for nodes [{}, {}]", c + 1, d + 1);
+    eventually("it is refused", async || cluster.run(&recover).await.stderr.contains(&awaited))
+        .await;
 
-    cluster.restart(c);
-    await_list(&cluster, c).await;
-    cluster.kill([survivor]);
-    cluster.restart(d);
-    let has_list = async || map_of(&cluster, d).max_ages() == map_of(&cluster, c).max_ages();
-    eventually("the other has it too", has_list).await;
-    (cluster, room)
+    [c, d].into_iter().for_each(|node| cluster.restart(node));
+    recover_without(&cluster, &[a, b]).await;
+    assert!(is_kept(&cluster, &room).await, "the record has expired");
+    cluster.run("max-age --confirm").await.text();
+    cluster.run("max-age --prefix other/ 1day").await.text();
+    assert!(shown(&cluster, "room/").await.starts_with("10years"));
+    assert!(is_kept(&cluster, &room).await, "the confirmation has expired it");
 }
 
 #[tokio::test]
-async fn a_shard_that_holds_back_a_raise_expires_nothing_meanwhile() {
-    let (cluster, room) = hold_back_a_raise("").await;
-    cluster.run(&format!("append {room} messages kept")).await.text();
-    sleep(Duration::from_secs(3)).await;
-    cluster.run(&format!("put {room} key value")).await.text();
-    assert!(cluster.run(&format!("read {room} messages")).await.text().contains("kept"));
-}
-
-/// An id stays on disk for as long as a retry would be answered.
-#[tokio::test]
-#[known_issue("ids-pile-up", fails_with = "remembered long after")]
-async fn a_shard_that_holds_back_a_raise_still_forgets_request_ids() {
-    let (cluster, room) = hold_back_a_raise("request_id_window = '1s'").await;
-    let other = format!("put {room} key other");
-    eventually("it takes writes", async || cluster.run(&other).await.status == Some(0)).await;
-    let write = format!("put {room} key value --request-id {}", RequestId::generate());
-    cluster.run(&write).await.text();
-    for _ in 0..8 {
-        sleep(Duration::from_millis(500)).await;
-        cluster.run(&other).await.text();
-    }
-    let retry = cluster.run(&write).await;
-    assert!(retry.stderr.contains("too old"), "it is remembered long after its window");
-}
-
-#[tokio::test]
-#[known_issue("recovery-undoes-shortening", fails_with = "10years")]
 async fn a_shard_that_is_rescued_from_an_old_copy_undoes_no_shortening() {
     let mut cluster = Cluster::stopped(5, "");
     cluster.found(5, 40).await;
     let [a, b, survivor, stale, _] = roles(&cluster);
     cluster.run("max-age --prefix room/ 10years").await.text();
-    cluster.run("max-age --prefix other/ 1day").await.text();
     await_list(&cluster, stale).await;
     cluster.kill([stale]);
     cluster.run("max-age --prefix room/ 1day").await.text();
     await_list(&cluster, survivor).await;
     cluster.kill([a, b]);
-    let recover = recover_and_raise(&cluster, [a, b]).await;
-
     cluster.restart(stale);
-    eventually("every shard is back, and has the list", async || {
-        cluster.run(&recover).await.status == Some(0)
-            && cluster.admin().max_ages().await.unwrap().shards_behind == 0
-    })
-    .await;
-    let shown = cluster.run("max-age --prefix room/").await.text();
+    recover_without(&cluster, &[a, b]).await;
+    cluster.run("max-age --confirm").await.text();
+    cluster.run("max-age --prefix other/ 2days").await.text();
+    let shown = shown(&cluster, "room/").await;
     assert!(shown.starts_with("1day"), "{shown}");
-}
-
-/// Both leap from the same version, and the second must not use the versions of the first again.
-#[tokio::test]
-async fn a_second_recovery_from_a_node_that_missed_the_first_undoes_no_raise() {
-    let mut cluster = Cluster::stopped(7, "");
-    cluster.found(7, 80).await;
-    let map = map_of(&cluster, 0);
-    let holds = |shard, node: usize| map.replicas(shard).contains(&NodeId(node as u32 + 1));
-    let (holders, rest): (Vec<_>, Vec<_>) = (0..7).partition(|&it| holds(ShardId::DIRECTORY, it));
-    let ([a, b, c], stale, absent) = (holders.try_into().unwrap(), rest[0], &rest[1..]);
-    let is_spared = |room: &String| {
-        absent.iter().filter(|&&it| holds(map.tokens().shard_of(room.as_bytes()), it)).count() > 1
-    };
-    let room = (0..1000).map(|it| format!("room/{it}")).find(is_spared).unwrap();
-    cluster.run("max-age --prefix other/ 1day").await.text();
-    cluster.run("max-age --prefix room/ 1ms").await.text();
-    await_list(&cluster, stale).await;
-    cluster.kill([a, b, stale]);
-    recover_and_raise(&cluster, [a, b]).await;
-    cluster.run("max-age --prefix room/ 10years --timeout 4s").await;
-    cluster.run(&format!("append {room} messages kept")).await.text();
-    let forgotten = map_of(&cluster, c).version();
-
-    cluster.kill([c, absent[0], absent[1], absent[2]]);
-    cluster.restart(stale);
-    let recover = format!("recover --lost {},{},{} --accept-data-loss", a + 1, b + 1, c + 1);
-    let is_recovered = async || cluster.run(&recover).await.stderr.contains("left down");
-    eventually("it is recovered again", is_recovered).await;
-    let mut admin = AdminClient::new(endpoint(&cluster, stale).connect().await.unwrap());
-    eventually("the list has a later version", async || {
-        let reply = admin.set_max_ages(SetMaxAgesRequest::default()).await;
-        reply.is_ok_and(|it| it.get_ref().map_version > forgotten)
-    })
-    .await;
-    absent.iter().for_each(|&node| cluster.restart(node));
-    eventually("every shard is back, and has the list", async || {
-        cluster.run(&recover).await.status == Some(0)
-            && cluster.admin().max_ages().await.unwrap().shards_behind == 0
-    })
-    .await;
-    let shown = cluster.run("max-age --prefix room/").await.text();
-    assert!(shown.starts_with("10years"), "{shown}");
-    cluster.run(&format!("put {room} key value")).await.text();
-    assert!(cluster.run(&format!("read {room} messages")).await.text().contains("kept"));
-}
-
-/// The first has read the map, and is suspended while it waits for a node that does not answer.
-#[tokio::test]
-async fn a_suspended_recovery_does_not_put_its_old_map_over_a_later_one() {
-    let mut cluster = Cluster::stopped(5, "");
-    cluster.found(5, 8).await;
-    let [a, b, survivor, silent, _] = roles(&cluster);
-    cluster.kill([a, b]);
-    let recover = format!("recover --lost {},{} --accept-data-loss", a + 1, b + 1);
-    let (dialer, addrs, mut first) = (cluster.dialer(), [cluster.addr(survivor)], None);
-    eventually("it has a plan", async || {
-        let lost = [a, b].map(|it| NodeId(it as u32 + 1));
-        first = Recovery::plan(&dialer, &addrs, lost.into()).await.ok();
-        first.as_ref().is_some_and(|it| it.rescues.iter().any(|it| it.shard == ShardId::DIRECTORY))
-    })
-    .await;
-    cluster.signal(silent, Signal::STOP);
-    let first = first.unwrap();
-    let mut first = pin!(first.carry_out(Epoch(0), Duration::from_secs(2)));
-    let has_ended = timeout(Duration::from_millis(300), &mut first).await.is_ok();
-    cluster.signal(silent, Signal::CONT);
-
-    let second = format!("{recover} --epoch 20");
-    eventually("it is recovered", async || cluster.run(&second).await.status == Some(0)).await;
-    sleep(Duration::from_secs(1)).await;
-    if !has_ended {
-        first.await.ok();
-    }
-    assert!(map_of(&cluster, survivor).epoch() >= Epoch(20));
-}
-
-/// Both are suspended so, and the one that began first is the first to go on. On busy cores the
-/// other may not have read the map in time, and then this passes.
-#[tokio::test]
-#[known_issue("forgotten-recovery", fails_with = "the map went back", sometimes)]
-async fn a_later_recovery_that_read_the_same_map_does_not_put_it_over_a_newer_one() {
-    let mut cluster = Cluster::stopped(5, "");
-    cluster.found(5, 8).await;
-    let [a, b, survivor, silent, _] = roles(&cluster);
-    cluster.kill([a, b]);
-    let (dialer, addrs, mut plan) = (cluster.dialer(), [cluster.addr(survivor)], None);
-    eventually("it has a plan", async || {
-        let lost = [a, b].map(|it| NodeId(it as u32 + 1));
-        plan = Recovery::plan(&dialer, &addrs, lost.into()).await.ok();
-        plan.as_ref().is_some_and(|it| it.rescues.iter().any(|it| it.shard == ShardId::DIRECTORY))
-    })
-    .await;
-    cluster.signal(silent, Signal::STOP);
-    let plan = plan.unwrap();
-    let mut first = pin!(plan.carry_out(Epoch(20), Duration::from_secs(20)));
-    let mut second = pin!(plan.carry_out(Epoch(0), Duration::from_secs(2)));
-    timeout(Duration::from_millis(300), &mut first).await.expect_err("it waits");
-    // A leap goes by whole seconds.
-    sleep(Duration::from_secs(1)).await;
-    timeout(Duration::from_millis(300), &mut second).await.expect_err("it waits");
-    cluster.signal(silent, Signal::CONT);
-
-    assert_eq!(first.await.unwrap(), Epoch(20));
-    second.await.ok();
-    let epoch = map_of(&cluster, survivor).epoch();
-    assert!(epoch >= Epoch(20), "the map went back to epoch {epoch}");
 }
 
 #[tokio::test]

@@ -2,9 +2,25 @@
 
 use flotilla_control::stored_map;
 use flotilla_disk::RealDisk;
+use flotilla_placement::ClusterMap;
 use flotilla_types::{NodeId, ShardId};
 
-use crate::harness::{Cluster, Load, append, eventually, read_all};
+use crate::harness::{Cluster, Load, Outcome, append, eventually, read_all};
+
+pub fn map_of(cluster: &Cluster, node: usize) -> ClusterMap {
+    stored_map(&RealDisk::new(cluster.data_dir(node)).unwrap()).unwrap().unwrap()
+}
+
+/// Waits until the `lost` nodes are missed and the others are up, and then recovers in one run.
+pub async fn recover_without(cluster: &Cluster, lost: &[usize]) -> Outcome {
+    let ids: Vec<_> = lost.iter().map(|node| (node + 1).to_string()).collect();
+    let recover = format!("recover --lost {}", ids.join(","));
+    let is_possible = async || cluster.run(&format!("{recover} --dry-run")).await.status == Some(0);
+    eventually("a recovery is possible", is_possible).await;
+    let outcome = cluster.run(&format!("{recover} --accept-data-loss")).await;
+    assert_eq!(outcome.status, Some(0), "{outcome:?}");
+    outcome
+}
 
 #[tokio::test]
 async fn a_lone_survivor_carries_on_and_reuses_no_position() {

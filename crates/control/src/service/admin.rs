@@ -52,10 +52,7 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
             let mut prefixes = request.get_ref().rules.iter().map(|rule| &rule.prefix);
             prefixes.try_for_each(|it| pass.check(Role::Write, it)).map_err(status_from_error)?;
         }
-        // So that a request which could never be granted takes no room in the controller's queue.
-        if request.get_ref().encoded_len() > MAX_AGES_REQUEST_BYTES {
-            return Err(Status::invalid_argument("there are too many rules, or they are too long"));
-        }
+        check_size(request.get_ref())?;
         let map_version = if let Some(history) = self.0.local.max_age_history().await {
             let user = pass.filter(|pass| !pass.covers_data(Role::Admin));
             let limit = match user {
@@ -72,12 +69,32 @@ impl<L: LocalNode> v1::admin_server::Admin for Control<L> {
         Ok(Response::new(v1::SetMaxAgesReply { map_version }))
     }
 
+    async fn confirm_max_ages(
+        &self,
+        request: Request<v1::SetMaxAgesRequest>,
+    ) -> Reply<v1::SetMaxAgesReply> {
+        self.admit(&request)?;
+        check_size(request.get_ref())?;
+        let change = Kind::ConfirmedMaxAges(request.into_inner());
+        let map_version = controller::submit(&self.0, change).await?;
+        Ok(Response::new(v1::SetMaxAgesReply { map_version }))
+    }
+
     async fn max_ages(&self, request: Request<v1::MaxAgesRequest>) -> Reply<v1::MaxAgesReply> {
         self.admit(&request)?;
         let mut reply = max_ages::report(&self.0).await?;
         if let Some(pass) = request.extensions().get::<Arc<Pass>>() {
             reply.rules.retain(|rule| pass.overlaps(&rule.prefix));
+            reply.proposed.retain(|rule| pass.overlaps(&rule.prefix));
         }
         Ok(Response::new(reply))
     }
+}
+
+/// So that a request which could never be granted takes no room in the controller's queue.
+fn check_size(request: &v1::SetMaxAgesRequest) -> Result<(), Status> {
+    if request.encoded_len() > MAX_AGES_REQUEST_BYTES {
+        return Err(Status::invalid_argument("there are too many rules, or they are too long"));
+    }
+    Ok(())
 }

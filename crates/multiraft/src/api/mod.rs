@@ -10,7 +10,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_shard::{Command, Lookup};
 use flotilla_types::codec::Malformed;
 use flotilla_types::{
-    Answer, BatchNo, Epoch, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
+    Answer, BatchNo, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
 };
 
 use crate::Storage;
@@ -92,10 +92,11 @@ pub enum Input {
     /// A lookup or a backup could not read a shard's state, so its replica here must stop.
     ReadFailed(ReadFailure),
     /// An operator's order, for a group that has lost its majority for good: the replica here
-    /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader.
-    Rescue(ShardId, HighWater, Epoch),
+    /// carries on alone. Writes that it lacks are lost. Ignored if it has a leader. It begins the epoch
+    /// of the host's map, so the recovery's map must come first, as for `StartAfresh`.
+    Rescue(ShardId, HighWater),
     /// An operator's order, for a shard that has lost every replica: it begins again here, empty.
-    StartAfresh(ShardId, Epoch),
+    StartAfresh(ShardId),
     /// An operator's order: a replica that rejoins strictly waits for no peer that has yet to report.
     Excuse(ShardId),
     /// An operator's order: this replica is about to be passed over, and must take no further part.

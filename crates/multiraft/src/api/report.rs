@@ -115,6 +115,8 @@ pub struct Report {
     pub map_version: u64,
     /// Of that map.
     pub epoch: Epoch,
+    /// The latest that any replica is in.
+    pub latest_epoch: Epoch,
     pub peers: Vec<PeerReport>,
     /// The shards that this node leads, having committed in its term.
     pub led: Vec<ShardId>,
@@ -153,6 +155,8 @@ pub struct Condition {
     pub catch_up: Option<CatchUpReport>,
     /// A peer that is kept out because a second process runs under its id.
     pub duplicate: Option<Duplicate>,
+    /// Its map's rules for maximum ages await an operator, since the directory was recovered.
+    pub max_ages_unconfirmed: bool,
 }
 
 impl Condition {

@@ -70,6 +70,10 @@ impl Host {
             capacity: meter.capacity(),
             limited_by: meter.trouble.or(is_cut.then_some(meter.controller.reason)),
             clock_skew_ms: self.peers.clock_skew_ms(self.vitals.now.wall, self.vitals.awake.now()),
+            max_ages_unconfirmed: self
+                .map
+                .as_ref()
+                .is_some_and(|it| it.proposed_max_ages().is_some()),
             catch_up: self.intake.report(),
             duplicate: self.gate.check.duplicates().next(),
         }
@@ -132,12 +136,6 @@ impl Host {
         let replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
         let lists = replicas.filter_map(|(_, replica)| replica.max_ages());
         lists.max_by_key(|list| list.version).cloned()
-    }
-
-    /// One shard that is led here and holds back the map's list, with its own.
-    pub fn max_ages_to_keep(&self) -> Option<(ShardId, MaxAgeRules)> {
-        let mut replicas = self.lanes.iter().flat_map(|lane| lane.replicas());
-        replicas.find_map(|(shard, replica)| Some((shard, replica.max_ages_to_keep()?.clone())))
     }
 
     pub fn pledge(&self, shard: ShardId) -> Option<Pledge> {

@@ -2,14 +2,10 @@
 //!
 //! Any leader that finds its shard with an older list proposes the map's, so nothing has to keep
 //! track of which shards have been reached. A shard ignores a list that is not newer than its own.
-//!
-//! A directory that was recovered may have missed a raise. So a leader holds back a list that would shorten
-//! an age from before a recovery, until the directory has learnt that age.
 
 use std::time::Duration;
 
 use bytes::Bytes;
-use flotilla_placement::is_leap;
 use flotilla_shard::{Command, MaxAgeHistory};
 use flotilla_types::{MaxAgeRules, ShardId};
 
@@ -49,19 +45,16 @@ impl Replica {
         self.newer_max_ages(env).is_some() || has_list && self.max_ages().is_none()
     }
 
-    /// One at a time. A restore refuses the list, and ends without one.
-    pub(super) fn follow_max_ages(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+    /// The map's list, if the shard should take it now. A restore refuses any, and ends without one.
+    pub(super) fn max_ages_to_take<'a>(&self, env: &Env<'a>) -> Option<&'a MaxAgeRules> {
         // A map from before the restore's epoch may lack the backup's rules.
         let is_map_too_old = self.state.max_ages().version == 0 && env.epoch() < self.state.epoch();
-        let may_take_list = self.state.check_serving().is_ok() && !is_map_too_old;
-        let list = self.newer_max_ages(env).filter(|_| may_take_list);
-        lead.holds_back_max_ages = list.is_some_and(|it| self.must_hold_back(it, out));
-        if lead.holds_back_max_ages {
-            // It may raise another age, and the wait lasts for as long as the directory is away.
-            lead.queued_since.get_or_insert(env.unpaused);
-            return;
-        }
-        let Some(list) = list else { return lead.queued_since = None };
+        self.newer_max_ages(env).filter(|_| self.state.check_serving().is_ok() && !is_map_too_old)
+    }
+
+    /// One at a time.
+    pub(super) fn follow_max_ages(&mut self, lead: &mut Leadership, env: &Env, out: &mut Outbox) {
+        let Some(list) = self.max_ages_to_take(env) else { return lead.queued_since = None };
         if self.consensus.entries().applied() < lead.max_ages_index || env.backlogged {
             return;
         }
@@ -89,31 +82,9 @@ impl Replica {
         lead.max_ages_index = self.consensus.entries().last();
     }
 
-    fn must_hold_back(&self, list: &MaxAgeRules, out: &mut Outbox) -> bool {
-        let own = self.state.max_ages();
-        if !is_leap(own.version, list.version) {
-            return false;
-        }
-        // An earlier leader's list may still be in the log.
-        if self.consensus.entries().applied_id().term != self.consensus.term() {
-            return true;
-        }
-        out.shortenings.retain(|&(version, _), _| version == list.version);
-        let shortens = out.shortenings.entry((list.version, own.version));
-        // A shard that has had no list knows of no raise.
-        own.version > 0 && *shortens.or_insert_with(|| list.shortens(own))
-    }
-
-    /// The shard's own list, if it leads and has not passed on the map's for that reason.
-    pub fn max_ages_to_keep(&self) -> Option<&MaxAgeRules> {
-        self.max_ages().filter(|_| self.role.leader().is_some_and(|it| it.holds_back_max_ages))
-    }
-
-    /// Whether a leader may have had a list queued or held back for this shard.
+    /// Whether a leader may have had a list queued for this shard.
     pub(super) fn may_have_waited_for_max_ages(&self, env: &Env) -> bool {
-        self.newer_max_ages(env).is_some_and(|list| {
-            spread_of(list, env).is_some() || is_leap(self.state.max_ages().version, list.version)
-        })
+        self.newer_max_ages(env).is_some_and(|list| spread_of(list, env).is_some())
     }
 }
 

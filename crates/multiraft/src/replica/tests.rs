@@ -438,56 +438,20 @@ fn a_shard_that_is_being_restored_is_not_said_to_go_by_the_latest_ages() {
     assert_eq!(commands.map(is_behind_after), [false, true, true, false]);
 }
 
-/// The raise is in the log of a new leader, whose state has yet to show it.
 #[test]
-fn a_leader_holds_back_a_list_from_after_a_recovery_until_it_shortens_no_age() {
+fn a_rescued_replica_takes_the_rules_of_the_recovery_before_any_time_passes() {
     let (host, mut map, out) = (empty_host(), map_with_long_ages(), &mut Outbox::default());
-    let set = |map: &mut ClusterMap, seconds| {
-        let max_age = Duration::from_secs(seconds);
-        let rules = vec![MaxAgeRule { prefix: "".into(), log: None, max_age }];
-        map.apply(&Delta { max_ages: Some(rules), ..map.next_delta() }).unwrap();
-    };
-    let mut lost = map.clone();
-    set(&mut lost, 90);
-    let (mut leader, env) = (leader_of(three_voters(), &host.env()), &host.env());
-    let (raise, wall) = (Command::set_max_ages(lost.max_ages()), leader.wall_bounds(env));
-    leader.as_leader(|it, lead| it.propose_commands(lead, [raise], wall, env));
-    leader.consensus.on_durable(leader.consensus.last());
-    leader.consensus.enter_term_without_vote(Term(3));
-    leader.track_leadership(env, out);
-    leader.consensus.campaign();
-    let (commit, term) = (leader.committed_id(), Term(4));
-    let (from, to) = (leader.membership.members[1].id, leader.id);
-    for ballot in [Ballot::Trial, Ballot::Election] {
-        let body = Body::Voted { ballot, granted: true, commit };
-        leader.consensus.step(Message { from, to, term, body });
-    }
-    leader.track_leadership(env, out);
+    let (mut survivor, env) = (leader_of(three_voters(), &host.env()), &host.env());
+    let (list, wall) = (Command::set_max_ages(map.max_ages()), survivor.wall_bounds(env));
+    survivor.as_leader(|it, lead| it.propose_commands(lead, [list], wall, env));
+    apply_all(&mut survivor, env);
 
-    map.leap(flotilla_types::WallTime::UNKNOWN);
-    for (seconds, is_taken) in [(60, false), (89, false), (90, true)] {
-        set(&mut map, seconds);
-        let env = &Env { map: Some(&map), ..host.env() };
-        leader.as_leader(|it, lead| it.follow_max_ages(lead, env, out));
-        let last = leader.consensus.last();
-        let body = Body::Appended { index: last.index, commit: leader.consensus.commit() };
-        leader.consensus.step(Message { from, to, term, body });
-        leader.consensus.on_durable(last);
-        leader.apply_committed(env, out);
-        assert_eq!(leader.state.max_ages(), if is_taken { &map } else { &lost }.max_ages());
-        assert_eq!(leader.max_ages_to_keep(), (!is_taken).then_some(lost.max_ages()));
-    }
-}
-
-#[test]
-fn a_new_leader_does_not_count_the_time_for_which_a_list_may_have_been_held_back() {
-    let (host, mut map) = (empty_host(), map_with_long_ages());
-    map.leap(flotilla_types::WallTime::UNKNOWN);
-    map.apply(&Delta { max_ages: Some(Vec::new()), ..map.next_delta() }).unwrap();
-    let (mut leader, env) = (leader_of(three_voters(), &host.env()), &env_at(100, &host, &map));
-    leader.uncounted.resume(&host.env());
-    leader.as_leader(|it, lead| it.inherit_time(lead, env));
-    assert_eq!(tick(&mut leader, env), 0);
+    map.leap(100, Default::default());
+    let env = &env_at(100, &host, &map);
+    survivor.rescue(crate::HighWater { term: 2, serial: 3 }, env, out);
+    survivor.consensus.on_durable(survivor.consensus.last());
+    survivor.apply_committed(env, out);
+    assert_eq!((survivor.state.max_ages(), survivor.state.time().0), (map.max_ages(), 0));
 }
 
 /// That commit may be the end of a joint step, after which it no longer needs the one that refuses.

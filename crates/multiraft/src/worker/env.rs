@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
-use flotilla_types::{BatchNo, Epoch, Moment, NodeId, ShardId, WallTime};
+use flotilla_types::{BatchNo, Epoch, EpochStart, Moment, NodeId, ShardId, WallTime};
 use flotilla_witness::RollbackCheck;
 
 use crate::format::frame::Beat;
@@ -147,7 +147,11 @@ impl Env<'_> {
     }
 
     pub fn epoch(&self) -> Epoch {
-        self.map.map_or(Epoch(0), |map| map.epoch())
+        self.epoch_start().epoch()
+    }
+
+    pub fn epoch_start(&self) -> EpochStart {
+        self.map.map(|map| map.epoch_start()).unwrap_or_default()
     }
 
     /// Where the map wants `shard`, in order of preference for leadership.

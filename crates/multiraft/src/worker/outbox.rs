@@ -1,6 +1,6 @@
 //! What one lane's replicas produce in a turn, for the host to merge with the other lanes'.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 
 use flotilla_shard::{Lookup, Slot};
 use flotilla_types::prefetch::prefetch_end;
@@ -34,8 +34,6 @@ pub struct Outbox {
     pub list_bytes: usize,
     /// The leaders that wait to propose theirs in a later turn, by when they were due.
     pub list_queue: BTreeSet<(Moment, ShardId)>,
-    /// Whether the map's list shortens an older one, by their versions. Thousands of leaders ask the same.
-    pub shortenings: BTreeMap<(u64, u64), bool>,
     /// What this turn's commands have added to the shards' buffers.
     pub applied_bytes: usize,
     /// What this turn's writes have taken of the [ration](crate::worker::ration).

@@ -9,9 +9,10 @@ use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
     HighWater, Host, Input, MaxAgeHistory, Operation, PeerReport, Reply, Report, ShardReport,
 };
+use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
 use flotilla_shard::{Command, Engine};
-use flotilla_types::{Answer, Epoch, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
+use flotilla_types::{Answer, Error, MaxAgeRules, NodeId, Query, ShardId, Write, Written};
 
 use crate::driver::{Call, HostHandle, Mailbox};
 use crate::os::{clock, process};
@@ -77,20 +78,20 @@ impl LocalNode for Local {
         self.0.inspect(|host| host.newest_max_ages()).await.flatten()
     }
 
-    async fn max_ages_to_keep(&self) -> Option<(ShardId, MaxAgeRules)> {
-        self.0.inspect(|host| host.max_ages_to_keep()).await.flatten()
-    }
-
     async fn check_stoppable(&self) -> Result<(), String> {
         self.0.check_stoppable().await
     }
 
-    fn rescue(&self, shard: ShardId, high_water: HighWater, epoch: Epoch) {
-        self.0.input(Input::Rescue(shard, high_water, epoch));
+    fn give_map(&self, map: Arc<ClusterMap>) {
+        self.0.input(Input::Map(map));
     }
 
-    fn start_afresh(&self, shard: ShardId, epoch: Epoch) {
-        self.0.input(Input::StartAfresh(shard, epoch));
+    fn rescue(&self, shard: ShardId, high_water: HighWater) {
+        self.0.input(Input::Rescue(shard, high_water));
+    }
+
+    fn start_afresh(&self, shard: ShardId) {
+        self.0.input(Input::StartAfresh(shard));
     }
 
     fn borrow_log(&self, shard: ShardId, node: NodeId, serial: u32, highest_term: u64) {

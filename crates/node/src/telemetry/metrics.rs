@@ -182,6 +182,7 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     out.add("flotilla_compaction_pressure", "The part that is due to compaction", &ConstGauge::new(pressure.compaction))?;
     out.add("flotilla_space_pressure", "The part that is due to a lack of free space", &ConstGauge::new(pressure.space))?;
     out.gauge("flotilla_disk_full", "1 while free space is below the reserve", condition.disk_full.into())?;
+    out.gauge("flotilla_max_ages_unconfirmed", "1 while no rule for maximum ages is in force, since the directory was recovered", condition.max_ages_unconfirmed.into())?;
     out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
     out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;
     out.gauge("flotilla_disk_damaged", "1 while the state engine is damaged and the node waits to be refilled", condition.damaged.into())?;

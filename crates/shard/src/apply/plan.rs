@@ -108,6 +108,7 @@ impl Shard {
         let mut new = LogState { version: effect.version, ..old };
         let step = match change {
             Change::Trim(before) => {
+                self.header.check_cursor(before, effect.version + 1)?;
                 new.mark = old.mark.max(before.min(effect.version + 1));
                 effect.version = new.mark;
                 Step::Log((new.mark > old.mark).then_some(new))

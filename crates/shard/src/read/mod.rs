@@ -57,6 +57,7 @@ impl Shard {
             Partition { slot: self.slot, token: query.token(), name: query.partition() };
         self.check_serving()?;
         self.check_owns(partition.token)?;
+        self.check_cursor(&query)?;
         Ok(match &query {
             Query::Get { key: name, .. } => {
                 let key = partition.item(name);
@@ -93,6 +94,22 @@ impl Shard {
                 self.list(listing, *limit, view)
             }
         })
+    }
+
+    #[inline]
+    fn check_cursor(&self, query: &Query) -> Result<(), Error> {
+        let (Query::Read { range, .. } | Query::ReadLog { range, .. }) = *query else {
+            return Ok(());
+        };
+        let next_position = self.header.counter + 1;
+        match range {
+            LogRange::From(cursor) => self.header.check_cursor(cursor, next_position),
+            // From beyond the end it gives the latest records, and so passes over none.
+            LogRange::Before(end) => {
+                self.header.check_cursor(end.min(next_position), next_position)
+            }
+            LogRange::Since(_) => Ok(()),
+        }
     }
 
     /// Gets ready the cached row that `query` is about to look for.

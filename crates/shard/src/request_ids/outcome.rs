@@ -13,6 +13,7 @@
 //!           4                                      it would read too much
 //!           5                                      no such record
 //!           6                                      a time is out of order (format 5)
+//!           7                                      a trim is from another history (format 5)
 //! ```
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
@@ -116,6 +117,7 @@ impl<'a> Encoded<'a> {
             Err(error) if *error == reads_too_much() => scratch.push(4),
             Err(Error::NoSuchRecord) => scratch.push(5),
             Err(Error::TimeOutOfOrder) => scratch.push(6),
+            Err(error) if *error == Error::from_another_history() => scratch.push(7),
             Err(other) => unreachable!("running a batch cannot fail with {other:?}"),
         }
         Encoded::Details(scratch)
@@ -139,6 +141,7 @@ impl<'a> Encoded<'a> {
             4 => Err(reads_too_much()),
             5 => Err(Error::NoSuchRecord),
             6 => Err(Error::TimeOutOfOrder),
+            7 => Err(Error::from_another_history()),
             _ => return Err(Malformed("unknown kind of outcome")),
         })
     }

@@ -89,7 +89,7 @@ fn commands_and_chunks_keep_their_bytes() {
     replica.now = START + Duration::from_secs(5);
     commands.push(Command::tick());
     commands.push(Command::jump(300, Epoch(0)));
-    commands.push(Command::begin_epoch(Epoch(2)));
+    commands.push(Command::start_epoch_after_loss(Epoch(2).into()));
     let finish = RestoreStep::Finish { chunks: 1 };
     let steps =
         [RestoreStep::Ask, RestoreStep::Claim(Epoch(1)), RestoreStep::Chunk(b"chunk"), finish];

@@ -113,7 +113,7 @@ fn a_shard_never_goes_back_whatever_epoch_it_is_given() {
     let mut replica = Replica::in_memory();
     let mut last = 0;
     for epoch in [3, 3, 1, 4].map(Epoch) {
-        replica.propose(Command::begin_epoch(epoch)).unwrap();
+        replica.propose(Command::start_epoch_after_loss(epoch.into())).unwrap();
         let next = replica.write(append(1));
         assert!(next > epoch.base() && next > last + (1 << 40));
         last = next;

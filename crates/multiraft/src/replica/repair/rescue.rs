@@ -12,7 +12,7 @@
 //! nothing shows it. So every shard follows the epoch of the map, which each recovery raises.
 
 use flotilla_shard::{Command, Shard, Stamp};
-use flotilla_types::{Epoch, ShardId};
+use flotilla_types::ShardId;
 
 use crate::HighWater;
 use crate::format::run::EntryKind;
@@ -41,7 +41,6 @@ impl Replica {
     pub(in crate::replica) fn rescue(
         &mut self,
         high_water: HighWater,
-        epoch: Epoch,
         env: &Env,
         out: &mut Outbox,
     ) {
@@ -62,7 +61,7 @@ impl Replica {
                 None => self.return_to_old_state(env, out),
             }
         }
-        self.go_on_alone(&PAST_A_SURVIVOR, high_water, epoch, env);
+        self.go_on_alone(&PAST_A_SURVIVOR, high_water, env);
         // The peers that a strict rejoin waits for will never answer.
         self.rejoin = None;
         self.loan = None;
@@ -80,7 +79,8 @@ impl Replica {
     pub(in crate::replica) fn follow_epoch(&mut self, lead: &mut Leadership, env: &Env) {
         if lead.epoch.max(self.state.epoch()) < env.epoch() {
             lead.epoch = env.epoch();
-            self.propose_commands(lead, [Command::jump(0, lead.epoch)], self.wall_bounds(env), env);
+            let start = Command::start_epoch(env.epoch_start());
+            self.propose_commands(lead, [start], self.wall_bounds(env), env);
         }
     }
 
@@ -88,19 +88,18 @@ impl Replica {
     pub fn afresh(
         shard: ShardId,
         last_serial: u32,
-        epoch: Epoch,
         state: Shard,
         env: &Env,
         out: &mut Outbox,
     ) -> Self {
         let id = ReplicaId { node: env.me.node, serial: last_serial + FROM_NOTHING.serials };
         let mut replica = Replica::found(shard, Membership::sole(id, env.me.life), state, env, out);
-        replica.go_on_alone(&FROM_NOTHING, HighWater::default(), epoch, env);
+        replica.go_on_alone(&FROM_NOTHING, HighWater::default(), env);
         replica.record_changes(env, out);
         replica
     }
 
-    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, epoch: Epoch, env: &Env) {
+    fn go_on_alone(&mut self, leap: &Leap, high_water: HighWater, env: &Env) {
         // An entry that is not known to be committed may still have been acknowledged, so all are
         // kept. Any that would remove this very replica is passed over when it is applied.
         let entries = self.consensus.entries();
@@ -112,9 +111,12 @@ impl Replica {
         let next_serial = latest.next_serial().max(high_water.serial) + leap.serials;
         let steps = latest.steps_to_only(self.id, env.me.life, next_serial);
         let steps = steps.iter().map(|step| (EntryKind::Membership, step.to_entry()));
-        let jump = Command::begin_epoch(epoch).stamp(Stamp::default());
-        let entries: Vec<_> =
-            [(EntryKind::Command, jump.into())].into_iter().chain(steps).collect();
+        // An old copy may have rules that were since raised, and no time must pass under those.
+        let rules = self.max_ages_to_take(env).map(Command::set_max_ages);
+        let commands =
+            [Command::start_epoch_after_loss(env.epoch_start())].into_iter().chain(rules);
+        let commands = commands.map(|it| (EntryKind::Command, it.stamp(Stamp::default()).into()));
+        let entries: Vec<_> = commands.chain(steps).collect();
         self.consensus.decree(
             self.consensus.term().max(Term(high_water.term)) + leap.terms,
             kept,

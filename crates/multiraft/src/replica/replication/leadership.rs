@@ -62,9 +62,7 @@ pub struct Leadership {
     pub max_ages_index: LogIndex,
     /// When it will propose the map's, if it is waiting to.
     pub max_ages_at: Option<Moment>,
-    /// The map's list could undo a raise that a recovered directory has missed.
-    pub holds_back_max_ages: bool,
-    /// While that list is queued, held back or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
+    /// While that list is queued or inherited: until when the wait has been taken off the shard's time, on `Env::unpaused`.
     pub queued_since: Option<Moment>,
     /// Since the last tick.
     pub requests: u64,
@@ -100,7 +98,6 @@ impl Leadership {
             epoch: Epoch(0),
             max_ages_index: LogIndex::ZERO,
             max_ages_at: None,
-            holds_back_max_ages: false,
             queued_since: None,
             requests: 0,
             proposed: false,

@@ -3,7 +3,7 @@
 //! A removed replica leaves a grave, so that no late snapshot or old map can bring it back.
 
 use flotilla_shard::Shard;
-use flotilla_types::{BatchNo, Epoch, ShardId};
+use flotilla_types::{BatchNo, ShardId};
 
 use super::seat::Seat;
 use super::{Lane, NO_EVENT};
@@ -26,7 +26,7 @@ pub struct Grave {
 pub enum Birth {
     Founding(ShardId, Membership, Shard),
     /// An operator has given up on every earlier replica.
-    Afresh(ShardId, Epoch, Shard),
+    Afresh(ShardId, Shard),
     /// The state is durable already.
     Snapshot(SnapshotHeader, Shard),
 }
@@ -62,9 +62,9 @@ impl Lane {
                 self.seat(shard, replica, true);
             }
             Birth::Afresh(shard, ..) if self.holds(shard) => {}
-            Birth::Afresh(shard, epoch, state) => {
+            Birth::Afresh(shard, state) => {
                 let last_serial = self.graves.remove(&shard).map_or(0, |grave| grave.serial);
-                let replica = Replica::afresh(shard, last_serial, epoch, state, env, &mut self.out);
+                let replica = Replica::afresh(shard, last_serial, state, env, &mut self.out);
                 self.seat(shard, replica, true);
             }
             Birth::Snapshot(header, state) => self.install(header, state, env),

@@ -75,7 +75,10 @@ impl BackupService {
         let context = self.context(request, shard)?;
         if let RestoreStep::Claim(epoch) = step {
             // The map goes first, so that a later recovery begins above this shard.
-            self.front.control.raise_epoch(epoch).await.or(Err(Error::NoQuorum))?;
+            let start = self.front.control.raise_epoch(epoch).await.or(Err(Error::NoQuorum))?;
+            // The host may have yet to hear of that map, and the claim alone names only the epoch's base.
+            let operation = Operation::Write(Command::start_epoch(start));
+            self.front.call_host(&context, Call { tag: 0, shard, operation }).await?;
         }
         let operation = Operation::Write(Command::restore(*backup, step));
         match self.front.call_host(&context, Call { tag: 0, shard, operation }).await? {
