@@ -6,6 +6,7 @@ use flotilla_client::{Client, Error, Options};
 use flotilla_known_issue::known_issue;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::{error_from_status, metadata, v1};
+use flotilla_types::Epoch;
 use tempfile::TempDir;
 
 use crate::greedy::endpoint;
@@ -110,6 +111,57 @@ async fn after_every_node_is_restored_recover_moves_every_shard_past_what_it_han
         let positions = next_positions(&cluster).await;
         assert!(positions.iter().copied().min() > highest, "{positions:?} follow {highest:?}");
         highest = positions.into_iter().max();
+    }
+}
+
+/// Both are in one epoch, and nobody passes `--epoch`.
+async fn check_kept_apart(cluster: &Cluster, [version, position]: [u64; 2]) {
+    let [own_version, own_position] = put_and_append(cluster).await;
+    assert_eq!(Epoch::of(own_version), Epoch::of(version));
+    cluster.run(&format!("put room key stale --if-version {version}")).await.fails(3, "");
+    for stale in ["read room messages --from", "follow room messages --from", "trim room messages"]
+    {
+        cluster.run(&format!("{stale} {position}")).await.fails(1, "not from this shard's history");
+    }
+    let records = cluster.run("read room messages --from 1").await.text();
+    assert!(records.contains(&own_position.to_string()) && records.lines().count() == 2);
+}
+
+async fn put_and_append(cluster: &Cluster) -> [u64; 2] {
+    [
+        cluster.client().await.put("room", "key", "value").await.unwrap(),
+        next_position(cluster).await,
+    ]
+}
+
+#[tokio::test]
+async fn a_second_restore_of_one_backup_passes_no_guard_or_cursor_of_the_first() {
+    let (old, first, second) = tokio::join!(one_shard_on(1), one_shard_on(1), one_shard_on(1));
+    next_position(&old).await;
+    let backup = back_up(&old).await;
+    for cluster in [&first, &second] {
+        cluster.run(&format!("restore {}", backup.path().display())).await.text();
+    }
+    check_kept_apart(&second, put_and_append(&first).await).await;
+}
+
+#[tokio::test]
+async fn a_second_recovery_from_the_same_copies_passes_no_guard_or_cursor_of_the_first() {
+    let (mut cluster, mut first) = (one_shard_on(3).await, None);
+    next_position(&cluster).await;
+    cluster.kill(cluster.nodes());
+    cluster.shell("for n in 0 1 2; do cp -a node-$n copy-$n; done").await;
+    for _ in 0..2 {
+        cluster.shell("for n in 0 1 2; do rm -r node-$n; cp -a copy-$n node-$n; done").await;
+        cluster.restart_all();
+        eventually("all are up", async || cluster.status().await.nodes.iter().all(|it| it.up))
+            .await;
+        cluster.run("recover --accept-data-loss").await.text();
+        match first {
+            None => first = Some(put_and_append(&cluster).await),
+            Some(first) => check_kept_apart(&cluster, first).await,
+        }
+        cluster.kill(cluster.nodes());
     }
 }
 

@@ -10,6 +10,7 @@ mod differential;
 mod fetches;
 mod fingerprints;
 mod formats;
+mod histories;
 mod hostile;
 mod max_age;
 mod model;
