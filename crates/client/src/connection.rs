@@ -73,6 +73,10 @@ pub struct Open {
 #[derive(Clone)]
 pub struct Connection {
     pub node: NodeId,
+    /// No node advertises the address, so it may lead to many, even for each call.
+    pub is_shared: bool,
+    /// Of each call.
+    pub timeout: Duration,
     pub history: History,
     pub endpoint: Endpoint,
     pub dialer: Dialer,

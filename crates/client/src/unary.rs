@@ -34,11 +34,15 @@ const BULK_SILENT_STEPS: u32 = 3;
 const BULK_PAUSE: Duration = Duration::from_millis(900);
 /// Its first byte takes up to three round trips, and the stream puts up with 2 s for one.
 const BULK_HANDSHAKE_STEPS: u32 = 6;
+/// At a shared address it is not pinged, since a balancer or another node would answer.
+const SHARED_BULK_STEP: Duration = Duration::from_millis(500);
+const SHARED_BULK_SILENT_STEPS: u32 = 4;
 
 /// The connection for large calls.
 #[derive(Clone)]
 pub struct Bulk {
     channel: Channel,
+    is_shared: bool,
     room: Arc<Semaphore>,
     /// Bytes.
     received: Arc<AtomicU64>,
@@ -57,6 +61,7 @@ impl Bulk {
         let channel = dialer.connect_lazy(connection.endpoint.clone());
         Bulk {
             channel,
+            is_shared: connection.is_shared,
             room: Arc::new(Semaphore::new(BULK_BYTES)),
             received,
             pinged_at,
@@ -78,14 +83,18 @@ impl Bulk {
 
     /// Returns once the connection seems to have died without a word.
     async fn silence(&self, history: &History) {
+        let (step, steps) = match self.is_shared {
+            true => (SHARED_BULK_STEP, SHARED_BULK_SILENT_STEPS),
+            false => (BULK_STEP, BULK_SILENT_STEPS),
+        };
         let mut silent_steps = 0;
         let is_new = || self.received.load(Relaxed) == 0;
-        while silent_steps < if is_new() { BULK_HANDSHAKE_STEPS } else { BULK_SILENT_STEPS } {
+        while silent_steps < if is_new() { BULK_HANDSHAKE_STEPS } else { steps } {
             let counted = self.received.load(Relaxed);
-            sleep(BULK_STEP).await;
+            sleep(step).await;
             let is_silent = self.received.load(Relaxed) == counted;
             silent_steps = if is_silent { silent_steps + 1 } else { 0 };
-            if is_silent && self.pinged_at.swap(counted, Relaxed) != counted {
+            if is_silent && !self.is_shared && self.pinged_at.swap(counted, Relaxed) != counted {
                 self.ping(history);
             }
         }
@@ -105,7 +114,10 @@ impl Connection {
         // A write should hear "not applied" before we stop waiting. A read's reply may be long.
         let until = if call.is_write { call.deadline.min(now + PATIENCE) } else { call.deadline };
         call.place = Place::Sent(self.node, now + call.patience());
-        let attempt = unary(channel, self.history.clone(), until, call.encoded.clone());
+        // Tonic limits only the wait for a reply to begin. That grows, in case the read is slow.
+        let patience = PATIENCE.max(self.timeout.saturating_sub(call.deadline - now));
+        let begin_by = if self.is_shared { until.min(now + patience) } else { until };
+        let attempt = unary(channel, self.history.clone(), begin_by, call.encoded.clone());
         call.unary = Some(self.spawn(tag, until, attempt));
     }
 

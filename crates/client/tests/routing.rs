@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use fake::{Cluster, Step};
 use flotilla_client::{Client, Error, Followed, Options};
-use flotilla_types::{Limit, Token};
+use flotilla_types::{Limit, LogRange, Token};
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::timeout;
@@ -315,6 +315,35 @@ async fn a_cluster_whose_advertised_addresses_lead_nowhere_is_reached_through_th
     let client = cluster.client(PATIENT).await;
     assert!(append_many(&client, 100).await.iter().all(Result::is_ok));
     assert_eq!(cluster.state().log.len(), 100);
+}
+
+#[tokio::test]
+async fn calls_that_a_balancer_gives_to_a_frozen_node_are_sent_again() {
+    let cluster = Cluster::start();
+    cluster.state().advertised = Some("127.0.0.1:1");
+    cluster.state().leader = 0;
+    let balancer = [cluster.state().addrs[0].clone()];
+    let options = Options { timeout: PATIENT, ..Options::default() };
+    let client = Client::connect(&balancer, options).await.unwrap();
+    append(&client).await.unwrap();
+
+    cluster.state().lost_forwards = 1;
+    client.read("room", "log", LogRange::From(0), 1).await.unwrap();
+
+    // Other large writes keep the connection from falling silent.
+    cluster.state().lost_forwards = 1;
+    let large = || client.append("room", "log", vec![0; 200_000]);
+    let others = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            large().await.unwrap();
+        }
+    };
+    tokio::select! {
+        written = large() => assert!(written.is_ok(), "{written:?}"),
+        () = others => {}
+    }
+    assert_eq!(cluster.state().lost_forwards, 0);
 }
 
 #[tokio::test]

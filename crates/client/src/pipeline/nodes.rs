@@ -174,6 +174,8 @@ impl Nodes {
             Entry::Vacant(entry) => {
                 let connection = Connection {
                     node,
+                    is_shared: !self.routes.is_advertised(node),
+                    timeout: self.options.timeout,
                     history: self.history.clone(),
                     endpoint: self.options.endpoint(self.routes.addr(node)?).ok()?,
                     dialer: self.options.dialer.clone(),
@@ -247,7 +249,7 @@ impl Nodes {
 
     pub fn on_failed(&mut self, node: NodeId, now: Instant) {
         if let Some(link) = self.links.get_mut(&node) {
-            link.on_failed(!self.routes.is_advertised(node), now);
+            link.on_failed(now);
         }
     }
 

@@ -59,6 +59,10 @@ impl<T> Pipeline<T> {
         let Some(call) = self.calls.get(tag) else { return };
         let (shard, is_large) = (call.shard, call.is_large());
         call.place = Place::Sent(node, now + RECHECK);
+        if is_large && let Some(link) = self.nodes.link(node).filter(|link| link.is_shared()) {
+            // Later calls must not hide the silence of the node that has this one.
+            link.distrust_bulk();
+        }
         let search = self.searches.get(&shard);
         let is_scout = search.is_some_and(|search| search.is_scout(tag));
         let stays = is_large || !(call.is_write || call.is_probe());

@@ -36,6 +36,8 @@ pub struct State {
     /// How long a new connection hears nothing.
     pub handshake: Duration,
     pub forwarded: usize,
+    /// So many of the next unary calls are never answered, as if a balancer gave them to a frozen node.
+    pub lost_forwards: u32,
     /// What every node does with a follow, instead of serving it.
     pub on_follow: Option<Step>,
     /// Three for each shard.
@@ -188,6 +190,14 @@ type Reply<T> = Result<tonic::Response<T>, Status>;
 type Replies<T> = Pin<Box<dyn Stream<Item = Result<T, Status>> + Send>>;
 
 impl Node {
+    async fn unless_lost(&self) {
+        let left = self.cluster.state().lost_forwards.checked_sub(1);
+        if let Some(left) = left {
+            self.cluster.state().lost_forwards = left;
+            future::pending().await
+        }
+    }
+
     fn check_pin<T>(&self, request: &tonic::Request<T>) -> Result<(), Status> {
         let ours = if self.cluster.state().foreign == self.id { 8 } else { 7 };
         metadata::check_pin(request.metadata(), ClusterId(ours)).map_err(status_from_error)
@@ -208,7 +218,7 @@ macro_rules! store {
 }
 
 store! {
-    get(GetRequest) -> GetReply, scan(ScanRequest) -> ScanReply, read(ReadRequest) -> ReadReply,
+    get(GetRequest) -> GetReply, scan(ScanRequest) -> ScanReply,
     put(PutRequest) -> WriteReply, delete(DeleteRequest) -> WriteReply,
     increment(IncrementRequest) -> WriteReply, append(AppendRequest) -> WriteReply,
     reverse_scan(ScanRequest) -> ScanReply, read_log(ReadLogRequest) -> ReadReply,
@@ -250,8 +260,14 @@ store! {
         Ok(tonic::Response::new(Box::pin(replies)))
     }
 
+    async fn read(&self, _: tonic::Request<v1::ReadRequest>) -> Reply<v1::ReadReply> {
+        self.unless_lost().await;
+        Ok(tonic::Response::new(v1::ReadReply::default()))
+    }
+
     /// As if forwarded to the leader.
     async fn batch(&self, request: tonic::Request<v1::BatchRequest>) -> Reply<v1::WriteReply> {
+        self.unless_lost().await;
         let delay = self.cluster.state().delay_if_forwarded;
         self.cluster.state().forwarded += 1;
         tokio::time::sleep(delay).await;
