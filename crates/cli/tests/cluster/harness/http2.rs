@@ -19,9 +19,10 @@ pub fn opening() -> Vec<u8> {
     [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame(SETTINGS, 0, 0, &[])].concat()
 }
 
-/// Of a POST to `path`.
+/// Of a gRPC call to `path`.
 pub fn headers(path: &str) -> Vec<u8> {
-    [&[0x83, 0x86, 0x04, path.len() as u8], path.as_bytes()].concat()
+    [&[0x83, 0x86, 0x04, path.len() as u8], path.as_bytes(), b"\x0f\x10\x10application/grpc"]
+        .concat()
 }
 
 /// Returns once the node has read the `frames`.

@@ -31,7 +31,8 @@ impl OpenCall {
         let (body, pieces) = unbounded();
         body.unbounded_send(first_bytes).unwrap();
         let pieces = axum::body::Body::from_stream(pieces.map(Ok::<_, Infallible>));
-        let request = http::Request::post(path).body(tonic::body::Body::new(pieces)).unwrap();
+        let request = http::Request::post(path).header("content-type", "application/grpc");
+        let request = request.body(tonic::body::Body::new(pieces)).unwrap();
         poll_fn(|context| channel.poll_ready(context)).await.unwrap();
         let response = channel.call(request);
         let succeeded = tokio::spawn(async {
