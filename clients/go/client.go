@@ -80,7 +80,7 @@ func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
 
 func readPEM(path string) ([]byte, error) {
 	text, err := os.ReadFile(path)
-	return bytes.TrimPrefix(text, []byte(byteOrderMark)), err
+	return bytes.ReplaceAll(text, []byte(byteOrderMark), nil), err // Two files may have been joined.
 }
 
 // A Client is safe for concurrent use, and is faster the more goroutines share it.

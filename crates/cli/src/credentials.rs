@@ -36,7 +36,8 @@ impl Flags {
         // The path is left out of the error, in case it is the token itself.
         let read = |path| std::fs::read_to_string(path).context("cannot read --token-file");
         let text = self.token_file.map(read).transpose()?.or(self.token);
-        let parse = |text: String| Token::parse(&text).context("the token is empty or garbled");
+        let garbled = "the token is empty or garbled: it cannot have a space or an accent in it";
+        let parse = |text: String| Token::parse(&text).context(garbled);
         let token = text.map(parse).transpose()?;
         Ok(match (self.tls_ca, token, self.tls_cert, self.tls_key) {
             (None, None, None, None) => Dialer::default(),

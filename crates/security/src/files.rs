@@ -11,6 +11,9 @@ pub const NODE_CERT: &str = "node.crt";
 pub const NODE_KEY: &str = "node.key";
 pub const ACCESS_FILE: &str = "access.toml";
 
+/// Some editors put it at the start of a file.
+pub const BYTE_ORDER_MARK: char = '\u{feff}';
+
 pub const PUBLIC: u32 = 0o644;
 pub const PRIVATE: u32 = 0o600;
 
@@ -43,7 +46,9 @@ pub struct File {
 impl File {
     pub fn read(path: &Path) -> Result<File, SetupError> {
         let text = std::fs::read_to_string(path).map_err(|error| SetupError::new(path, error))?;
-        Ok(File { path: path.into(), text })
+        // It is in the middle if two files have been joined.
+        let text = text.split_inclusive('\n').map(|it| it.trim_start_matches(BYTE_ORDER_MARK));
+        Ok(File { path: path.into(), text: text.collect() })
     }
 
     pub fn error(&self, problem: impl ToString) -> SetupError {

@@ -9,6 +9,8 @@ use ring::rand::SystemRandom;
 use subtle::ConstantTimeEq;
 use tonic::codegen::http::HeaderValue;
 
+use crate::files::BYTE_ORDER_MARK;
+
 /// Lets a secret scanner recognise a token.
 const PREFIX: &str = "flt_";
 
@@ -22,9 +24,9 @@ impl Token {
         Token(format!("{PREFIX}{}", BASE64_URL_SAFE_NO_PAD.encode(random)))
     }
 
-    /// `None` if `text` could not travel in a header. Space around it is ignored.
+    /// `None` if `text` could not travel in a header. Space around it, and a byte order mark, are ignored.
     pub fn parse(text: &str) -> Option<Token> {
-        let text = text.trim();
+        let text = text.trim_start_matches(BYTE_ORDER_MARK).trim();
         let sound = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
         sound.then(|| Token(text.into()))
     }
