@@ -9,7 +9,7 @@ use flotilla_proto::{metadata, status_from_error};
 use flotilla_security::{Need, Pass, Role, Stream};
 use flotilla_types::Error;
 use hyper::service::Service;
-use hyper::{Request, Response};
+use hyper::{Request, Response, StatusCode};
 use hyper_util::service::TowerToHyperService;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::body::Body;
@@ -17,6 +17,7 @@ use tonic::service::Routes;
 use tonic::transport::server::TcpConnectInfo;
 
 use crate::server::auth::{Caller, RELAYED_FOR, Revocable};
+use crate::server::grpc_rules;
 use crate::server::limits::buffers::{ConnectionBuffers, Leaving, Sheddable};
 use crate::server::limits::by_pass::ByPass;
 use crate::server::limits::read_limit::ReadLimited;
@@ -38,6 +39,22 @@ pub struct Connection {
     pub addresses: TcpConnectInfo,
     /// If the node is secured.
     pub caller: Option<Caller>,
+}
+
+enum Refusal {
+    Http(StatusCode),
+    Grpc(Error),
+}
+
+impl Refusal {
+    fn into_response(self) -> Response<Body> {
+        match self {
+            Refusal::Http(status) => {
+                Response::builder().status(status).body(Body::empty()).expect("it has no headers")
+            }
+            Refusal::Grpc(error) => status_from_error(error).into_http(),
+        }
+    }
 }
 
 impl Connection {
@@ -69,18 +86,26 @@ impl Connection {
         mut request: Request<Incoming>,
     ) -> impl Future<Output = Response<Leaving<Revocable<Body>, Option<Permit>>>> + use<> {
         let user = self.caller.as_ref().and_then(|caller| caller.relayed_for(&request));
+        let is_grpc = grpc_rules::check_is_grpc(&request);
+        // It only says how a message would be compressed. One that is, is refused as it arrives.
+        request.headers_mut().remove("grpc-encoding");
+        // Even what is not gRPC counts against the connection's limits.
         let admitted = self.admit(&mut request, user.as_ref());
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let path = request.uri().path();
         let shares = if path == FOLLOW { &self.follow_buffers } else { &self.buffers };
         let buffers = shares.of(user.as_ref().or(pass.as_ref()));
         let (sheddable, is_stream) = (Sheddable::of(path, pass.as_deref()), path == STREAM);
+        let most_bytes = grpc_rules::most_bytes(path);
+        let admitted = is_grpc.map_err(Refusal::Http).and(admitted.map_err(Refusal::Grpc));
         let call = admitted.map(|(_, permit)| {
             request.extensions_mut().insert(self.account_of(user.as_ref()));
             request.extensions_mut().insert(buffers.clone());
             request.extensions_mut().insert(self.addresses.clone());
-            let guard =
-                |body| Revocable { body: buffers.receive(body, is_stream), pass: pass.clone() };
+            let guard = |body| Revocable {
+                body: buffers.receive(body, is_stream, most_bytes),
+                pass: pass.clone(),
+            };
             (self.routes.call(request.map(guard)), permit)
         });
         async move {
@@ -89,7 +114,7 @@ impl Connection {
                     let Ok(response) = response.await;
                     (response, Some(permit))
                 }
-                Err(error) => (status_from_error(error).into_http::<Body>(), None),
+                Err(refusal) => (refusal.into_response(), None),
             };
             buffers.send(response.map(|body| Revocable { body, pass }), sheddable, permit)
         }

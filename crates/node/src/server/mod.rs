@@ -2,5 +2,6 @@
 
 pub mod auth;
 mod connection;
+pub mod grpc_rules;
 pub mod limits;
 pub mod listener;

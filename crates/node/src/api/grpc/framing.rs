@@ -12,7 +12,7 @@ use std::task::{Context, Poll, ready};
 
 use axum::body::{Body, BodyDataStream};
 use axum::response::Response;
-use bytes::{Buf, BufMut, Bytes};
+use bytes::{BufMut, Bytes};
 use flotilla_proto::MAX_MESSAGE_BYTES;
 use futures::{Stream, StreamExt};
 use http_body_util::StreamBody;
@@ -23,6 +23,7 @@ use prost::Message;
 use tonic::Status;
 use tonic::metadata::GRPC_CONTENT_TYPE;
 
+use crate::server::grpc_rules::length_in;
 use crate::server::limits::buffers::PREFIX_BYTES;
 
 /// The messages of a request.
@@ -49,7 +50,10 @@ impl Messages {
     pub fn poll_next(&mut self, context: &mut Context) -> Poll<Result<Option<Bytes>, Status>> {
         Poll::Ready(loop {
             match (self.take(self.length.unwrap_or(PREFIX_BYTES)), self.length) {
-                (Some(prefix), None) => self.length = Some(length_in(prefix)?),
+                (Some(prefix), None) => {
+                    let prefix = prefix[..].try_into().expect("so many bytes were taken");
+                    self.length = Some(length_in(prefix, MAX_MESSAGE_BYTES)?);
+                }
                 (Some(message), Some(_)) => {
                     self.length = None;
                     break Ok(Some(message));
@@ -80,16 +84,6 @@ impl Messages {
             self.gathered.extend_from_slice(&piece);
         }
         (piece.len() == missing).then(|| std::mem::take(&mut self.gathered).into())
-    }
-}
-
-fn length_in(mut prefix: Bytes) -> Result<usize, Status> {
-    match (prefix.get_u8(), prefix.get_u32() as usize) {
-        (1.., _) => Err(Status::unimplemented("messages cannot be compressed")),
-        (0, length @ ..=MAX_MESSAGE_BYTES) => Ok(length),
-        (0, length) => Err(Status::out_of_range(format!(
-            "a message of {length} bytes is too large: the limit is {MAX_MESSAGE_BYTES}"
-        ))),
     }
 }
 

@@ -3,6 +3,7 @@
 mod backup;
 pub mod encoded_replies;
 mod framing;
+mod health;
 mod paced_refusals;
 mod read_many;
 mod stream;
@@ -39,7 +40,8 @@ type Replies<T> = BoxStream<'static, Result<T, Status>>;
 
 /// Also starts the task that keeps the health service up to date, and closes idle forwarding.
 pub fn services(front: Arc<Front>) -> Routes {
-    let (reporter, health) = tonic_health::server::health_reporter();
+    let reporter = HealthReporter::new();
+    let health = health::service(reporter.clone());
     tokio::spawn(tend(front.clone(), reporter));
     let reflection = || {
         tonic_reflection::server::Builder::configure()
@@ -59,11 +61,9 @@ pub fn services(front: Arc<Front>) -> Routes {
     let store = StoreServer::new(StoreService(front)).max_decoding_message_size(MAX_MESSAGE_BYTES);
     Routes::from(Routes::new(store).into_axum_router().merge(lasting))
         .add_service(backup.max_decoding_message_size(MAX_MESSAGE_BYTES))
-        // Anyone at all may call it.
-        .add_service(health.max_decoding_message_size(1 << 10))
-        // Each answer repeats its question.
-        .add_service(reflection_v1.max_decoding_message_size(1 << 10))
-        .add_service(reflection_v1alpha.max_decoding_message_size(1 << 10))
+        .add_service(health)
+        .add_service(reflection_v1)
+        .add_service(reflection_v1alpha)
 }
 
 async fn tend(front: Arc<Front>, health: HealthReporter) {

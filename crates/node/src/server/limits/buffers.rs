@@ -16,7 +16,7 @@ use std::time::Duration;
 use axum::BoxError;
 use bytes::Bytes;
 use flotilla_multiraft::admission::{Budget, Load, Permit};
-use flotilla_proto::{MAX_MESSAGE_BYTES, status_from_error};
+use flotilla_proto::status_from_error;
 use flotilla_security::{Pass, Role};
 use flotilla_types::Limit;
 use hyper::body::{Body, Frame};
@@ -26,6 +26,7 @@ use tonic::Status;
 
 use super::by_pass::ByPass;
 use super::refusals::refuse;
+use crate::server::grpc_rules;
 
 /// A call may have one message smaller than this in transit without its being counted.
 pub const FREE_BYTES: usize = 8 << 10;
@@ -80,10 +81,11 @@ impl Buffers {
     }
 
     /// `is_stream` says that each message is a request of its own.
-    pub fn receive<B>(&self, body: B, is_stream: bool) -> Arriving<B> {
+    pub fn receive<B>(&self, body: B, is_stream: bool, most_bytes: usize) -> Arriving<B> {
         Arriving {
             body,
             is_stream,
+            most_bytes,
             prefix: [0; PREFIX_BYTES],
             prefix_filled: 0,
             missing: 0,
@@ -132,6 +134,8 @@ fn refusal(limit: Limit) -> Status {
 pub struct Arriving<B> {
     body: B,
     is_stream: bool,
+    /// Of one message.
+    most_bytes: usize,
     prefix: [u8; PREFIX_BYTES],
     prefix_filled: usize,
     /// Of the message under way.
@@ -159,10 +163,8 @@ impl<B> Arriving<B> {
             self.prefix_filled = (self.prefix_filled + 1) % PREFIX_BYTES;
             bytes = &bytes[1..];
             if self.prefix_filled == 0 {
-                let [_, length @ ..] = self.prefix;
-                self.missing = u32::from_be_bytes(length) as usize;
-                // The decoder refuses a longer one at once, and says why.
-                if (FREE_BYTES..=MAX_MESSAGE_BYTES).contains(&self.missing) {
+                self.missing = grpc_rules::length_in(self.prefix, self.most_bytes)?;
+                if self.missing >= FREE_BYTES {
                     self.permit.grow(Load::bytes(self.missing)).map_err(refusal)?;
                 }
             }
@@ -280,7 +282,10 @@ mod tests {
     ) -> (Arc<Budget>, UnboundedSender<Vec<u8>>, Arriving<axum::body::Body>) {
         let (node, (client, pieces)) = (BufferBudget::new(LIMIT_BYTES).node, unbounded());
         let body = axum::body::Body::from_stream(pieces.map(Ok::<_, BoxError>));
-        let body = Arriving { time_limit: TIME_LIMIT, ..node.share().receive(body, is_stream) };
+        let body = Arriving {
+            time_limit: TIME_LIMIT,
+            ..node.share().receive(body, is_stream, LIMIT_BYTES)
+        };
         (node.0, client, body)
     }
 
