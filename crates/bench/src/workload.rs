@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use flotilla_types::limits::{BATCH_BYTES, BATCH_OPERATIONS, PAGE_ITEMS, VALUE_BYTES};
+use flotilla_types::settings;
 use rand::{Rng, RngExt};
 use rand_distr::StandardNormal;
 use serde::Deserialize;
@@ -30,7 +31,7 @@ pub struct Workload {
     #[serde(default)]
     pub(crate) reads_per_write: f64,
     /// Of the records in every room.
-    #[serde(default, with = "humantime_serde")]
+    #[serde(default, deserialize_with = "settings::duration")]
     pub(crate) max_age: Option<Duration>,
     pub(crate) rooms: RoomSpec,
     pub(crate) preload: Option<Preload>,
@@ -120,7 +121,7 @@ pub enum WriteOp {
         writes: Vec<WriteOp>,
     },
     Trim {
-        #[serde(with = "humantime_serde")]
+        #[serde(deserialize_with = "settings::duration")]
         older_than: Duration,
     },
 }
@@ -146,7 +147,7 @@ pub enum Size {
 #[derive(Clone, Copy, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Phase {
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "settings::duration")]
     pub duration: Duration,
     /// Multiplies the rate.
     pub load: f64,

@@ -4,7 +4,7 @@ use std::io::Write;
 use std::time::{Duration, Instant};
 
 use flotilla_client::{Client, Dialer, Options, Routes};
-use humantime::DurationError;
+pub use flotilla_types::settings::{parse_duration, parse_path, parse_rate};
 
 use crate::credentials::Credentials;
 
@@ -65,17 +65,7 @@ impl ClientOptions {
     }
 }
 
-pub fn parse_duration(text: &str) -> Result<Duration, DurationError> {
-    // The parser panics if its terms add up to just 2^64 s, so they are first added here.
-    let is_one_term = |a: &u8, b: &u8| !a.is_ascii_alphabetic() || b.is_ascii_alphabetic();
-    (text.as_bytes().chunk_by(is_one_term))
-        .filter_map(|term| humantime::parse_duration(str::from_utf8(term).ok()?).ok())
-        .try_fold(Duration::ZERO, Duration::checked_add)
-        .ok_or(DurationError::NumberOverflow)?;
-    humantime::parse_duration(text)
-}
-
-pub fn parse_wait(text: &str) -> Result<Duration, DurationError> {
+pub fn parse_wait(text: &str) -> Result<Duration, String> {
     Ok(parse_duration(text)?.min(LONGEST_WAIT))
 }
 

@@ -9,6 +9,7 @@ mod max_age;
 pub mod prefetch;
 mod read;
 mod refusal;
+pub mod settings;
 mod time;
 mod token_map;
 mod tokens;

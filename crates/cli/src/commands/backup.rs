@@ -12,6 +12,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use serde_json::json;
 
 use crate::ClientOptions;
+use crate::options::{parse_path, parse_rate};
 
 /// Between lines of progress, when they go to a file.
 const LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -19,10 +20,11 @@ const LOG_INTERVAL: Duration = Duration::from_secs(10);
 #[derive(clap::Args)]
 pub struct Args {
     /// The backup's directory
+    #[arg(value_parser = parse_path)]
     directory: PathBuf,
 
     /// The most to copy in a second, over the whole cluster
-    #[arg(long, default_value = "64MiB", value_name = "SIZE")]
+    #[arg(long, default_value = "64MiB", value_name = "SIZE", value_parser = parse_rate)]
     rate: ByteSize,
 
     #[command(flatten)]

@@ -7,7 +7,7 @@ use anyhow::{Context, bail};
 use flotilla_security::{ACCESS_FILE, AccessFile, Authority, Role, User, client_files};
 
 use crate::exit::Failure;
-use crate::options::parse_duration;
+use crate::options::{parse_duration, parse_path};
 
 pub const EXAMPLE: &str = "\
 Example:
@@ -33,7 +33,7 @@ pub enum Command {
         #[arg(long, value_name = "HOST,...", value_delimiter = ',', required = true)]
         host: Vec<String>,
         /// Write all that the node needs to this directory, and so leave ca.key behind
-        #[arg(long, value_name = "DIR")]
+        #[arg(long, value_name = "DIR", value_parser = parse_path)]
         out: Option<PathBuf>,
         #[command(flatten)]
         home: Home,
@@ -60,7 +60,7 @@ pub enum Command {
 #[derive(clap::Args)]
 pub struct Home {
     /// Where the authority and access.toml are
-    #[arg(long, env = "FLOTILLA_CERTS", default_value = "certs")]
+    #[arg(long, env = "FLOTILLA_CERTS", default_value = "certs", value_parser = parse_path)]
     dir: PathBuf,
 }
 

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use flotilla_node::{Config, Options};
 
 use crate::exit::Failure;
-use crate::options::parse_addr;
+use crate::options::{parse_addr, parse_path};
 
 const EXAMPLE: &str = "\
 Example, once for each of three nodes, and then `flotilla init --shards 64`:
@@ -19,7 +19,7 @@ FLOTILLA_LOG=debug logs more, and FLOTILLA_LOG_FORMAT=json logs JSON.";
 #[command(after_help = EXAMPLE)]
 pub struct Args {
     /// Where the node keeps its data. It is created if it is missing
-    #[arg(long, value_name = "DIR")]
+    #[arg(long, value_name = "DIR", value_parser = parse_path)]
     data_dir: PathBuf,
     /// The address that serves clients and other nodes
     #[arg(long, value_name = "ADDR")]

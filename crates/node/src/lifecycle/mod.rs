@@ -95,6 +95,7 @@ pub fn run(options: Options) -> ! {
     allocator::postpone_huge_pages();
     allocator::tidy_seldom();
     let logging = process::log_to_stderr();
+    options.config.report();
     let pause = Arc::new(Pause::default());
     let runtimes = runtime::start(&pause).unwrap_or_else(|error| failure::stop(error));
     let threads = runtimes.iter().map(|runtime| runtime.handle().clone()).collect();

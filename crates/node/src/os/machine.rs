@@ -10,16 +10,40 @@ pub fn memory_bytes() -> Option<u64> {
 }
 
 /// The tightest limit of the process's cgroup and those above it, in either version of cgroups.
+/// `memory.high` counts too: beyond it the kernel stalls a process that has no cache to give back.
 pub fn cgroup_memory_bytes() -> Option<u64> {
+    tightest_limit(Path::new("/sys/fs/cgroup"), &read_to_string("/proc/self/cgroup").ok()?)
+}
+
+fn tightest_limit(root: &Path, memberships: &str) -> Option<u64> {
     let tightest = |line: &str| {
-        let (root, file, own) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", own] => ("/sys/fs/cgroup", "memory.max", own),
-            [_, "memory", own] => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes", own),
+        let (root, files, own) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
+            [_, "", own] => (root.to_path_buf(), &["memory.max", "memory.high"][..], own),
+            [_, "memory", own] => (root.join("memory"), &["memory.limit_in_bytes"][..], own),
             _ => return None,
         };
-        let limit = |cgroup: &Path| read_to_string(Path::new(root).join(cgroup).join(file)).ok();
-        let limits = Path::new(own.trim_start_matches('/')).ancestors().filter_map(limit);
-        limits.filter_map(|limit| limit.trim().parse().ok()).min()
+        let cgroups = Path::new(own.trim_start_matches('/')).ancestors().map(|it| root.join(it));
+        let files = cgroups.flat_map(|cgroup| files.iter().map(move |file| cgroup.join(file)));
+        files.filter_map(|file| read_to_string(file).ok()?.trim().parse().ok()).min()
     };
-    read_to_string("/proc/self/cgroup").ok()?.lines().filter_map(tightest).min()
+    memberships.lines().filter_map(tightest).min()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_tightest_of_a_cgroups_limits_counts_whether_it_kills_or_throttles() {
+        let root = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(root.path().join("slice/service")).unwrap();
+        let after_setting = |file: &str, limit: &str| {
+            std::fs::write(root.path().join(file), format!("{limit}\n")).unwrap();
+            tightest_limit(root.path(), "0::/slice/service\n")
+        };
+        assert_eq!(after_setting("slice/service/memory.high", "max"), None);
+        assert_eq!(after_setting("slice/service/memory.max", "3000"), Some(3000));
+        assert_eq!(after_setting("slice/service/memory.high", "2000"), Some(2000));
+        assert_eq!(after_setting("slice/memory.high", "1000"), Some(1000));
+    }
 }

@@ -6,6 +6,7 @@ use std::io::{IsTerminal, Write};
 use rustix::process::{Resource, Rlimit};
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
 
 /// Logs by way of a thread, so that a stuck reader of stderr costs lines and never stalls the
 /// node. Dropping the guard writes what is left.
@@ -14,8 +15,10 @@ pub fn log_to_stderr() -> WorkerGuard {
         .buffered_lines_limit(1024)
         .thread_name("stderr")
         .finish(std::io::stderr());
-    let filter =
-        EnvFilter::try_from_env("FLOTILLA_LOG").unwrap_or_else(|_| "warn,flotilla=info".into());
+    let wanted = std::env::var("FLOTILLA_LOG").ok().filter(|text| !text.is_empty());
+    let filter = wanted.as_deref().and_then(parse_filter);
+    let is_ignored = wanted.is_some() && filter.is_none();
+    let filter = filter.unwrap_or_else(|| "warn,flotilla=info".into());
     let logger =
         tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer).with_target(false);
     if logs_json() {
@@ -23,7 +26,21 @@ pub fn log_to_stderr() -> WorkerGuard {
     } else {
         logger.with_ansi(std::io::stderr().is_terminal()).init();
     }
+    if is_ignored {
+        tracing::warn!(
+            wanted,
+            "ignoring FLOTILLA_LOG; give error, warn, info, debug or MODULE=LEVEL"
+        );
+    }
     guard
+}
+
+/// `EnvFilter` would take a misspelt level for the name of a module, and log nothing else.
+fn parse_filter(text: &str) -> Option<EnvFilter> {
+    let is_clear = |part: &str| {
+        part.contains('=') || part.starts_with("flotilla") || part.parse::<LevelFilter>().is_ok()
+    };
+    EnvFilter::try_new(text).ok().filter(|_| text.split(',').all(is_clear))
 }
 
 /// Writes at once, because the process is about to end and the logging thread with it.

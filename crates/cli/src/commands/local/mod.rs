@@ -38,7 +38,7 @@ pub struct Args {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     shards: Option<u32>,
     /// Where the nodes keep their data and logs. A cluster that is there is resumed
-    #[arg(long, default_value = "flotilla-data")]
+    #[arg(long, default_value = "flotilla-data", value_parser = crate::options::parse_path)]
     dir: PathBuf,
     /// The first port. Each node takes two: one for clients and nodes, then one for HTTP [default: 7400]
     #[arg(long, value_parser = value_parser!(u16).range(1..))]
