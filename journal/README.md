@@ -77,6 +77,10 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [HTTP/2](http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |
 | [The front end](front-end.md) | The host parses plain messages in place, and front threads work in rounds | Waking for each message, and prost on the front end: `fabd81e` |
 | [Open calls](open-calls.md) | A connection ends with its credentials, and memory for messages is shared out by credential | Resetting single streams, charging bytes as they arrive, a deadline alone: on paper |
+| [Name lookups](decisions/name-lookups.md) | Each lookup has a thread of its own, and the last good answer serves meanwhile | A larger pool, our own resolver, or a cache with a lifetime: on paper |
+| [Forwarding past silence](decisions/forwarding-past-silence.md) | A node watches those that it forwards to, apart from any call | A probe for each failed call: on paper |
+| [Calls behind a balancer](decisions/calls-behind-a-balancer.md) | Only the bytes that a call itself causes show that it is alive | Resending on a timer: on paper |
+| [Ambiguous settings](decisions/ambiguous-settings.md) | What has two likely meanings is refused, and a likely slip is logged | Guessing: on paper |
 | [Silent follows](silent-follows.md) | A node refuses before HTTP/2 would queue, and a follower that is not served tells its caller | A pool of connections in each client: on paper |
 | [The console](console.md) | A node surveys the cluster only while somebody watches | Gossip, or pushing figures: on paper |
 | [The simulator](simulator.md) | Versions and a ledger give the order of writes, so the check needs no search | A general checker: on paper |
