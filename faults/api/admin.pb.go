@@ -138,9 +138,11 @@ type ClusterStatus struct {
 	// Shards with a replica to rebuild or move, and no node with room for it.
 	Unplaced uint32 `protobuf:"varint,10,opt,name=unplaced,proto3" json:"unplaced,omitempty"`
 	// Shards with more replicas in one rack than they should have, as the other racks have no room.
-	Crowded       uint32 `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Crowded uint32 `protobuf:"varint,11,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	// The directory has been recovered, and no rule for maximum ages is in force until `ConfirmMaxAges`.
+	MaxAgesUnconfirmed bool `protobuf:"varint,70,opt,name=max_ages_unconfirmed,json=maxAgesUnconfirmed,proto3" json:"max_ages_unconfirmed,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -243,6 +245,13 @@ func (x *ClusterStatus) GetCrowded() uint32 {
 	return 0
 }
 
+func (x *ClusterStatus) GetMaxAgesUnconfirmed() bool {
+	if x != nil {
+		return x.MaxAgesUnconfirmed
+	}
+	return false
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -269,6 +278,8 @@ type NodeStatus struct {
 	DiskDamaged bool `protobuf:"varint,20,opt,name=disk_damaged,json=diskDamaged,proto3" json:"disk_damaged,omitempty"`
 	// Replicas that vote, but neither apply nor answer. The directory's counts too.
 	StoppedReplicas uint32 `protobuf:"varint,21,opt,name=stopped_replicas,json=stoppedReplicas,proto3" json:"stopped_replicas,omitempty"`
+	// Replicas that vote with their log alone, while a snapshot refills them. They do not count as stopped.
+	LogOnlyReplicas uint32 `protobuf:"varint,60,opt,name=log_only_replicas,json=logOnlyReplicas,proto3" json:"log_only_replicas,omitempty"`
 	// Replicas that an old or damaged disk left. They never vote, but `recover` can use their data.
 	QuarantinedReplicas uint32 `protobuf:"varint,22,opt,name=quarantined_replicas,json=quarantinedReplicas,proto3" json:"quarantined_replicas,omitempty"`
 	// What its replicas take up, and what its disk has free beyond the reserve.
@@ -421,6 +432,13 @@ func (x *NodeStatus) GetDiskDamaged() bool {
 func (x *NodeStatus) GetStoppedReplicas() uint32 {
 	if x != nil {
 		return x.StoppedReplicas
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetLogOnlyReplicas() uint32 {
+	if x != nil {
+		return x.LogOnlyReplicas
 	}
 	return 0
 }
@@ -1031,7 +1049,10 @@ type MaxAgesReply struct {
 	// Shards that have no leader, or may still go by an earlier version.
 	ShardsBehind uint32 `protobuf:"varint,3,opt,name=shards_behind,json=shardsBehind,proto3" json:"shards_behind,omitempty"`
 	// Of the map that the rules are from.
-	MapVersion    uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,4,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// As in ClusterStatus. `rules` is then empty, and `proposed` has the last rules that were known.
+	Unconfirmed   bool          `protobuf:"varint,5,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	Proposed      []*MaxAgeRule `protobuf:"bytes,6,rep,name=proposed,proto3" json:"proposed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1094,12 +1115,26 @@ func (x *MaxAgesReply) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *MaxAgesReply) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *MaxAgesReply) GetProposed() []*MaxAgeRule {
+	if x != nil {
+		return x.Proposed
+	}
+	return nil
+}
+
 var File_flotilla_v1_admin_proto protoreflect.FileDescriptor
 
 const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x17flotilla/v1/admin.proto\x12\vflotilla.v1\"\x0f\n" +
-	"\rStatusRequest\"\xef\x02\n" +
+	"\rStatusRequest\"\xa1\x03\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -1114,8 +1149,9 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x05nodes\x18\b \x03(\v2\x17.flotilla.v1.NodeStatusR\x05nodes\x12\x1a\n" +
 	"\bunplaced\x18\n" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
-	"\acrowded\x18\v \x01(\rR\acrowdedB\x13\n" +
-	"\x11_directory_leader\"\xd1\x05\n" +
+	"\acrowded\x18\v \x01(\rR\acrowded\x120\n" +
+	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmedB\x13\n" +
+	"\x11_directory_leader\"\xfd\x05\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1138,7 +1174,8 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\fdisk_stalled\x18\r \x01(\bR\vdiskStalled\x12/\n" +
 	"\bcatch_up\x18\x0e \x01(\v2\x14.flotilla.v1.CatchUpR\acatchUp\x12!\n" +
 	"\fdisk_damaged\x18\x14 \x01(\bR\vdiskDamaged\x12)\n" +
-	"\x10stopped_replicas\x18\x15 \x01(\rR\x0fstoppedReplicas\x121\n" +
+	"\x10stopped_replicas\x18\x15 \x01(\rR\x0fstoppedReplicas\x12*\n" +
+	"\x11log_only_replicas\x18< \x01(\rR\x0flogOnlyReplicas\x121\n" +
 	"\x14quarantined_replicas\x18\x16 \x01(\rR\x13quarantinedReplicas\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x11 \x01(\x04R\tdataBytes\x12\x1d\n" +
@@ -1203,19 +1240,22 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\x0fSetMaxAgesReply\x12\x1f\n" +
 	"\vmap_version\x18\x01 \x01(\x04R\n" +
 	"mapVersion\"\x10\n" +
-	"\x0eMaxAgesRequest\"\x9d\x01\n" +
+	"\x0eMaxAgesRequest\"\xf4\x01\n" +
 	"\fMaxAgesReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12-\n" +
 	"\x05rules\x18\x02 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\x05rules\x12#\n" +
 	"\rshards_behind\x18\x03 \x01(\rR\fshardsBehind\x12\x1f\n" +
 	"\vmap_version\x18\x04 \x01(\x04R\n" +
-	"mapVersion2\xe4\x02\n" +
+	"mapVersion\x12 \n" +
+	"\vunconfirmed\x18\x05 \x01(\bR\vunconfirmed\x123\n" +
+	"\bproposed\x18\x06 \x03(\v2\x17.flotilla.v1.MaxAgeRuleR\bproposed2\xb4\x03\n" +
 	"\x05Admin\x12@\n" +
 	"\x06Status\x12\x1a.flotilla.v1.StatusRequest\x1a\x1a.flotilla.v1.ClusterStatus\x12;\n" +
 	"\x06Locate\x12\x1a.flotilla.v1.LocateRequest\x1a\x15.flotilla.v1.Location\x12M\n" +
 	"\vChangeNodes\x12\x1f.flotilla.v1.ChangeNodesRequest\x1a\x1d.flotilla.v1.ChangeNodesReply\x12J\n" +
 	"\n" +
-	"SetMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12A\n" +
+	"SetMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12N\n" +
+	"\x0eConfirmMaxAges\x12\x1e.flotilla.v1.SetMaxAgesRequest\x1a\x1c.flotilla.v1.SetMaxAgesReply\x12A\n" +
 	"\aMaxAges\x12\x1b.flotilla.v1.MaxAgesRequest\x1a\x19.flotilla.v1.MaxAgesReplyb\x06proto3"
 
 var (
@@ -1258,21 +1298,24 @@ var file_flotilla_v1_admin_proto_depIdxs = []int32{
 	0,  // 4: flotilla.v1.ChangeNodesRequest.action:type_name -> flotilla.v1.ChangeNodesRequest.Action
 	10, // 5: flotilla.v1.SetMaxAgesRequest.rules:type_name -> flotilla.v1.MaxAgeRule
 	10, // 6: flotilla.v1.MaxAgesReply.rules:type_name -> flotilla.v1.MaxAgeRule
-	1,  // 7: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
-	6,  // 8: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
-	8,  // 9: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
-	11, // 10: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
-	13, // 11: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
-	2,  // 12: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
-	7,  // 13: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
-	9,  // 14: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
-	12, // 15: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
-	14, // 16: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
-	12, // [12:17] is the sub-list for method output_type
-	7,  // [7:12] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 7: flotilla.v1.MaxAgesReply.proposed:type_name -> flotilla.v1.MaxAgeRule
+	1,  // 8: flotilla.v1.Admin.Status:input_type -> flotilla.v1.StatusRequest
+	6,  // 9: flotilla.v1.Admin.Locate:input_type -> flotilla.v1.LocateRequest
+	8,  // 10: flotilla.v1.Admin.ChangeNodes:input_type -> flotilla.v1.ChangeNodesRequest
+	11, // 11: flotilla.v1.Admin.SetMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	11, // 12: flotilla.v1.Admin.ConfirmMaxAges:input_type -> flotilla.v1.SetMaxAgesRequest
+	13, // 13: flotilla.v1.Admin.MaxAges:input_type -> flotilla.v1.MaxAgesRequest
+	2,  // 14: flotilla.v1.Admin.Status:output_type -> flotilla.v1.ClusterStatus
+	7,  // 15: flotilla.v1.Admin.Locate:output_type -> flotilla.v1.Location
+	9,  // 16: flotilla.v1.Admin.ChangeNodes:output_type -> flotilla.v1.ChangeNodesReply
+	12, // 17: flotilla.v1.Admin.SetMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	12, // 18: flotilla.v1.Admin.ConfirmMaxAges:output_type -> flotilla.v1.SetMaxAgesReply
+	14, // 19: flotilla.v1.Admin.MaxAges:output_type -> flotilla.v1.MaxAgesReply
+	14, // [14:20] is the sub-list for method output_type
+	8,  // [8:14] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_admin_proto_init() }

@@ -24,11 +24,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_Status_FullMethodName      = "/flotilla.v1.Admin/Status"
-	Admin_Locate_FullMethodName      = "/flotilla.v1.Admin/Locate"
-	Admin_ChangeNodes_FullMethodName = "/flotilla.v1.Admin/ChangeNodes"
-	Admin_SetMaxAges_FullMethodName  = "/flotilla.v1.Admin/SetMaxAges"
-	Admin_MaxAges_FullMethodName     = "/flotilla.v1.Admin/MaxAges"
+	Admin_Status_FullMethodName         = "/flotilla.v1.Admin/Status"
+	Admin_Locate_FullMethodName         = "/flotilla.v1.Admin/Locate"
+	Admin_ChangeNodes_FullMethodName    = "/flotilla.v1.Admin/ChangeNodes"
+	Admin_SetMaxAges_FullMethodName     = "/flotilla.v1.Admin/SetMaxAges"
+	Admin_ConfirmMaxAges_FullMethodName = "/flotilla.v1.Admin/ConfirmMaxAges"
+	Admin_MaxAges_FullMethodName        = "/flotilla.v1.Admin/MaxAges"
 )
 
 // AdminClient is the client API for Admin service.
@@ -44,6 +45,9 @@ type AdminClient interface {
 	// Sets maximum ages for many logs at once. It needs the write role for every partition that they
 	// cover. Once it returns the change is durable, and `MaxAges` shows it reaching the shards.
 	SetMaxAges(ctx context.Context, in *SetMaxAgesRequest, opts ...grpc.CallOption) (*SetMaxAgesReply, error)
+	// Once the directory has been recovered no rule is in force, and `SetMaxAges` is refused, until an admin
+	// gives the whole list with this. At any other time it is refused.
+	ConfirmMaxAges(ctx context.Context, in *SetMaxAgesRequest, opts ...grpc.CallOption) (*SetMaxAgesReply, error)
 	// Those that apply to any partition that the caller may read. Works while the directory is down.
 	MaxAges(ctx context.Context, in *MaxAgesRequest, opts ...grpc.CallOption) (*MaxAgesReply, error)
 }
@@ -96,6 +100,16 @@ func (c *adminClient) SetMaxAges(ctx context.Context, in *SetMaxAgesRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) ConfirmMaxAges(ctx context.Context, in *SetMaxAgesRequest, opts ...grpc.CallOption) (*SetMaxAgesReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SetMaxAgesReply)
+	err := c.cc.Invoke(ctx, Admin_ConfirmMaxAges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) MaxAges(ctx context.Context, in *MaxAgesRequest, opts ...grpc.CallOption) (*MaxAgesReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(MaxAgesReply)
@@ -119,6 +133,9 @@ type AdminServer interface {
 	// Sets maximum ages for many logs at once. It needs the write role for every partition that they
 	// cover. Once it returns the change is durable, and `MaxAges` shows it reaching the shards.
 	SetMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error)
+	// Once the directory has been recovered no rule is in force, and `SetMaxAges` is refused, until an admin
+	// gives the whole list with this. At any other time it is refused.
+	ConfirmMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error)
 	// Those that apply to any partition that the caller may read. Works while the directory is down.
 	MaxAges(context.Context, *MaxAgesRequest) (*MaxAgesReply, error)
 	mustEmbedUnimplementedAdminServer()
@@ -142,6 +159,9 @@ func (UnimplementedAdminServer) ChangeNodes(context.Context, *ChangeNodesRequest
 }
 func (UnimplementedAdminServer) SetMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetMaxAges not implemented")
+}
+func (UnimplementedAdminServer) ConfirmMaxAges(context.Context, *SetMaxAgesRequest) (*SetMaxAgesReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ConfirmMaxAges not implemented")
 }
 func (UnimplementedAdminServer) MaxAges(context.Context, *MaxAgesRequest) (*MaxAgesReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method MaxAges not implemented")
@@ -239,6 +259,24 @@ func _Admin_SetMaxAges_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ConfirmMaxAges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetMaxAgesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ConfirmMaxAges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ConfirmMaxAges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ConfirmMaxAges(ctx, req.(*SetMaxAgesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_MaxAges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MaxAgesRequest)
 	if err := dec(in); err != nil {
@@ -279,6 +317,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetMaxAges",
 			Handler:    _Admin_SetMaxAges_Handler,
+		},
+		{
+			MethodName: "ConfirmMaxAges",
+			Handler:    _Admin_ConfirmMaxAges_Handler,
 		},
 		{
 			MethodName: "MaxAges",

@@ -14,9 +14,12 @@
 //
 // REQUEST IDS. A write carries a UUIDv7, as 16 bytes. Writes with the same id take effect at most
 // once, and each is answered with the outcome of the first, be that success, GUARD_FAILED,
-// NOT_A_COUNTER or COUNTER_OVERFLOW. A shard remembers an id for 10 minutes (by default) from the
+// NOT_A_COUNTER, COUNTER_OVERFLOW, NO_SUCH_RECORD or TIME_OUT_OF_ORDER.
+// A shard remembers an id for 10 minutes (by default) from the
 // time inside it. If the field is empty the node makes an id, and a retry is then a new write.
 // An id is scoped to its partition: the same id in another partition names another write.
+// A retry must have the same guards and mutations, though it may be sent by any call. A different
+// write with a remembered id is INVALID, and the first write stands.
 //
 // ERRORS. See `Error`. A failed write whose status has no `flotilla-outcome` trailer (a broken
 // connection, a deadline) has an unknown outcome.
@@ -55,13 +58,70 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Only a call that asks for edits gets any but DATA. Pass over a kind that you do not know.
+type Record_Kind int32
+
+const (
+	// What was appended, or what last replaced it.
+	Record_DATA Record_Kind = 0
+	// It was data. It keeps its position and time.
+	Record_ERASED Record_Kind = 1
+	// Markers. Each edit appends one, with a position and time of its own, so that a reader who is
+	// past `target` learns of the edit. A marker has no value: read `target` for its present bytes.
+	Record_ERASURE     Record_Kind = 2
+	Record_REPLACEMENT Record_Kind = 3
+)
+
+// Enum value maps for Record_Kind.
+var (
+	Record_Kind_name = map[int32]string{
+		0: "DATA",
+		1: "ERASED",
+		2: "ERASURE",
+		3: "REPLACEMENT",
+	}
+	Record_Kind_value = map[string]int32{
+		"DATA":        0,
+		"ERASED":      1,
+		"ERASURE":     2,
+		"REPLACEMENT": 3,
+	}
+)
+
+func (x Record_Kind) Enum() *Record_Kind {
+	p := new(Record_Kind)
+	*p = x
+	return p
+}
+
+func (x Record_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Record_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_flotilla_v1_store_proto_enumTypes[0].Descriptor()
+}
+
+func (Record_Kind) Type() protoreflect.EnumType {
+	return &file_flotilla_v1_store_proto_enumTypes[0]
+}
+
+func (x Record_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Record_Kind.Descriptor instead.
+func (Record_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{12, 0}
+}
+
 type Error_Outcome int32
 
 const (
 	// The write may have taken effect, or may yet. Retry with the same request id to find out.
 	Error_OUTCOME_UNKNOWN Error_Outcome = 0
 	// This attempt had no effect and never will. That says nothing about an earlier attempt whose
-	// outcome is unknown, unless the reason is one of the three that are recorded under the id.
+	// outcome is unknown, unless the reason is one of those that are recorded under the id.
 	Error_NOT_APPLIED Error_Outcome = 1
 )
 
@@ -88,11 +148,11 @@ func (x Error_Outcome) String() string {
 }
 
 func (Error_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_flotilla_v1_store_proto_enumTypes[0].Descriptor()
+	return file_flotilla_v1_store_proto_enumTypes[1].Descriptor()
 }
 
 func (Error_Outcome) Type() protoreflect.EnumType {
-	return &file_flotilla_v1_store_proto_enumTypes[0]
+	return &file_flotilla_v1_store_proto_enumTypes[1]
 }
 
 func (x Error_Outcome) Number() protoreflect.EnumNumber {
@@ -101,7 +161,7 @@ func (x Error_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Outcome.Descriptor instead.
 func (Error_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21, 0}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33, 0}
 }
 
 type Error_Reason int32
@@ -115,9 +175,11 @@ const (
 	Error_DEADLINE_PASSED Error_Reason = 4 // DEADLINE_EXCEEDED
 	Error_INTERRUPTED     Error_Reason = 5 // UNAVAILABLE. The outcome is unknown.
 	// Final, and recorded under the request id.
-	Error_GUARD_FAILED     Error_Reason = 6 // FAILED_PRECONDITION
-	Error_NOT_A_COUNTER    Error_Reason = 7 // FAILED_PRECONDITION
-	Error_COUNTER_OVERFLOW Error_Reason = 8 // OUT_OF_RANGE
+	Error_GUARD_FAILED      Error_Reason = 6  // FAILED_PRECONDITION
+	Error_NOT_A_COUNTER     Error_Reason = 7  // FAILED_PRECONDITION
+	Error_COUNTER_OVERFLOW  Error_Reason = 8  // OUT_OF_RANGE
+	Error_NO_SUCH_RECORD    Error_Reason = 15 // NOT_FOUND
+	Error_TIME_OUT_OF_ORDER Error_Reason = 16 // FAILED_PRECONDITION
 	// Final.
 	Error_INVALID            Error_Reason = 9  // INVALID_ARGUMENT
 	Error_DISK_FULL          Error_Reason = 10 // RESOURCE_EXHAUSTED. Deletes and trims are still accepted.
@@ -139,6 +201,8 @@ var (
 		6:  "GUARD_FAILED",
 		7:  "NOT_A_COUNTER",
 		8:  "COUNTER_OVERFLOW",
+		15: "NO_SUCH_RECORD",
+		16: "TIME_OUT_OF_ORDER",
 		9:  "INVALID",
 		10: "DISK_FULL",
 		11: "FUTURE_REQUEST_ID",
@@ -156,6 +220,8 @@ var (
 		"GUARD_FAILED":       6,
 		"NOT_A_COUNTER":      7,
 		"COUNTER_OVERFLOW":   8,
+		"NO_SUCH_RECORD":     15,
+		"TIME_OUT_OF_ORDER":  16,
 		"INVALID":            9,
 		"DISK_FULL":          10,
 		"FUTURE_REQUEST_ID":  11,
@@ -176,11 +242,11 @@ func (x Error_Reason) String() string {
 }
 
 func (Error_Reason) Descriptor() protoreflect.EnumDescriptor {
-	return file_flotilla_v1_store_proto_enumTypes[1].Descriptor()
+	return file_flotilla_v1_store_proto_enumTypes[2].Descriptor()
 }
 
 func (Error_Reason) Type() protoreflect.EnumType {
-	return &file_flotilla_v1_store_proto_enumTypes[1]
+	return &file_flotilla_v1_store_proto_enumTypes[2]
 }
 
 func (x Error_Reason) Number() protoreflect.EnumNumber {
@@ -189,7 +255,7 @@ func (x Error_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Reason.Descriptor instead.
 func (Error_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21, 1}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33, 1}
 }
 
 // More may be added.
@@ -253,11 +319,11 @@ func (x Error_Limit) String() string {
 }
 
 func (Error_Limit) Descriptor() protoreflect.EnumDescriptor {
-	return file_flotilla_v1_store_proto_enumTypes[2].Descriptor()
+	return file_flotilla_v1_store_proto_enumTypes[3].Descriptor()
 }
 
 func (Error_Limit) Type() protoreflect.EnumType {
-	return &file_flotilla_v1_store_proto_enumTypes[2]
+	return &file_flotilla_v1_store_proto_enumTypes[3]
 }
 
 func (x Error_Limit) Number() protoreflect.EnumNumber {
@@ -266,7 +332,7 @@ func (x Error_Limit) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Limit.Descriptor instead.
 func (Error_Limit) EnumDescriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21, 2}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33, 2}
 }
 
 type GetRequest struct {
@@ -860,6 +926,7 @@ func (x *AppendRequest) GetRecord() []byte {
 	return nil
 }
 
+// Only data is returned, and only data counts toward `limit`: never an erased record or a marker.
 type ReadRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
@@ -971,6 +1038,144 @@ func (*ReadRequest_From) isReadRequest_Range() {}
 
 func (*ReadRequest_Before) isReadRequest_Range() {}
 
+type ReadLogRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Log       []byte                 `protobuf:"bytes,2,opt,name=log,proto3" json:"log,omitempty"`
+	// With none, the latest records.
+	//
+	// Types that are valid to be assigned to Range:
+	//
+	//	*ReadLogRequest_From
+	//	*ReadLogRequest_Before
+	//	*ReadLogRequest_SinceMs
+	Range isReadLogRequest_Range `protobuf_oneof:"range"`
+	// 0, or more than a page holds, asks for a full page.
+	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Also return erased records and markers, which then count toward `limit`.
+	Edits         bool `protobuf:"varint,7,opt,name=edits,proto3" json:"edits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadLogRequest) Reset() {
+	*x = ReadLogRequest{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadLogRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadLogRequest) ProtoMessage() {}
+
+func (x *ReadLogRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadLogRequest.ProtoReflect.Descriptor instead.
+func (*ReadLogRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReadLogRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetLog() []byte {
+	if x != nil {
+		return x.Log
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetRange() isReadLogRequest_Range {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ReadLogRequest) GetFrom() uint64 {
+	if x != nil {
+		if x, ok := x.Range.(*ReadLogRequest_From); ok {
+			return x.From
+		}
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetBefore() uint64 {
+	if x != nil {
+		if x, ok := x.Range.(*ReadLogRequest_Before); ok {
+			return x.Before
+		}
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetSinceMs() uint64 {
+	if x != nil {
+		if x, ok := x.Range.(*ReadLogRequest_SinceMs); ok {
+			return x.SinceMs
+		}
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ReadLogRequest) GetEdits() bool {
+	if x != nil {
+		return x.Edits
+	}
+	return false
+}
+
+type isReadLogRequest_Range interface {
+	isReadLogRequest_Range()
+}
+
+type ReadLogRequest_From struct {
+	// As in ReadRequest.
+	From uint64 `protobuf:"varint,3,opt,name=from,proto3,oneof"`
+}
+
+type ReadLogRequest_Before struct {
+	Before uint64 `protobuf:"varint,4,opt,name=before,proto3,oneof"`
+}
+
+type ReadLogRequest_SinceMs struct {
+	// The oldest records from the first whose `time_ms` is this or later. Records dated by a clock
+	// that has since proved to be ahead count by when they were really appended. Read the next page
+	// `from` one past the last position.
+	SinceMs uint64 `protobuf:"varint,6,opt,name=since_ms,json=sinceMs,proto3,oneof"`
+}
+
+func (*ReadLogRequest_From) isReadLogRequest_Range() {}
+
+func (*ReadLogRequest_Before) isReadLogRequest_Range() {}
+
+func (*ReadLogRequest_SinceMs) isReadLogRequest_Range() {}
+
 type ReadReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Oldest first, whichever way the log was read.
@@ -978,14 +1183,18 @@ type ReadReply struct {
 	// The log's trim mark, if the range reached below it; otherwise 0.
 	TrimmedBefore uint64 `protobuf:"varint,2,opt,name=trimmed_before,json=trimmedBefore,proto3" json:"trimmed_before,omitempty"`
 	// A limit ended the page, so the range may hold more.
-	More          bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
+	// The position of the log's last record, which may be a marker, or 0 if it has none. It is what
+	// `log_ends_at` compares, as of the same moment as the page. `ReadLog` always sets it, and `Read`
+	// does for the latest records.
+	End           *uint64 `protobuf:"varint,4,opt,name=end,proto3,oneof" json:"end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadReply) Reset() {
 	*x = ReadReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[10]
+	mi := &file_flotilla_v1_store_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1206,7 @@ func (x *ReadReply) String() string {
 func (*ReadReply) ProtoMessage() {}
 
 func (x *ReadReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[10]
+	mi := &file_flotilla_v1_store_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1219,7 @@ func (x *ReadReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadReply.ProtoReflect.Descriptor instead.
 func (*ReadReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{10}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadReply) GetRecords() []*Record {
@@ -1034,17 +1243,31 @@ func (x *ReadReply) GetMore() bool {
 	return false
 }
 
+func (x *ReadReply) GetEnd() uint64 {
+	if x != nil && x.End != nil {
+		return *x.End
+	}
+	return 0
+}
+
 type Record struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
-	Value         []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Position uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	// Empty unless it is DATA.
+	Value []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	// When it was appended, in milliseconds since 1970, by the servers' clocks or as `append_at` gave
+	// it. Within a log it falls only after those clocks were set back. An edit does not change it.
+	TimeMs uint64      `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	Kind   Record_Kind `protobuf:"varint,4,opt,name=kind,proto3,enum=flotilla.v1.Record_Kind" json:"kind,omitempty"`
+	// Of a marker: the position of the record that was edited.
+	Target        uint64 `protobuf:"varint,5,opt,name=target,proto3" json:"target,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[11]
+	mi := &file_flotilla_v1_store_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1056,7 +1279,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[11]
+	mi := &file_flotilla_v1_store_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1069,7 +1292,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{11}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Record) GetPosition() uint64 {
@@ -1086,6 +1309,27 @@ func (x *Record) GetValue() []byte {
 	return nil
 }
 
+func (x *Record) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *Record) GetKind() Record_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return Record_DATA
+}
+
+func (x *Record) GetTarget() uint64 {
+	if x != nil {
+		return x.Target
+	}
+	return 0
+}
+
 // Drops the records at positions below `before`. The trim mark only rises, and never past the
 // shard's next position, so a trim never drops a record that is appended after it.
 type TrimRequest struct {
@@ -1100,7 +1344,7 @@ type TrimRequest struct {
 
 func (x *TrimRequest) Reset() {
 	*x = TrimRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[12]
+	mi := &file_flotilla_v1_store_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1356,7 @@ func (x *TrimRequest) String() string {
 func (*TrimRequest) ProtoMessage() {}
 
 func (x *TrimRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[12]
+	mi := &file_flotilla_v1_store_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1369,7 @@ func (x *TrimRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimRequest.ProtoReflect.Descriptor instead.
 func (*TrimRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{12}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *TrimRequest) GetPartition() []byte {
@@ -1169,7 +1413,7 @@ type SetMaxAgeRequest struct {
 
 func (x *SetMaxAgeRequest) Reset() {
 	*x = SetMaxAgeRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[13]
+	mi := &file_flotilla_v1_store_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1425,7 @@ func (x *SetMaxAgeRequest) String() string {
 func (*SetMaxAgeRequest) ProtoMessage() {}
 
 func (x *SetMaxAgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[13]
+	mi := &file_flotilla_v1_store_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1438,7 @@ func (x *SetMaxAgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetMaxAgeRequest.ProtoReflect.Descriptor instead.
 func (*SetMaxAgeRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{13}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SetMaxAgeRequest) GetPartition() []byte {
@@ -1238,7 +1482,7 @@ type FollowRequest struct {
 
 func (x *FollowRequest) Reset() {
 	*x = FollowRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[14]
+	mi := &file_flotilla_v1_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1494,7 @@ func (x *FollowRequest) String() string {
 func (*FollowRequest) ProtoMessage() {}
 
 func (x *FollowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[14]
+	mi := &file_flotilla_v1_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1507,7 @@ func (x *FollowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowRequest.ProtoReflect.Descriptor instead.
 func (*FollowRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{14}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FollowRequest) GetPartition() []byte {
@@ -1299,7 +1543,7 @@ type FollowReply struct {
 
 func (x *FollowReply) Reset() {
 	*x = FollowReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[15]
+	mi := &file_flotilla_v1_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1555,7 @@ func (x *FollowReply) String() string {
 func (*FollowReply) ProtoMessage() {}
 
 func (x *FollowReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[15]
+	mi := &file_flotilla_v1_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1568,7 @@ func (x *FollowReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FollowReply.ProtoReflect.Descriptor instead.
 func (*FollowReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{15}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FollowReply) GetRecords() []*Record {
@@ -1355,7 +1599,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[16]
+	mi := &file_flotilla_v1_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1611,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[16]
+	mi := &file_flotilla_v1_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1624,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{16}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BatchRequest) GetPartition() []byte {
@@ -1422,7 +1666,7 @@ type Guard struct {
 
 func (x *Guard) Reset() {
 	*x = Guard{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[17]
+	mi := &file_flotilla_v1_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1678,7 @@ func (x *Guard) String() string {
 func (*Guard) ProtoMessage() {}
 
 func (x *Guard) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[17]
+	mi := &file_flotilla_v1_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1691,7 @@ func (x *Guard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Guard.ProtoReflect.Descriptor instead.
 func (*Guard) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{17}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Guard) GetKey() []byte {
@@ -1464,10 +1708,192 @@ func (x *Guard) GetVersion() uint64 {
 	return 0
 }
 
-// Each means the same as the call of that name.
-type Mutation struct {
+type BatchIfRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	RequestId []byte                 `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// They are guards, and fail as GUARD_FAILED.
+	Conditions []*Condition `protobuf:"bytes,3,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	// At least one.
+	Mutations     []*Mutation `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BatchIfRequest) Reset() {
+	*x = BatchIfRequest{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BatchIfRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BatchIfRequest) ProtoMessage() {}
+
+func (x *BatchIfRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BatchIfRequest.ProtoReflect.Descriptor instead.
+func (*BatchIfRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *BatchIfRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *BatchIfRequest) GetRequestId() []byte {
+	if x != nil {
+		return x.RequestId
+	}
+	return nil
+}
+
+func (x *BatchIfRequest) GetConditions() []*Condition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *BatchIfRequest) GetMutations() []*Mutation {
+	if x != nil {
+		return x.Mutations
+	}
+	return nil
+}
+
+// One of no kind, or of a kind that the node does not know, is INVALID.
+type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The key, or the log's name.
+	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*Condition_Version
+	//	*Condition_Exists
+	//	*Condition_LogEndsAt
+	Kind          isCondition_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Condition) Reset() {
+	*x = Condition{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Condition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Condition) ProtoMessage() {}
+
+func (x *Condition) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Condition.ProtoReflect.Descriptor instead.
+func (*Condition) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Condition) GetName() []byte {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
+func (x *Condition) GetKind() isCondition_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *Condition) GetVersion() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Condition_Version); ok {
+			return x.Version
+		}
+	}
+	return 0
+}
+
+func (x *Condition) GetExists() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Condition_Exists); ok {
+			return x.Exists
+		}
+	}
+	return false
+}
+
+func (x *Condition) GetLogEndsAt() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Condition_LogEndsAt); ok {
+			return x.LogEndsAt
+		}
+	}
+	return 0
+}
+
+type isCondition_Kind interface {
+	isCondition_Kind()
+}
+
+type Condition_Version struct {
+	// As in Guard.
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3,oneof"`
+}
+
+type Condition_Exists struct {
+	// Whether the key must exist, or must be absent.
+	Exists bool `protobuf:"varint,3,opt,name=exists,proto3,oneof"`
+}
+
+type Condition_LogEndsAt struct {
+	// What the log's `end` must be: see ReadReply. 0 means that it must have no record.
+	LogEndsAt uint64 `protobuf:"varint,4,opt,name=log_ends_at,json=logEndsAt,proto3,oneof"`
+}
+
+func (*Condition_Version) isCondition_Kind() {}
+
+func (*Condition_Exists) isCondition_Kind() {}
+
+func (*Condition_LogEndsAt) isCondition_Kind() {}
+
+// Those that have a call of the same name mean the same as that call. Each but `trim_before` takes
+// one new version or position. One of a kind that the node does not know is INVALID.
+type Mutation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The key, the log's name, or the prefix.
 	Name []byte `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
@@ -1477,6 +1903,13 @@ type Mutation struct {
 	//	*Mutation_Append
 	//	*Mutation_TrimBefore
 	//	*Mutation_MaxAgeMs
+	//	*Mutation_Erase
+	//	*Mutation_Replace
+	//	*Mutation_DropLog
+	//	*Mutation_DropKeys
+	//	*Mutation_DropPartition
+	//	*Mutation_PutWithTtl
+	//	*Mutation_AppendAt
 	Kind          isMutation_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1484,7 +1917,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[18]
+	mi := &file_flotilla_v1_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1496,7 +1929,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[18]
+	mi := &file_flotilla_v1_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1509,7 +1942,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{18}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Mutation) GetName() []byte {
@@ -1580,6 +2013,69 @@ func (x *Mutation) GetMaxAgeMs() uint64 {
 	return 0
 }
 
+func (x *Mutation) GetErase() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_Erase); ok {
+			return x.Erase
+		}
+	}
+	return 0
+}
+
+func (x *Mutation) GetReplace() *Replace {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_Replace); ok {
+			return x.Replace
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetDropLog() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_DropLog); ok {
+			return x.DropLog
+		}
+	}
+	return false
+}
+
+func (x *Mutation) GetDropKeys() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_DropKeys); ok {
+			return x.DropKeys
+		}
+	}
+	return false
+}
+
+func (x *Mutation) GetDropPartition() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_DropPartition); ok {
+			return x.DropPartition
+		}
+	}
+	return false
+}
+
+func (x *Mutation) GetPutWithTtl() *PutWithTtl {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_PutWithTtl); ok {
+			return x.PutWithTtl
+		}
+	}
+	return nil
+}
+
+func (x *Mutation) GetAppendAt() *AppendAt {
+	if x != nil {
+		if x, ok := x.Kind.(*Mutation_AppendAt); ok {
+			return x.AppendAt
+		}
+	}
+	return nil
+}
+
 type isMutation_Kind interface {
 	isMutation_Kind()
 }
@@ -1612,6 +2108,42 @@ type Mutation_MaxAgeMs struct {
 	MaxAgeMs uint64 `protobuf:"varint,7,opt,name=max_age_ms,json=maxAgeMs,proto3,oneof"`
 }
 
+type Mutation_Erase struct {
+	// The position of a record whose bytes no read will return again. It appends an ERASURE marker.
+	// NO_SUCH_RECORD unless the log had DATA at just that position before this batch, which has not
+	// been trimmed, expired, dropped or erased.
+	Erase uint64 `protobuf:"varint,8,opt,name=erase,proto3,oneof"`
+}
+
+type Mutation_Replace struct {
+	// Appends a REPLACEMENT marker, and fails as `erase` does.
+	Replace *Replace `protobuf:"bytes,9,opt,name=replace,proto3,oneof"`
+}
+
+type Mutation_DropLog struct {
+	// Set it to true. Trims all of the log's records, and forgets its own maximum age. Reads then
+	// report the drop's version as the trim mark. The log can be appended to again.
+	DropLog bool `protobuf:"varint,10,opt,name=drop_log,json=dropLog,proto3,oneof"`
+}
+
+type Mutation_DropKeys struct {
+	// Set it to true. Deletes every key that starts with `name`.
+	DropKeys bool `protobuf:"varint,11,opt,name=drop_keys,json=dropKeys,proto3,oneof"`
+}
+
+type Mutation_DropPartition struct {
+	// Set it to true, and leave `name` empty. Drops every key and every log of the partition.
+	DropPartition bool `protobuf:"varint,12,opt,name=drop_partition,json=dropPartition,proto3,oneof"`
+}
+
+type Mutation_PutWithTtl struct {
+	PutWithTtl *PutWithTtl `protobuf:"bytes,13,opt,name=put_with_ttl,json=putWithTtl,proto3,oneof"`
+}
+
+type Mutation_AppendAt struct {
+	AppendAt *AppendAt `protobuf:"bytes,14,opt,name=append_at,json=appendAt,proto3,oneof"`
+}
+
 func (*Mutation_Put) isMutation_Kind() {}
 
 func (*Mutation_Delete) isMutation_Kind() {}
@@ -1624,11 +2156,190 @@ func (*Mutation_TrimBefore) isMutation_Kind() {}
 
 func (*Mutation_MaxAgeMs) isMutation_Kind() {}
 
+func (*Mutation_Erase) isMutation_Kind() {}
+
+func (*Mutation_Replace) isMutation_Kind() {}
+
+func (*Mutation_DropLog) isMutation_Kind() {}
+
+func (*Mutation_DropKeys) isMutation_Kind() {}
+
+func (*Mutation_DropPartition) isMutation_Kind() {}
+
+func (*Mutation_PutWithTtl) isMutation_Kind() {}
+
+func (*Mutation_AppendAt) isMutation_Kind() {}
+
+// The record keeps its position and its time, and so its age.
+type Replace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Position      uint64                 `protobuf:"varint,1,opt,name=position,proto3" json:"position,omitempty"`
+	Record        []byte                 `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Replace) Reset() {
+	*x = Replace{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Replace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Replace) ProtoMessage() {}
+
+func (x *Replace) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Replace.ProtoReflect.Descriptor instead.
+func (*Replace) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *Replace) GetPosition() uint64 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+func (x *Replace) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+// Reads, guards and listings find the key absent some time after `ttl_ms` has passed, and never
+// before. No wall clock bears on it, and time while the shard has no leader does not count. A later
+// put gives the key a new TTL, or none. An increment keeps it.
+type PutWithTtl struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Value []byte                 `protobuf:"bytes,1,opt,name=value,proto3" json:"value,omitempty"`
+	// Above 0.
+	TtlMs         uint64 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutWithTtl) Reset() {
+	*x = PutWithTtl{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutWithTtl) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutWithTtl) ProtoMessage() {}
+
+func (x *PutWithTtl) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutWithTtl.ProtoReflect.Descriptor instead.
+func (*PutWithTtl) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PutWithTtl) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PutWithTtl) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+// An append with the record's original time, for imports. TIME_OUT_OF_ORDER if that is before the
+// time of the log's last record, or after the present by the servers' clocks. The record's age still
+// counts from this write.
+type AppendAt struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record []byte                 `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// Above 0.
+	TimeMs        uint64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendAt) Reset() {
+	*x = AppendAt{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendAt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendAt) ProtoMessage() {}
+
+func (x *AppendAt) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendAt.ProtoReflect.Descriptor instead.
+func (*AppendAt) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AppendAt) GetRecord() []byte {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *AppendAt) GetTimeMs() uint64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
 // The acknowledgement of any write.
 type WriteReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Put and Increment: the key's new version. Append: the record's position. Trim: the log's trim
-	// mark. Batch: that of its last mutation.
+	// mark. Erase and replace: the marker's position. Batch: that of its last mutation.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Increment: the counter's new value.
 	Counter *int64 `protobuf:"zigzag64,2,opt,name=counter,proto3,oneof" json:"counter,omitempty"`
@@ -1645,7 +2356,7 @@ type WriteReply struct {
 
 func (x *WriteReply) Reset() {
 	*x = WriteReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[19]
+	mi := &file_flotilla_v1_store_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1657,7 +2368,7 @@ func (x *WriteReply) String() string {
 func (*WriteReply) ProtoMessage() {}
 
 func (x *WriteReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[19]
+	mi := &file_flotilla_v1_store_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1670,7 +2381,7 @@ func (x *WriteReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReply.ProtoReflect.Descriptor instead.
 func (*WriteReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{19}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteReply) GetVersion() uint64 {
@@ -1725,7 +2436,7 @@ type Effect struct {
 
 func (x *Effect) Reset() {
 	*x = Effect{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[20]
+	mi := &file_flotilla_v1_store_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1737,7 +2448,7 @@ func (x *Effect) String() string {
 func (*Effect) ProtoMessage() {}
 
 func (x *Effect) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[20]
+	mi := &file_flotilla_v1_store_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1750,7 +2461,7 @@ func (x *Effect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Effect.ProtoReflect.Descriptor instead.
 func (*Effect) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{20}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Effect) GetVersion() uint64 {
@@ -1765,6 +2476,336 @@ func (x *Effect) GetCounter() int64 {
 		return *x.Counter
 	}
 	return 0
+}
+
+// The logs that have a record, be it only an erased one or a marker.
+type ListLogsRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The `next` of the page before.
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3,oneof" json:"cursor,omitempty"`
+	// 0, or more than a page holds, asks for a full page.
+	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLogsRequest) Reset() {
+	*x = ListLogsRequest{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLogsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLogsRequest) ProtoMessage() {}
+
+func (x *ListLogsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLogsRequest.ProtoReflect.Descriptor instead.
+func (*ListLogsRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListLogsRequest) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *ListLogsRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ListLogsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+// The partitions that have a key, or a log with a record. A page covers one shard at most. A caller
+// sees only partitions within its own prefixes, and is DENIED if it asks for none of those.
+type ListPartitionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only those that start with this.
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	// The `next` of the page before, or empty. It begins with a token, in four bytes, big-endian, and
+	// that token's shard answers. An empty one stands for token 0.
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// If there are any, only those that also start with one of these. At most 1,000.
+	AnyOf []*Prefix `protobuf:"bytes,3,rep,name=any_of,json=anyOf,proto3" json:"any_of,omitempty"`
+	// 0, or more than a page holds, asks for a full page.
+	Limit         uint32 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPartitionsRequest) Reset() {
+	*x = ListPartitionsRequest{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPartitionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPartitionsRequest) ProtoMessage() {}
+
+func (x *ListPartitionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPartitionsRequest.ProtoReflect.Descriptor instead.
+func (*ListPartitionsRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *ListPartitionsRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ListPartitionsRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ListPartitionsRequest) GetAnyOf() []*Prefix {
+	if x != nil {
+		return x.AnyOf
+	}
+	return nil
+}
+
+func (x *ListPartitionsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type Prefix struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Prefix        []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Prefix) Reset() {
+	*x = Prefix{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Prefix) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Prefix) ProtoMessage() {}
+
+func (x *Prefix) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Prefix.ProtoReflect.Descriptor instead.
+func (*Prefix) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Prefix) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+// A page ends after a bounded amount of work, so any page may be short or empty: go on until there
+// is no `next`. Each page comes from one moment. A whole listing names nothing twice, and has all
+// that held the same key or record throughout.
+type ListReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In no promised order.
+	Names [][]byte `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	// The `cursor` of the next page, unless this is the last.
+	Next          []byte `protobuf:"bytes,2,opt,name=next,proto3,oneof" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListReply) Reset() {
+	*x = ListReply{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListReply) ProtoMessage() {}
+
+func (x *ListReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListReply.ProtoReflect.Descriptor instead.
+func (*ListReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *ListReply) GetNames() [][]byte {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListReply) GetNext() []byte {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+// Each read is authorised, is linearizable, and fails, by itself. Together they are no snapshot.
+// A write among them fails as INVALID. Once the answers have taken 8 MiB, the rest fail as OVERLOADED.
+type ReadManyRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Calls         []*Call                `protobuf:"bytes,2,rep,name=calls,proto3" json:"calls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadManyRequest) Reset() {
+	*x = ReadManyRequest{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadManyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadManyRequest) ProtoMessage() {}
+
+func (x *ReadManyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadManyRequest.ProtoReflect.Descriptor instead.
+func (*ReadManyRequest) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *ReadManyRequest) GetCalls() []*Call {
+	if x != nil {
+		return x.Calls
+	}
+	return nil
+}
+
+type ReadManyReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each call, in the same order, with its tag.
+	Replies       []*Reply `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadManyReply) Reset() {
+	*x = ReadManyReply{}
+	mi := &file_flotilla_v1_store_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadManyReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadManyReply) ProtoMessage() {}
+
+func (x *ReadManyReply) ProtoReflect() protoreflect.Message {
+	mi := &file_flotilla_v1_store_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadManyReply.ProtoReflect.Descriptor instead.
+func (*ReadManyReply) Descriptor() ([]byte, []int) {
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *ReadManyReply) GetReplies() []*Reply {
+	if x != nil {
+		return x.Replies
+	}
+	return nil
 }
 
 // On `Stream` this is a reply. Elsewhere it is the gRPC status, with the code named beside each
@@ -1782,7 +2823,8 @@ type Error struct {
 	Message string `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	// NOT_LEADER: the node believed to lead the shard, or 0.
 	Leader uint32 `protobuf:"varint,4,opt,name=leader,proto3" json:"leader,omitempty"`
-	// GUARD_FAILED: the first guard that failed, counted from 0, and its key's version (0 if absent).
+	// GUARD_FAILED: the first guard that failed, counted from 0, and its key's version (0 if absent)
+	// or its log's end.
 	Guard   uint32 `protobuf:"varint,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// OVERLOADED: what was full.
@@ -1793,7 +2835,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[21]
+	mi := &file_flotilla_v1_store_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +2847,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[21]
+	mi := &file_flotilla_v1_store_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +2860,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{21}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Error) GetOutcome() Error_Outcome {
@@ -1882,7 +2924,7 @@ type StreamRequest struct {
 
 func (x *StreamRequest) Reset() {
 	*x = StreamRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	mi := &file_flotilla_v1_store_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2936,7 @@ func (x *StreamRequest) String() string {
 func (*StreamRequest) ProtoMessage() {}
 
 func (x *StreamRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[22]
+	mi := &file_flotilla_v1_store_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2949,7 @@ func (x *StreamRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamRequest.ProtoReflect.Descriptor instead.
 func (*StreamRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{22}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StreamRequest) GetTimeoutMs() uint32 {
@@ -1940,6 +2982,11 @@ type Call struct {
 	//	*Call_Trim
 	//	*Call_SetMaxAge
 	//	*Call_Batch
+	//	*Call_ReverseScan
+	//	*Call_ReadLog
+	//	*Call_ListLogs
+	//	*Call_ListPartitions
+	//	*Call_BatchIf
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1947,7 +2994,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[23]
+	mi := &file_flotilla_v1_store_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1959,7 +3006,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[23]
+	mi := &file_flotilla_v1_store_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1972,7 +3019,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{23}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Call) GetTag() uint64 {
@@ -2079,6 +3126,51 @@ func (x *Call) GetBatch() *BatchRequest {
 	return nil
 }
 
+func (x *Call) GetReverseScan() *ScanRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ReverseScan); ok {
+			return x.ReverseScan
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetReadLog() *ReadLogRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ReadLog); ok {
+			return x.ReadLog
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetListLogs() *ListLogsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ListLogs); ok {
+			return x.ListLogs
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetListPartitions() *ListPartitionsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ListPartitions); ok {
+			return x.ListPartitions
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetBatchIf() *BatchIfRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_BatchIf); ok {
+			return x.BatchIf
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -2123,6 +3215,26 @@ type Call_Batch struct {
 	Batch *BatchRequest `protobuf:"bytes,11,opt,name=batch,proto3,oneof"`
 }
 
+type Call_ReverseScan struct {
+	ReverseScan *ScanRequest `protobuf:"bytes,12,opt,name=reverse_scan,json=reverseScan,proto3,oneof"`
+}
+
+type Call_ReadLog struct {
+	ReadLog *ReadLogRequest `protobuf:"bytes,13,opt,name=read_log,json=readLog,proto3,oneof"`
+}
+
+type Call_ListLogs struct {
+	ListLogs *ListLogsRequest `protobuf:"bytes,14,opt,name=list_logs,json=listLogs,proto3,oneof"`
+}
+
+type Call_ListPartitions struct {
+	ListPartitions *ListPartitionsRequest `protobuf:"bytes,15,opt,name=list_partitions,json=listPartitions,proto3,oneof"`
+}
+
+type Call_BatchIf struct {
+	BatchIf *BatchIfRequest `protobuf:"bytes,16,opt,name=batch_if,json=batchIf,proto3,oneof"`
+}
+
 func (*Call_Get) isCall_Request() {}
 
 func (*Call_Scan) isCall_Request() {}
@@ -2143,6 +3255,16 @@ func (*Call_SetMaxAge) isCall_Request() {}
 
 func (*Call_Batch) isCall_Request() {}
 
+func (*Call_ReverseScan) isCall_Request() {}
+
+func (*Call_ReadLog) isCall_Request() {}
+
+func (*Call_ListLogs) isCall_Request() {}
+
+func (*Call_ListPartitions) isCall_Request() {}
+
+func (*Call_BatchIf) isCall_Request() {}
+
 type StreamReply struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Replies []*Reply               `protobuf:"bytes,1,rep,name=replies,proto3" json:"replies,omitempty"`
@@ -2157,7 +3279,7 @@ type StreamReply struct {
 
 func (x *StreamReply) Reset() {
 	*x = StreamReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[24]
+	mi := &file_flotilla_v1_store_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +3291,7 @@ func (x *StreamReply) String() string {
 func (*StreamReply) ProtoMessage() {}
 
 func (x *StreamReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[24]
+	mi := &file_flotilla_v1_store_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +3304,7 @@ func (x *StreamReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamReply.ProtoReflect.Descriptor instead.
 func (*StreamReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{24}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *StreamReply) GetReplies() []*Reply {
@@ -2216,6 +3338,7 @@ type Reply struct {
 	//	*Reply_Scan
 	//	*Reply_Read
 	//	*Reply_Error
+	//	*Reply_List
 	Result        isReply_Result `protobuf_oneof:"result"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2223,7 +3346,7 @@ type Reply struct {
 
 func (x *Reply) Reset() {
 	*x = Reply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[25]
+	mi := &file_flotilla_v1_store_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2235,7 +3358,7 @@ func (x *Reply) String() string {
 func (*Reply) ProtoMessage() {}
 
 func (x *Reply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[25]
+	mi := &file_flotilla_v1_store_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2248,7 +3371,7 @@ func (x *Reply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reply.ProtoReflect.Descriptor instead.
 func (*Reply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{25}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Reply) GetTag() uint64 {
@@ -2310,6 +3433,15 @@ func (x *Reply) GetError() *Error {
 	return nil
 }
 
+func (x *Reply) GetList() *ListReply {
+	if x != nil {
+		if x, ok := x.Result.(*Reply_List); ok {
+			return x.List
+		}
+	}
+	return nil
+}
+
 type isReply_Result interface {
 	isReply_Result()
 }
@@ -2334,6 +3466,10 @@ type Reply_Error struct {
 	Error *Error `protobuf:"bytes,6,opt,name=error,proto3,oneof"`
 }
 
+type Reply_List struct {
+	List *ListReply `protobuf:"bytes,7,opt,name=list,proto3,oneof"`
+}
+
 func (*Reply_Write) isReply_Result() {}
 
 func (*Reply_Get) isReply_Result() {}
@@ -2343,6 +3479,8 @@ func (*Reply_Scan) isReply_Result() {}
 func (*Reply_Read) isReply_Result() {}
 
 func (*Reply_Error) isReply_Result() {}
+
+func (*Reply_List) isReply_Result() {}
 
 type RoutesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2354,7 +3492,7 @@ type RoutesRequest struct {
 
 func (x *RoutesRequest) Reset() {
 	*x = RoutesRequest{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[26]
+	mi := &file_flotilla_v1_store_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +3504,7 @@ func (x *RoutesRequest) String() string {
 func (*RoutesRequest) ProtoMessage() {}
 
 func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[26]
+	mi := &file_flotilla_v1_store_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +3517,7 @@ func (x *RoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesRequest.ProtoReflect.Descriptor instead.
 func (*RoutesRequest) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{26}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RoutesRequest) GetSinceVersion() uint64 {
@@ -2420,7 +3558,7 @@ type RoutesReply struct {
 
 func (x *RoutesReply) Reset() {
 	*x = RoutesReply{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[27]
+	mi := &file_flotilla_v1_store_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2432,7 +3570,7 @@ func (x *RoutesReply) String() string {
 func (*RoutesReply) ProtoMessage() {}
 
 func (x *RoutesReply) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[27]
+	mi := &file_flotilla_v1_store_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2445,7 +3583,7 @@ func (x *RoutesReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutesReply.ProtoReflect.Descriptor instead.
 func (*RoutesReply) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{27}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RoutesReply) GetClusterId() uint64 {
@@ -2531,7 +3669,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_flotilla_v1_store_proto_msgTypes[28]
+	mi := &file_flotilla_v1_store_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +3681,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_flotilla_v1_store_proto_msgTypes[28]
+	mi := &file_flotilla_v1_store_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +3694,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{28}
+	return file_flotilla_v1_store_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -2644,14 +3782,34 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x12\x18\n" +
 	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limitB\a\n" +
-	"\x05range\"u\n" +
+	"\x05range\"\xc2\x01\n" +
+	"\x0eReadLogRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x10\n" +
+	"\x03log\x18\x02 \x01(\fR\x03log\x12\x14\n" +
+	"\x04from\x18\x03 \x01(\x04H\x00R\x04from\x12\x18\n" +
+	"\x06before\x18\x04 \x01(\x04H\x00R\x06before\x12\x1b\n" +
+	"\bsince_ms\x18\x06 \x01(\x04H\x00R\asinceMs\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x14\n" +
+	"\x05edits\x18\a \x01(\bR\x05editsB\a\n" +
+	"\x05range\"\x94\x01\n" +
 	"\tReadReply\x12-\n" +
 	"\arecords\x18\x01 \x03(\v2\x13.flotilla.v1.RecordR\arecords\x12%\n" +
 	"\x0etrimmed_before\x18\x02 \x01(\x04R\rtrimmedBefore\x12\x12\n" +
-	"\x04more\x18\x03 \x01(\bR\x04more\":\n" +
+	"\x04more\x18\x03 \x01(\bR\x04more\x12\x15\n" +
+	"\x03end\x18\x04 \x01(\x04H\x00R\x03end\x88\x01\x01B\x06\n" +
+	"\x04_end\"\xd5\x01\n" +
 	"\x06Record\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"t\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\x12\x17\n" +
+	"\atime_ms\x18\x03 \x01(\x04R\x06timeMs\x12,\n" +
+	"\x04kind\x18\x04 \x01(\x0e2\x18.flotilla.v1.Record.KindR\x04kind\x12\x16\n" +
+	"\x06target\x18\x05 \x01(\x04R\x06target\":\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04DATA\x10\x00\x12\n" +
+	"\n" +
+	"\x06ERASED\x10\x01\x12\v\n" +
+	"\aERASURE\x10\x02\x12\x0f\n" +
+	"\vREPLACEMENT\x10\x03\"t\n" +
 	"\vTrimRequest\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x1d\n" +
 	"\n" +
@@ -2680,7 +3838,21 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\tmutations\x18\x04 \x03(\v2\x15.flotilla.v1.MutationR\tmutations\"3\n" +
 	"\x05Guard\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"\xd1\x01\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"\xba\x01\n" +
+	"\x0eBatchIfRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\fR\trequestId\x126\n" +
+	"\n" +
+	"conditions\x18\x03 \x03(\v2\x16.flotilla.v1.ConditionR\n" +
+	"conditions\x123\n" +
+	"\tmutations\x18\x04 \x03(\v2\x15.flotilla.v1.MutationR\tmutations\"\x7f\n" +
+	"\tCondition\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\fR\x04name\x12\x1a\n" +
+	"\aversion\x18\x02 \x01(\x04H\x00R\aversion\x12\x18\n" +
+	"\x06exists\x18\x03 \x01(\bH\x00R\x06exists\x12 \n" +
+	"\vlog_ends_at\x18\x04 \x01(\x04H\x00R\tlogEndsAtB\x06\n" +
+	"\x04kind\"\xf3\x03\n" +
 	"\bMutation\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x12\n" +
 	"\x03put\x18\x02 \x01(\fH\x00R\x03put\x12\x18\n" +
@@ -2690,8 +3862,27 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vtrim_before\x18\x06 \x01(\x04H\x00R\n" +
 	"trimBefore\x12\x1e\n" +
 	"\n" +
-	"max_age_ms\x18\a \x01(\x04H\x00R\bmaxAgeMsB\x06\n" +
-	"\x04kind\"\xc2\x01\n" +
+	"max_age_ms\x18\a \x01(\x04H\x00R\bmaxAgeMs\x12\x16\n" +
+	"\x05erase\x18\b \x01(\x04H\x00R\x05erase\x120\n" +
+	"\areplace\x18\t \x01(\v2\x14.flotilla.v1.ReplaceH\x00R\areplace\x12\x1b\n" +
+	"\bdrop_log\x18\n" +
+	" \x01(\bH\x00R\adropLog\x12\x1d\n" +
+	"\tdrop_keys\x18\v \x01(\bH\x00R\bdropKeys\x12'\n" +
+	"\x0edrop_partition\x18\f \x01(\bH\x00R\rdropPartition\x12;\n" +
+	"\fput_with_ttl\x18\r \x01(\v2\x17.flotilla.v1.PutWithTtlH\x00R\n" +
+	"putWithTtl\x124\n" +
+	"\tappend_at\x18\x0e \x01(\v2\x15.flotilla.v1.AppendAtH\x00R\bappendAtB\x06\n" +
+	"\x04kind\"=\n" +
+	"\aReplace\x12\x1a\n" +
+	"\bposition\x18\x01 \x01(\x04R\bposition\x12\x16\n" +
+	"\x06record\x18\x02 \x01(\fR\x06record\"9\n" +
+	"\n" +
+	"PutWithTtl\x12\x14\n" +
+	"\x05value\x18\x01 \x01(\fR\x05value\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\";\n" +
+	"\bAppendAt\x12\x16\n" +
+	"\x06record\x18\x01 \x01(\fR\x06record\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x04R\x06timeMs\"\xc2\x01\n" +
 	"\n" +
 	"WriteReply\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
@@ -2706,7 +3897,27 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\acounter\x18\x02 \x01(\x12H\x00R\acounter\x88\x01\x01B\n" +
 	"\n" +
-	"\b_counter\"\xc4\x06\n" +
+	"\b_counter\"m\n" +
+	"\x0fListLogsRequest\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x1b\n" +
+	"\x06cursor\x18\x02 \x01(\fH\x00R\x06cursor\x88\x01\x01\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limitB\t\n" +
+	"\a_cursor\"\x89\x01\n" +
+	"\x15ListPartitionsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12*\n" +
+	"\x06any_of\x18\x03 \x03(\v2\x13.flotilla.v1.PrefixR\x05anyOf\x12\x14\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\" \n" +
+	"\x06Prefix\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\fR\x06prefix\"C\n" +
+	"\tListReply\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\fR\x05names\x12\x17\n" +
+	"\x04next\x18\x02 \x01(\fH\x00R\x04next\x88\x01\x01B\a\n" +
+	"\x05_next\":\n" +
+	"\x0fReadManyRequest\x12'\n" +
+	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
+	"\rReadManyReply\x12,\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xef\x06\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -2717,7 +3928,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x05limit\x18\a \x01(\x0e2\x18.flotilla.v1.Error.LimitR\x05limit\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
-	"\vNOT_APPLIED\x10\x01\"\x95\x02\n" +
+	"\vNOT_APPLIED\x10\x01\"\xc0\x02\n" +
 	"\x06Reason\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2729,7 +3940,9 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vINTERRUPTED\x10\x05\x12\x10\n" +
 	"\fGUARD_FAILED\x10\x06\x12\x11\n" +
 	"\rNOT_A_COUNTER\x10\a\x12\x14\n" +
-	"\x10COUNTER_OVERFLOW\x10\b\x12\v\n" +
+	"\x10COUNTER_OVERFLOW\x10\b\x12\x12\n" +
+	"\x0eNO_SUCH_RECORD\x10\x0f\x12\x15\n" +
+	"\x11TIME_OUT_OF_ORDER\x10\x10\x12\v\n" +
 	"\aINVALID\x10\t\x12\r\n" +
 	"\tDISK_FULL\x10\n" +
 	"\x12\x15\n" +
@@ -2755,7 +3968,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\rStreamRequest\x12\x1d\n" +
 	"\n" +
 	"timeout_ms\x18\x01 \x01(\rR\ttimeoutMs\x12'\n" +
-	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"\xac\x04\n" +
+	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"\xeb\x06\n" +
 	"\x04Call\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12+\n" +
 	"\x03get\x18\x02 \x01(\v2\x17.flotilla.v1.GetRequestH\x00R\x03get\x12.\n" +
@@ -2768,19 +3981,25 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x04trim\x18\t \x01(\v2\x18.flotilla.v1.TrimRequestH\x00R\x04trim\x12?\n" +
 	"\vset_max_age\x18\n" +
 	" \x01(\v2\x1d.flotilla.v1.SetMaxAgeRequestH\x00R\tsetMaxAge\x121\n" +
-	"\x05batch\x18\v \x01(\v2\x19.flotilla.v1.BatchRequestH\x00R\x05batchB\t\n" +
+	"\x05batch\x18\v \x01(\v2\x19.flotilla.v1.BatchRequestH\x00R\x05batch\x12=\n" +
+	"\freverse_scan\x18\f \x01(\v2\x18.flotilla.v1.ScanRequestH\x00R\vreverseScan\x128\n" +
+	"\bread_log\x18\r \x01(\v2\x1b.flotilla.v1.ReadLogRequestH\x00R\areadLog\x12;\n" +
+	"\tlist_logs\x18\x0e \x01(\v2\x1c.flotilla.v1.ListLogsRequestH\x00R\blistLogs\x12M\n" +
+	"\x0flist_partitions\x18\x0f \x01(\v2\".flotilla.v1.ListPartitionsRequestH\x00R\x0elistPartitions\x128\n" +
+	"\bbatch_if\x18\x10 \x01(\v2\x1b.flotilla.v1.BatchIfRequestH\x00R\abatchIfB\t\n" +
 	"\arequest\"x\n" +
 	"\vStreamReply\x12,\n" +
 	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\x12%\n" +
 	"\x0eroutes_version\x18\x02 \x01(\x04R\rroutesVersion\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\x87\x02\n" +
+	"\x05epoch\x18\x03 \x01(\rR\x05epoch\"\xb5\x02\n" +
 	"\x05Reply\x12\x10\n" +
 	"\x03tag\x18\x01 \x01(\x04R\x03tag\x12/\n" +
 	"\x05write\x18\x02 \x01(\v2\x17.flotilla.v1.WriteReplyH\x00R\x05write\x12)\n" +
 	"\x03get\x18\x03 \x01(\v2\x15.flotilla.v1.GetReplyH\x00R\x03get\x12,\n" +
 	"\x04scan\x18\x04 \x01(\v2\x16.flotilla.v1.ScanReplyH\x00R\x04scan\x12,\n" +
 	"\x04read\x18\x05 \x01(\v2\x16.flotilla.v1.ReadReplyH\x00R\x04read\x12*\n" +
-	"\x05error\x18\x06 \x01(\v2\x12.flotilla.v1.ErrorH\x00R\x05errorB\b\n" +
+	"\x05error\x18\x06 \x01(\v2\x12.flotilla.v1.ErrorH\x00R\x05error\x12,\n" +
+	"\x04list\x18\a \x01(\v2\x16.flotilla.v1.ListReplyH\x00R\x04listB\b\n" +
 	"\x06result\"4\n" +
 	"\rRoutesRequest\x12#\n" +
 	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\xbf\x02\n" +
@@ -2801,18 +4020,24 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04addr\x18\x02 \x01(\tR\x04addr\x12\x12\n" +
-	"\x04rack\x18\x03 \x01(\tR\x04rack2\xb1\x06\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack2\xc9\t\n" +
 	"\x05Store\x125\n" +
 	"\x03Get\x12\x17.flotilla.v1.GetRequest\x1a\x15.flotilla.v1.GetReply\x128\n" +
-	"\x04Scan\x12\x18.flotilla.v1.ScanRequest\x1a\x16.flotilla.v1.ScanReply\x127\n" +
+	"\x04Scan\x12\x18.flotilla.v1.ScanRequest\x1a\x16.flotilla.v1.ScanReply\x12?\n" +
+	"\vReverseScan\x12\x18.flotilla.v1.ScanRequest\x1a\x16.flotilla.v1.ScanReply\x127\n" +
 	"\x03Put\x12\x17.flotilla.v1.PutRequest\x1a\x17.flotilla.v1.WriteReply\x12=\n" +
 	"\x06Delete\x12\x1a.flotilla.v1.DeleteRequest\x1a\x17.flotilla.v1.WriteReply\x12C\n" +
 	"\tIncrement\x12\x1d.flotilla.v1.IncrementRequest\x1a\x17.flotilla.v1.WriteReply\x12=\n" +
 	"\x06Append\x12\x1a.flotilla.v1.AppendRequest\x1a\x17.flotilla.v1.WriteReply\x128\n" +
-	"\x04Read\x12\x18.flotilla.v1.ReadRequest\x1a\x16.flotilla.v1.ReadReply\x129\n" +
+	"\x04Read\x12\x18.flotilla.v1.ReadRequest\x1a\x16.flotilla.v1.ReadReply\x12>\n" +
+	"\aReadLog\x12\x1b.flotilla.v1.ReadLogRequest\x1a\x16.flotilla.v1.ReadReply\x129\n" +
 	"\x04Trim\x12\x18.flotilla.v1.TrimRequest\x1a\x17.flotilla.v1.WriteReply\x12C\n" +
 	"\tSetMaxAge\x12\x1d.flotilla.v1.SetMaxAgeRequest\x1a\x17.flotilla.v1.WriteReply\x12;\n" +
-	"\x05Batch\x12\x19.flotilla.v1.BatchRequest\x1a\x17.flotilla.v1.WriteReply\x12@\n" +
+	"\x05Batch\x12\x19.flotilla.v1.BatchRequest\x1a\x17.flotilla.v1.WriteReply\x12?\n" +
+	"\aBatchIf\x12\x1b.flotilla.v1.BatchIfRequest\x1a\x17.flotilla.v1.WriteReply\x12@\n" +
+	"\bListLogs\x12\x1c.flotilla.v1.ListLogsRequest\x1a\x16.flotilla.v1.ListReply\x12L\n" +
+	"\x0eListPartitions\x12\".flotilla.v1.ListPartitionsRequest\x1a\x16.flotilla.v1.ListReply\x12D\n" +
+	"\bReadMany\x12\x1c.flotilla.v1.ReadManyRequest\x1a\x1a.flotilla.v1.ReadManyReply\x12@\n" +
 	"\x06Follow\x12\x1a.flotilla.v1.FollowRequest\x1a\x18.flotilla.v1.FollowReply0\x01\x12B\n" +
 	"\x06Stream\x12\x1a.flotilla.v1.StreamRequest\x1a\x18.flotilla.v1.StreamReply(\x010\x01\x12>\n" +
 	"\x06Routes\x12\x1a.flotilla.v1.RoutesRequest\x1a\x18.flotilla.v1.RoutesReplyb\x06proto3"
@@ -2829,101 +4054,141 @@ func file_flotilla_v1_store_proto_rawDescGZIP() []byte {
 	return file_flotilla_v1_store_proto_rawDescData
 }
 
-var file_flotilla_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_flotilla_v1_store_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_flotilla_v1_store_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_flotilla_v1_store_proto_goTypes = []any{
-	(Error_Outcome)(0),       // 0: flotilla.v1.Error.Outcome
-	(Error_Reason)(0),        // 1: flotilla.v1.Error.Reason
-	(Error_Limit)(0),         // 2: flotilla.v1.Error.Limit
-	(*GetRequest)(nil),       // 3: flotilla.v1.GetRequest
-	(*GetReply)(nil),         // 4: flotilla.v1.GetReply
-	(*ScanRequest)(nil),      // 5: flotilla.v1.ScanRequest
-	(*ScanReply)(nil),        // 6: flotilla.v1.ScanReply
-	(*Item)(nil),             // 7: flotilla.v1.Item
-	(*PutRequest)(nil),       // 8: flotilla.v1.PutRequest
-	(*DeleteRequest)(nil),    // 9: flotilla.v1.DeleteRequest
-	(*IncrementRequest)(nil), // 10: flotilla.v1.IncrementRequest
-	(*AppendRequest)(nil),    // 11: flotilla.v1.AppendRequest
-	(*ReadRequest)(nil),      // 12: flotilla.v1.ReadRequest
-	(*ReadReply)(nil),        // 13: flotilla.v1.ReadReply
-	(*Record)(nil),           // 14: flotilla.v1.Record
-	(*TrimRequest)(nil),      // 15: flotilla.v1.TrimRequest
-	(*SetMaxAgeRequest)(nil), // 16: flotilla.v1.SetMaxAgeRequest
-	(*FollowRequest)(nil),    // 17: flotilla.v1.FollowRequest
-	(*FollowReply)(nil),      // 18: flotilla.v1.FollowReply
-	(*BatchRequest)(nil),     // 19: flotilla.v1.BatchRequest
-	(*Guard)(nil),            // 20: flotilla.v1.Guard
-	(*Mutation)(nil),         // 21: flotilla.v1.Mutation
-	(*WriteReply)(nil),       // 22: flotilla.v1.WriteReply
-	(*Effect)(nil),           // 23: flotilla.v1.Effect
-	(*Error)(nil),            // 24: flotilla.v1.Error
-	(*StreamRequest)(nil),    // 25: flotilla.v1.StreamRequest
-	(*Call)(nil),             // 26: flotilla.v1.Call
-	(*StreamReply)(nil),      // 27: flotilla.v1.StreamReply
-	(*Reply)(nil),            // 28: flotilla.v1.Reply
-	(*RoutesRequest)(nil),    // 29: flotilla.v1.RoutesRequest
-	(*RoutesReply)(nil),      // 30: flotilla.v1.RoutesReply
-	(*NodeAddress)(nil),      // 31: flotilla.v1.NodeAddress
+	(Record_Kind)(0),              // 0: flotilla.v1.Record.Kind
+	(Error_Outcome)(0),            // 1: flotilla.v1.Error.Outcome
+	(Error_Reason)(0),             // 2: flotilla.v1.Error.Reason
+	(Error_Limit)(0),              // 3: flotilla.v1.Error.Limit
+	(*GetRequest)(nil),            // 4: flotilla.v1.GetRequest
+	(*GetReply)(nil),              // 5: flotilla.v1.GetReply
+	(*ScanRequest)(nil),           // 6: flotilla.v1.ScanRequest
+	(*ScanReply)(nil),             // 7: flotilla.v1.ScanReply
+	(*Item)(nil),                  // 8: flotilla.v1.Item
+	(*PutRequest)(nil),            // 9: flotilla.v1.PutRequest
+	(*DeleteRequest)(nil),         // 10: flotilla.v1.DeleteRequest
+	(*IncrementRequest)(nil),      // 11: flotilla.v1.IncrementRequest
+	(*AppendRequest)(nil),         // 12: flotilla.v1.AppendRequest
+	(*ReadRequest)(nil),           // 13: flotilla.v1.ReadRequest
+	(*ReadLogRequest)(nil),        // 14: flotilla.v1.ReadLogRequest
+	(*ReadReply)(nil),             // 15: flotilla.v1.ReadReply
+	(*Record)(nil),                // 16: flotilla.v1.Record
+	(*TrimRequest)(nil),           // 17: flotilla.v1.TrimRequest
+	(*SetMaxAgeRequest)(nil),      // 18: flotilla.v1.SetMaxAgeRequest
+	(*FollowRequest)(nil),         // 19: flotilla.v1.FollowRequest
+	(*FollowReply)(nil),           // 20: flotilla.v1.FollowReply
+	(*BatchRequest)(nil),          // 21: flotilla.v1.BatchRequest
+	(*Guard)(nil),                 // 22: flotilla.v1.Guard
+	(*BatchIfRequest)(nil),        // 23: flotilla.v1.BatchIfRequest
+	(*Condition)(nil),             // 24: flotilla.v1.Condition
+	(*Mutation)(nil),              // 25: flotilla.v1.Mutation
+	(*Replace)(nil),               // 26: flotilla.v1.Replace
+	(*PutWithTtl)(nil),            // 27: flotilla.v1.PutWithTtl
+	(*AppendAt)(nil),              // 28: flotilla.v1.AppendAt
+	(*WriteReply)(nil),            // 29: flotilla.v1.WriteReply
+	(*Effect)(nil),                // 30: flotilla.v1.Effect
+	(*ListLogsRequest)(nil),       // 31: flotilla.v1.ListLogsRequest
+	(*ListPartitionsRequest)(nil), // 32: flotilla.v1.ListPartitionsRequest
+	(*Prefix)(nil),                // 33: flotilla.v1.Prefix
+	(*ListReply)(nil),             // 34: flotilla.v1.ListReply
+	(*ReadManyRequest)(nil),       // 35: flotilla.v1.ReadManyRequest
+	(*ReadManyReply)(nil),         // 36: flotilla.v1.ReadManyReply
+	(*Error)(nil),                 // 37: flotilla.v1.Error
+	(*StreamRequest)(nil),         // 38: flotilla.v1.StreamRequest
+	(*Call)(nil),                  // 39: flotilla.v1.Call
+	(*StreamReply)(nil),           // 40: flotilla.v1.StreamReply
+	(*Reply)(nil),                 // 41: flotilla.v1.Reply
+	(*RoutesRequest)(nil),         // 42: flotilla.v1.RoutesRequest
+	(*RoutesReply)(nil),           // 43: flotilla.v1.RoutesReply
+	(*NodeAddress)(nil),           // 44: flotilla.v1.NodeAddress
 }
 var file_flotilla_v1_store_proto_depIdxs = []int32{
-	7,  // 0: flotilla.v1.ScanReply.items:type_name -> flotilla.v1.Item
-	14, // 1: flotilla.v1.ReadReply.records:type_name -> flotilla.v1.Record
-	14, // 2: flotilla.v1.FollowReply.records:type_name -> flotilla.v1.Record
-	20, // 3: flotilla.v1.BatchRequest.guards:type_name -> flotilla.v1.Guard
-	21, // 4: flotilla.v1.BatchRequest.mutations:type_name -> flotilla.v1.Mutation
-	23, // 5: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
-	0,  // 6: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
-	1,  // 7: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
-	2,  // 8: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
-	26, // 9: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
-	3,  // 10: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
-	5,  // 11: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
-	8,  // 12: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
-	9,  // 13: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
-	10, // 14: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
-	11, // 15: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
-	12, // 16: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
-	15, // 17: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
-	16, // 18: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
-	19, // 19: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
-	28, // 20: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
-	22, // 21: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
-	4,  // 22: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
-	6,  // 23: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
-	13, // 24: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
-	24, // 25: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
-	31, // 26: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
-	3,  // 27: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
-	5,  // 28: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
-	8,  // 29: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
-	9,  // 30: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
-	10, // 31: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
-	11, // 32: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
-	12, // 33: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
-	15, // 34: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
-	16, // 35: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
-	19, // 36: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
-	17, // 37: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
-	25, // 38: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
-	29, // 39: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
-	4,  // 40: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
-	6,  // 41: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
-	22, // 42: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
-	22, // 43: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
-	22, // 44: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
-	22, // 45: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
-	13, // 46: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
-	22, // 47: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
-	22, // 48: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
-	22, // 49: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
-	18, // 50: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
-	27, // 51: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
-	30, // 52: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
-	40, // [40:53] is the sub-list for method output_type
-	27, // [27:40] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	8,  // 0: flotilla.v1.ScanReply.items:type_name -> flotilla.v1.Item
+	16, // 1: flotilla.v1.ReadReply.records:type_name -> flotilla.v1.Record
+	0,  // 2: flotilla.v1.Record.kind:type_name -> flotilla.v1.Record.Kind
+	16, // 3: flotilla.v1.FollowReply.records:type_name -> flotilla.v1.Record
+	22, // 4: flotilla.v1.BatchRequest.guards:type_name -> flotilla.v1.Guard
+	25, // 5: flotilla.v1.BatchRequest.mutations:type_name -> flotilla.v1.Mutation
+	24, // 6: flotilla.v1.BatchIfRequest.conditions:type_name -> flotilla.v1.Condition
+	25, // 7: flotilla.v1.BatchIfRequest.mutations:type_name -> flotilla.v1.Mutation
+	26, // 8: flotilla.v1.Mutation.replace:type_name -> flotilla.v1.Replace
+	27, // 9: flotilla.v1.Mutation.put_with_ttl:type_name -> flotilla.v1.PutWithTtl
+	28, // 10: flotilla.v1.Mutation.append_at:type_name -> flotilla.v1.AppendAt
+	30, // 11: flotilla.v1.WriteReply.effects:type_name -> flotilla.v1.Effect
+	33, // 12: flotilla.v1.ListPartitionsRequest.any_of:type_name -> flotilla.v1.Prefix
+	39, // 13: flotilla.v1.ReadManyRequest.calls:type_name -> flotilla.v1.Call
+	41, // 14: flotilla.v1.ReadManyReply.replies:type_name -> flotilla.v1.Reply
+	1,  // 15: flotilla.v1.Error.outcome:type_name -> flotilla.v1.Error.Outcome
+	2,  // 16: flotilla.v1.Error.reason:type_name -> flotilla.v1.Error.Reason
+	3,  // 17: flotilla.v1.Error.limit:type_name -> flotilla.v1.Error.Limit
+	39, // 18: flotilla.v1.StreamRequest.calls:type_name -> flotilla.v1.Call
+	4,  // 19: flotilla.v1.Call.get:type_name -> flotilla.v1.GetRequest
+	6,  // 20: flotilla.v1.Call.scan:type_name -> flotilla.v1.ScanRequest
+	9,  // 21: flotilla.v1.Call.put:type_name -> flotilla.v1.PutRequest
+	10, // 22: flotilla.v1.Call.delete:type_name -> flotilla.v1.DeleteRequest
+	11, // 23: flotilla.v1.Call.increment:type_name -> flotilla.v1.IncrementRequest
+	12, // 24: flotilla.v1.Call.append:type_name -> flotilla.v1.AppendRequest
+	13, // 25: flotilla.v1.Call.read:type_name -> flotilla.v1.ReadRequest
+	17, // 26: flotilla.v1.Call.trim:type_name -> flotilla.v1.TrimRequest
+	18, // 27: flotilla.v1.Call.set_max_age:type_name -> flotilla.v1.SetMaxAgeRequest
+	21, // 28: flotilla.v1.Call.batch:type_name -> flotilla.v1.BatchRequest
+	6,  // 29: flotilla.v1.Call.reverse_scan:type_name -> flotilla.v1.ScanRequest
+	14, // 30: flotilla.v1.Call.read_log:type_name -> flotilla.v1.ReadLogRequest
+	31, // 31: flotilla.v1.Call.list_logs:type_name -> flotilla.v1.ListLogsRequest
+	32, // 32: flotilla.v1.Call.list_partitions:type_name -> flotilla.v1.ListPartitionsRequest
+	23, // 33: flotilla.v1.Call.batch_if:type_name -> flotilla.v1.BatchIfRequest
+	41, // 34: flotilla.v1.StreamReply.replies:type_name -> flotilla.v1.Reply
+	29, // 35: flotilla.v1.Reply.write:type_name -> flotilla.v1.WriteReply
+	5,  // 36: flotilla.v1.Reply.get:type_name -> flotilla.v1.GetReply
+	7,  // 37: flotilla.v1.Reply.scan:type_name -> flotilla.v1.ScanReply
+	15, // 38: flotilla.v1.Reply.read:type_name -> flotilla.v1.ReadReply
+	37, // 39: flotilla.v1.Reply.error:type_name -> flotilla.v1.Error
+	34, // 40: flotilla.v1.Reply.list:type_name -> flotilla.v1.ListReply
+	44, // 41: flotilla.v1.RoutesReply.nodes:type_name -> flotilla.v1.NodeAddress
+	4,  // 42: flotilla.v1.Store.Get:input_type -> flotilla.v1.GetRequest
+	6,  // 43: flotilla.v1.Store.Scan:input_type -> flotilla.v1.ScanRequest
+	6,  // 44: flotilla.v1.Store.ReverseScan:input_type -> flotilla.v1.ScanRequest
+	9,  // 45: flotilla.v1.Store.Put:input_type -> flotilla.v1.PutRequest
+	10, // 46: flotilla.v1.Store.Delete:input_type -> flotilla.v1.DeleteRequest
+	11, // 47: flotilla.v1.Store.Increment:input_type -> flotilla.v1.IncrementRequest
+	12, // 48: flotilla.v1.Store.Append:input_type -> flotilla.v1.AppendRequest
+	13, // 49: flotilla.v1.Store.Read:input_type -> flotilla.v1.ReadRequest
+	14, // 50: flotilla.v1.Store.ReadLog:input_type -> flotilla.v1.ReadLogRequest
+	17, // 51: flotilla.v1.Store.Trim:input_type -> flotilla.v1.TrimRequest
+	18, // 52: flotilla.v1.Store.SetMaxAge:input_type -> flotilla.v1.SetMaxAgeRequest
+	21, // 53: flotilla.v1.Store.Batch:input_type -> flotilla.v1.BatchRequest
+	23, // 54: flotilla.v1.Store.BatchIf:input_type -> flotilla.v1.BatchIfRequest
+	31, // 55: flotilla.v1.Store.ListLogs:input_type -> flotilla.v1.ListLogsRequest
+	32, // 56: flotilla.v1.Store.ListPartitions:input_type -> flotilla.v1.ListPartitionsRequest
+	35, // 57: flotilla.v1.Store.ReadMany:input_type -> flotilla.v1.ReadManyRequest
+	19, // 58: flotilla.v1.Store.Follow:input_type -> flotilla.v1.FollowRequest
+	38, // 59: flotilla.v1.Store.Stream:input_type -> flotilla.v1.StreamRequest
+	42, // 60: flotilla.v1.Store.Routes:input_type -> flotilla.v1.RoutesRequest
+	5,  // 61: flotilla.v1.Store.Get:output_type -> flotilla.v1.GetReply
+	7,  // 62: flotilla.v1.Store.Scan:output_type -> flotilla.v1.ScanReply
+	7,  // 63: flotilla.v1.Store.ReverseScan:output_type -> flotilla.v1.ScanReply
+	29, // 64: flotilla.v1.Store.Put:output_type -> flotilla.v1.WriteReply
+	29, // 65: flotilla.v1.Store.Delete:output_type -> flotilla.v1.WriteReply
+	29, // 66: flotilla.v1.Store.Increment:output_type -> flotilla.v1.WriteReply
+	29, // 67: flotilla.v1.Store.Append:output_type -> flotilla.v1.WriteReply
+	15, // 68: flotilla.v1.Store.Read:output_type -> flotilla.v1.ReadReply
+	15, // 69: flotilla.v1.Store.ReadLog:output_type -> flotilla.v1.ReadReply
+	29, // 70: flotilla.v1.Store.Trim:output_type -> flotilla.v1.WriteReply
+	29, // 71: flotilla.v1.Store.SetMaxAge:output_type -> flotilla.v1.WriteReply
+	29, // 72: flotilla.v1.Store.Batch:output_type -> flotilla.v1.WriteReply
+	29, // 73: flotilla.v1.Store.BatchIf:output_type -> flotilla.v1.WriteReply
+	34, // 74: flotilla.v1.Store.ListLogs:output_type -> flotilla.v1.ListReply
+	34, // 75: flotilla.v1.Store.ListPartitions:output_type -> flotilla.v1.ListReply
+	36, // 76: flotilla.v1.Store.ReadMany:output_type -> flotilla.v1.ReadManyReply
+	20, // 77: flotilla.v1.Store.Follow:output_type -> flotilla.v1.FollowReply
+	40, // 78: flotilla.v1.Store.Stream:output_type -> flotilla.v1.StreamReply
+	43, // 79: flotilla.v1.Store.Routes:output_type -> flotilla.v1.RoutesReply
+	61, // [61:80] is the sub-list for method output_type
+	42, // [42:61] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_flotilla_v1_store_proto_init() }
@@ -2939,17 +4204,37 @@ func file_flotilla_v1_store_proto_init() {
 		(*ReadRequest_From)(nil),
 		(*ReadRequest_Before)(nil),
 	}
-	file_flotilla_v1_store_proto_msgTypes[18].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[10].OneofWrappers = []any{
+		(*ReadLogRequest_From)(nil),
+		(*ReadLogRequest_Before)(nil),
+		(*ReadLogRequest_SinceMs)(nil),
+	}
+	file_flotilla_v1_store_proto_msgTypes[11].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[20].OneofWrappers = []any{
+		(*Condition_Version)(nil),
+		(*Condition_Exists)(nil),
+		(*Condition_LogEndsAt)(nil),
+	}
+	file_flotilla_v1_store_proto_msgTypes[21].OneofWrappers = []any{
 		(*Mutation_Put)(nil),
 		(*Mutation_Delete)(nil),
 		(*Mutation_Increment)(nil),
 		(*Mutation_Append)(nil),
 		(*Mutation_TrimBefore)(nil),
 		(*Mutation_MaxAgeMs)(nil),
+		(*Mutation_Erase)(nil),
+		(*Mutation_Replace)(nil),
+		(*Mutation_DropLog)(nil),
+		(*Mutation_DropKeys)(nil),
+		(*Mutation_DropPartition)(nil),
+		(*Mutation_PutWithTtl)(nil),
+		(*Mutation_AppendAt)(nil),
 	}
-	file_flotilla_v1_store_proto_msgTypes[19].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[20].OneofWrappers = []any{}
-	file_flotilla_v1_store_proto_msgTypes[23].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[25].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[26].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[27].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[30].OneofWrappers = []any{}
+	file_flotilla_v1_store_proto_msgTypes[35].OneofWrappers = []any{
 		(*Call_Get)(nil),
 		(*Call_Scan)(nil),
 		(*Call_Put)(nil),
@@ -2960,21 +4245,27 @@ func file_flotilla_v1_store_proto_init() {
 		(*Call_Trim)(nil),
 		(*Call_SetMaxAge)(nil),
 		(*Call_Batch)(nil),
+		(*Call_ReverseScan)(nil),
+		(*Call_ReadLog)(nil),
+		(*Call_ListLogs)(nil),
+		(*Call_ListPartitions)(nil),
+		(*Call_BatchIf)(nil),
 	}
-	file_flotilla_v1_store_proto_msgTypes[25].OneofWrappers = []any{
+	file_flotilla_v1_store_proto_msgTypes[37].OneofWrappers = []any{
 		(*Reply_Write)(nil),
 		(*Reply_Get)(nil),
 		(*Reply_Scan)(nil),
 		(*Reply_Read)(nil),
 		(*Reply_Error)(nil),
+		(*Reply_List)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_flotilla_v1_store_proto_rawDesc), len(file_flotilla_v1_store_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   29,
+			NumEnums:      4,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,9 +14,12 @@
 //
 // REQUEST IDS. A write carries a UUIDv7, as 16 bytes. Writes with the same id take effect at most
 // once, and each is answered with the outcome of the first, be that success, GUARD_FAILED,
-// NOT_A_COUNTER or COUNTER_OVERFLOW. A shard remembers an id for 10 minutes (by default) from the
+// NOT_A_COUNTER, COUNTER_OVERFLOW, NO_SUCH_RECORD or TIME_OUT_OF_ORDER.
+// A shard remembers an id for 10 minutes (by default) from the
 // time inside it. If the field is empty the node makes an id, and a retry is then a new write.
 // An id is scoped to its partition: the same id in another partition names another write.
+// A retry must have the same guards and mutations, though it may be sent by any call. A different
+// write with a remembered id is INVALID, and the first write stands.
 //
 // ERRORS. See `Error`. A failed write whose status has no `flotilla-outcome` trailer (a broken
 // connection, a deadline) has an unknown outcome.
@@ -53,19 +56,25 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Get_FullMethodName       = "/flotilla.v1.Store/Get"
-	Store_Scan_FullMethodName      = "/flotilla.v1.Store/Scan"
-	Store_Put_FullMethodName       = "/flotilla.v1.Store/Put"
-	Store_Delete_FullMethodName    = "/flotilla.v1.Store/Delete"
-	Store_Increment_FullMethodName = "/flotilla.v1.Store/Increment"
-	Store_Append_FullMethodName    = "/flotilla.v1.Store/Append"
-	Store_Read_FullMethodName      = "/flotilla.v1.Store/Read"
-	Store_Trim_FullMethodName      = "/flotilla.v1.Store/Trim"
-	Store_SetMaxAge_FullMethodName = "/flotilla.v1.Store/SetMaxAge"
-	Store_Batch_FullMethodName     = "/flotilla.v1.Store/Batch"
-	Store_Follow_FullMethodName    = "/flotilla.v1.Store/Follow"
-	Store_Stream_FullMethodName    = "/flotilla.v1.Store/Stream"
-	Store_Routes_FullMethodName    = "/flotilla.v1.Store/Routes"
+	Store_Get_FullMethodName            = "/flotilla.v1.Store/Get"
+	Store_Scan_FullMethodName           = "/flotilla.v1.Store/Scan"
+	Store_ReverseScan_FullMethodName    = "/flotilla.v1.Store/ReverseScan"
+	Store_Put_FullMethodName            = "/flotilla.v1.Store/Put"
+	Store_Delete_FullMethodName         = "/flotilla.v1.Store/Delete"
+	Store_Increment_FullMethodName      = "/flotilla.v1.Store/Increment"
+	Store_Append_FullMethodName         = "/flotilla.v1.Store/Append"
+	Store_Read_FullMethodName           = "/flotilla.v1.Store/Read"
+	Store_ReadLog_FullMethodName        = "/flotilla.v1.Store/ReadLog"
+	Store_Trim_FullMethodName           = "/flotilla.v1.Store/Trim"
+	Store_SetMaxAge_FullMethodName      = "/flotilla.v1.Store/SetMaxAge"
+	Store_Batch_FullMethodName          = "/flotilla.v1.Store/Batch"
+	Store_BatchIf_FullMethodName        = "/flotilla.v1.Store/BatchIf"
+	Store_ListLogs_FullMethodName       = "/flotilla.v1.Store/ListLogs"
+	Store_ListPartitions_FullMethodName = "/flotilla.v1.Store/ListPartitions"
+	Store_ReadMany_FullMethodName       = "/flotilla.v1.Store/ReadMany"
+	Store_Follow_FullMethodName         = "/flotilla.v1.Store/Follow"
+	Store_Stream_FullMethodName         = "/flotilla.v1.Store/Stream"
+	Store_Routes_FullMethodName         = "/flotilla.v1.Store/Routes"
 )
 
 // StoreClient is the client API for Store service.
@@ -77,18 +86,30 @@ const (
 type StoreClient interface {
 	Get(ctx context.Context, in *GetRequest, opts ...grpc.CallOption) (*GetReply, error)
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error)
+	// The same keys as `Scan`, from the last to the first. The reply's `next` is the next page's `end`.
+	ReverseScan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error)
 	Put(ctx context.Context, in *PutRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	Read(ctx context.Context, in *ReadRequest, opts ...grpc.CallOption) (*ReadReply, error)
+	// `Read`, which can also start from a time or show edits, and always gives the log's end.
+	ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadReply, error)
 	Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*WriteReply, error)
 	SetMaxAge(ctx context.Context, in *SetMaxAgeRequest, opts ...grpc.CallOption) (*WriteReply, error)
+	// Erasing, replacing, dropping, a put with a TTL and an append with a time are batches of one.
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*WriteReply, error)
+	// `Batch`, with more kinds of guard.
+	BatchIf(ctx context.Context, in *BatchIfRequest, opts ...grpc.CallOption) (*WriteReply, error)
+	ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListReply, error)
+	ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListReply, error)
+	// Up to 1,000 reads of any partitions.
+	ReadMany(ctx context.Context, in *ReadManyRequest, opts ...grpc.CallOption) (*ReadManyReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
 	// node stops, when it finds no leader within 4 s of the last reply,
 	// when it or the leader is overloaded, when a restore
 	// begins, or, if forwarding is off, when leadership moves.
+	// It leaves out erased records and markers, and does not send a record again when it is replaced.
 	// To resume, call again with `from` one past the last position received.
 	Follow(ctx context.Context, in *FollowRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[FollowReply], error)
 	// The fast path: many calls in each message. Calls in flight together are concurrent, even within
@@ -121,6 +142,16 @@ func (c *storeClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc.Ca
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ScanReply)
 	err := c.cc.Invoke(ctx, Store_Scan_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ReverseScan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanReply)
+	err := c.cc.Invoke(ctx, Store_ReverseScan_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -177,6 +208,16 @@ func (c *storeClient) Read(ctx context.Context, in *ReadRequest, opts ...grpc.Ca
 	return out, nil
 }
 
+func (c *storeClient) ReadLog(ctx context.Context, in *ReadLogRequest, opts ...grpc.CallOption) (*ReadReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadReply)
+	err := c.cc.Invoke(ctx, Store_ReadLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *storeClient) Trim(ctx context.Context, in *TrimRequest, opts ...grpc.CallOption) (*WriteReply, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteReply)
@@ -201,6 +242,46 @@ func (c *storeClient) Batch(ctx context.Context, in *BatchRequest, opts ...grpc.
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(WriteReply)
 	err := c.cc.Invoke(ctx, Store_Batch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) BatchIf(ctx context.Context, in *BatchIfRequest, opts ...grpc.CallOption) (*WriteReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteReply)
+	err := c.cc.Invoke(ctx, Store_BatchIf_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ListLogs(ctx context.Context, in *ListLogsRequest, opts ...grpc.CallOption) (*ListReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReply)
+	err := c.cc.Invoke(ctx, Store_ListLogs_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ListPartitions(ctx context.Context, in *ListPartitionsRequest, opts ...grpc.CallOption) (*ListReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListReply)
+	err := c.cc.Invoke(ctx, Store_ListPartitions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ReadMany(ctx context.Context, in *ReadManyRequest, opts ...grpc.CallOption) (*ReadManyReply, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadManyReply)
+	err := c.cc.Invoke(ctx, Store_ReadMany_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -258,18 +339,30 @@ func (c *storeClient) Routes(ctx context.Context, in *RoutesRequest, opts ...grp
 type StoreServer interface {
 	Get(context.Context, *GetRequest) (*GetReply, error)
 	Scan(context.Context, *ScanRequest) (*ScanReply, error)
+	// The same keys as `Scan`, from the last to the first. The reply's `next` is the next page's `end`.
+	ReverseScan(context.Context, *ScanRequest) (*ScanReply, error)
 	Put(context.Context, *PutRequest) (*WriteReply, error)
 	Delete(context.Context, *DeleteRequest) (*WriteReply, error)
 	Increment(context.Context, *IncrementRequest) (*WriteReply, error)
 	Append(context.Context, *AppendRequest) (*WriteReply, error)
 	Read(context.Context, *ReadRequest) (*ReadReply, error)
+	// `Read`, which can also start from a time or show edits, and always gives the log's end.
+	ReadLog(context.Context, *ReadLogRequest) (*ReadReply, error)
 	Trim(context.Context, *TrimRequest) (*WriteReply, error)
 	SetMaxAge(context.Context, *SetMaxAgeRequest) (*WriteReply, error)
+	// Erasing, replacing, dropping, a put with a TTL and an append with a time are batches of one.
 	Batch(context.Context, *BatchRequest) (*WriteReply, error)
+	// `Batch`, with more kinds of guard.
+	BatchIf(context.Context, *BatchIfRequest) (*WriteReply, error)
+	ListLogs(context.Context, *ListLogsRequest) (*ListReply, error)
+	ListPartitions(context.Context, *ListPartitionsRequest) (*ListReply, error)
+	// Up to 1,000 reads of any partitions.
+	ReadMany(context.Context, *ReadManyRequest) (*ReadManyReply, error)
 	// Streams a log's committed records in order, with no gap or repeat, until it fails: when this
 	// node stops, when it finds no leader within 4 s of the last reply,
 	// when it or the leader is overloaded, when a restore
 	// begins, or, if forwarding is off, when leadership moves.
+	// It leaves out erased records and markers, and does not send a record again when it is replaced.
 	// To resume, call again with `from` one past the last position received.
 	Follow(*FollowRequest, grpc.ServerStreamingServer[FollowReply]) error
 	// The fast path: many calls in each message. Calls in flight together are concurrent, even within
@@ -294,6 +387,9 @@ func (UnimplementedStoreServer) Get(context.Context, *GetRequest) (*GetReply, er
 func (UnimplementedStoreServer) Scan(context.Context, *ScanRequest) (*ScanReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
 }
+func (UnimplementedStoreServer) ReverseScan(context.Context, *ScanRequest) (*ScanReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReverseScan not implemented")
+}
 func (UnimplementedStoreServer) Put(context.Context, *PutRequest) (*WriteReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Put not implemented")
 }
@@ -309,6 +405,9 @@ func (UnimplementedStoreServer) Append(context.Context, *AppendRequest) (*WriteR
 func (UnimplementedStoreServer) Read(context.Context, *ReadRequest) (*ReadReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Read not implemented")
 }
+func (UnimplementedStoreServer) ReadLog(context.Context, *ReadLogRequest) (*ReadReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadLog not implemented")
+}
 func (UnimplementedStoreServer) Trim(context.Context, *TrimRequest) (*WriteReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Trim not implemented")
 }
@@ -317,6 +416,18 @@ func (UnimplementedStoreServer) SetMaxAge(context.Context, *SetMaxAgeRequest) (*
 }
 func (UnimplementedStoreServer) Batch(context.Context, *BatchRequest) (*WriteReply, error) {
 	return nil, status.Error(codes.Unimplemented, "method Batch not implemented")
+}
+func (UnimplementedStoreServer) BatchIf(context.Context, *BatchIfRequest) (*WriteReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method BatchIf not implemented")
+}
+func (UnimplementedStoreServer) ListLogs(context.Context, *ListLogsRequest) (*ListReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLogs not implemented")
+}
+func (UnimplementedStoreServer) ListPartitions(context.Context, *ListPartitionsRequest) (*ListReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPartitions not implemented")
+}
+func (UnimplementedStoreServer) ReadMany(context.Context, *ReadManyRequest) (*ReadManyReply, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadMany not implemented")
 }
 func (UnimplementedStoreServer) Follow(*FollowRequest, grpc.ServerStreamingServer[FollowReply]) error {
 	return status.Error(codes.Unimplemented, "method Follow not implemented")
@@ -380,6 +491,24 @@ func _Store_Scan_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).Scan(ctx, req.(*ScanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ReverseScan_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ReverseScan(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ReverseScan_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ReverseScan(ctx, req.(*ScanRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -474,6 +603,24 @@ func _Store_Read_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_ReadLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadLogRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ReadLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ReadLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ReadLog(ctx, req.(*ReadLogRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Store_Trim_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TrimRequest)
 	if err := dec(in); err != nil {
@@ -524,6 +671,78 @@ func _Store_Batch_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).Batch(ctx, req.(*BatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_BatchIf_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BatchIfRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).BatchIf(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_BatchIf_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).BatchIf(ctx, req.(*BatchIfRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ListLogs_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListLogsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ListLogs(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ListLogs_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ListLogs(ctx, req.(*ListLogsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ListPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPartitionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ListPartitions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ListPartitions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ListPartitions(ctx, req.(*ListPartitionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ReadMany_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadManyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ReadMany(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ReadMany_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ReadMany(ctx, req.(*ReadManyRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -580,6 +799,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Scan_Handler,
 		},
 		{
+			MethodName: "ReverseScan",
+			Handler:    _Store_ReverseScan_Handler,
+		},
+		{
 			MethodName: "Put",
 			Handler:    _Store_Put_Handler,
 		},
@@ -600,6 +823,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Store_Read_Handler,
 		},
 		{
+			MethodName: "ReadLog",
+			Handler:    _Store_ReadLog_Handler,
+		},
+		{
 			MethodName: "Trim",
 			Handler:    _Store_Trim_Handler,
 		},
@@ -610,6 +837,22 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Batch",
 			Handler:    _Store_Batch_Handler,
+		},
+		{
+			MethodName: "BatchIf",
+			Handler:    _Store_BatchIf_Handler,
+		},
+		{
+			MethodName: "ListLogs",
+			Handler:    _Store_ListLogs_Handler,
+		},
+		{
+			MethodName: "ListPartitions",
+			Handler:    _Store_ListPartitions_Handler,
+		},
+		{
+			MethodName: "ReadMany",
+			Handler:    _Store_ReadMany_Handler,
 		},
 		{
 			MethodName: "Routes",

@@ -27,6 +27,11 @@ const (
 	NothingInvented  Promise = "nothing-invented"
 	AtomicBatch      Promise = "atomic-batch"
 	FollowIsWhole    Promise = "follow"
+	OnlyData         Promise = "only-data"
+	StaysErased      Promise = "stays-erased"
+	TimesAreTrue     Promise = "times"
+	Expires          Promise = "expires"
+	ListIsWhole      Promise = "list"
 	OneLeader        Promise = "one-leader"
 	PositionsRise    Promise = "positions-rise"
 	Resumes          Promise = "resumes"
@@ -89,10 +94,21 @@ func All(record *history.Record, options Options) *Verdict {
 	if checkReplies(record, shared, &found); len(found) > 0 {
 		return &Verdict{Violations: found}
 	}
-	verdict := checkRooms(splitIntoRooms(record), shared, options.SearchTime)
+	rooms, servedFor := splitIntoRooms(record), timeServed(record)
+	verdict := checkRooms(rooms, options.SearchTime, func(r *room, found *findings) {
+		r.checkSightings(found)
+		r.checkReusedIDs(shared, found)
+		r.checkDurability(found)
+		r.checkBatches(found)
+		r.checkEdits(found)
+		r.checkTimes(found)
+		r.checkExpiry(servedFor, found)
+		r.checkFollows(found)
+	})
 	verdict.Stalls = findStalls(record)
 
 	checkRetries(record, shared, &found)
+	checkListings(record, rooms, &found)
 	checkLeaders(record, &found)
 	checkPositions(record, &found)
 	checkResumption(record, verdict.Stalls, options.MaxStall, &found)
@@ -104,7 +120,7 @@ func All(record *history.Record, options Options) *Verdict {
 	return verdict
 }
 
-func checkRooms(rooms map[string]*room, shared namesakes, searchTime time.Duration) *Verdict {
+func checkRooms(rooms map[string]*room, searchTime time.Duration, checkDirectly func(*room, *findings)) *Verdict {
 	var (
 		verdict Verdict
 		mu      sync.Mutex
@@ -115,11 +131,7 @@ func checkRooms(rooms map[string]*room, shared namesakes, searchTime time.Durati
 		workers.Go(func() {
 			for r := range queue {
 				var found findings
-				r.checkSightings(&found)
-				r.checkReusedIDs(shared, &found)
-				r.checkDurability(&found)
-				r.checkBatches(&found)
-				r.checkFollows(&found)
+				checkDirectly(r, &found)
 				checked, decided := r.checkLinearizability(searchTime, &found)
 
 				mu.Lock()

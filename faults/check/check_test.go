@@ -103,15 +103,19 @@ var doctorings = []struct {
 
 func TestEachCheckRejectsADoctoredRecord(t *testing.T) {
 	for _, d := range doctorings {
-		t.Run(fmt.Sprintf("%s: %s", d.broken, d.how), func(t *testing.T) {
-			s := honestStory()
-			d.doctor(s)
-			verdict := All(&s.Record, unhurried)
-			if verdict.Passed() || !slices.ContainsFunc(verdict.Violations, func(v Violation) bool { return v.Promise == d.broken }) {
-				t.Fatalf("found only %v", verdict.Violations)
-			}
-		})
+		s := honestStory()
+		d.doctor(s)
+		expectBroken(t, &s.Record, d.broken, d.how)
 	}
+}
+
+func expectBroken(t *testing.T, record *history.Record, broken Promise, how string) {
+	t.Run(fmt.Sprintf("%s: %s", broken, how), func(t *testing.T) {
+		verdict := All(record, unhurried)
+		if verdict.Passed() || !slices.ContainsFunc(verdict.Violations, func(v Violation) bool { return v.Promise == broken }) {
+			t.Fatalf("found only %v", verdict.Violations)
+		}
+	})
 }
 
 func TestStallsUnderOutsideFaultsAreHeldToTheGivenLimit(t *testing.T) {

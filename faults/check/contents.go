@@ -18,8 +18,14 @@ func (r *room) checkSightings(found *findings) {
 		if _, err := strconv.ParseInt(s.Value, 10, 64); err == nil && !s.inLog {
 			continue // A counter.
 		}
+		if s.Form != history.Data {
+			if !r.isMadeByAnEdit(s) {
+				found.add(NothingInvented, s.at, r.name, "no edit left %v", s.Item)
+			}
+			continue
+		}
 		by, written := r.authors[s.Value]
-		if !written || by.mutation().Name != s.Name || (by.mutation().Kind == history.Append) != s.inLog {
+		if !written || by.mutation().Name != s.Name || (by.mutation().Kind != history.Put) != s.inLog {
 			found.add(NothingInvented, s.at, r.name, "%v was never written there", s.Item)
 			continue
 		}
@@ -53,7 +59,11 @@ func (r *room) checkDurability(found *findings) {
 
 func (r *room) misses(op *history.Operation, page *history.Attempt, s sighting) bool {
 	if s.inLog {
-		return coversRecord(op, page, s.Item) && s.Version >= r.trimmed[s.Name] && !slices.Contains(page.Items, s.Item)
+		isShown := func(item history.Item) bool {
+			return item == s.Item || item.Version == s.Version && len(r.edits[s.Version]) > 0
+		}
+		return coversRecord(op, page, s.Item) && !slices.ContainsFunc(page.Items, isShown) &&
+			s.Version >= r.highestMark(s.Name) && r.isOwed(s.Item, op.Edits)
 	}
 	if !coversKey(op, page, s.Name) {
 		return false
@@ -61,7 +71,12 @@ func (r *room) misses(op *history.Operation, page *history.Attempt, s sighting) 
 	if item, present := findItem(page.Items, s.Name); present {
 		return item.Version < s.Version
 	}
-	return !r.deleted[s.Name]
+	return !r.mayBeGone(s.Name, page.Received)
+}
+
+// isOwed reports whether a record that has not been trimmed must be shown to a reader, who may have asked for edits.
+func (r *room) isOwed(record history.Item, edits bool) bool {
+	return edits || record.Form == history.Data && !r.mayBeErased(record.Version)
 }
 
 // checkBatches finds pages that show one key of a batch, and another from before it.
@@ -82,7 +97,7 @@ func (r *room) checkBatches(found *findings) {
 				}
 				other, present := findItem(page.Items, m.Name)
 				older := present && other.Version < item.Version && r.authors[other.Value].op != by.op
-				if older || !present && !r.deleted[m.Name] {
+				if older || !present && !r.mayBeGone(m.Name, page.Received) {
 					found.add(AtomicBatch, page.Received, r.name, "a scan shows %s of batch %s without its %s",
 						item.Name, by.op.ID, m.Name)
 					return
@@ -111,13 +126,18 @@ func asksForPosition(request *history.Request, position uint64) bool {
 
 // coversKey reports whether the page would show the key if it existed.
 func coversKey(op *history.Operation, page *history.Attempt, key string) bool {
-	return asksForKey(&op.Request, key) && (!page.More || key < page.Next)
+	return asksForKey(&op.Request, key) && !isLeftForLater(&op.Request, page, key)
+}
+
+// isLeftForLater reports whether the key is in the range of the scan's next page.
+func isLeftForLater(request *history.Request, page *history.Attempt, key string) bool {
+	return page.More && (key < page.Next) == request.Reverse
 }
 
 // coversRecord reports whether the page would show the record if it existed.
 func coversRecord(op *history.Operation, page *history.Attempt, record history.Item) bool {
 	switch {
-	case op.Kind != history.Read || op.Name != record.Name || !asksForPosition(&op.Request, record.Version):
+	case !op.ReadsLog() || op.SinceMs != 0 || op.Name != record.Name || !asksForPosition(&op.Request, record.Version):
 		return false
 	case !page.More || len(page.Items) == 0:
 		return true

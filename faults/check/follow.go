@@ -15,7 +15,9 @@ func (r *room) checkFollows(found *findings) {
 	}
 	sightings := r.firstSightings()
 	for _, follow := range r.follows {
-		known := slices.DeleteFunc(slices.Clone(sightings), func(s sighting) bool { return !s.inLog || s.Name != follow.Log })
+		known := slices.DeleteFunc(slices.Clone(sightings), func(s sighting) bool {
+			return !s.inLog || s.Name != follow.Log || !r.isOwed(s.Item, false)
+		})
 		next := follow.From
 		for _, reply := range follow.Replies {
 			var fault string
@@ -29,7 +31,7 @@ func (r *room) checkFollows(found *findings) {
 
 // advance returns the position that a stream must go on from after a reply, or what is wrong with it.
 func (r *room) advance(follow *history.Follow, reply history.FollowReply, next uint64, known []sighting) (uint64, string) {
-	if reply.TrimmedBefore > r.trimmed[follow.Log] {
+	if reply.TrimmedBefore > r.highestMark(follow.Log) {
 		return 0, fmt.Sprintf("blames a trim to %d that nobody asked for", reply.TrimmedBefore)
 	}
 	next = max(next, reply.TrimmedBefore)

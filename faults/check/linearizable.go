@@ -10,7 +10,7 @@ import (
 )
 
 var roomModel = porcupine.Model{
-	Init: func() any { return &state{keys: map[string]history.Item{}, logs: map[string]logState{}} },
+	Init: func() any { return newState() },
 	Step: func(before, input, _ any) (bool, any) { return before.(*state).take(input.(*step)) },
 
 	Equal:             func(a, b any) bool { return a.(*state).equal(b.(*state)) },
@@ -44,32 +44,36 @@ func (r *room) steps() []porcupine.Operation {
 		seenAs[s.Value] = s.Version
 	}
 	var steps []porcupine.Operation
+	timesMs := r.orderedTimes()
 	for _, op := range r.operations {
-		s := &step{Operation: op, answer: op.Answer(), versions: make([]uint64, len(op.Mutations))}
-		if s.answer == nil && (!op.IsWrite() || op.Earliest() == history.Never || wasCalledInvalid(op)) {
+		s := &step{Operation: op, answer: op.Answer(), versions: make([]uint64, len(op.Mutations)), timesMs: timesMs}
+		if s.answer == nil && (!op.IsWrite() || !mayHaveRun(op)) {
 			continue
 		}
-		end := history.Never // A write that comes last is as good as one that never ran.
-		if s.answer != nil {
-			end = s.answer.Received
-		}
 		for i, m := range op.Mutations {
-			if s.answer == nil && m.Value != "" {
+			if s.answer == nil && m.Edits() {
+				s.versions[i] = r.unclaimedMarker(m)
+			} else if s.answer == nil && m.Value != "" {
 				s.versions[i] = seenAs[m.Value]
-			} else if s.answer != nil && s.answer.Outcome == history.Done {
+			} else if s.succeeded() {
 				s.versions[i] = s.answer.Effects[i].Version
 			}
 		}
-		steps = append(steps, porcupine.Operation{ClientId: op.Client, Input: s, Call: int64(op.Earliest()), Return: int64(end)})
+		steps = append(steps, porcupine.Operation{ClientId: op.Client, Input: s, Call: int64(op.Earliest()), Return: int64(s.end())})
 	}
 	return steps
 }
 
 func (s *step) describe() string {
 	switch {
+	case s.Kind == history.ListLogs:
+		return fmt.Sprintf("%s limit=%d → %v more=%t", s.Kind, s.Limit, s.answer.Names, s.answer.More)
+	case s.Kind == history.ReadLog && s.answer.End != nil:
+		return fmt.Sprintf("%s %s forward=%t position=%d since=%d edits=%t limit=%d → %v at %v more=%t trimmed=%d end=%d", s.Kind, s.Name,
+			s.Forward, s.Position, s.SinceMs, s.Edits, s.Limit, s.answer.Items, s.answer.TimesMs, s.answer.More, s.answer.TrimmedBefore, *s.answer.End)
 	case !s.IsWrite():
-		return fmt.Sprintf("%s %s [%s, %s) forward=%t position=%d limit=%d → %v more=%t trimmed=%d", s.Kind, s.Name,
-			s.Start, s.End, s.Forward, s.Position, s.Limit, s.answer.Items, s.answer.More, s.answer.TrimmedBefore)
+		return fmt.Sprintf("%s %s [%s, %s) reverse=%t forward=%t position=%d limit=%d → %v more=%t trimmed=%d", s.Kind, s.Name,
+			s.Start, s.End, s.Reverse, s.Forward, s.Position, s.Limit, s.answer.Items, s.answer.More, s.answer.TrimmedBefore)
 	case s.answer == nil:
 		return fmt.Sprintf("%v if %v → unknown", s.Mutations, s.Guards)
 	case s.answer.Outcome == history.Rejected:

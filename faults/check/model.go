@@ -1,6 +1,6 @@
 package check
 
-// The model: what one room would do if it ran alone, one operation at a time.
+// The model: what one room would do if it ran alone, one operation at a time. Its logs are in model_log.go.
 
 import (
 	"cmp"
@@ -21,14 +21,11 @@ const (
 // A state is a room's contents. It is never changed once a step has returned it.
 type state struct {
 	keys map[string]history.Item // Version 0 means that nobody ever learned it.
-	logs map[string]logState
-	last uint64 // The shard's counter has reached at least this.
-}
-
-type logState struct {
-	records []history.Item
-	mark    uint64
-	vague   bool // An unanswered trim past the end left the mark somewhere at or above `mark`.
+	// For keys with a TTL, the soonest that each may be gone.
+	mortal map[string]history.Time
+	logs   map[string]logState
+	blank  logState // Any log that is not in logs. Only dropping the partition changes it.
+	last   uint64   // The shard's counter has reached at least this.
 }
 
 // A step is an operation as the search sees it.
@@ -37,22 +34,64 @@ type step struct {
 	answer *history.Attempt // Nil if the outcome stayed unknown.
 	// The version of each mutation: from the answer, or else from a read, or else 0.
 	versions []uint64
+	// The times of the records that anyone saw, by position. Nil if a wrong clock may have put them out of order.
+	timesMs map[uint64]uint64
+}
+
+func (s *step) succeeded() bool { return s.answer != nil && s.answer.Outcome == history.Done }
+
+func (s *step) end() history.Time {
+	if s.answer == nil {
+		return history.Never // A write that comes last is as good as one that never ran.
+	}
+	return s.answer.Received
+}
+
+func newState() *state {
+	return &state{keys: map[string]history.Item{}, mortal: map[string]history.Time{}, logs: map[string]logState{}}
+}
+
+func (s *state) clone() *state {
+	return &state{maps.Clone(s.keys), maps.Clone(s.mortal), maps.Clone(s.logs), s.blank, s.last}
 }
 
 func (s *state) equal(other *state) bool {
-	return s.last == other.last && maps.Equal(s.keys, other.keys) &&
-		maps.EqualFunc(s.logs, other.logs, func(a, b logState) bool {
-			return a.mark == b.mark && a.vague == b.vague && slices.Equal(a.records, b.records)
-		})
+	return s.last == other.last && maps.Equal(s.keys, other.keys) && maps.Equal(s.mortal, other.mortal) &&
+		s.blank.equal(other.blank) && maps.EqualFunc(s.logs, other.logs, logState.equal)
 }
 
-// take reports whether the step can come next, and the state after it.
+func (s *state) log(name string) logState {
+	if log, present := s.logs[name]; present {
+		return log
+	}
+	return s.blank
+}
+
+// take reports whether the step can come next, and the state after it. A key expires only when a step needs it to,
+// which loses no order, since it can still expire later. A room has one such key at most.
 func (s *state) take(step *step) (bool, *state) {
+	possible, next := s.takeAsItIs(step)
+	hadNoEffect := step.answer == nil && next == s
+	for key, soonest := range s.mortal {
+		if (!possible || hadNoEffect) && soonest <= step.end() {
+			without := s.clone()
+			without.remove(key)
+			if possible, next := without.takeAsItIs(step); possible && (step.answer != nil || next != without) {
+				return true, next
+			}
+		}
+	}
+	return possible, next
+}
+
+func (s *state) takeAsItIs(step *step) (bool, *state) {
 	switch step.Kind {
 	case history.Get, history.Scan:
 		return s.explainsKeys(&step.Request, step.answer), s
-	case history.Read:
-		return s.logs[step.Name].explains(&step.Request, step.answer), s
+	case history.Read, history.ReadLog:
+		return s.log(step.Name).explainsRead(step), s
+	case history.ListLogs:
+		return s.explainsLogNames(&step.Request, step.answer), s
 	default:
 		return s.write(step)
 	}
@@ -76,15 +115,17 @@ func (s *state) explainsKeys(request *history.Request, page *history.Attempt) bo
 			names = append(names, name)
 		}
 	}
-	slices.Sort(names)
+	if slices.Sort(names); request.Reverse {
+		slices.Reverse(names)
+	}
 	size, full := fill(request, len(names), func(place int) int {
 		return len(names[place]) + client.Size(s.keys[names[place]].Value)
 	})
 	shown, rest := names[:size], names[size:]
-	if len(rest) > 0 && (!page.More || page.Next > rest[0]) {
+	if len(rest) > 0 && !isLeftForLater(request, page, rest[0]) {
 		return false
 	}
-	if page.More && (!full || page.Next <= shown[size-1]) {
+	if page.More && (!full || isLeftForLater(request, page, shown[size-1])) {
 		return false
 	}
 	return slices.EqualFunc(shown, page.Items, func(name string, got history.Item) bool {
@@ -93,54 +134,41 @@ func (s *state) explainsKeys(request *history.Request, page *history.Attempt) bo
 	})
 }
 
-func (l logState) explains(request *history.Request, page *history.Attempt) bool {
-	var inRange []history.Item
-	for _, record := range l.records {
-		if asksForPosition(request, record.Version) {
-			inRange = append(inRange, record)
+// explainsLogNames allows any page to be short, if it says that there is more.
+func (s *state) explainsLogNames(request *history.Request, page *history.Attempt) bool {
+	for i, name := range page.Names {
+		if log := s.log(name); len(log.records) == 0 && !log.hazy || slices.Contains(page.Names[:i], name) {
+			return false
 		}
 	}
-	size, full := fill(request, len(inRange), func(place int) int {
-		if !request.Forward {
-			place = len(inRange) - 1 - place
+	for name, log := range s.logs {
+		if len(log.records) > 0 && !page.More && !slices.Contains(page.Names, name) {
+			return false
 		}
-		return client.Size(inRange[place].Value)
-	})
-	want := inRange[len(inRange)-size:]
-	if request.Forward {
-		want = inRange[:size]
 	}
-	if !slices.Equal(want, page.Items) || size < len(inRange) && !page.More || page.More && !full {
-		return false
-	}
-	reachesMark := request.Forward && max(request.Position, 1) < l.mark || !request.Forward && !full && l.mark > 1
-	if page.TrimmedBefore == 0 {
-		return !reachesMark
-	}
-	return page.TrimmedBefore == l.mark || l.vague && page.TrimmedBefore > l.mark
+	return len(page.Names) <= cmp.Or(request.Limit, pageItems)
 }
 
 func (s *state) write(step *step) (bool, *state) {
 	answer := step.answer
 	for i, guard := range step.Guards {
-		// Guards name only versions that a client has seen, so never one that nobody learned.
-		key, present := s.keys[guard.Key]
-		unlearned := present && key.Version == 0
-		if unlearned || key.Version != guard.Version {
-			return answer == nil || answer.Reason == history.GuardFailed && answer.FailedGuard == i &&
-				(unlearned || answer.FoundVersion == key.Version), s
+		failed := answer != nil && answer.Reason == history.GuardFailed && answer.FailedGuard == i
+		if failed && !s.mayFail(guard, answer.FoundVersion) {
+			return false, s
+		}
+		if failed || !s.mayHold(guard) {
+			return failed || answer == nil, s
 		}
 	}
 
-	next := &state{keys: maps.Clone(s.keys), logs: maps.Clone(s.logs), last: s.last}
-	succeeded := answer != nil && answer.Outcome == history.Done
+	next := s.clone()
 	for i, m := range step.Mutations {
+		if reason := next.objection(m); reason != "" {
+			return answer == nil || answer.Reason == reason, s
+		}
 		if m.Kind == history.Increment {
-			sum, isCounter := next.counter(m.Name)
-			if !isCounter {
-				return answer == nil || answer.Reason == history.NotACounter, s
-			}
-			if sum += m.Delta; succeeded && answer.Effects[i].Counter != sum {
+			sum, _ := next.counter(m.Name)
+			if sum += m.Delta; step.succeeded() && answer.Effects[i].Counter != sum {
 				return false, s
 			}
 			m.Value = strconv.FormatInt(sum, 10)
@@ -148,14 +176,61 @@ func (s *state) write(step *step) (bool, *state) {
 		if !next.mutate(m, step.versions[i]) {
 			return false, s
 		}
+		if m.TTL != 0 {
+			next.mortal[m.Name] = step.Earliest() + m.TTL
+		}
 	}
-	return answer == nil || succeeded, next
+	return answer == nil || step.succeeded(), next
+}
+
+func (s *state) mayHold(guard history.Guard) bool {
+	key, present := s.keys[guard.Key]
+	switch guard.Test {
+	case history.EndsAt:
+		return s.log(guard.Key).mayEndAt(guard.Version)
+	case history.Exists, history.Absent:
+		return present == (guard.Test == history.Exists)
+	default: // Guards name only versions that a client has seen, so never one that nobody learned.
+		return key.Version == guard.Version && present == (guard.Version != 0)
+	}
+}
+
+func (s *state) mayFail(guard history.Guard, found uint64) bool {
+	if guard.Test == history.EndsAt {
+		return found != guard.Version && s.log(guard.Key).mayEndAt(found)
+	}
+	key, present := s.keys[guard.Key]
+	return !s.mayHold(guard) && (found == key.Version || present && key.Version == 0)
+}
+
+// objection returns the reason for which a mutation fails, or "".
+func (s *state) objection(m history.Mutation) string {
+	switch {
+	case m.Kind == history.Increment:
+		if _, isCounter := s.counter(m.Name); !isCounter {
+			return history.NotACounter
+		}
+	case m.Edits():
+		if s.log(m.Name).placeOfData(m.Target) < 0 {
+			return history.NoSuchRecord
+		}
+	case m.Kind == history.AppendAt:
+		if log := s.log(m.Name); m.TimeMs > presentMs || m.TimeMs < log.lastTimeMs {
+			return history.OutOfOrder
+		}
+	}
+	return ""
 }
 
 func (s *state) counter(key string) (int64, bool) {
 	item, present := s.keys[key]
 	value, err := strconv.ParseInt(item.Value, 10, 64)
 	return value, err == nil || !present
+}
+
+func (s *state) remove(key string) {
+	delete(s.keys, key)
+	delete(s.mortal, key)
 }
 
 // mutate reports whether the mutation can have been given this version, which is 0 if not known.
@@ -166,41 +241,26 @@ func (s *state) mutate(m history.Mutation, version uint64) bool {
 		}
 		s.last = version
 	}
+	for key := range s.keys {
+		if m.Removes(key) || m.Kind == history.Put && m.Name == key {
+			s.remove(key)
+		}
+	}
 	item := history.Item{Name: m.Name, Value: m.Value, Version: version}
 	switch m.Kind {
 	case history.Put, history.Increment:
 		s.keys[m.Name] = item
-	case history.Delete:
-		delete(s.keys, m.Name)
-	case history.Append:
-		// A record that no reply ever showed makes no difference to any of them.
-		if log := s.logs[m.Name]; version != 0 {
-			log.records = append(slices.Clip(log.records), item)
-			s.logs[m.Name] = log
-		}
+	case history.Append, history.AppendAt:
+		s.logs[m.Name] = s.log(m.Name).with(item, m.TimeMs)
+	case history.Erase, history.Replace:
+		s.logs[m.Name] = s.log(m.Name).edited(m).with(m.Marker(version), 0)
 	case history.Trim:
 		return s.trim(m, version)
+	case history.DropLog:
+		s.logs[m.Name] = s.dropped(version)
+	case history.DropPartition:
+		clear(s.logs)
+		s.blank = s.dropped(version)
 	}
-	return true
-}
-
-// trim moves the mark to `before`, or to the shard's next position if that is lower. Other rooms
-// move the counter too, so only the reply can tell where that was.
-func (s *state) trim(m history.Mutation, mark uint64) bool {
-	log := s.logs[m.Name]
-	lowest, highest := max(log.mark, min(m.Before, s.last+1)), max(log.mark, m.Before)
-	switch {
-	case mark == 0:
-		log.mark, log.vague = lowest, log.vague || lowest < highest
-	case mark < lowest || mark > highest && !log.vague:
-		return false
-	default:
-		log.mark, log.vague = mark, false
-	}
-	s.last = max(s.last+1, log.mark) - 1
-	for len(log.records) > 0 && log.records[0].Version < log.mark {
-		log.records = log.records[1:]
-	}
-	s.logs[m.Name] = log
 	return true
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 
 	"flotilla/faults/history"
@@ -11,15 +12,16 @@ type room struct {
 	name       string
 	operations []*history.Operation
 	follows    []*history.Follow
+	record     *history.Record
 
 	authors   map[string]author // By the value written.
 	sightings []sighting
-	// By key or log, whether any delete may have run, and the highest that the trim mark may be.
-	deleted map[string]bool
-	trimmed map[string]uint64
+	// The mutations that may have run, and that remove or change what others wrote.
+	removals []author
+	edits    map[uint64][]author // By the position of their record.
 }
 
-// An author is the mutation that wrote a value.
+// An author is a mutation, such as the one that wrote a value.
 type author struct {
 	op    *history.Operation
 	index int
@@ -27,20 +29,27 @@ type author struct {
 
 func (a author) mutation() history.Mutation { return a.op.Mutations[a.index] }
 
+// acknowledged returns when it was, or Never.
+func (a author) acknowledged() history.Time {
+	if success := a.op.Success(); success != nil {
+		return success.Received
+	}
+	return history.Never
+}
+
 // A sighting is a key or record that a reply showed to exist.
 type sighting struct {
 	history.Item
-	inLog bool
-	at    history.Time
+	inLog  bool
+	at     history.Time
+	timeMs uint64 // 0 if the reply gave none.
 }
 
 func splitIntoRooms(record *history.Record) map[string]*room {
 	rooms := map[string]*room{}
 	named := func(name string) *room {
 		if rooms[name] == nil {
-			rooms[name] = &room{
-				name: name, authors: map[string]author{}, deleted: map[string]bool{}, trimmed: map[string]uint64{},
-			}
+			rooms[name] = &room{name: name, record: record, authors: map[string]author{}, edits: map[uint64][]author{}}
 		}
 		return rooms[name]
 	}
@@ -53,40 +62,86 @@ func splitIntoRooms(record *history.Record) map[string]*room {
 	return rooms
 }
 
+func mayHaveRun(op *history.Operation) bool {
+	return op.Success() != nil || op.Answer() == nil && op.Earliest() != history.Never && !wasCalledInvalid(op)
+}
+
 func (r *room) addOperation(op *history.Operation) {
 	r.operations = append(r.operations, op)
 	success := op.Success()
-	mayHaveRun := success != nil || op.Answer() == nil && op.Earliest() != history.Never
 	for i, m := range op.Mutations {
-		switch {
-		case m.Kind == history.Put || m.Kind == history.Append:
+		if m.Value != "" {
 			r.authors[m.Value] = author{op, i}
-			if success != nil {
-				item := history.Item{Name: m.Name, Value: m.Value, Version: success.Effects[i].Version}
-				r.sightings = append(r.sightings, sighting{item, m.Kind == history.Append, success.Received})
-			}
-		case m.Kind == history.Delete && mayHaveRun:
-			r.deleted[m.Name] = true
-		case m.Kind == history.Trim && success != nil:
-			r.trimmed[m.Name] = max(r.trimmed[m.Name], min(m.Before, success.Effects[i].Version))
-		case m.Kind == history.Trim && mayHaveRun:
-			r.trimmed[m.Name] = max(r.trimmed[m.Name], m.Before)
+		}
+		if success != nil {
+			r.addWritten(m, success.Effects[i].Version, success.Received)
+		}
+		switch {
+		case !mayHaveRun(op):
+		case m.Edits():
+			r.edits[m.Target] = append(r.edits[m.Target], author{op, i})
+		case m.TTL != 0 || m.Kind != history.Put && m.Kind != history.Increment && !m.Appends():
+			r.removals = append(r.removals, author{op, i})
 		}
 	}
 	if success != nil {
-		for _, item := range success.Items {
-			r.sightings = append(r.sightings, sighting{item, op.Kind == history.Read, success.Received})
+		r.addSeen(success.Items, success.TimesMs, op.ReadsLog(), success.Received)
+	}
+}
+
+func (r *room) addWritten(m history.Mutation, version uint64, at history.Time) {
+	if m.Edits() {
+		r.addSeen([]history.Item{m.Marker(version)}, nil, true, at)
+		version = m.Target
+	}
+	if m.Value != "" {
+		r.addSeen([]history.Item{{Name: m.Name, Value: m.Value, Version: version}}, nil, m.Kind != history.Put, at)
+	}
+}
+
+func (r *room) addSeen(items []history.Item, timesMs []uint64, inLog bool, at history.Time) {
+	for i, item := range items {
+		s := sighting{Item: item, inLog: inLog, at: at}
+		if i < len(timesMs) {
+			s.timeMs = timesMs[i]
 		}
+		r.sightings = append(r.sightings, s)
 	}
 }
 
 func (r *room) addFollow(follow *history.Follow) {
 	r.follows = append(r.follows, follow)
 	for _, reply := range follow.Replies {
-		for _, item := range reply.Records {
-			r.sightings = append(r.sightings, sighting{item, true, reply.Received})
+		r.addSeen(reply.Records, reply.TimesMs, true, reply.Received)
+	}
+}
+
+// mayBeGone reports whether any write may have deleted the key, or let it expire by the given time.
+func (r *room) mayBeGone(key string, by history.Time) bool {
+	return slices.ContainsFunc(r.removals, func(a author) bool {
+		m := a.mutation()
+		return m.Removes(key) || m.TTL != 0 && m.Name == key && a.op.Earliest()+m.TTL <= by
+	})
+}
+
+func (r *room) mayBeErased(position uint64) bool {
+	return slices.ContainsFunc(r.edits[position], func(a author) bool { return a.mutation().Kind == history.Erase })
+}
+
+// highestMark is the most that trims and drops may have made of a log's mark.
+func (r *room) highestMark(log string) (mark uint64) {
+	for _, a := range r.removals {
+		m, reached := a.mutation(), uint64(math.MaxUint64)
+		if success := a.op.Success(); success != nil {
+			reached = success.Effects[a.index].Version
+		}
+		if m.Kind == history.Trim && m.Name == log {
+			mark = max(mark, min(m.Before, reached))
+		} else if m.Kind == history.DropLog && m.Name == log || m.Kind == history.DropPartition {
+			mark = max(mark, reached)
 		}
 	}
+	return mark
 }
 
 // firstSightings returns the earliest sighting of each distinct key version and record.

@@ -34,12 +34,14 @@ type node struct {
 	conn   *grpc.ClientConn
 	store  api.StoreClient
 	stream stream
+	many   gatherer
 }
 
 // A Target is a node, and the way to call it.
 type Target struct {
-	Node     string
-	Streamed bool
+	Node      string
+	Streamed  bool
+	AmongMany bool // Only for a read.
 }
 
 // Connect learns the cluster's routes from any of the addresses, and keeps them fresh until Close.
@@ -104,10 +106,12 @@ func (c *Client) Attempt(op *history.Operation, to Target, timeout time.Duration
 	defer cancel()
 	n, call := c.node(to.Node), encode(&op.Request)
 
-	attempt := history.Attempt{Node: to.Node, Streamed: to.Streamed, Sent: c.Now()}
+	attempt := history.Attempt{Node: to.Node, Streamed: to.Streamed, AmongMany: to.AmongMany, Sent: c.Now()}
 	var reply *api.Reply
 	leave, admitted := c.gate.enter(cancel)
-	if admitted && to.Streamed {
+	if admitted && to.AmongMany {
+		reply = n.many.call(ctx, c, n.store, call)
+	} else if admitted && to.Streamed {
 		reply = n.stream.call(ctx, c, n.store, call)
 	} else if admitted {
 		reply = callUnary(ctx, n.store, call)
@@ -149,8 +153,8 @@ func (c *Client) Follow(ctx context.Context, follow *history.Follow, advanced fu
 			break
 		}
 		watchdog.Reset(silence)
-		records := decodeRecords(follow.Log, reply.Records)
-		follow.Replies = append(follow.Replies, history.FollowReply{Received: c.Now(), TrimmedBefore: reply.TrimmedBefore, Records: records})
+		records, timesMs := decodeRecords(follow.Log, reply.Records)
+		follow.Replies = append(follow.Replies, history.FollowReply{Received: c.Now(), TrimmedBefore: reply.TrimmedBefore, Records: records, TimesMs: timesMs})
 		next = max(next, reply.TrimmedBefore)
 		if len(records) > 0 {
 			next = max(next, records[len(records)-1].Version+1)

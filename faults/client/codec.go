@@ -5,6 +5,7 @@ package client
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/google/uuid"
@@ -26,7 +27,22 @@ func encode(r *history.Request) *api.Call {
 		if r.End != "" {
 			scan.End = []byte(r.End)
 		}
+		if r.Reverse {
+			return &api.Call{Request: &api.Call_ReverseScan{ReverseScan: scan}}
+		}
 		return &api.Call{Request: &api.Call_Scan{Scan: scan}}
+	case history.ReadLog:
+		read := &api.ReadLogRequest{Partition: room, Log: name, Limit: limit, Edits: r.Edits}
+		if r.SinceMs != 0 {
+			read.Range = &api.ReadLogRequest_SinceMs{SinceMs: r.SinceMs}
+		} else if r.Forward {
+			read.Range = &api.ReadLogRequest_From{From: r.Position}
+		} else if r.Position != 0 {
+			read.Range = &api.ReadLogRequest_Before{Before: r.Position}
+		}
+		return &api.Call{Request: &api.Call_ReadLog{ReadLog: read}}
+	case history.ListLogs:
+		return &api.Call{Request: &api.Call_ListLogs{ListLogs: &api.ListLogsRequest{Partition: room, Limit: limit}}}
 	case history.Read:
 		read := &api.ReadRequest{Partition: room, Log: name, Limit: limit}
 		if r.Forward {
@@ -49,7 +65,8 @@ func encodeWrite(r *history.Request) *api.Call {
 	}
 	call := &api.Call{}
 	kind := r.Kind
-	if rand.IntN(10) == 0 { // A batch of one is the same write, so a retry may take either form.
+	hasTests := slices.ContainsFunc(r.Guards, func(g history.Guard) bool { return g.Test != "" })
+	if !hasTests && rand.IntN(10) == 0 { // That is the same write, so a retry may take either form.
 		kind = history.Batch
 	}
 	switch kind {
@@ -74,8 +91,28 @@ func encodeWrite(r *history.Request) *api.Call {
 			batch.Mutations = append(batch.Mutations, encodeMutation(m))
 		}
 		call.Request = &api.Call_Batch{Batch: batch}
+	case history.BatchIf:
+		batch := &api.BatchIfRequest{Partition: room, RequestId: id}
+		for _, g := range r.Guards {
+			batch.Conditions = append(batch.Conditions, encodeCondition(g))
+		}
+		for _, m := range r.Mutations {
+			batch.Mutations = append(batch.Mutations, encodeMutation(m))
+		}
+		call.Request = &api.Call_BatchIf{BatchIf: batch}
 	}
 	return call
+}
+
+func encodeCondition(g history.Guard) *api.Condition {
+	encoded := &api.Condition{Name: []byte(g.Key), Kind: &api.Condition_Version{Version: g.Version}}
+	switch g.Test {
+	case history.Exists, history.Absent:
+		encoded.Kind = &api.Condition_Exists{Exists: g.Test == history.Exists}
+	case history.EndsAt:
+		encoded.Kind = &api.Condition_LogEndsAt{LogEndsAt: g.Version}
+	}
+	return encoded
 }
 
 func encodeMutation(m history.Mutation) *api.Mutation {
@@ -83,6 +120,21 @@ func encodeMutation(m history.Mutation) *api.Mutation {
 	switch m.Kind {
 	case history.Put:
 		encoded.Kind = &api.Mutation_Put{Put: inflate(m.Value)}
+		if m.TTL != 0 {
+			encoded.Kind = &api.Mutation_PutWithTtl{PutWithTtl: &api.PutWithTtl{Value: inflate(m.Value), TtlMs: uint64(m.TTL.Milliseconds())}}
+		}
+	case history.AppendAt:
+		encoded.Kind = &api.Mutation_AppendAt{AppendAt: &api.AppendAt{Record: inflate(m.Value), TimeMs: m.TimeMs}}
+	case history.Erase:
+		encoded.Kind = &api.Mutation_Erase{Erase: m.Target}
+	case history.Replace:
+		encoded.Kind = &api.Mutation_Replace{Replace: &api.Replace{Position: m.Target, Record: inflate(m.Value)}}
+	case history.DropLog:
+		encoded.Kind = &api.Mutation_DropLog{DropLog: true}
+	case history.DropKeys:
+		encoded.Kind = &api.Mutation_DropKeys{DropKeys: true}
+	case history.DropPartition:
+		encoded.Kind = &api.Mutation_DropPartition{DropPartition: true}
 	case history.Delete:
 		encoded.Kind = &api.Mutation_Delete{Delete: true}
 	case history.Increment:
@@ -109,8 +161,11 @@ func decode(r *history.Request, reply *api.Reply, a *history.Attempt) {
 		for _, item := range scan.Items {
 			a.Items = append(a.Items, history.Item{Name: string(item.Key), Value: deflate(item.Value), Version: item.Version})
 		}
-	case read != nil && r.Kind == history.Read:
-		a.Items, a.More, a.TrimmedBefore = decodeRecords(r.Name, read.Records), read.More, read.TrimmedBefore
+	case read != nil && r.ReadsLog():
+		a.Items, a.TimesMs = decodeRecords(r.Name, read.Records)
+		a.More, a.TrimmedBefore, a.End = read.More, read.TrimmedBefore, read.End
+	case reply.GetList() != nil && r.Kind == history.ListLogs:
+		a.Names, a.More = decodeNames(reply.GetList()), reply.GetList().Next != nil
 	case write != nil && r.IsWrite():
 		a.Shard, a.Term, a.Leader = write.Shard, write.Term, write.Leader
 		for _, effect := range write.Effects {
@@ -126,22 +181,36 @@ func decode(r *history.Request, reply *api.Reply, a *history.Attempt) {
 	}
 }
 
+var rememberedReasons = []api.Error_Reason{
+	api.Error_GUARD_FAILED, api.Error_NOT_A_COUNTER, api.Error_COUNTER_OVERFLOW, api.Error_NO_SUCH_RECORD, api.Error_TIME_OUT_OF_ORDER,
+}
+
 func decodeError(failure *api.Error, a *history.Attempt) {
 	a.Outcome, a.Reason, a.Leader = history.Unknown, failure.Reason.String(), failure.Leader
 	switch {
 	case failure.Reason == api.Error_UNSPECIFIED:
 		a.Reason = cmp.Or(failure.Message, a.Reason)
-	case failure.Reason == api.Error_GUARD_FAILED, failure.Reason == api.Error_NOT_A_COUNTER, failure.Reason == api.Error_COUNTER_OVERFLOW:
+	case slices.Contains(rememberedReasons, failure.Reason):
 		a.Outcome, a.FailedGuard, a.FoundVersion = history.Rejected, int(failure.Guard), failure.Version
 	case failure.Outcome == api.Error_NOT_APPLIED:
 		a.Outcome = history.NotApplied
 	}
 }
 
-func decodeRecords(log string, records []*api.Record) []history.Item {
-	var items []history.Item
+func decodeRecords(log string, records []*api.Record) (items []history.Item, timesMs []uint64) {
 	for _, record := range records {
-		items = append(items, history.Item{Name: log, Value: deflate(record.Value), Version: record.Position})
+		item := history.Item{Name: log, Value: deflate(record.Value), Version: record.Position, Target: record.Target}
+		if record.Kind != api.Record_DATA {
+			item.Form = history.Form(record.Kind.String())
+		}
+		items, timesMs = append(items, item), append(timesMs, record.TimeMs)
 	}
-	return items
+	return items, timesMs
+}
+
+func decodeNames(page *api.ListReply) (names []string) {
+	for _, name := range page.Names {
+		names = append(names, string(name))
+	}
+	return names
 }

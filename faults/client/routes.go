@@ -108,6 +108,15 @@ func (c *Client) AnyNode() string {
 	return c.preferConnected(func() string { return nodes[rand.IntN(len(nodes))].Addr })
 }
 
+// NodeOfTheMoment is the same for all callers, and changes ten times a second.
+func (c *Client) NodeOfTheMoment() string {
+	nodes := c.routes.Load().Nodes
+	if addr := nodes[int(c.Now()/(100*time.Millisecond))%len(nodes)].Addr; !c.Refusing(addr) {
+		return addr
+	}
+	return c.AnyNode()
+}
+
 func (c *Client) preferConnected(pick func() string) string {
 	addr := pick()
 	for tries := 0; tries < 5 && c.Refusing(addr); tries++ {

@@ -20,6 +20,7 @@ func callUnary(ctx context.Context, store api.StoreClient, call *api.Call) *api.
 		get      api.Reply_Get
 		scan     api.Reply_Scan
 		read     api.Reply_Read
+		list     api.Reply_List
 		write    api.Reply_Write
 		reply    = &api.Reply{Result: &write}
 		err      error
@@ -34,6 +35,17 @@ func callUnary(ctx context.Context, store api.StoreClient, call *api.Call) *api.
 	case *api.Call_Read:
 		reply.Result = &read
 		read.Read, err = store.Read(ctx, request.Read, capture)
+	case *api.Call_ReverseScan:
+		reply.Result = &scan
+		scan.Scan, err = store.ReverseScan(ctx, request.ReverseScan, capture)
+	case *api.Call_ReadLog:
+		reply.Result = &read
+		read.Read, err = store.ReadLog(ctx, request.ReadLog, capture)
+	case *api.Call_ListLogs:
+		reply.Result = &list
+		list.List, err = store.ListLogs(ctx, request.ListLogs, capture)
+	case *api.Call_BatchIf:
+		write.Write, err = store.BatchIf(ctx, request.BatchIf, capture)
 	case *api.Call_Put:
 		write.Write, err = store.Put(ctx, request.Put, capture)
 	case *api.Call_Delete:

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"flotilla/faults/history"
 )
 
 // ClockLibrary returns the path of libfaketime, or "" if it is not installed.
@@ -21,11 +23,24 @@ func ClockLibrary() string {
 
 // StepClock sets the node's wall clock this far from the truth, within a second.
 func (n *Node) StepClock(offset time.Duration) error {
+	n.noteClock(offset != 0)
 	draft := n.clockFile() + ".new"
 	if err := os.WriteFile(draft, fmt.Appendf(nil, "%+d\n", offset/time.Second), 0o644); err != nil {
 		return err
 	}
 	return os.Rename(draft, n.clockFile())
+}
+
+func (n *Node) noteClock(isWrong bool) {
+	now := n.cluster.recorder.Now()
+	n.cluster.recorder.Edit(func(record *history.Record) {
+		if isWrong && n.wrongClock == 0 {
+			record.WrongClocks = append(record.WrongClocks, history.Span{From: now, To: history.Never})
+			n.wrongClock = len(record.WrongClocks)
+		} else if !isWrong && n.wrongClock > 0 {
+			record.WrongClocks[n.wrongClock-1].To, n.wrongClock = now+2*time.Second, 0 // By then it has noticed.
+		}
+	})
 }
 
 func (n *Node) clockFile() string {

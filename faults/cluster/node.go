@@ -27,12 +27,13 @@ type Node struct {
 	Advertise      string       // If set, the address that it claims from the next start.
 	Disk           *disk.Volume // Nil unless the cluster is rigged.
 
-	cluster   *Cluster
-	rack      string
-	stampDisk *disk.Volume
-	process   *process
-	mayExit   atomic.Bool
-	logRead   int // How much of the log NewSuspicion has seen.
+	cluster    *Cluster
+	rack       string
+	stampDisk  *disk.Volume
+	process    *process
+	mayExit    atomic.Bool
+	logRead    int // How much of the log NewSuspicion has seen.
+	wrongClock int // Its span among the record's wrong clocks, counted from 1.
 }
 
 type process struct {

@@ -80,3 +80,9 @@ type Lapse struct {
 	// Some shard was not yet whole. More time, or less load, might have been enough.
 	Unfinished bool `json:",omitempty"`
 }
+
+// A Span is a stretch of the run.
+type Span struct{ From, To Time }
+
+// Overlaps reports whether the two have a moment in common.
+func (s Span) Overlaps(other Span) bool { return s.From <= other.To && other.From <= s.To }

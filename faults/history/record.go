@@ -13,13 +13,15 @@ import (
 // A Record is everything known about a run.
 type Record struct {
 	Header
-	Operations []*Operation
-	Probes     []*Operation // Writes that only ask whether a shard is serving.
-	Follows    []*Follow
-	Conditions []Condition // Empty if the faults came from outside.
-	Placements []Placement
-	Exits      []Exit
-	Lapses     []Lapse
+	Operations  []*Operation
+	Probes      []*Operation // Writes that only ask whether a shard is serving.
+	Follows     []*Follow
+	Listings    []Listing
+	WrongClocks []Span      // When some node's wall clock was not the recorder's.
+	Conditions  []Condition // Empty if the faults came from outside.
+	Placements  []Placement
+	Exits       []Exit
+	Lapses      []Lapse
 }
 
 // A Header describes a run as a whole.

@@ -56,11 +56,18 @@ func Start(c *client.Client, options Options) *Load {
 	for range options.Rooms {
 		l.rooms.Go(func() {
 			for l.roomsRun.Err() == nil {
-				l.runRoom(fmt.Sprintf("%s-room-%d", l.prefix, l.opened.Add(1)))
+				name := fmt.Sprintf("%s-room-%d", l.prefix, l.opened.Add(1))
+				if !options.Basic && rand.IntN(2) == 0 {
+					name += editedSuffix
+				}
+				l.runRoom(name)
 			}
 		})
 	}
 	l.rooms.Go(l.auditAtRandom)
+	if !options.Basic {
+		l.rooms.Go(l.listAtRandom)
+	}
 	return l
 }
 
@@ -83,6 +90,21 @@ func (l *Load) anyTarget(shard uint32) client.Target {
 		return client.Target{Node: l.AnyNode()}
 	}
 	return client.Target{Node: l.Leader(shard), Streamed: true}
+}
+
+// anyWay also sends some reads together with other rooms'. They go to one node at a time, so that they meet.
+func (l *Load) anyWay(op *history.Operation) client.Target {
+	if !op.IsWrite() && !l.options.Basic && rand.IntN(4) == 0 {
+		return client.Target{Node: l.NodeOfTheMoment(), AmongMany: true}
+	}
+	return l.anyTarget(op.Shard)
+}
+
+// listAtRandom walks through all the rooms, or through those whose numbers begin with one digit.
+func (l *Load) listAtRandom() {
+	for sleep(l.roomsRun, time.Second) {
+		l.List(l.roomsRun, l.prefix+"-room-"+pick("", fmt.Sprint(1+rand.IntN(9))), pick[uint32](0, 0, 5))
+	}
 }
 
 func (l *Load) auditAtRandom() {
@@ -121,11 +143,17 @@ func (l *Load) audit(room string, patience time.Duration) bool {
 	for _, log := range logs {
 		requests = append(requests, history.Request{Room: room, Kind: history.Read, Name: log, Forward: true})
 	}
+	if isEdited(room) {
+		for _, log := range editedLogs {
+			requests = append(requests, history.Request{Room: room, Kind: history.ReadLog, Name: log, Forward: true, Edits: true})
+		}
+		requests = append(requests, history.Request{Room: room, Kind: history.ListLogs})
+	}
 	for _, request := range requests {
 		deadline := time.Now().Add(patience)
 		for {
 			op := l.Begin(clientsPerRoom, request)
-			if l.Attempt(op, l.anyTarget(op.Shard), time.Second).Outcome == history.Done {
+			if l.Attempt(op, l.anyWay(op), time.Second).Outcome == history.Done {
 				break
 			}
 			if time.Now().After(deadline) {

@@ -30,6 +30,9 @@ func (r *room) nextRequest() history.Request {
 }
 
 func (r *room) nextWrite(id string) history.Request {
+	if isEdited(r.name) && rand.IntN(3) == 0 {
+		return r.nextEditingWrite(id)
+	}
 	request := history.Request{Room: r.name, ID: id}
 	switch dice := rand.IntN(70); {
 	case dice < 15:
@@ -46,6 +49,9 @@ func (r *room) nextWrite(id string) history.Request {
 }
 
 func (r *room) nextRead() history.Request {
+	if isEdited(r.name) && rand.IntN(2) == 0 {
+		return r.nextEditingRead()
+	}
 	request := history.Request{Room: r.name, Kind: pick(history.Get, history.Get, history.Scan, history.Read)}
 	switch request.Kind {
 	case history.Get:

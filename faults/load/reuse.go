@@ -4,7 +4,6 @@ package load
 
 import (
 	"math/rand/v2"
-	"reflect"
 	"slices"
 
 	"flotilla/faults/history"
@@ -21,6 +20,10 @@ func (l *Load) reuseID(r *room, op *history.Operation) {
 
 // differentWrite often differs in a single detail, which a fingerprint could overlook.
 func (r *room) differentWrite(first history.Request) history.Request {
+	inBatch := history.Batch
+	if first.Kind == history.BatchIf {
+		inBatch = history.BatchIf
+	}
 	for {
 		second := first
 		second.Guards, second.Mutations = slices.Clone(first.Guards), slices.Clone(first.Mutations)
@@ -33,16 +36,21 @@ func (r *room) differentWrite(first history.Request) history.Request {
 		case 0:
 			second = r.nextWrite(first.ID)
 		case 1:
-			second.Kind, second.Guards = history.Batch, append(second.Guards, r.nextGuard(pick(keys...)))
+			second.Kind, second.Guards = inBatch, append(second.Guards, r.nextGuard(pick(keys...)))
 		case 2:
 			if m.Kind == history.Increment {
 				m.Delta++
 			} else if m.Kind == history.Delete {
-				second.Kind, m.Name = history.Batch, pick(keys[1:]...)
+				second.Kind, m.Name = inBatch, pick(keys[1:]...)
 			}
 		}
-		if !reflect.DeepEqual(first.Mutations, second.Mutations) || !slices.Equal(first.Guards, second.Guards) {
+		if !slices.Equal(first.Mutations, second.Mutations) || !slices.EqualFunc(first.Guards, second.Guards, meanTheSame) {
 			return second
 		}
 	}
+}
+
+func meanTheSame(a, b history.Guard) bool {
+	wantsNoKey := func(g history.Guard) bool { return g.Test == history.Absent || g.Test == "" && g.Version == 0 }
+	return a == b || a.Key == b.Key && wantsNoKey(a) && wantsNoKey(b)
 }

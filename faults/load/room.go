@@ -32,10 +32,14 @@ type room struct {
 	mu       sync.Mutex
 	versions map[string][]uint64 // By key, ascending.
 	records  map[string][]uint64 // Positions by log, ascending.
+	ends     map[string][]uint64 // The same with markers.
+	timesMs  map[string][]uint64
+	editing  map[history.Item]bool // The markers, less their positions, of edits that have no answer yet.
 }
 
 func (l *Load) runRoom(name string) {
 	r := &room{name: name, ids: &l.ids, versions: map[string][]uint64{}, records: map[string][]uint64{}}
+	r.ends, r.timesMs, r.editing = map[string][]uint64{}, map[string][]uint64{}, map[history.Item]bool{}
 	if l.options.Bulky {
 		r.labelEnd = client.Bulky
 	}
@@ -61,6 +65,9 @@ func (l *Load) runRoom(name string) {
 		})
 	}
 	clients.Wait()
+	if isEdited(name) && rand.IntN(6) == 0 {
+		l.perform(r, l.Begin(1, r.batchOf(newID(), history.Mutation{Kind: history.DropPartition})))
+	}
 	l.mu.Lock()
 	l.retired = append(l.retired, name)
 	l.mu.Unlock()
@@ -83,12 +90,12 @@ func (l *Load) perform(r *room, op *history.Operation) {
 	if op.IsWrite() && rand.IntN(50) == 0 {
 		l.retries.Go(func() { l.retry(op) })
 	}
-	if op.IsWrite() && !l.options.Basic && rand.IntN(40) == 0 {
+	if op.IsWrite() && !l.options.Basic && !slices.ContainsFunc(op.Mutations, history.Mutation.Edits) && rand.IntN(40) == 0 {
 		l.reuseID(r, op)
 	}
 	unknown := false
 	for range 1 + rand.IntN(3) {
-		attempt := l.Attempt(op, l.anyTarget(op.Shard), anyTimeout())
+		attempt := l.Attempt(op, l.anyWay(op), anyTimeout())
 		if attempt.IsAnswer() {
 			r.learn(op, &attempt)
 			if op.IsWrite() && rand.IntN(30) == 0 {
@@ -153,21 +160,35 @@ func (l *Load) follow(busy context.Context, r *room) {
 func (r *room) learn(op *history.Operation, answer *history.Attempt) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	note := func(inLog bool, name string, version uint64) {
-		seen := r.versions
-		if inLog {
-			seen = r.records
-		}
-		if place, known := slices.BinarySearch(seen[name], version); !known {
-			seen[name] = slices.Insert(seen[name], place, version)
+	note := func(seen map[string][]uint64, name string, number uint64) {
+		if place, known := slices.BinarySearch(seen[name], number); !known {
+			seen[name] = slices.Insert(seen[name], place, number)
 		}
 	}
-	for _, item := range answer.Items {
-		note(op.Kind == history.Read, item.Name, item.Version)
+	for i, item := range answer.Items {
+		if !op.ReadsLog() {
+			note(r.versions, item.Name, item.Version)
+			continue
+		}
+		if item.Form == history.Data {
+			note(r.records, item.Name, item.Version)
+		}
+		note(r.ends, item.Name, item.Version)
+		note(r.timesMs, item.Name, answer.TimesMs[i])
 	}
 	for i, m := range op.Mutations {
-		if i < len(answer.Effects) && m.TakesVersion() {
-			note(m.Kind == history.Append, m.Name, answer.Effects[i].Version)
+		if m.Edits() {
+			delete(r.editing, m.Marker(0))
+		}
+		switch {
+		case i >= len(answer.Effects):
+		case m.Kind == history.Put || m.Kind == history.Increment:
+			note(r.versions, m.Name, answer.Effects[i].Version)
+		case m.Appends():
+			note(r.records, m.Name, answer.Effects[i].Version)
+			fallthrough
+		case m.Edits():
+			note(r.ends, m.Name, answer.Effects[i].Version)
 		}
 	}
 }
