@@ -197,3 +197,14 @@ fn a_date_that_is_used_for_many_checkpoints_makes_no_search_long() {
         }
     }
 }
+
+#[test]
+fn one_fetch_serves_many_commands_that_need_both_an_id_and_a_key() {
+    let mut replica = Replica::in_memory();
+    replica.write(put("key", 1));
+    replica.reload();
+    let writes = Vec::from_iter((0..100).map(|key| increments(&mut replica, [key])));
+    assert!(send_metered(&mut replica, &writes[0], &writes[1..]).0.is_ok());
+    writes[1..40].iter().for_each(|write| _ = replica.send(write).unwrap());
+    assert_eq!(replica.fetches, 0);
+}
