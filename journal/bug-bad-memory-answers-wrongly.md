@@ -1,4 +1,6 @@
-# A replica with bad memory answers wrongly until the scrub (open)
+# A replica with bad memory answers wrongly until the scrub
+
+Superseded by [a checksum from the first node to the reply](decisions/checksums.md).
 
 **How it shows.** A node's memory alters a record after the link's checksum was checked and before the log's was made. The replica stores
 it, later leads, and serves it. The scrub finds that within a day.

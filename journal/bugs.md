@@ -89,7 +89,7 @@
 - [`recover` could not use a diverged copy, nor do without one](bug-recover-could-not-use-a-diverged-copy.md)
 - [A last copy that held its own removal deleted itself](bug-last-copy-removed-itself.md)
 - [One bad batch or block in a last copy cost every shard on the node](bug-one-bad-batch-cost-every-shard.md)
-- [A replica with bad memory answers wrongly until the scrub (open)](bug-bad-memory-answers-wrongly.md)
+- [A replica with bad memory answers wrongly until the scrub](bug-bad-memory-answers-wrongly.md)
 - [A Rust client's followers waited for over 5 s on a lossy link](bug-rust-followers-waited-on-a-lossy-link.md)
 - [A stranger's handshakes took a whole thread](bug-handshakes-took-a-whole-core.md)
 - [A stranger's maze of certificates held a thread for seconds](bug-a-maze-of-certificates-held-a-thread.md)

@@ -41,6 +41,7 @@ pub use flotilla_witness::{Conviction, Duplicate, Suspicion};
 pub use format::describe::describe_frame;
 pub use format::record::describe_batch;
 pub use host::Host;
+pub use host::bad_memory::Memory;
 pub use replica::raft::membership::Membership;
 pub use storage::job::{Done, FetchFor, Job, JobError, JobKind, ReadFailure};
 pub use storage::recovery::{Recovery, RecoveryError};

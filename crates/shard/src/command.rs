@@ -29,6 +29,7 @@ use flotilla_types::{
 use smallvec::SmallVec;
 
 use crate::RestoreStep;
+use crate::checksum::Value;
 use crate::fetch::READ_BYTES;
 use crate::header::LEAP;
 use crate::keys::decode_name;
@@ -389,15 +390,15 @@ pub(crate) struct Batch<'a> {
 #[derive(Clone, Copy)]
 pub(crate) enum Change<'a> {
     /// With its TTL.
-    Put(&'a [u8], Option<Duration>),
+    Put(Value<'a>, Option<Duration>),
     Delete,
     Increment(i64),
-    Append(&'a [u8]),
+    Append(Value<'a>),
     Trim(u64),
     SetMaxAge(Option<Duration>),
     /// Replaces the record at this position, or with no bytes erases it.
-    Edit(Option<&'a [u8]>, u64),
-    AppendAt(&'a [u8], WallTime),
+    Edit(Option<Value<'a>>, u64),
+    AppendAt(Value<'a>, WallTime),
     DropLog,
     DropKeys,
     DropPartition,
@@ -459,8 +460,8 @@ pub(crate) fn decode<'a>(
         (WRITE, _) | (WRITE_OF_FORMAT_3, false) => {
             let fingerprint = sealed.as_ref().map(|it| it.fingerprint);
             let value = |decoder: &mut Decoder<'a>| match &mut values {
-                Some(values) => values.next().map(|it| it.0).ok_or(Malformed("a value is missing")),
-                None => decoder.blob(),
+                Some(values) => values.next().copied().ok_or(Malformed("a value is missing")),
+                None => decoder.blob().map(|bytes| Value { bytes, hash: None }),
             };
             Body::Write(decode_batch(decoder, value, fingerprint, kind != WRITE, ids)?)
         }
@@ -482,7 +483,7 @@ pub(crate) fn decode<'a>(
 #[inline]
 fn decode_batch<'a>(
     decoder: &mut Decoder<'a>,
-    mut value: impl FnMut(&mut Decoder<'a>) -> Result<&'a [u8], Malformed>,
+    mut value: impl FnMut(&mut Decoder<'a>) -> Result<Value<'a>, Malformed>,
     fingerprint: Option<Fingerprint>,
     is_of_format_3: bool,
     ids: &IdExpiry,
@@ -523,8 +524,12 @@ fn decode_batch<'a>(
             TRIM => Change::Trim(decoder.varint()?),
             SET_MAX_AGE => Change::SetMaxAge(decode_age(decoder)?),
             ERASE => Change::Edit(None, decoder.varint()?),
-            REPLACE => Change::Edit(Some(value(decoder)?), decoder.varint()?),
-            APPEND_AT => Change::AppendAt(value(decoder)?, WallTime(decoder.varint()?)),
+            REPLACE if fingerprint.is_some() => {
+                Change::Edit(Some(value(decoder)?), decoder.varint()?)
+            }
+            APPEND_AT if fingerprint.is_some() => {
+                Change::AppendAt(value(decoder)?, WallTime(decoder.varint()?))
+            }
             DROP_LOG => Change::DropLog,
             DROP_KEYS => Change::DropKeys,
             DROP_PARTITION => Change::DropPartition,

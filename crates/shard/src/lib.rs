@@ -13,11 +13,13 @@
 //! checkpointed, compacted, restarted or took a snapshot.
 
 mod apply;
+mod bad_memory;
 mod batch;
 mod buffer;
 mod cache;
 mod change;
 mod checkpoint;
+mod checksum;
 mod chores;
 mod command;
 mod drops;
@@ -48,6 +50,7 @@ mod values;
 pub use flotilla_engine::Access;
 
 pub use apply::Applied;
+pub use bad_memory::flip;
 pub use batch::{Batcher, DiskReads, Finished, Task};
 pub use cache::{Blocks, CacheStats, RowCache, Rows};
 pub use change::{Change, ChangeKind, NewRecord};

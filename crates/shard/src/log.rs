@@ -119,7 +119,7 @@ impl Log<'_> {
                 direction,
                 &mut |key, value| {
                     let position = keys::position_of(key)?;
-                    bytes += Erasure::decode(value)?.replacement.map_or(0, <[u8]>::len);
+                    bytes += Erasure::decode(value)?.replacement.map_or(0, |it| it.0.len());
                     stored.push((position, Key::from_slice(value)));
                     let has_room = stored.len() < limit && bytes <= PAGE_BYTES;
                     match direction {

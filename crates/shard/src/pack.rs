@@ -1,11 +1,14 @@
-//! Records as the engine stores them: those of one log, many to a key (format 3).
+//! Records as the engine stores them: those of one log, many to a key (format 5).
 //!
 //! ```text
-//! pack     origin u8 │ record │ (gap in positions │ record)*       newest first; varints
+//! pack     origin + 2 if checked, u8 │ record │ (gap in positions │ record)*     newest first; varints
 //! record   length × 8 + 4 if an era follows + kind │ shard time │ wall time │ [era] │ content
-//! content  the value (kind 0), nothing if erased (1), or the position that a marker names: that of
-//!          an erasure (2), or since format 5 of a replacement (2, with 1 for its length)
+//! content  checksum u32 │ value (kind 3), nothing if erased (1), or the position that a marker names:
+//!          that of an erasure (2), or of a replacement (2, with 1 for its length)
 //! ```
+//!
+//! A record of format 3 or 4 is of kind 0, and has only its value. A pack is *checked* if it has
+//! kind 3 and no kind 0, so that no flipped bit can make what follows it pass for an old record.
 //!
 //! The key has the first position. The shard time, and the wall time's lead over it, are zigzag
 //! differences from those of the record before, or from 0.
@@ -17,14 +20,16 @@
 use flotilla_types::codec::{Decoder, Encode, Malformed};
 use flotilla_types::{Record, RecordKind, ShardTime, WallTime};
 
-use crate::EngineError;
 use crate::checkpoint::Store;
+use crate::checksum::Checksum;
 use crate::keys::{self, Key};
 use crate::values::Erasure;
+use crate::{Damage, EngineError};
 
 /// Packs are joined up to this size. It holds a chat room's latest ten, and fits in a block.
 const PACK_BYTES: usize = 4000;
 const NEW_ERA: u64 = 4;
+const CHECKED: u8 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -49,11 +54,21 @@ pub(crate) struct Packed<'a> {
     pub times: Times,
     pub kind: RecordKind,
     pub value: &'a [u8],
+    /// Only data has one.
+    pub checksum: Option<Checksum>,
 }
 
 impl<'a> Packed<'a> {
     pub fn erased(self) -> Packed<'static> {
-        Packed { position: self.position, times: self.times, kind: RecordKind::Erased, value: &[] }
+        let Packed { position, times, .. } = self;
+        Packed { position, times, kind: RecordKind::Erased, value: &[], checksum: None }
+    }
+
+    /// For whoever hands on its value. `log` is the key of the log, in any space.
+    #[inline]
+    pub fn check(self, log: &[u8]) -> Result<(), Box<Damage>> {
+        let fits = self.checksum.is_none_or(|it| it.fits(self.value, log, self.position));
+        if fits { Ok(()) } else { Err(Damage::altered(log, "a record")) }
     }
 
     /// As readers see it, given its erasure, if it has one.
@@ -62,19 +77,27 @@ impl<'a> Packed<'a> {
         match erasure.map(|it| it.replacement) {
             None => self,
             Some(None) => self.erased(),
-            Some(Some(value)) => Packed { kind: RecordKind::Data, value, ..self },
+            Some(Some((value, checksum))) => {
+                Packed { kind: RecordKind::Data, value, checksum: Some(checksum), ..self }
+            }
         }
     }
 
     pub fn to_record(self) -> Record {
-        let Packed { position, times, kind, value } = self;
+        let Packed { position, times, kind, value, .. } = self;
         Record { position, time: times.wall, kind, value: bytes::Bytes::copy_from_slice(value) }
+    }
+
+    /// Whether it is data of format 3 or 4.
+    #[inline]
+    fn is_unchecked(self) -> bool {
+        self.kind == RecordKind::Data && self.checksum.is_none()
     }
 
     /// As a pack by itself.
     #[inline]
     pub fn encode_alone(self, origin: Origin, out: &mut Vec<u8>) {
-        out.push(origin as u8);
+        out.push(origin as u8 | if self.checksum.is_some() { CHECKED } else { 0 });
         self.encode(Times::default(), out);
     }
 
@@ -82,6 +105,7 @@ impl<'a> Packed<'a> {
     fn encode(self, before: Times, out: &mut Vec<u8>) {
         let Times { shard, wall, era } = self.times;
         let (kind, length) = match self.kind {
+            RecordKind::Data if self.checksum.is_some() => (3, self.value.len() as u64),
             RecordKind::Data => (0, self.value.len() as u64),
             RecordKind::Erased => (1, 0),
             RecordKind::Erasure(_) => (2, 0),
@@ -98,6 +122,9 @@ impl<'a> Packed<'a> {
         if let Some(position) = self.kind.target() {
             out.varint(position);
         }
+        if let Some(checksum) = self.checksum {
+            out.extend_from_slice(&checksum.0);
+        }
         out.extend_from_slice(self.value);
     }
 
@@ -111,14 +138,15 @@ impl<'a> Packed<'a> {
             era: if code & NEW_ERA == 0 { before.era } else { input.varint32()? },
         };
         let kind = match (code & 3, code >> 3) {
-            (0, _) => RecordKind::Data,
+            (0 | 3, _) => RecordKind::Data,
             (1, 0) => RecordKind::Erased,
             (2, 0) => RecordKind::Erasure(input.varint()?),
             (2, 1) => RecordKind::Replacement(input.varint()?),
             _ => return Err(Malformed("unknown kind of record")),
         };
         let length = if kind == RecordKind::Data { code >> 3 } else { 0 };
-        Ok(Packed { position, times, kind, value: input.take(length as usize)? })
+        let checksum = (code & 3 == 3).then(|| Checksum::decode(input)).transpose()?;
+        Ok(Packed { position, times, kind, value: input.take(length as usize)?, checksum })
     }
 }
 
@@ -129,11 +157,12 @@ pub(crate) struct Records<'a> {
     position: u64,
     /// `None` before the first.
     times: Option<Times>,
+    is_checked: bool,
 }
 
 #[inline]
 pub(crate) fn records(newest: u64, pack: &[u8]) -> Records<'_> {
-    Records { rest: Decoder(pack), position: newest, times: None }
+    Records { rest: Decoder(pack), position: newest, times: None, is_checked: false }
 }
 
 /// The record that a pack's key names.
@@ -145,13 +174,21 @@ pub(crate) fn newest<'a>(key: &[u8], pack: &'a [u8]) -> Result<Packed<'a>, Malfo
 impl<'a> Records<'a> {
     #[inline]
     fn decode_next(&mut self) -> Result<Packed<'a>, Malformed> {
-        // The origin stands where the first gap would.
-        let gap = self.rest.varint()?;
-        if self.times.is_some() {
+        if self.times.is_none() {
+            let head = self.rest.byte()?;
+            if head > Origin::Installed as u8 | CHECKED {
+                return Err(Malformed("a pack is of an unknown kind"));
+            }
+            self.is_checked = head & CHECKED != 0;
+        } else {
+            let gap = self.rest.varint()?;
             let next = self.position.checked_sub(gap).filter(|_| gap > 0);
             self.position = next.ok_or(Malformed("a pack's positions do not fall"))?;
         }
         let record = Packed::decode(self.position, self.times.unwrap_or_default(), &mut self.rest)?;
+        if self.is_checked && record.is_unchecked() {
+            return Err(Malformed("a record lacks its checksum"));
+        }
         self.times = Some(record.times);
         Ok(record)
     }
@@ -167,7 +204,7 @@ impl<'a> Iterator for Records<'a> {
 }
 
 pub(crate) fn origin(pack: &[u8]) -> Origin {
-    if pack.first() == Some(&(Origin::Installed as u8)) {
+    if pack.first().is_some_and(|head| head & Origin::Installed as u8 != 0) {
         Origin::Installed
     } else {
         Origin::Appended
@@ -179,6 +216,7 @@ pub(crate) fn origin(pack: &[u8]) -> Origin {
 pub(crate) struct Builder {
     bytes: Vec<u8>,
     last: (u64, Times),
+    has_unchecked: bool,
 }
 
 impl Builder {
@@ -188,6 +226,7 @@ impl Builder {
 
     pub fn clear(&mut self) {
         self.bytes.clear();
+        self.has_unchecked = false;
     }
 
     /// Only the first record's `origin` counts.
@@ -202,6 +241,12 @@ impl Builder {
             record.encode(times, &mut self.bytes);
         }
         self.last = (record.position, record.times);
+        self.has_unchecked |= record.is_unchecked();
+        if self.has_unchecked {
+            self.bytes[0] &= !CHECKED;
+        } else if record.checksum.is_some() {
+            self.bytes[0] |= CHECKED;
+        }
     }
 }
 
@@ -250,7 +295,9 @@ impl Joiner {
     fn join(&mut self, key: &[u8], pack: &[u8]) -> Result<bool, Malformed> {
         if !std::mem::replace(&mut self.is_decoded, true) {
             for record in records(keys::position_of(&self.key)?, &self.pack.bytes) {
-                self.pack.last = record.map(|record| (record.position, record.times))?;
+                let record = record?;
+                self.pack.last = (record.position, record.times);
+                self.pack.has_unchecked |= record.is_unchecked();
             }
         }
         let newest = keys::position_of(key)?;

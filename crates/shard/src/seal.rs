@@ -9,7 +9,7 @@
 //! ```
 //!
 //! The values lie apart, so that a command can be checked without being understood, and so that one
-//! pass over each value both checks it and gives its own hash.
+//! pass over each value both checks it and gives the hash from which its [checksum](crate::checksum) is made.
 //!
 //! Commands of formats 3 and 4 have no seal, and their kinds are 1 to 5. Any other first byte must
 //! pass its seal. Three bits of a sealed kind would have to flip for it to go unchecked.
@@ -20,6 +20,8 @@ use std::ops::Range;
 use flotilla_types::codec::{Decoder, Malformed};
 use smallvec::SmallVec;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::checksum::Value;
 
 /// Added to the number of a command's kind.
 pub(crate) const SEALED: u8 = 0xe0;
@@ -52,8 +54,7 @@ impl Fingerprint {
 /// What follows a seal.
 pub(crate) struct Contents<'a> {
     pub body: &'a [u8],
-    /// Each with its hash.
-    pub values: SmallVec<[(&'a [u8], u64); 1]>,
+    pub values: SmallVec<[Value<'a>; 1]>,
     pub fingerprint: Fingerprint,
 }
 
@@ -92,7 +93,8 @@ pub(crate) fn set(command: &mut [u8], fingerprint: Fingerprint) {
 #[inline]
 pub(crate) fn open(command: &[u8]) -> Option<Contents<'_>> {
     let mut values = SmallVec::new();
-    let (body, fingerprint) = walk(command, |value, hash| values.push((value, hash)))?;
+    let (body, fingerprint) =
+        walk(command, |bytes, hash| values.push(Value { bytes, hash: Some(hash) }))?;
     matches(command, fingerprint).then_some(Contents { body, values, fingerprint })
 }
 

@@ -12,7 +12,7 @@ use crate::keys::{self, Key, Partition, Parts, Space};
 use crate::values::{self, LogState, StoredItem};
 use crate::{Direction, EngineError, View};
 
-/// As it is stored. It may have expired.
+/// As it is stored. It may have expired, and the caller must check it.
 pub(crate) fn item(
     view: &dyn View,
     key: &[u8],
@@ -20,7 +20,8 @@ pub(crate) fn item(
 ) -> Result<Option<Bytes>, EngineError> {
     let dropped_at = if last_drop == 0 { 0 } else { dropped_at(view, Parts::of(key)?)? };
     let Some(stored) = view.get(key)? else { return Ok(None) };
-    Ok((StoredItem::decode(&stored)?.version >= dropped_at).then_some(stored))
+    let is_hidden = dropped_at > 0 && StoredItem::checked(key, &stored)?.version < dropped_at;
+    Ok((!is_hidden).then_some(stored))
 }
 
 /// Visits the items of one partition within `range`, in `direction`, until `visit` returns false. They may
@@ -34,7 +35,7 @@ pub(crate) fn items(
 ) -> Result<(), EngineError> {
     let drops = drops(view, range, last_drop)?;
     view.scan(range, direction, &mut |key, stored| {
-        let item = StoredItem::decode(stored)?;
+        let item = StoredItem::checked(key, stored)?;
         Ok(drops.hide(key, item.version) || visit(key, item))
     })
 }

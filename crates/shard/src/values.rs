@@ -1,16 +1,25 @@
-//! What the engine holds under the keys of items and marks (format 3). Numbers are varints.
+//! What the engine holds under the keys of items and marks (format 5). Numbers are varints.
 //!
 //! ```text
-//! item      version × 2, + 1 with a TTL │ [shard time of its expiry] │ value
+//! item      1 │ checksum u32 │ version × 2, + 1 with a TTL │ [shard time of its expiry] │ value
 //! log       version │ trim mark │ maximum age │ expired before │ first generation │ last erased
 //! drop      version
-//! erasure   shard time of the record │ [1 │ the bytes that replace it]      those since format 5
+//! erasure   shard time of the record │ [1 │ checksum u32 │ the bytes that replace it]
 //! ```
+//!
+//! An item of format 3 or 4 begins with its version, and an erasure has only the time.
 
 use std::time::Duration;
 
 use flotilla_types::ShardTime;
 use flotilla_types::codec::{Decoder, Encode, Malformed};
+
+use crate::checksum::{Checksum, Value};
+use crate::{Damage, keys};
+
+/// No version is 0. With a bit flipped it is still odd, or 0, so it cannot pass for an old item unless
+/// that has a TTL, which no release of format 3 or 4 offered.
+const CHECKED: u8 = 1;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct StoredItem<'a> {
@@ -18,19 +27,61 @@ pub(crate) struct StoredItem<'a> {
     /// The first time at which it is absent.
     pub expiry: ShardTime,
     pub value: &'a [u8],
+    pub checksum: Option<Checksum>,
 }
 
 impl<'a> StoredItem<'a> {
     #[inline]
+    pub fn new(key: &[u8], version: u64, expiry: ShardTime, value: Value<'a>) -> StoredItem<'a> {
+        let item = StoredItem { version, expiry, value: value.bytes, checksum: None };
+        StoredItem { checksum: value.checksum(key, item.number()), ..item }
+    }
+
+    /// For whoever only moves it, or judges whether it is garbage.
+    #[inline]
     pub fn decode(stored: &'a [u8]) -> Result<StoredItem<'a>, Malformed> {
-        let mut decoder = Decoder(stored);
+        match stored {
+            [CHECKED, rest @ ..] => StoredItem::decode_rest(rest, true),
+            _ => StoredItem::decode_rest(stored, false),
+        }
+    }
+
+    /// For whoever hands on its value or acts on it.
+    #[inline]
+    pub fn checked(key: &[u8], stored: &'a [u8]) -> Result<StoredItem<'a>, Box<Damage>> {
+        let fitting = |rest| {
+            let item = StoredItem::decode_rest(rest, true).ok()?;
+            item.checksum?.fits(item.value, key, item.number()).then_some(item)
+        };
+        let item = match *stored {
+            [CHECKED, ref rest @ ..] => fitting(rest),
+            [0, ..] => None,
+            [first, ref rest @ ..] if first & 1 == 1 && fitting(rest).is_some() => None,
+            _ => StoredItem::decode_rest(stored, false).ok(),
+        };
+        item.ok_or_else(|| Damage::altered(key, "a key's value"))
+    }
+
+    #[inline]
+    fn decode_rest(rest: &'a [u8], has_checksum: bool) -> Result<StoredItem<'a>, Malformed> {
+        let mut decoder = Decoder(rest);
+        let checksum = has_checksum.then(|| Checksum::decode(&mut decoder)).transpose()?;
         let code = decoder.varint()?;
         let expiry = if code & 1 == 1 { ShardTime(decoder.varint()?) } else { ShardTime::NEVER };
-        Ok(StoredItem { version: code >> 1, expiry, value: decoder.0 })
+        Ok(StoredItem { version: code >> 1, expiry, value: decoder.0, checksum })
+    }
+
+    /// What its checksum is bound to, besides its key.
+    #[inline]
+    fn number(self) -> u64 {
+        self.version ^ self.expiry.0.rotate_left(32)
     }
 
     #[inline]
     pub fn encode(self, out: &mut Vec<u8>) {
+        if let Some(Checksum([a, b, c, d])) = self.checksum {
+            out.extend_from_slice(&[CHECKED, a, b, c, d]);
+        }
         let expires = self.expiry != ShardTime::NEVER;
         out.varint(self.version << 1 | u64::from(expires));
         if expires {
@@ -54,7 +105,8 @@ pub(crate) fn parse_counter(value: &[u8]) -> Option<i64> {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Erasure<'a> {
     pub appended_at: ShardTime,
-    pub replacement: Option<&'a [u8]>,
+    /// Its checksum is bound to the record's log and position.
+    pub replacement: Option<(&'a [u8], Checksum)>,
 }
 
 impl<'a> Erasure<'a> {
@@ -63,15 +115,24 @@ impl<'a> Erasure<'a> {
         let appended_at = ShardTime(decoder.varint()?);
         match decoder.0 {
             [] => Ok(Erasure { appended_at, replacement: None }),
-            [1, bytes @ ..] => Ok(Erasure { appended_at, replacement: Some(bytes) }),
+            &[1, a, b, c, d, ref bytes @ ..] => {
+                Ok(Erasure { appended_at, replacement: Some((bytes, Checksum([a, b, c, d]))) })
+            }
             _ => Err(Malformed("unknown kind of erasure")),
         }
     }
 
+    /// Of the one that is stored under `key`.
+    pub fn check(self, key: &[u8]) -> Result<(), Box<Damage>> {
+        let (log, position) = (keys::without_position(key), keys::position_of(key).unwrap_or(0));
+        let fits = self.replacement.is_none_or(|(bytes, sum)| sum.fits(bytes, log, position));
+        if fits { Ok(()) } else { Err(Damage::altered(key, "a record")) }
+    }
+
     pub fn encode(self, out: &mut Vec<u8>) {
         out.varint(self.appended_at.0);
-        if let Some(bytes) = self.replacement {
-            out.push(1);
+        if let Some((bytes, Checksum([a, b, c, d]))) = self.replacement {
+            out.extend_from_slice(&[1, a, b, c, d]);
             out.extend_from_slice(bytes);
         }
     }

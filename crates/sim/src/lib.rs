@@ -7,6 +7,7 @@
 
 mod admission;
 mod agenda;
+mod bad_memory;
 mod check;
 mod clients;
 mod clocks;

@@ -53,6 +53,8 @@ counters! {
     frames_sent,
     frames_received,
     bad_frames,
+    /// Appends that were refused because an entry failed its seal.
+    altered_appends,
     checkpoints,
     snapshots_sent,
     snapshots_installed,

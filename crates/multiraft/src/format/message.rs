@@ -122,6 +122,8 @@ pub enum Body {
     /// The sender has a state for the receiver, and will send it.
     Refill,
     AskIfComplete,
+    /// A follower has dropped an append, since an entry in it fails its seal.
+    Altered,
     /// The sender is not log-only, and has synced the committed log up to here.
     Complete {
         through: LogIndex,
@@ -263,6 +265,7 @@ impl Message {
             }
             Body::Refill => put(31, &[]),
             Body::AskIfComplete => put(32, &[]),
+            Body::Altered => put(50, &[]),
             Body::Complete { through } => put(33, &[through.0]),
             Body::AskIfReadable => put(40, &[]),
             Body::Readable => put(41, &[]),
@@ -355,6 +358,7 @@ impl Message {
             30 => decode_rebase(input, term)?,
             31 => Body::Refill,
             32 => Body::AskIfComplete,
+            50 => Body::Altered,
             33 => Body::Complete { through: LogIndex::decode(input)? },
             40 => Body::AskIfReadable,
             41 => Body::Readable,
@@ -482,6 +486,7 @@ mod tests {
             Body::Borrow { after: LogIndex(9) },
             Body::Lent { previous: id, commit: LogIndex(9), entries: Run::from_iter([entry]) },
             Body::AskIfComplete,
+            Body::Altered,
             Body::Complete { through: LogIndex(9) },
             Body::AskStatus { round: 10, membership: Box::new(membership) },
             Body::Status(Box::new(ReplicaStatus {

@@ -83,6 +83,12 @@ impl<'a> Run<&'a [u8]> {
         (0..self.count).map(move |_| Entry::decode(&mut input).expect("a run is well formed"))
     }
 
+    /// Whether each command passes its seal.
+    #[inline]
+    pub fn is_intact(self) -> bool {
+        self.iter().all(|it| it.kind != EntryKind::Command || flotilla_shard::is_intact(it.data))
+    }
+
     pub fn len(self) -> usize {
         self.count
     }

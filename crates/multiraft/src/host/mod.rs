@@ -4,6 +4,7 @@
 //! multi-appends are checked and made, the lanes run, and `outputs` merges what they made. `beat` is
 //! the slow housekeeping, and `status` answers questions between turns.
 
+pub mod bad_memory;
 mod beat;
 mod capacity;
 mod damage;

@@ -153,6 +153,7 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.counter("flotilla_frames_sent", "Frames sent to other nodes", host.frames_sent)?;
     out.counter("flotilla_frames_received", "Frames received from other nodes", host.frames_received)?;
     out.counter("flotilla_bad_frames", "Frames dropped as malformed", host.bad_frames)?;
+    out.counter("flotilla_altered_appends", "Appends refused because memory, here or at their leader, had altered an entry", host.altered_appends)?;
     out.counter("flotilla_checkpoints", "Checkpoints written", host.checkpoints)?;
     out.counter("flotilla_snapshots_sent", "Snapshots sent", host.snapshots_sent)?;
     out.counter("flotilla_snapshots_installed", "Snapshots installed", host.snapshots_installed)?;

@@ -6,6 +6,7 @@ use flotilla_types::{Effects, RecordKind, ShardTime};
 use super::plan::{Step, Steps};
 use crate::Shard;
 use crate::change::{ChangeKind, Listener, NewRecord};
+use crate::checksum::Value;
 use crate::command::{Batch, Change};
 use crate::keys::{self, Partition};
 use crate::pack::{Origin, Packed, Times};
@@ -44,7 +45,8 @@ impl Shard {
                 }
                 (_, Some(Step::Expiry(expiry))) => {
                     let value = effect.counter.expect("an increment has a result").to_string();
-                    self.put(partition, name, expiry, value.as_bytes(), tell);
+                    let value = Value::computed(value.as_bytes(), batch.fingerprint.is_some());
+                    self.put(partition, name, expiry, value, tell);
                 }
                 (_, Some(Step::Log(None))) => {}
                 (Change::Trim(_), Some(Step::Log(Some(state)))) => {
@@ -53,16 +55,20 @@ impl Shard {
                 }
                 (_, Some(Step::Log(Some(state)))) => self.put_log(partition, name, state),
                 (Change::Edit(replacement, position), Some(Step::Erase(state, appended_at))) => {
-                    let key = keys::erasure(&partition.log(name), position);
-                    let (erasure, bytes) =
-                        (Erasure { appended_at, replacement }, replacement.map_or(0, <[u8]>::len));
+                    let log = partition.log(name);
+                    let replacement = replacement.map(|it| {
+                        (it.bytes, it.checksum(&log, position).expect("only format 5 replaces"))
+                    });
+                    let (key, erasure) =
+                        (keys::erasure(&log, position), Erasure { appended_at, replacement });
+                    let bytes = replacement.map_or(0, |it| it.0.len());
                     self.change().active.put_sized(&key, bytes, |out| erasure.encode(out));
                     self.put_log(partition, name, state);
                     let marker = match replacement {
                         None => RecordKind::Erasure(position),
                         Some(_) => RecordKind::Replacement(position),
                     };
-                    self.append(partition, name, marker, &[], None, tell);
+                    self.append(partition, name, marker, Value::NONE, None, tell);
                 }
                 (Change::AppendAt(value, _), Some(Step::Dated(times))) => {
                     self.append(partition, name, RecordKind::Data, value, Some(times), tell);
@@ -116,11 +122,13 @@ impl Shard {
         partition: Partition,
         name: &[u8],
         expiry: ShardTime,
-        value: &[u8],
+        value: Value,
         tell: &mut Listener,
     ) {
-        let item = StoredItem { version: self.header.counter, expiry, value };
-        self.change().active.put_sized(&partition.item(name), value.len(), |out| item.encode(out));
+        let key = partition.item(name);
+        let item @ StoredItem { value, .. } =
+            StoredItem::new(&key, self.header.counter, expiry, value);
+        self.change().active.put_sized(&key, value.len(), |out| item.encode(out));
         tell.tell(partition, name, item.version, ChangeKind::Put { value, expiry });
     }
 
@@ -130,13 +138,15 @@ impl Shard {
         partition: Partition,
         log: &[u8],
         kind: RecordKind,
-        value: &[u8],
+        value: Value,
         own_times: Option<Times>,
         tell: &mut Listener,
     ) {
         let (position, now) = (self.header.counter, self.header.note_append());
-        let record = Packed { position, times: own_times.unwrap_or(now), kind, value };
         let key = partition.record(log, position);
+        let (value, checksum) =
+            (value.bytes, value.checksum(keys::without_position(&key), position));
+        let record = Packed { position, times: own_times.unwrap_or(now), kind, value, checksum };
         let write = |out: &mut Vec<u8>| record.encode_alone(Origin::Appended, out);
         self.change().active.put_sized(&key, value.len(), write);
         tell.tell(partition, log, position, ChangeKind::Appended(NewRecord(record)));

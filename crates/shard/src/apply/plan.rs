@@ -83,7 +83,8 @@ impl Shard {
         match change {
             Change::Put(value, ttl) => {
                 let expiry = ttl.map_or(ShardTime::NEVER, |ttl| self.header.expiry_after(ttl));
-                *item = Some(ItemState::written(effect.version, expiry, parse_counter(value)));
+                *item =
+                    Some(ItemState::written(effect.version, expiry, parse_counter(value.bytes)));
             }
             Change::Increment(delta) => {
                 let old = item.map_or(Some(0), |item| item.counter).ok_or(Error::NotACounter)?;

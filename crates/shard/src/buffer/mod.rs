@@ -30,8 +30,8 @@ const FIRST_PAGE_BYTES: usize = 8 << 10;
 const LARGEST_PAGE_BYTES: usize = 128 << 10;
 /// So that a page's end, which is too short for the next entry, wastes little.
 const LEAST_ENTRIES_PER_PAGE: usize = 4;
-/// Room for an entry's preamble and its leading numbers.
-const ENTRY_OVERHEAD: usize = 32;
+/// Room for an entry's preamble, its leading numbers and its checksum.
+const ENTRY_OVERHEAD: usize = 36;
 
 /// Random, so that clients cannot choose colliding keys. No result depends on the index's order.
 static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
@@ -116,6 +116,11 @@ impl Buffer {
     #[inline]
     pub fn prefetch_entries(&self) {
         self.open.prefetch_start(2 << 10);
+    }
+
+    /// The page that is being filled, for [`crate::bad_memory`].
+    pub fn open_bytes(&mut self) -> &mut [u8] {
+        self.open.bytes_mut()
     }
 
     pub fn groups(&self) -> usize {

@@ -63,6 +63,10 @@ impl Page {
         prefetch_end(&self.bytes, 3);
     }
 
+    pub(super) fn bytes_mut(&mut self) -> &mut [u8] {
+        &mut self.bytes
+    }
+
     pub(super) fn reserve(&mut self, bytes: usize) {
         self.bytes.reserve_exact(bytes);
     }

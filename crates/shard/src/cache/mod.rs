@@ -105,6 +105,15 @@ impl Rows<'_> {
         self.cache.table.prefetch(self.cache.table.hash(row_key), reach);
     }
 
+    /// Drops the row that an item's or a log's damaged value may have come from.
+    #[cold]
+    pub(crate) fn forget(self, key: &[u8]) {
+        for row_key in [key, keys::group(key)] {
+            let entry = self.cache.table.try_entry(row_key, self.cache.table.hash(row_key));
+            entry.into_iter().for_each(|entry| entry.remove());
+        }
+    }
+
     fn is_newest(self) -> bool {
         self.cache.updating.load(SeqCst) == self.number
     }
@@ -126,7 +135,7 @@ impl Rows<'_> {
 
     /// Admits what was read from this view, if that is still the newest. `make` is given any row that
     /// is there, valid or not, and returns the one to put in its place.
-    fn offer<R: AsRef<[u8]>>(
+    pub(crate) fn offer<R: AsRef<[u8]>>(
         self,
         key: &[u8],
         make: impl FnOnce(Option<(Number, &[u8])>) -> Option<R>,

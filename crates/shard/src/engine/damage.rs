@@ -13,6 +13,12 @@ pub struct Damage {
     why: String,
 }
 
+impl From<Box<Damage>> for EngineError {
+    fn from(damage: Box<Damage>) -> EngineError {
+        EngineError::Damaged(damage)
+    }
+}
+
 impl Damage {
     /// Of a block or a file that may have held any key from `first` to `last`.
     pub fn between(first: &[u8], last: &[u8], why: String) -> Damage {
@@ -25,9 +31,16 @@ impl Damage {
 
     /// Of what passed every checksum of the disk and the links, and fails its own.
     #[cold]
-    pub(crate) fn altered(key: &[u8], what: &str) -> EngineError {
+    pub(crate) fn altered(key: &[u8], what: &str) -> Box<Damage> {
         let why = format!("{what} was altered in memory, on this node or on its way here");
-        Damage::between(key, key, why).error()
+        Damage::between(key, key, why).into()
+    }
+
+    /// The same read must not fail again for the sake of a row, which the engine can replace.
+    #[cold]
+    pub(crate) fn forget_rows(self: Box<Damage>, view: &dyn View) -> EngineError {
+        view.rows().inspect(|rows| rows.forget(&self.keys.start));
+        self.into()
     }
 
     pub fn everywhere(why: String) -> Damage {

@@ -41,6 +41,19 @@ impl MemEngine {
         self.0.lock().1.lock().insert(slot, error);
     }
 
+    /// Compacts again, and [flips](crate::flip) `text` in what that writes.
+    pub fn flip_in_compaction(&self, text: &[u8]) -> bool {
+        let (mut current, mut found) = (self.0.lock(), false);
+        let mut output = compact(current.clone()).expect("it has been compacted before");
+        for value in output.values_mut() {
+            let mut bytes = value.to_vec();
+            found |= crate::flip(&mut bytes, text);
+            *value = bytes.into();
+        }
+        *current = Arc::new(Image(output, current.1.clone(), current.2.clone()));
+        found
+    }
+
     pub fn is_spoiled(&self) -> bool {
         !self.0.lock().1.lock().is_empty()
     }

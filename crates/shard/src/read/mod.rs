@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use flotilla_disk::ReadBatch;
-use flotilla_types::codec::Malformed;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::prefetch::Reach;
 use flotilla_types::{Answer, Error, Item, LogRange, Query, Record, ShardTime};
@@ -22,9 +21,7 @@ use crate::cache::items::{self, Asker};
 use crate::keys::{self, Key, Partition, Space};
 use crate::max_ages::Expiry;
 use crate::values::StoredItem;
-use crate::{Access, Blocks, Direction, EngineError, Shard, View, stored};
-
-const WELL_FORMED: &str = "buffered entries are well formed";
+use crate::{Access, Blocks, Damage, Direction, EngineError, Shard, View, stored};
 
 #[derive(Debug)]
 pub enum Read {
@@ -43,11 +40,23 @@ pub struct Lookup {
 
 #[derive(Clone, Debug)]
 enum Plan {
-    Get { key: Key, name: Bytes },
+    Get {
+        key: Key,
+        name: Bytes,
+    },
     Scan(Box<ItemScan>),
     Log(Box<LogRead>),
-    Latest { read: Box<LogRead>, capacity: u8 },
-    List { listing: Box<Listing>, expiry: Expiry, room: Room },
+    Latest {
+        read: Box<LogRead>,
+        capacity: u8,
+    },
+    List {
+        listing: Box<Listing>,
+        expiry: Expiry,
+        room: Room,
+    },
+    /// Damage in memory is reported as that on the disk is, by a lookup that fails.
+    Fail(EngineError),
 }
 
 impl Shard {
@@ -141,7 +150,15 @@ impl Shard {
         } else {
             return self.defer(view.clone(), Plan::Get { key, name });
         };
-        Read::Ready(Answer::Item(item(name, stored, self.header.time).expect(WELL_FORMED)))
+        self.ready(item(&key, name, stored, self.header.time), view)
+    }
+
+    #[inline]
+    fn ready(&self, answer: Result<Answer, Box<Damage>>, view: &Arc<dyn View>) -> Read {
+        match answer {
+            Ok(answer) => Read::Ready(answer),
+            Err(damage) => self.defer(view.clone(), Plan::Fail(damage.forget_rows(&**view))),
+        }
     }
 
     fn defer(&self, view: Arc<dyn View>, plan: Plan) -> Read {
@@ -212,8 +229,9 @@ impl Plan {
         match self {
             Plan::Get { key, name } => {
                 let stored = items::read(view, &key, last_drop)?;
-                Ok(Answer::Item(item(name, stored, now)?))
+                Ok(item(&key, name, stored, now)?)
             }
+            Plan::Fail(error) => Err(error),
             Plan::Scan(scan) => scan.run(view, now, last_drop).map(Answer::Scan),
             Plan::Log(read) => read.scan(view, last_drop),
             Plan::Latest { read, capacity } => read.read_tail(view, last_drop, capacity),
@@ -225,12 +243,17 @@ impl Plan {
 }
 
 #[inline]
-fn item(key: Bytes, stored: Option<Bytes>, now: ShardTime) -> Result<Option<Item>, Malformed> {
-    let Some(mut stored) = stored else { return Ok(None) };
-    let StoredItem { version, expiry, value } = StoredItem::decode(&stored)?;
+fn item(
+    key: &[u8],
+    name: Bytes,
+    stored: Option<Bytes>,
+    now: ShardTime,
+) -> Result<Answer, Box<Damage>> {
+    let Some(mut stored) = stored else { return Ok(Answer::Item(None)) };
+    let StoredItem { version, expiry, value, .. } = StoredItem::checked(key, &stored)?;
     let number_bytes = stored.len() - value.len();
     bytes::Buf::advance(&mut stored, number_bytes);
-    Ok((expiry > now).then_some(Item { key, value: stored, version }))
+    Ok(Answer::Item((expiry > now).then_some(Item { key: name, value: stored, version })))
 }
 
 /// What a page may still take.

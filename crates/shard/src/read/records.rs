@@ -21,7 +21,7 @@ use crate::max_ages::Expiry;
 use crate::pack::Packed;
 use crate::shard::LONGEST_WALK;
 use crate::values::{Erasure, LogState};
-use crate::{Direction, EngineError, Shard, View, stored};
+use crate::{Damage, Direction, EngineError, Shard, View, stored};
 
 /// A read of up to this many of a log's latest records leaves them cached.
 const LONGEST_TAIL: u32 = 100;
@@ -60,6 +60,8 @@ pub(super) struct LogRead {
     /// In the order of reading.
     pub records: Vec<Record>,
     room: Room,
+    /// One of them has failed its checksum.
+    damage: Option<Box<Damage>>,
 }
 
 impl Shard {
@@ -95,13 +97,13 @@ impl Shard {
         let is_full =
             !buffered.into_iter().all(|it| read.push(it, erasure(&read.log, it.position)));
         if is_full || matches!(range, LogRange::From(_)) || read.mark > self.stored_counter {
-            return Read::Ready(read.finish());
+            return self.ready(read.finish(), view);
         }
         let wants_tail = range == LogRange::LATEST && (1..=LONGEST_TAIL).contains(&limit);
         let capacity = limit as u8;
         let row = wants_tail.then(|| tail::recall(&**view, &read.log, capacity)).flatten();
         if row.as_ref().is_some_and(|row| read.take_tail(row, erasure)) {
-            return Read::Ready(read.finish());
+            return self.ready(read.finish(), view);
         }
         if has_erasures {
             let view = self.overlay(&[keys::erasures(&read.log, 1..u64::MAX)], view);
@@ -170,6 +172,7 @@ impl LogRead {
             end: None,
             records: Vec::new(),
             room: Room::new(wanted.limit),
+            damage: None,
         }
     }
 
@@ -225,7 +228,7 @@ impl LogRead {
     ) -> Result<Answer, EngineError> {
         let row = tail::read(view, &self.log, last_drop, capacity)?;
         let is_done = self.take_tail(&row, |_, _| None);
-        if is_done { Ok(self.finish()) } else { self.scan(view, last_drop) }
+        if is_done { Ok(self.finish()?) } else { self.scan(view, last_drop) }
     }
 
     pub fn scan(mut self, view: &dyn View, last_drop: u64) -> Result<Answer, EngineError> {
@@ -247,7 +250,7 @@ impl LogRead {
             self.end =
                 last.filter(|it| it.times.shard >= self.expired_before).map(|it| it.position);
         }
-        Ok(self.finish())
+        Ok(self.finish()?)
     }
 
     /// 0 if records of that time may have gone.
@@ -348,7 +351,7 @@ impl LogRead {
 
     #[inline]
     fn push_with(&mut self, record: Packed, own: impl FnOnce(&[u8]) -> Bytes) -> bool {
-        let Packed { position, times, kind, value } = record;
+        let Packed { position, times, kind, value, .. } = record;
         if self.passed.replace(position).is_none() {
             self.records.reserve(self.room.items.min(16));
             if self.range == LogRange::LATEST {
@@ -357,12 +360,17 @@ impl LogRead {
         }
         if self.wants_edits || kind == RecordKind::Data {
             self.room.spend(value.len());
-            self.records.push(Record { position, time: times.wall, kind, value: own(value) });
+            let value = own(value);
+            if let Err(damage) = (Packed { value: &value, ..record }).check(&self.log) {
+                self.damage = Some(damage);
+            }
+            self.records.push(Record { position, time: times.wall, kind, value });
         }
         !self.room.is_spent()
     }
 
-    fn finish(mut self) -> Answer {
+    fn finish(mut self) -> Result<Answer, Box<Damage>> {
+        self.damage.take().map_or(Ok(()), Err)?;
         let more = self.room.is_spent();
         let lowest_wanted = match self.range {
             LogRange::From(position) => Some(position.max(1)),
@@ -374,6 +382,6 @@ impl LogRead {
         };
         let trimmed_before = lowest_wanted.is_some_and(|low| low < self.mark).then_some(self.mark);
         let end = self.wants_end.then(|| self.end.unwrap_or(0));
-        Answer::Log(LogPage { records: self.records, trimmed_before, more, end })
+        Ok(Answer::Log(LogPage { records: self.records, trimmed_before, more, end }))
     }
 }

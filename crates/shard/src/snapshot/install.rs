@@ -16,6 +16,7 @@ use crate::values::{self, Erasure, LogState, StoredItem};
 use crate::{Shard, Slot};
 
 const IMPOSSIBLE: Malformed = Malformed("a chunk holds an entry that no command makes");
+const ALTERED: Malformed = Malformed("a value in a chunk fails its checksum");
 
 /// A chunk that has passed its checksum.
 pub(crate) struct Chunk<'a> {
@@ -68,7 +69,7 @@ impl Shard {
                 Entry::Id(id, outcome) => memory.ids.insert(id, outcome),
                 Entry::Stored(Kind::Pack, key, pack) => {
                     memory.active.put_sized(&key, pack.len(), |out| {
-                        out.push(Origin::Installed as u8);
+                        out.push(pack[0] | Origin::Installed as u8);
                         out.extend_from_slice(&pack[1..]);
                     });
                 }
@@ -147,7 +148,8 @@ impl<'a> Chunk<'a> {
         require(token == Token::of(partition.name) && tokens.contains(token))?;
         let (canonical, is_possible) = match kind {
             Kind::Item => {
-                (partition.item(name), (1..=counter).contains(&StoredItem::decode(value)?.version))
+                let item = StoredItem::checked(key, value).or(Err(ALTERED))?;
+                (partition.item(name), (1..=counter).contains(&item.version))
             }
             Kind::LogsDropped => (partition.logs_dropped(), values::number(value)? <= last_drop),
             Kind::Log => {
@@ -161,11 +163,12 @@ impl<'a> Chunk<'a> {
             Kind::Pack => {
                 let (log, newest) = (partition.log(name), keys::position_of(key)?);
                 require(*key == keys::record(&log, newest))?;
-                *key = keys::record(&log, self.check_pack(newest, value)?);
+                *key = keys::record(&log, self.check_pack(&log, newest, value)?);
                 return Ok((token, kind));
             }
             Kind::Erasure => {
                 let (erasure, position) = (Erasure::decode(value)?, keys::position_of(key)?);
+                erasure.check(key).or(Err(ALTERED))?;
                 let is_issued = (1..=counter).contains(&position) && erasure.appended_at <= time;
                 let canonical = keys::erasure(&partition.log(name), position);
                 (canonical, is_issued && erasure.replacement.is_some())
@@ -176,12 +179,13 @@ impl<'a> Chunk<'a> {
     }
 
     /// Returns the position of its oldest record.
-    fn check_pack(&self, newest: u64, pack: &[u8]) -> Result<u64, Malformed> {
-        require(newest <= self.header.counter && pack.first().is_some_and(|&origin| origin <= 1))?;
+    fn check_pack(&self, log: &[u8], newest: u64, pack: &[u8]) -> Result<u64, Malformed> {
+        require(newest <= self.header.counter && !pack.is_empty())?;
         let Header { time: shard, last_date: wall, era, .. } = self.header;
         let (mut oldest, mut later) = (newest, Times { shard, wall, era });
         for record in pack::records(newest, pack) {
-            let Packed { position, times, kind, .. } = record?;
+            let record @ Packed { position, times, kind, .. } = record?;
+            record.check(log).or(Err(ALTERED))?;
             let is_in_order = times.shard <= later.shard && times.era <= later.era;
             require(is_in_order && kind.target().is_none_or(|at| at < position))?;
             (oldest, later) = (position, times);

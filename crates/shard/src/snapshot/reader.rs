@@ -239,6 +239,7 @@ impl SnapshotReader {
             && Erasure::decode(value)?.replacement.is_some()
             && self.sieve.judge(key, value, &*self.view)? == Verdict::Keep
         {
+            Erasure::decode(value)?.check(key)?;
             take(encode_stored(key, value, entry));
         }
         Ok(())
@@ -266,7 +267,7 @@ impl SnapshotReader {
             }
             Kind::Log => LogState::decode(value)?.version >= dropped.logs,
             _ => {
-                let StoredItem { version, expiry, .. } = StoredItem::decode(value)?;
+                let StoredItem { version, expiry, .. } = StoredItem::checked(key, value)?;
                 expiry > self.header.time && !dropped.keys.hide(key, version)
             }
         };
@@ -289,15 +290,18 @@ impl SnapshotReader {
             Verdict::Replace(pack) => pack,
             Verdict::Drop | Verdict::Delete => return Ok(()),
         };
-        if packing == Packing::AsStored {
-            take(encode_stored(key, pack, entry));
-            return Ok(());
-        }
+        let log = keys::without_position(key);
         for record in pack::records(keys::position_of(key)?, pack) {
             let record = record?;
-            encode_stored(&keys::record(keys::without_position(key), record.position), &[], entry);
-            record.encode_alone(Origin::Installed, entry);
-            take(entry);
+            record.check(log)?;
+            if packing == Packing::None {
+                encode_stored(&keys::record(log, record.position), &[], entry);
+                record.encode_alone(Origin::Installed, entry);
+                take(entry);
+            }
+        }
+        if packing == Packing::AsStored {
+            take(encode_stored(key, pack, entry));
         }
         Ok(())
     }

@@ -2,6 +2,7 @@
 //!
 //! To watch one: `FLOTILLA_SIM_TRACE=story cargo test --release -p flotilla-sim NAME -- --nocapture`
 
+mod bad_memory;
 mod beside_dead;
 mod catch_up;
 mod clocks;

@@ -895,7 +895,6 @@ fn a_sound_copy_is_preferred_to_one_that_has_diverged() {
 }
 
 #[test]
-#[known_issue("bad-memory", fails_with = "[b\"uhe truth\"]")]
 fn a_replica_whose_memory_has_altered_a_record_does_not_serve_it() {
     each_seed(Shape::plain(3, 1), |sim| {
         let [victim, ..] = cast(sim, ROOM);

@@ -261,6 +261,7 @@ impl Replica {
         let is_stalled = env.trouble.is_some_and(Reason::is_stall);
         let is_able = !(env.health.congested || is_stalled && self.can_elect_without(self.id, env));
         // The gate holds back the votes of others, but a sole voter needs none.
+        let is_able = is_able && !self.would_lead_in_vain(env);
         if !self.may_lead() || !is_able || !self.reaches_quorum(env) || env.awaits_witnesses {
             election.campaign_at = None;
             election.tries = 0;

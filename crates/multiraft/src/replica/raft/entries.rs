@@ -96,6 +96,10 @@ impl Entries {
         self.earlier_terms.first().unwrap_or(&self.last_term).index
     }
 
+    pub fn flip(&mut self, text: &[u8]) -> bool {
+        flotilla_shard::flip(&mut self.bytes, text)
+    }
+
     pub fn first_cached(&self) -> LogIndex {
         self.first_cached
     }

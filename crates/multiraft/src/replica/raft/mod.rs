@@ -143,6 +143,10 @@ impl Consensus {
         &self.entries
     }
 
+    pub fn flip_in_entries(&mut self, text: &[u8]) -> bool {
+        self.entries.flip(text)
+    }
+
     pub fn follower(&self, id: ReplicaId) -> Progress {
         *self.followers.iter().find(|it| it.id == id).expect("Raft tracks every member")
     }

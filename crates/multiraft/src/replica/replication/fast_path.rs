@@ -148,7 +148,8 @@ impl Replica {
             && self.consensus.last() == append.previous
             && self.stopped.as_ref().is_none_or(|it| it.stores_entries())
             && !self.is_over_its_share(env)
-            && (channel == Channel::Bulk || self.has_room_for_entries(env, out));
+            && (channel == Channel::Bulk || self.has_room_for_entries(env, out))
+            && append.entries.is_intact();
         if is_routine {
             self.replicated = append.replicated;
             self.consensus.extend(

@@ -1,5 +1,6 @@
 //! Keeping followers in step with the leader, without heartbeats.
 
+mod altered;
 mod backlog;
 pub mod fast_path;
 pub mod followers;
@@ -46,6 +47,9 @@ impl Replica {
         if has_entries && channel == Channel::Live && !self.has_room_for_entries(env, out) {
             // Otherwise the host resyncs when the congestion ends.
             out.dropped_messages |= !env.health.congested;
+            return;
+        }
+        if self.refuse_if_altered(&message, out) {
             return;
         }
         self.replicated = replicated;
