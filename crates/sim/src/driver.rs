@@ -197,10 +197,14 @@ impl Sim {
     }
 
     fn count(&mut self, node: NodeId) {
+        let is_garbled = self.machines[node].garbled.is_some();
         let process = self.machines[node].running();
         let new = process.host.counters();
         let old = std::mem::replace(&mut process.counters, new);
-        assert_eq!(new.bad_frames, 0, "node {node} could not decode a frame that a peer made");
+        assert!(
+            new.bad_frames == 0 || is_garbled,
+            "node {node} could not decode a frame that a peer made"
+        );
         if new.elections > old.elections {
             trace!(self, Story, "n{node} wins {} elections", new.elections - old.elections);
         }
