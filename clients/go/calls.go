@@ -64,7 +64,7 @@ type call struct {
 	err   error // Until it is done, the last thing that stood in its way.
 }
 
-func (k *call) isWrite() bool { return k.request.GetBatch() != nil }
+func (k *call) isWrite() bool { return k.request.GetBatch() != nil || k.request.GetBatchIf() != nil }
 func (k *call) isLarge() bool { return k.size > largeBytes }
 func (k *call) isProbe() bool { return k.done == nil }
 
@@ -129,7 +129,7 @@ func (c *Client) do(ctx context.Context, partition string, request *pb.Call) (_ 
 
 func (c *Client) admit(k *call) {
 	c.lastTag++
-	k.request.Tag, k.shard, k.err = c.lastTag, c.routes.shardOf(k.partition), ErrUnavailable
+	k.request.Tag, k.shard, k.err = c.lastTag, c.routes.shardOfCall(k), ErrUnavailable
 	c.calls[c.lastTag] = k
 }
 

@@ -89,6 +89,7 @@ func TestReadersAreToldOfATrim(t *testing.T) {
 	kept := flotilla.Record{Position: position, Value: []byte("new")}
 	page, err := client.ReadBefore(ctx, "room", "messages", position+1, 10)
 	check(t, err)
+	kept.Time = page.Records[0].Time
 	equal(t, page, flotilla.Page{Records: []flotilla.Record{kept}, TrimmedBefore: position})
 	var told error
 	for record, err := range client.Follow(ctx, "room", "messages", 0) {

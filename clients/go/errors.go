@@ -24,6 +24,8 @@ var (
 	ErrGuardFailed     = errors.New("guard failed")
 	ErrNotACounter     = errors.New("not a counter")
 	ErrCounterOverflow = errors.New("counter overflow")
+	ErrNoSuchRecord    = errors.New("no record at that position")
+	ErrTimeOutOfOrder  = errors.New("the record's time is before that of the log's last one, or in the future")
 	ErrInvalid         = errors.New("invalid request")
 	ErrDiskFull        = errors.New("disk full")
 	ErrExpiredID       = errors.New("request id expired")
@@ -48,11 +50,11 @@ func (e *WriteError) Unwrap() error { return e.Err }
 // GuardError gives the details of [ErrGuardFailed].
 type GuardError struct {
 	Guard   int    // The first that failed, counted from 0.
-	Version uint64 // Its key's version, or 0 if the key is absent.
+	Version uint64 // Its key's version, or 0 if the key is absent. Or else its log's end.
 }
 
 func (e *GuardError) Error() string {
-	return fmt.Sprintf("guard %d failed: the key is at version %d", e.Guard, e.Version)
+	return fmt.Sprintf("guard %d failed: it found version %d", e.Guard, e.Version)
 }
 func (e *GuardError) Unwrap() error { return ErrGuardFailed }
 
@@ -69,6 +71,8 @@ var finalReasons = map[pb.Error_Reason]error{
 	pb.Error_GUARD_FAILED:       ErrGuardFailed,
 	pb.Error_NOT_A_COUNTER:      ErrNotACounter,
 	pb.Error_COUNTER_OVERFLOW:   ErrCounterOverflow,
+	pb.Error_NO_SUCH_RECORD:     ErrNoSuchRecord,
+	pb.Error_TIME_OUT_OF_ORDER:  ErrTimeOutOfOrder,
 	pb.Error_INVALID:            ErrInvalid,
 	pb.Error_DISK_FULL:          ErrDiskFull,
 	pb.Error_EXPIRED_REQUEST_ID: ErrExpiredID,
@@ -83,7 +87,7 @@ func isFinal(failure *pb.Error) bool { return finalReasons[failure.GetReason()] 
 // attempt. Any other speaks only for the attempt that got it.
 func isRecorded(failure *pb.Error) bool {
 	switch failure.GetReason() {
-	case pb.Error_GUARD_FAILED, pb.Error_NOT_A_COUNTER, pb.Error_COUNTER_OVERFLOW:
+	case pb.Error_GUARD_FAILED, pb.Error_NOT_A_COUNTER, pb.Error_COUNTER_OVERFLOW, pb.Error_NO_SUCH_RECORD, pb.Error_TIME_OUT_OF_ORDER:
 		return true
 	}
 	return false

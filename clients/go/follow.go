@@ -159,6 +159,6 @@ func (f *follower) accept(reply *pb.FollowReply) {
 	}
 	for _, record := range reply.Records {
 		f.from = record.Position + 1
-		f.emit(Record{record.Position, record.Value}, nil)
+		f.emit(toRecord(record), nil)
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"slices"
+	"time"
 
 	"flotilla/clients/go/internal/pb"
 )
@@ -18,7 +20,28 @@ type Item struct {
 // A Record is one entry of a log.
 type Record struct {
 	Position uint64
-	Value    []byte
+	Value    []byte    // Empty unless it is [Data].
+	Time     time.Time // When it was appended, to the millisecond, in UTC. An edit does not change it.
+	Kind     Kind
+	Target   uint64 // Of a marker: the position of the record that was edited.
+}
+
+// A Kind says what a [Record] is. Only a reader that asks for edits gets any but [Data].
+type Kind int
+
+const (
+	// Data is what was appended, or what last replaced it.
+	Data = Kind(pb.Record_DATA)
+	// Erased was data once.
+	Erased = Kind(pb.Record_ERASED)
+	// Erasure is the marker that erasing its target appended.
+	Erasure = Kind(pb.Record_ERASURE)
+	// Replacement is the marker that replacing its target appended. The bytes are at the target.
+	Replacement = Kind(pb.Record_REPLACEMENT)
+)
+
+func toRecord(record *pb.Record) Record {
+	return Record{record.Position, record.Value, time.UnixMilli(int64(record.TimeMs)).UTC(), Kind(record.Kind), record.Target}
 }
 
 // A Page is a part of a log: at most 1,000 records, and about 1 MiB.
@@ -26,6 +49,18 @@ type Page struct {
 	Records       []Record // Oldest first, whichever way the log was read.
 	TrimmedBefore uint64   // The log's trim mark, if the range reached below it.
 	More          bool     // A limit ended the page, so the range may hold more.
+	// End is the position of the log's last record, which may be a marker, or 0 if it has none.
+	// [Client.ReadFrom] and [Client.ReadBefore] leave it 0.
+	End uint64
+}
+
+func toPage(read *pb.ReadReply) Page {
+	page := Page{TrimmedBefore: read.GetTrimmedBefore(), More: read.GetMore(), End: read.GetEnd()}
+	page.Records = slices.Grow(page.Records, len(read.GetRecords()))
+	for _, record := range read.GetRecords() {
+		page.Records = append(page.Records, toRecord(record))
+	}
+	return page
 }
 
 func (c *Client) read(ctx context.Context, partition string, call *pb.Call) (*pb.Reply, error) {
@@ -50,7 +85,7 @@ func (c *Client) Get(ctx context.Context, partition, key string) (Item, error) {
 }
 
 // Scan yields the keys that start with prefix, in order. They are fetched in pages, each of which
-// comes from one moment. An error ends the sequence.
+// comes from one moment. An error ends the sequence. For only a few keys, use [Client.ScanPage].
 func (c *Client) Scan(ctx context.Context, partition, prefix string) iter.Seq2[Item, error] {
 	return c.scan(ctx, partition, []byte(prefix), nil, nil)
 }
@@ -99,10 +134,5 @@ func (c *Client) ReadBefore(ctx context.Context, partition, log string, before u
 func (c *Client) readLog(ctx context.Context, partition, log string, request *pb.ReadRequest) (Page, error) {
 	request.Partition, request.Log = []byte(partition), []byte(log)
 	reply, err := c.read(ctx, partition, &pb.Call{Request: &pb.Call_Read{Read: request}})
-	read := reply.GetRead()
-	page := Page{TrimmedBefore: read.GetTrimmedBefore(), More: read.GetMore()}
-	for _, record := range read.GetRecords() {
-		page.Records = append(page.Records, Record{record.Position, record.Value})
-	}
-	return page, err
+	return toPage(reply.GetRead()), err
 }

@@ -3,6 +3,7 @@ package flotilla
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -63,8 +64,19 @@ func newRoutes(reply *pb.RoutesReply) (*routes, error) {
 	return r, nil
 }
 
-func (r *routes) shardOf(partition string) int {
-	token := xxh3.HashString(partition) >> 32
+func (r *routes) shardOf(partition string) int { return r.shardAt(xxh3.HashString(partition) >> 32) }
+
+// shardOfCall goes by the partition, or for a listing of partitions by the token that begins its cursor.
+func (r *routes) shardOfCall(k *call) int {
+	if list := k.request.GetListPartitions(); list != nil {
+		var token [4]byte
+		copy(token[:], list.Cursor)
+		return r.shardAt(uint64(binary.BigEndian.Uint32(token[:])))
+	}
+	return r.shardOf(k.partition)
+}
+
+func (r *routes) shardAt(token uint64) int {
 	if len(r.starts) == 0 {
 		return int(token * uint64(r.EqualShards) >> 32)
 	}
@@ -195,7 +207,7 @@ func (c *Client) adopt(fresh *routes) {
 	// If the shards have changed, the calls of one search may now have different leaders.
 	if fresh.EqualShards != old.EqualShards || !slices.Equal(fresh.FirstTokens, old.FirstTokens) {
 		for _, k := range c.calls {
-			k.shard = fresh.shardOf(k.partition)
+			k.shard = fresh.shardOfCall(k)
 		}
 		searches := c.searches
 		c.searches = map[int]*search{}

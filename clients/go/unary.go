@@ -163,6 +163,21 @@ func invoke(ctx context.Context, store pb.StoreClient, request *pb.Call, option 
 	case *pb.Call_Read:
 		got, err := store.Read(ctx, kind.Read, option)
 		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Read{Read: got}}, err
+	case *pb.Call_ReverseScan:
+		got, err := store.ReverseScan(ctx, kind.ReverseScan, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Scan{Scan: got}}, err
+	case *pb.Call_ReadLog:
+		got, err := store.ReadLog(ctx, kind.ReadLog, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Read{Read: got}}, err
+	case *pb.Call_ListLogs:
+		got, err := store.ListLogs(ctx, kind.ListLogs, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_List{List: got}}, err
+	case *pb.Call_ListPartitions:
+		got, err := store.ListPartitions(ctx, kind.ListPartitions, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_List{List: got}}, err
+	case *pb.Call_BatchIf:
+		got, err := store.BatchIf(ctx, kind.BatchIf, option)
+		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Write{Write: got}}, err
 	default:
 		got, err := store.Batch(ctx, request.GetBatch(), option)
 		return &pb.Reply{Tag: request.Tag, Result: &pb.Reply_Write{Write: got}}, err

@@ -8,9 +8,11 @@ from .batch import ABSENT, Batch
 from .client import Client
 from .errors import Error, GuardFailed, OutcomeUnknown, Overloaded
 from .ids import new_request_id
+from .queries import Get, ReadLog, Scan
 from .results import Effect, Item, Page, Record, Trimmed
 
 __all__ = [
-    "ABSENT", "AsyncClient", "Batch", "Client", "Effect", "Error", "GuardFailed", "Item",
-    "OutcomeUnknown", "Overloaded", "Page", "Record", "Trimmed", "new_request_id",
+    "ABSENT", "AsyncClient", "Batch", "Client", "Effect", "Error", "Get", "GuardFailed", "Item",
+    "OutcomeUnknown", "Overloaded", "Page", "ReadLog", "Record", "Scan", "Trimmed",
+    "new_request_id",
 ]

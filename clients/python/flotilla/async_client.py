@@ -1,20 +1,29 @@
 """The operations, for asyncio."""
 
-from collections.abc import AsyncGenerator, Sequence
+import asyncio
+from collections.abc import AsyncGenerator, Iterable, Sequence
 from contextlib import aclosing
-from datetime import timedelta
+from datetime import datetime, timedelta
+from typing import Any
 from uuid import UUID
 
-from .batch import Batch, Data, to_bytes
-from .call import APPEND, BATCH, GET, PUT, READ, SCAN
+from .batch import Batch, Data, to_bytes, to_ms
+from .call import (
+    APPEND, BATCH, BATCH_IF, GET, LIST_LOGS, LIST_PARTITIONS, PUT, READ, READ_LOG, REVERSE_SCAN,
+    SCAN, Method,
+)
 from .errors import CLOSED, Error
 from .follow import Follower
 from .ids import new_id_bytes
 from .pipeline import Pipeline
-from .results import Effect, Item, Page, Record, Trimmed
+from .queries import Get, Query, ReadLog
+from .results import Effect, Item, Page, Record, Trimmed, to_page
 from .routes import discover
 from .rpc import Dialer, File
 from .v1 import store_pb2 as pb
+
+# Of one `read_many`.
+READS_AT_ONCE = 1000
 
 
 class AsyncClient:
@@ -78,21 +87,38 @@ class AsyncClient:
 
         Batches with the same `request_id` take effect at most once, and get the same answer, for
         10 minutes by default. If you repeat a write whose outcome was unknown, it stays unknown
-        until you get success, GUARD_FAILED, NOT_A_COUNTER or COUNTER_OVERFLOW.
+        until you get success, GUARD_FAILED, NOT_A_COUNTER, COUNTER_OVERFLOW, NO_SUCH_RECORD or
+        TIME_OUT_OF_ORDER.
         """
-        request = pb.BatchRequest(
-            partition=to_bytes(partition),
-            request_id=request_id.bytes if request_id else new_id_bytes(),
-            guards=batch.guards,
-            mutations=batch.mutations,
-        )
-        reply = await self._pipeline.call(BATCH, request)
+        fields: dict[str, Any] = {
+            "partition": to_bytes(partition),
+            "request_id": request_id.bytes if request_id else new_id_bytes(),
+            "mutations": batch.mutations,
+        }
+        if all(guard.HasField("version") for guard in batch.guards):
+            guards = [pb.Guard(key=guard.name, version=guard.version) for guard in batch.guards]
+            reply = await self._pipeline.call(BATCH, pb.BatchRequest(guards=guards, **fields))
+        else:
+            request = pb.BatchIfRequest(conditions=batch.guards, **fields)
+            reply = await self._pipeline.call(BATCH_IF, request)
         return [Effect(each.version, each.counter) for each in reply.effects or [reply]]
 
     async def put(
-        self, partition: Data, key: Data, value: Data, *, if_version: int | None = None
+        self,
+        partition: Data,
+        key: Data,
+        value: Data,
+        *,
+        if_version: int | None = None,
+        ttl: timedelta | None = None,
     ) -> int:
-        """Sets a key, and returns its new version. `if_version` may be `ABSENT`."""
+        """Sets a key, and returns its new version. `if_version` may be `ABSENT`.
+
+        With a `ttl` the key is absent some time after that has passed, and never before.
+        """
+        if ttl is not None:
+            batch = Batch().if_version(key, if_version).put(key, value, ttl=ttl)
+            return (await self.write(partition, batch))[0].version
         request = pb.PutRequest(
             partition=to_bytes(partition),
             request_id=new_id_bytes(),
@@ -111,8 +137,16 @@ class AsyncClient:
         """Adds to a counter, which is kept as decimal text and starts at 0, and returns the sum."""
         return (await self.write(partition, Batch().increment(key, delta)))[0].counter
 
-    async def append(self, partition: Data, log: Data, record: Data) -> int:
-        """Adds a record to a log, and returns its position. Positions rise, but not one by one."""
+    async def append(
+        self, partition: Data, log: Data, record: Data, *, time: datetime | None = None
+    ) -> int:
+        """Adds a record to a log, and returns its position. Positions rise, but not one by one.
+
+        `time` is its original time, for an import. The write fails as TIME_OUT_OF_ORDER if that
+        is before the time of the log's last record, or in the future.
+        """
+        if time is not None:
+            return (await self.write(partition, Batch().append(log, record, time=time)))[0].version
         request = pb.AppendRequest(
             partition=to_bytes(partition),
             request_id=new_id_bytes(),
@@ -121,6 +155,29 @@ class AsyncClient:
         )
         reply: pb.WriteReply = await self._pipeline.call(APPEND, request)
         return reply.version
+
+    async def erase(self, partition: Data, log: Data, position: int) -> int:
+        """Removes a record's bytes from later reads, and returns the position of the marker.
+
+        It fails as NO_SUCH_RECORD unless the log has data at just that position.
+        """
+        return (await self.write(partition, Batch().erase(log, position)))[0].version
+
+    async def replace(self, partition: Data, log: Data, position: int, record: Data) -> int:
+        """Gives a record other bytes, at the same position and time. Otherwise as `erase`."""
+        return (await self.write(partition, Batch().replace(log, position, record)))[0].version
+
+    async def drop_log(self, partition: Data, log: Data) -> None:
+        """Trims all of a log's records, and forgets its own maximum age."""
+        await self.write(partition, Batch().drop_log(log))
+
+    async def drop_keys(self, partition: Data, prefix: Data) -> None:
+        """Deletes every key that starts with `prefix`."""
+        await self.write(partition, Batch().drop_keys(prefix))
+
+    async def drop_partition(self, partition: Data) -> None:
+        """Drops every key and every log."""
+        await self.write(partition, Batch().drop_partition())
 
     async def trim(self, partition: Data, log: Data, before: int) -> None:
         """Drops a log's records before a position."""
@@ -137,28 +194,46 @@ class AsyncClient:
         return Item(request.key, reply.value, reply.version) if reply.found else None
 
     async def scan(
-        self, partition: Data, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
+        self,
+        partition: Data,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
     ) -> AsyncGenerator[Item, None]:
-        """The keys in order. They are fetched in pages, each of which comes from one moment."""
-        async for page in self._pages(partition, prefix, start, end):
+        """The keys in order, or in reverse, and at most `limit` of them.
+
+        They are fetched in pages, each of which comes from one moment.
+        """
+        async for page in self._pages(partition, prefix, start, end, reverse, limit):
             for item in page:
                 yield item
 
     async def _pages(
-        self, partition: Data, prefix: Data, start: Data, end: Data | None
+        self,
+        partition: Data,
+        prefix: Data,
+        start: Data,
+        end: Data | None,
+        reverse: bool,
+        limit: int | None,
     ) -> AsyncGenerator[list[Item], None]:
-        while True:
+        while limit is None or limit > 0:
             request = pb.ScanRequest(
                 partition=to_bytes(partition),
                 prefix=to_bytes(prefix),
                 start=to_bytes(start),
                 end=None if end is None else to_bytes(end),
+                limit=min(limit or 0, 1000),
             )
-            reply = await self._pipeline.call(SCAN, request)
+            reply = await self._pipeline.call(REVERSE_SCAN if reverse else SCAN, request)
             yield [Item(item.key, item.value, item.version) for item in reply.items]
             if not reply.HasField("next"):
                 return
-            start = reply.next
+            start, end = (start, reply.next) if reverse else (reply.next, end)
+            limit = limit and limit - len(reply.items)
 
     async def read(
         self,
@@ -177,9 +252,84 @@ class AsyncClient:
         )
         if start is not None:
             setattr(request, "from", start)
-        reply = await self._pipeline.call(READ, request)
-        records = [Record(record.position, record.value) for record in reply.records]
-        return Page(records, reply.trimmed_before, reply.more)
+        return to_page(await self._pipeline.call(READ, request))
+
+    async def read_log(
+        self,
+        partition: Data,
+        log: Data,
+        *,
+        start: int | None = None,
+        before: int | None = None,
+        since: datetime | None = None,
+        limit: int = 1000,
+        edits: bool = False,
+    ) -> Page:
+        """As `read`, but it can begin at a time, and the page always has the log's `end`.
+
+        With `edits` it also has erased records and markers.
+        """
+        bounds = {"from": start, "before": before, "since_ms": since and to_ms(since)}
+        bound: dict[str, Any] = {name: it for name, it in bounds.items() if it is not None}
+        if len(bound) > 1:
+            raise ValueError("give only one of start, before and since")
+        request = pb.ReadLogRequest(
+            partition=to_bytes(partition), log=to_bytes(log), limit=limit, edits=edits, **bound
+        )
+        return to_page(await self._pipeline.call(READ_LOG, request))
+
+    async def read_many(
+        self, queries: Iterable[Query]
+    ) -> list[Item | None | list[Item] | Page | Error]:
+        """Answers a `Get`, `Scan` or `ReadLog` of any partition for each query, in order.
+
+        Each is linearizable, and fails, by itself: its `Error` is returned in place of its answer.
+        """
+        waiting, answers = list(queries), []
+        for first in range(0, len(waiting), READS_AT_ONCE):
+            answers += await asyncio.gather(*map(self._answer, waiting[first:][:READS_AT_ONCE]))
+        return answers
+
+    async def _answer(self, query: Query) -> Item | None | list[Item] | Page | Error:
+        try:
+            if isinstance(query, Get):
+                return await self.get(*query)
+            if isinstance(query, ReadLog):
+                return await self.read_log(**query._asdict())
+            return [item async for page in self._pages(*query) for item in page]
+        except Error as error:
+            return error
+
+    async def logs(self, partition: Data) -> AsyncGenerator[bytes, None]:
+        """The names of a partition's logs that have a record, in no promised order."""
+        async for page in self._log_names(partition):
+            for name in page:
+                yield name
+
+    async def partitions(self, prefix: Data = b"") -> AsyncGenerator[bytes, None]:
+        """Those that start with `prefix`, lie within the caller's own prefixes, and hold anything.
+
+        No order is promised. It visits every shard.
+        """
+        async for page in self._partition_names(prefix):
+            for name in page:
+                yield name
+
+    def _log_names(self, partition: Data) -> AsyncGenerator[list[bytes], None]:
+        return self._names(LIST_LOGS, pb.ListLogsRequest(partition=to_bytes(partition)))
+
+    def _partition_names(self, prefix: Data) -> AsyncGenerator[list[bytes], None]:
+        return self._names(LIST_PARTITIONS, pb.ListPartitionsRequest(prefix=to_bytes(prefix)))
+
+    async def _names(
+        self, method: Method, request: pb.ListLogsRequest | pb.ListPartitionsRequest
+    ) -> AsyncGenerator[list[bytes], None]:
+        while True:
+            reply = await self._pipeline.call(method, request)
+            yield list(reply.names)
+            if not reply.HasField("next"):
+                return
+            request.cursor = reply.next
 
     async def follow(
         self, partition: Data, log: Data, start: int = 0, *, heartbeats: bool = False

@@ -41,9 +41,14 @@ class Method(NamedTuple):
 GET = Method("Get", "get", "get", pb.GetReply)
 SCAN = Method("Scan", "scan", "scan", pb.ScanReply)
 READ = Method("Read", "read", "read", pb.ReadReply)
+REVERSE_SCAN = Method("ReverseScan", "reverse_scan", "scan", pb.ScanReply)
+READ_LOG = Method("ReadLog", "read_log", "read", pb.ReadReply)
+LIST_LOGS = Method("ListLogs", "list_logs", "list", pb.ListReply)
+LIST_PARTITIONS = Method("ListPartitions", "list_partitions", "list", pb.ListReply)
 PUT = Method("Put", "put", "write", pb.WriteReply)
 APPEND = Method("Append", "append", "write", pb.WriteReply)
 BATCH = Method("Batch", "batch", "write", pb.WriteReply)
+BATCH_IF = Method("BatchIf", "batch_if", "write", pb.WriteReply)
 
 
 class Call:

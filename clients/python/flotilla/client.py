@@ -149,18 +149,43 @@ class Client:
     delete = blocking(AsyncClient.delete)
     increment = blocking(AsyncClient.increment)
     append = blocking(AsyncClient.append)
+    erase = blocking(AsyncClient.erase)
+    replace = blocking(AsyncClient.replace)
+    drop_log = blocking(AsyncClient.drop_log)
+    drop_keys = blocking(AsyncClient.drop_keys)
+    drop_partition = blocking(AsyncClient.drop_partition)
     trim = blocking(AsyncClient.trim)
     set_max_age = blocking(AsyncClient.set_max_age)
     get = blocking(AsyncClient.get)
     read = blocking(AsyncClient.read)
+    read_log = blocking(AsyncClient.read_log)
+    read_many = blocking(AsyncClient.read_many)
 
     # These cross between the threads a page at a time.
 
     def scan(
-        self, partition: Data, prefix: Data = b"", *, start: Data = b"", end: Data | None = None
+        self,
+        partition: Data,
+        prefix: Data = b"",
+        *,
+        start: Data = b"",
+        end: Data | None = None,
+        reverse: bool = False,
+        limit: int | None = None,
     ) -> Generator[Item, None, None]:
         """See `AsyncClient.scan`."""
-        for page in self._runner.iterate(self._runner.client._pages(partition, prefix, start, end)):
+        pages = self._runner.client._pages(partition, prefix, start, end, reverse, limit)
+        for page in self._runner.iterate(pages):
+            yield from page
+
+    def logs(self, partition: Data) -> Generator[bytes, None, None]:
+        """See `AsyncClient.logs`."""
+        for page in self._runner.iterate(self._runner.client._log_names(partition)):
+            yield from page
+
+    def partitions(self, prefix: Data = b"") -> Generator[bytes, None, None]:
+        """See `AsyncClient.partitions`."""
+        for page in self._runner.iterate(self._runner.client._partition_names(prefix)):
             yield from page
 
     def follow(

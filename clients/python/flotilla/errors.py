@@ -5,7 +5,10 @@ from uuid import UUID
 from .v1 import store_pb2 as pb
 
 # These are the request id's own outcome, and so speak for every attempt of a write.
-RECORDED = {pb.Error.GUARD_FAILED, pb.Error.NOT_A_COUNTER, pb.Error.COUNTER_OVERFLOW}
+RECORDED = {
+    pb.Error.GUARD_FAILED, pb.Error.NOT_A_COUNTER, pb.Error.COUNTER_OVERFLOW,
+    pb.Error.NO_SUCH_RECORD, pb.Error.TIME_OUT_OF_ORDER,
+}
 RETRYABLE = {
     pb.Error.UNSPECIFIED, pb.Error.NOT_LEADER, pb.Error.NO_QUORUM, pb.Error.OVERLOADED,
     pb.Error.DEADLINE_PASSED, pb.Error.INTERRUPTED,
@@ -29,10 +32,10 @@ class Error(Exception):
 
 
 class GuardFailed(Error):
-    """`guard` is the first that failed, counted from 0, and `version` is its key's."""
+    """`guard` is the first that failed, counted from 0. `version` is its key's, or its log's end."""
 
     def __init__(self, guard: int, version: int):
-        super().__init__("GUARD_FAILED", f"the key of guard {guard} is at version {version}")
+        super().__init__("GUARD_FAILED", f"guard {guard} found version {version}")
         self.guard, self.version = guard, version
 
 

@@ -13,7 +13,7 @@ from time import monotonic
 from .call import READ
 from .errors import RETRYABLE, Error, exception_for, unanswered
 from .pipeline import Pipeline, probe_request
-from .results import Record, Trimmed
+from .results import Record, Trimmed, to_record
 from .retry import backoff
 from .v1 import store_pb2 as pb
 
@@ -61,7 +61,7 @@ class Follower:
             batch.append(Trimmed(self.start))
         for record in reply.records:
             self.start = record.position + 1
-            batch.append(Record(record.position, record.value))
+            batch.append(to_record(record))
         return batch
 
     async def attempt(self) -> AsyncGenerator[pb.FollowReply, None]:

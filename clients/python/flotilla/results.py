@@ -1,6 +1,16 @@
 """What calls return."""
 
-from typing import NamedTuple
+from datetime import datetime, timedelta, timezone
+from typing import Literal, NamedTuple
+
+from .v1 import store_pb2 as pb
+
+EPOCH = datetime.fromtimestamp(0, timezone.utc)
+
+Kind = Literal["data", "erased", "erasure", "replacement"]
+KINDS: dict[int, Kind] = {
+    pb.Record.ERASED: "erased", pb.Record.ERASURE: "erasure", pb.Record.REPLACEMENT: "replacement",
+}
 
 
 class Item(NamedTuple):
@@ -9,15 +19,50 @@ class Item(NamedTuple):
     version: int
 
 
-class Record(NamedTuple):
+class _Record(NamedTuple):
     position: int
-    value: bytes
+    value: bytes  # Empty unless it is data.
 
 
-class Page(NamedTuple):
+class Record(_Record):
+    """It unpacks and compares as `(position, value)`."""
+
+    time_ms: int = 0  # When it was appended. An edit does not change it.
+    kind: Kind = "data"  # Only a reader that asks for edits gets any other.
+    target: int = 0  # Of an erasure or a replacement: the position of the record that was edited.
+
+    @property
+    def time(self) -> datetime:
+        return EPOCH + timedelta(milliseconds=self.time_ms)
+
+
+class _Page(NamedTuple):
     records: list[Record]  # Oldest first, whichever way the log was read.
     trimmed_before: int  # The log's trim mark, if the range reached below it.
     more: bool  # A limit ended the page, so the range may hold more.
+
+
+class Page(_Page):
+    """It unpacks and compares as `(records, trimmed_before, more)`."""
+
+    # The position of the log's last record, which may be a marker, or 0 if it has none.
+    # `read_log` always gives it, and `read` does with the latest records.
+    end: int | None = None
+
+
+def to_record(encoded: pb.Record) -> Record:
+    record = Record(encoded.position, encoded.value)
+    record.time_ms = encoded.time_ms
+    if encoded.kind:  # One from a newer node is at least no data.
+        record.kind, record.target = KINDS.get(encoded.kind, "erased"), encoded.target
+    return record
+
+
+def to_page(reply: pb.ReadReply) -> Page:
+    page = Page([to_record(record) for record in reply.records], reply.trimmed_before, reply.more)
+    if reply.HasField("end"):
+        page.end = reply.end
+    return page
 
 
 class Trimmed(NamedTuple):
@@ -27,5 +72,5 @@ class Trimmed(NamedTuple):
 
 
 class Effect(NamedTuple):
-    version: int  # A key's new version, a record's position, or a log's trim mark.
+    version: int  # A key's new version, a record's or a marker's position, or a log's trim mark.
     counter: int  # After an increment.
