@@ -17,13 +17,18 @@ impl Need {
         let name = path.strip_prefix('/').and_then(|path| path.split_once('/'));
         Need::Role(match name.unwrap_or_default() {
             ("grpc.health.v1.Health", _) => return Need::Nothing,
+            (
+                "flotilla.v1.Store",
+                "ReverseScan" | "ReadLog" | "ReadMany" | "ListLogs" | "ListPartitions",
+            ) => Role::Read,
             ("grpc.reflection.v1.ServerReflection", _)
             | ("grpc.reflection.v1alpha.ServerReflection", _)
             | ("flotilla.v1.Store", "Get" | "Scan" | "Read" | "Follow" | "Stream" | "Routes")
             | ("flotilla.v1.Admin", "Status" | "Locate" | "MaxAges") => Role::Read,
             (
                 "flotilla.v1.Store",
-                "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch",
+                "Put" | "Delete" | "Increment" | "Append" | "Trim" | "SetMaxAge" | "Batch"
+                | "BatchIf",
             )
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
             ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges")

@@ -71,8 +71,17 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
     };
     let mut allowed = vec!["Admin/Locate", "Admin/MaxAges", "Admin/Status", "Store/Follow"];
     allowed.extend(["Store/Get", "Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
+    allowed.extend(["Store/ListLogs", "Store/ListPartitions", "Store/ReadLog", "Store/ReadMany"]);
+    allowed.push("Store/ReverseScan");
+    allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.reader)).await, allowed);
-    allowed.extend(["Store/Append", "Store/Batch", "Store/Delete", "Store/Increment"]);
+    allowed.extend([
+        "Store/Append",
+        "Store/Batch",
+        "Store/BatchIf",
+        "Store/Delete",
+        "Store/Increment",
+    ]);
     allowed.extend(["Store/Put", "Store/SetMaxAge", "Store/Trim", "Admin/SetMaxAges"]);
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.writer)).await, allowed);
