@@ -2,6 +2,7 @@
 
 mod batch;
 mod follow;
+mod import;
 mod list;
 mod max_age;
 mod reads;
@@ -44,6 +45,8 @@ pub enum Command {
     Drop(removal::Drop),
     /// List partitions, or one partition's logs
     List(list::List),
+    /// Load records with their original times, and keys, from JSON lines
+    Import(import::Import),
     /// Have records trimmed once they reach an age, in one log or in many
     MaxAge(max_age::MaxAge),
     /// Apply guards and writes in one partition, all or nothing
@@ -65,6 +68,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Replace(replace) => replace.run().await,
         Command::Drop(drop) => drop.run().await,
         Command::List(list) => list.run().await,
+        Command::Import(import) => import.run().await,
         Command::MaxAge(max_age) => max_age.run().await,
         Command::Batch(batch) => batch.run().await,
     }

@@ -23,6 +23,16 @@ pub fn parse_since(text: &str) -> Result<WallTime, String> {
     Ok(WallTime(time.as_millisecond().try_into().unwrap_or(0)))
 }
 
+/// A saved time must have its offset, since the machine that saved it may be anywhere.
+pub fn parse_saved(text: &str) -> Result<WallTime, String> {
+    let time: Timestamp = text.parse().map_err(|_| match text.parse::<DateTime>() {
+        Ok(_) => format!("the time {text:?} has no offset from UTC; end it with Z or +01:00, say"),
+        Err(_) => format!("the time {text:?} is not like 2027-01-08T09:30:00Z"),
+    })?;
+    let ms = time.as_millisecond().try_into().ok().filter(|&ms| ms > 0);
+    ms.map(WallTime).ok_or_else(|| format!("the time {text:?} is not after the start of 1970"))
+}
+
 pub fn from_milliseconds(ms: u64) -> Result<WallTime, String> {
     match ms < LEAST_MILLISECONDS {
         true => Err(format!("{ms} looks like seconds; give milliseconds since 1970")),
