@@ -72,6 +72,7 @@ A `^` means the commit before. "On paper" means that the rivals were weighed and
 | [Epochs](epochs.md) | The map counts recoveries and restores, and that count is the top of each position | Larger or random leaps, or the clock: on paper |
 | [Histories without dates](decisions/histories-without-dates.md) | Ballots order recoveries, an epoch starts at random, and a shard takes only cursors from its own spans | Ordering by the date `5a2d934e`; refusing only what is beyond the next position: on paper |
 | [Rules after a recovery](decisions/rules-after-a-recovery.md) | A recovered directory has no rule in force until an operator confirms a whole list | Reconciling with the shards `5a2d934e` |
+| [Emptied seeds](decisions/emptied-seeds.md) | A machine remembers its cluster's addresses, and `init` must find them all empty | A name in the configuration, or a flag for founding: on paper |
 | [Security](security.md) | One check stands in front of every service, and users live in a file | A check in each handler, or users in the directory: on paper |
 | [Periods](periods.md) | A resting node holds its frames for the sync, and so can afford a period of 5 ms | Sending at once, every 3 ms: `d20a4e0` |
 | [HTTP/2](http2.md) | A server of our own runs a connection and all its calls in one task | hyper: `842fb50` |

@@ -51,6 +51,8 @@ is asked to wipe those disks first. If the machines did join the survivor meanwh
 
 ## Emptied seeds that no member can reach
 
+*Superseded, but for a machine that is wholly new: see [Emptied seeds](decisions/emptied-seeds.md).*
+
 1. A cluster is taken down for good. Its seed is emptied, and `init` must found a new cluster there.
 2. The cluster's other nodes are only off, or cut off. Its seed loses its disk, and someone runs `init`.
 

@@ -5,8 +5,12 @@
 //! it has founded, so of two inits over the same nodes at most one gets to found anything. An init
 //! that stops before founding leaves only promises, which the next outbids. One that stops after is
 //! finished by the next, or by the nodes themselves as they ask each other for a cluster.
+//!
+//! A node whose machine [remembers](crate::former_cluster) an earlier cluster founds another only once all
+//! the nodes of that one are seen to be without it, or an operator abandons it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::ready;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -18,7 +22,7 @@ use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep};
 use tonic::Status;
 
-use crate::dial::{FAN_OUT, call, is_refusal};
+use crate::dial::{Client, FAN_OUT, call, is_refusal};
 use crate::new_rack::seat_for;
 use crate::upkeep::INVITED_WITHIN;
 use crate::wire::introduction::Allegiance;
@@ -27,6 +31,7 @@ use crate::{blocking, wire};
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// For calls that wait for an fsync, perhaps behind those of a thousand nodes on the same disk.
 const WRITE_TIMEOUT: Duration = Duration::from_secs(20);
+const RECHECK_PAUSE: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -40,12 +45,22 @@ pub struct InitOptions {
     /// How long to wait for the nodes.
     pub timeout: Duration,
     pub dialer: Dialer,
+    /// Earlier clusters of these nodes that the operator gives up, whatever their other nodes hold.
+    pub abandon: Vec<ClusterId>,
 }
 
 impl InitOptions {
     pub fn new(addrs: Vec<String>, shards: u32, timeout: Duration) -> InitOptions {
         let (max_neighbours, dialer) = (DEFAULT_NEIGHBOURS, Dialer::default());
-        InitOptions { addrs, shards, nodes: 1, max_neighbours, timeout, dialer }
+        InitOptions {
+            addrs,
+            shards,
+            nodes: 1,
+            max_neighbours,
+            timeout,
+            dialer,
+            abandon: Vec::new(),
+        }
     }
 }
 
@@ -75,6 +90,12 @@ pub enum InitError {
          Put its membership file back. Or start it on another directory, and do without that data"
     )]
     HoldsData(String),
+    #[error(
+        "{addr} was in cluster {cluster}, whose data may still be on {count} other nodes, such as \
+         {other}. Start those, and it rejoins them with no init. If that cluster is gone for good, \
+         start all its nodes on empty directories, or add --abandon {cluster}"
+    )]
+    FormerCluster { addr: String, cluster: ClusterId, count: usize, other: String },
     #[error("{0} and {1} have copies of one unused data directory; give one of them a new one")]
     Cloned(String, String),
     #[error("two different nodes answer at {0} or advertise it; check each node's --advertise")]
@@ -105,6 +126,7 @@ pub async fn init(options: &InitOptions) -> Result<Founded, InitError> {
     if let Some((addr, _)) = nodes.iter().find(|(_, node)| node.holds_data) {
         return Err(InitError::HoldsData(addr.clone()));
     }
+    await_former_clusters(&nodes, options).await?;
     let round = 1 + nodes.values().filter_map(promise).map(|b| b.round).max().unwrap_or(0);
     let map = draw_map(&nodes, options).await?;
     let ballot = wire::Ballot { round, cluster: map.cluster().0 };
@@ -196,6 +218,51 @@ async fn probe_all(dialer: &Dialer, seeds: &[String]) -> (Nodes, Option<String>,
     (nodes, shared, required.iter().find_map(|addr| failures.remove(addr)))
 }
 
+/// A script that has emptied every node may not have started them all yet.
+async fn await_former_clusters(nodes: &Nodes, options: &InitOptions) -> Result<(), InitError> {
+    let deadline = Instant::now() + options.timeout;
+    loop {
+        match check_former_clusters(nodes, options).await {
+            Err(InitError::FormerCluster { .. }) if Instant::now() < deadline => {}
+            verdict => return verdict,
+        }
+        sleep(RECHECK_PAUSE).await;
+    }
+}
+
+/// `nodes` are all empty. Silence proves nothing, so each other node of an earlier cluster must answer too.
+async fn check_former_clusters(nodes: &Nodes, options: &InitOptions) -> Result<(), InitError> {
+    let (dialer, empty) =
+        (&options.dialer, &wire::EmptyNodes { addrs: nodes.keys().cloned().collect() });
+    let recalled = on_every(empty.addrs.clone(), |addr| async move {
+        let recall = |mut node: Client| async move { node.recall(empty.clone()).await };
+        Ok((call(dialer, &addr, WRITE_TIMEOUT, recall).await?, addr))
+    });
+    let mut left = BTreeSet::new();
+    for (wire::FormerCluster { cluster, missing }, addr) in recalled.await? {
+        if options.abandon.contains(&ClusterId(cluster)) {
+            continue;
+        }
+        let unchecked = missing.into_iter().filter(|other| left.insert((cluster, other.clone())));
+        let checks = stream::iter(unchecked).map(|other| async move {
+            (!has_left(dialer, &other, cluster).await).then_some(other)
+        });
+        let holders: Vec<_> = checks.buffered(FAN_OUT).filter_map(ready).collect().await;
+        if let Some(other) = holders.first().cloned() {
+            let (cluster, count) = (ClusterId(cluster), holders.len());
+            return Err(InitError::FormerCluster { addr, cluster, count, other });
+        }
+    }
+    Ok(())
+}
+
+/// Whether the node at `addr` answers, and is empty or in another cluster.
+async fn has_left(dialer: &Dialer, addr: &str, cluster: u64) -> bool {
+    let probe = |mut node: Client| async move { node.probe(wire::Empty {}).await };
+    let answer = call(dialer, addr, PROBE_TIMEOUT, probe).await;
+    answer.is_ok_and(|node| membership(&node).map_or(!node.holds_data, |it| it.cluster != cluster))
+}
+
 async fn draw_map(nodes: &Nodes, options: &InitOptions) -> Result<ClusterMap, InitError> {
     let mut founders: Vec<_> = nodes.values().filter_map(|node| node.node.clone()).collect();
     founders
@@ -242,13 +309,14 @@ async fn found(dialer: &Dialer, addrs: Vec<String>, ballot: wire::Ballot) -> Res
         call(dialer, &addr, WRITE_TIMEOUT, |mut node| async move { node.found(ballot).await }).await
     })
     .await
+    .map(drop)
 }
 
 /// Makes a call that is safe to repeat on every node, and fails if any node does.
-async fn on_every<F: Future<Output = Result<wire::Empty, Status>>>(
+async fn on_every<T, F: Future<Output = Result<T, Status>>>(
     addrs: Vec<String>,
     step: impl Fn(String) -> F,
-) -> Result<(), InitError> {
+) -> Result<Vec<T>, InitError> {
     let step = &step;
     let steps = stream::iter(addrs).map(|addr| async move {
         let mut result = step(addr.clone()).await;
@@ -256,9 +324,7 @@ async fn on_every<F: Future<Output = Result<wire::Empty, Status>>>(
             sleep(RETRY_PAUSE).await;
             result = step(addr.clone()).await;
         }
-        result
-            .map(drop)
-            .map_err(|status| InitError::Interrupted { addr, reason: status.message().into() })
+        result.map_err(|status| InitError::Interrupted { addr, reason: status.message().into() })
     });
     steps.buffer_unordered(FAN_OUT).collect::<Vec<_>>().await.into_iter().collect()
 }

@@ -15,6 +15,7 @@ mod dial;
 mod dial_back;
 mod directory;
 mod dispensable;
+mod former_cluster;
 mod init;
 mod join;
 mod local;

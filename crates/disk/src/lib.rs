@@ -6,6 +6,7 @@
 
 mod aligned;
 mod batch;
+mod private_folder;
 mod queue_depth;
 mod real;
 mod schedule;
@@ -25,6 +26,7 @@ use std::time::SystemTime;
 
 pub use aligned::AlignedBuf;
 pub use batch::{ReadBatch, ReadMethod};
+pub use private_folder::{claim_folder, private_folder};
 pub use queue_depth::QueueDepth;
 pub use real::RealDisk;
 pub use schedule::{IoClass, IoScheduler, STEP_BYTES, lower_priority};

@@ -36,8 +36,8 @@ impl Need {
             // What `init`, `drain` and `recover` call. Asking for a seat, or offering one, is for nodes.
             (
                 "flotilla.internal.v1.Control",
-                "Probe" | "Promise" | "Found" | "FetchMap" | "Report" | "ReportShards" | "Rescue"
-                | "PromiseRecovery" | "Submit" | "CheckStoppable",
+                "Probe" | "Recall" | "Promise" | "Found" | "FetchMap" | "Report" | "ReportShards"
+                | "Rescue" | "PromiseRecovery" | "Submit" | "CheckStoppable",
             ) => Role::Admin,
             _ => Role::Node,
         })

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use flotilla_client::Client;
 use flotilla_control::stored_map;
-use flotilla_disk::RealDisk;
+use flotilla_disk::{RealDisk, read_checked, write_atomic};
 use flotilla_proto::v1::ImportRequest;
 use flotilla_proto::v1::backup_client::BackupClient;
 use flotilla_proto::v1::import_request::Step;
@@ -552,6 +552,23 @@ async fn a_first_rule_is_taken_though_the_directory_has_gone_back_to_before_the_
     new.run(&format!("restore {}", directory.display())).await.text();
     recover_the_directory(&mut new, roles).await;
     new.run("max-age --confirm").await.text();
+    new.run("max-age --prefix room/ 1day").await.text();
+}
+
+/// A backup of format 4 recorded the map's epoch, which a recovery could leave behind the shards'.
+#[tokio::test]
+async fn a_restore_begins_above_the_shards_of_a_backup_whose_map_was_behind_them() {
+    let (_parent, directory) = new_directory();
+    let (old, new) = tokio::join!(new_cluster(1, 1), new_cluster(1, 1));
+    old.run("recover --epoch 100 --accept-data-loss").await.text();
+    old.run(&format!("backup {}", directory.display())).await.text();
+    let disk = RealDisk::new(&directory).unwrap();
+    let mut manifest = read_checked(&disk, "manifest").unwrap().unwrap();
+    assert_eq!(std::mem::replace(&mut manifest[23], 2), 100, "the epoch is elsewhere");
+    write_atomic(&disk, "manifest", &manifest).unwrap();
+
+    let report = new.run(&format!("restore {} --json", directory.display())).await.json();
+    assert_eq!(report["epoch"], 132);
     new.run("max-age --prefix room/ 1day").await.text();
 }
 

@@ -1,6 +1,5 @@
 //! Whatever has become of its nodes, no command makes two clusters of one.
 
-use flotilla_known_issue::known_issue;
 use flotilla_proto::v1;
 use flotilla_proto::v1::store_client::StoreClient;
 use futures::future::join_all;
@@ -142,7 +141,6 @@ async fn new_nodes_are_not_drawn_into_a_cluster_that_has_a_seat_at_one_of_their_
 }
 
 #[tokio::test]
-#[known_issue("emptied-seeds", fails_with = "no such key")]
 async fn seeds_that_lose_their_disks_while_the_rest_are_down_found_nothing() {
     let mut cluster = Cluster::with_one_seed(3, "");
     cluster.found(3, 8).await;

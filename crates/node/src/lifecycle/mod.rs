@@ -134,6 +134,7 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
         refill_bytes_per_s: config.refill_bytes_per_s(),
         max_age_history_bytes: config.max_age_history.as_u64() as usize,
         dialer: dialer.clone(),
+        data_dir: data_dir.disk.root().into(),
         contents: data_dir
             .contents()
             .map_err(|error| Failure::DataDir(data_dir.disk.root().into(), error.into()))?,
