@@ -6,6 +6,7 @@
 use flotilla_types::NodeId;
 
 use crate::coverage::Rare;
+use crate::faults::Fault;
 use crate::machine::{Ending, Machine};
 use crate::sim::Sim;
 
@@ -32,6 +33,23 @@ impl Sim {
         self.coverage.hit(Rare::Cloned);
         self.disarm(CLONE);
         self.boot(CLONE);
+    }
+
+    /// Whether its peers have confirmed all the clone's replicas.
+    pub fn is_clone_confirmed(&self) -> bool {
+        let process = self.machines[CLONE].process.as_ref();
+        process.is_some_and(|it| it.turns > 1 && it.host.counters().rejoining == 0)
+    }
+
+    /// From now on the clone reaches `node` alone.
+    pub fn confine_clone(&mut self, node: NodeId) {
+        let clone = self.machines.clone.as_mut().expect("there is a clone");
+        for peer in std::mem::replace(&mut clone.reaches, vec![node]) {
+            if peer != node {
+                self.inject(Fault::partition(&[CLONE], &[peer]));
+                [(CLONE, peer), (peer, CLONE)].into_iter().for_each(|(x, y)| self.reset(x, y));
+            }
+        }
     }
 
     pub(crate) fn stop_clone(&mut self) {

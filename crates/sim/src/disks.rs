@@ -8,8 +8,8 @@ use std::fmt::Display;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use flotilla_disk::{Disk, SimDisk, write_atomic};
-use flotilla_multiraft::{SalvageError, salvage};
+use flotilla_disk::{Disk, SimDisk};
+use flotilla_multiraft::{SalvageError, Suspicion, salvage};
 use flotilla_shard::EngineError;
 use flotilla_types::{BatchNo, NodeId};
 use flotilla_witness::{Custody, Safeguards, StampFiles, set_aside};
@@ -24,9 +24,9 @@ use crate::trace::trace;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Restore {
-    /// As by `cp -a`, which fires a tripwire.
+    /// The data directory alone, on a machine that keeps running, and keeps its tmpfs.
     Files,
-    /// As from a snapshot of the volume, which leaves no mark.
+    /// An image of the whole machine is booted, which leaves no mark.
     Blocks,
 }
 
@@ -65,15 +65,12 @@ impl Sim {
         });
     }
 
-    pub(crate) fn restore(&mut self, node: NodeId, how: Restore) {
+    pub(crate) fn restore(&mut self, node: NodeId) {
         let machine = &mut self.machines[node];
         machine.data = machine.backup.take().expect("the node was backed up");
         machine.data.tainted = true;
         machine.rebuilding = true;
         self.disarm(node);
-        if how == Restore::Files {
-            self.fire_tripwire(node);
-        }
         self.send_map(node, self.shape.map_delay);
     }
 
@@ -87,12 +84,6 @@ impl Sim {
         let data = &mut self.machines[node].data;
         data.engine = engine;
         data.tainted = true;
-    }
-
-    pub(crate) fn fire_tripwire(&mut self, node: NodeId) {
-        let data = &mut self.machines[node].data;
-        write_atomic(&*data.papers, "seal", b"a new inode").expect("no trap is set here");
-        data.suspected = true;
     }
 
     /// Flips a bit in one of the node's files, or cuts it short.
@@ -153,23 +144,29 @@ impl Sim {
         node: NodeId,
     ) -> Result<(Custody, StampFiles), Box<dyn Error>> {
         let Machine { data, safeguards, .. } = &mut self.machines[node];
-        let (custody, stamps) = match data.condemned {
-            true => data.reincarnate(safeguards, &self.shape)?,
-            false => Custody::open(data.papers.clone(), &[], safeguards)?,
-        };
-        let may_be_suspected = data.suspected || data.tainted || safeguards.strict_rejoin;
-        data.suspected = custody.suspicion().is_some();
-        assert!(may_be_suspected || !data.suspected, "node {node} suspects an honest disk");
-        Ok((custody, stamps))
+        match data.condemned {
+            true => data.reincarnate(safeguards, &self.shape),
+            false => Ok(Custody::open(data.papers.clone(), &[], safeguards)?),
+        }
     }
 
-    pub(crate) fn on_healed(&mut self, node: NodeId) {
+    /// An honest disk is in doubt exactly when it has lost its proof, and is never called restored.
+    pub(crate) fn check_suspicion(&mut self, node: NodeId, suspicion: Option<Suspicion>) {
+        let Machine { data, safeguards, .. } = &mut self.machines[node];
+        let is_due = std::mem::replace(&mut data.suspected, suspicion.is_some());
+        // Under `strict_rejoin`, only the start that begins a life is trusted.
+        let is_free = data.tainted || safeguards.strict_rejoin && !is_due;
+        let expected = is_due.then_some(Suspicion::Unproved);
+        assert!(is_free || suspicion == expected, "node {node} judges its disk {suspicion:?}");
+    }
+
+    pub(crate) fn on_confirmed(&mut self, node: NodeId) {
         let machine = &mut self.machines[node];
-        if std::mem::take(&mut machine.data.suspected) {
-            machine.running().custody.rejoined().expect("no trap is set here");
-            self.coverage.hit(Rare::RejoinedStrictly);
-            trace!(self, Story, "n{node} has rejoined");
-        }
+        machine.data.suspected = false;
+        let process = machine.running();
+        process.log.stamps.confirm().and(process.custody.rejoined()).expect("no trap is set here");
+        self.coverage.hit(Rare::RejoinedStrictly);
+        trace!(self, Story, "n{node} has rejoined");
     }
 
     pub(crate) fn begin_new_life(&mut self, node: NodeId, why: impl Display) {

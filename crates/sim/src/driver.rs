@@ -154,8 +154,8 @@ impl Sim {
         if out.refill_due {
             return self.on_refill_due(node);
         }
-        if out.healed {
-            self.on_healed(node);
+        if out.confirmed {
+            self.on_confirmed(node);
         }
         self.count(node);
         if self.trace.detail >= Detail::Story {

@@ -22,7 +22,7 @@ use crate::trace::trace;
 pub enum Fault {
     /// `kill -9`: the page cache survives.
     Kill(NodeId),
-    /// Unsynced writes are lost or torn, and no peer is told.
+    /// Unsynced writes are lost or torn, the tmpfs is emptied, and no peer is told.
     PowerLoss(NodeId),
     /// SIGTERM.
     Retire(NodeId),
@@ -34,7 +34,7 @@ pub enum Fault {
     Restore(NodeId, Restore),
     /// The copy that [`Sim::back_up`] took runs on a second machine, which reaches only these nodes.
     Clone(NodeId, Vec<NodeId>),
-    /// The node is killed, and its directory is copied, intact, to a new place.
+    /// The node is killed, and its directory is copied, intact, to where it finds no stamp in memory.
     Move(NodeId),
     /// The node is killed, and one of its files is damaged.
     Damage(NodeId),
@@ -135,13 +135,16 @@ impl Sim {
             Fault::Pause(node) => self.machines[node].paused = self.host(node).is_some(),
             Fault::Wipe(node) => self.wipe(node),
             Fault::Restore(node, how) => {
-                self.stop(node, Ending::PowerLoss);
-                self.restore(node, how);
+                self.stop(
+                    node,
+                    if how == Restore::Files { Ending::Exit } else { Ending::PowerLoss },
+                );
+                self.restore(node);
             }
             Fault::Clone(node, ref reaches) => self.start_clone(node, reaches.clone()),
             Fault::Move(node) => {
                 self.stop(node, Ending::Exit);
-                self.fire_tripwire(node);
+                self.machines[node].lose_memory_stamp();
             }
             Fault::Damage(node) => {
                 self.stop(node, Ending::Exit);

@@ -25,6 +25,7 @@ mod follow;
 mod links;
 mod machine;
 mod network;
+mod reboots;
 mod resources;
 mod scenario;
 mod shape;

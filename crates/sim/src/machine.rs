@@ -115,7 +115,8 @@ impl Machine {
         let disk = Arc::new(SimDisk::new(id.0.into()));
         let stamp_file =
             shape.stamp_file.then(|| Place { disk: disk.clone(), name: "stamp".into() });
-        let safeguards = Safeguards { strict_rejoin: shape.strict_rejoin, stamp_file };
+        let safeguards =
+            Safeguards { strict_rejoin: shape.strict_rejoin, memory: empty_tmpfs(), stamp_file };
         Machine {
             id,
             data: DataDirectory::empty(dice, &safeguards),
@@ -139,6 +140,12 @@ impl Machine {
         }
     }
 
+    /// As at a reboot. A strict rejoin is then due, unless the stamp file proves the disk.
+    pub fn lose_memory_stamp(&mut self) {
+        self.safeguards.memory = empty_tmpfs();
+        self.data.suspected |= self.safeguards.stamp_file.is_none();
+    }
+
     pub fn disk_has_failed(&self) -> bool {
         self.trap_at.as_ref().is_some_and(|(disk, at)| disk.operations() > *at)
     }
@@ -146,6 +153,10 @@ impl Machine {
     pub fn running(&mut self) -> &mut Process {
         self.process.as_mut().expect("events reach only running processes")
     }
+}
+
+fn empty_tmpfs() -> Option<Place> {
+    Some(Place { disk: Arc::new(SimDisk::new(0)), name: "stamp".into() })
 }
 
 pub(crate) struct Machines {
@@ -212,7 +223,7 @@ pub(crate) struct Process {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Ending {
-    /// The page cache survives, and peers see their connections close.
+    /// The page cache and the tmpfs survive, and peers see their connections close.
     Exit,
     PowerLoss,
 }
@@ -294,15 +305,12 @@ impl Sim {
     /// An error means damage, unless the disk is full or a trap has made it fail.
     fn recover(&mut self, node: NodeId) -> Result<Recovered, Box<dyn Error>> {
         let now = self.clocks(node, self.now());
-        let (custody, mut stamps) = self.take_custody(node)?;
+        let (mut custody, mut stamps) = self.take_custody(node)?;
         let Machine { id, data, .. } = &self.machines[node];
         let (config, identity) =
             (self.shape.config.clone(), Identity { node: *id, life: data.life });
         let engine = data.engine.open(&self.shape).map_err(RecoveryError::Engine)?;
         let mut recovery = Recovery::begin(config, identity, self.dice.bits(), engine.view())?;
-        if let Some(suspicion) = custody.suspicion() {
-            recovery.rejoin_strictly(suspicion);
-        }
         let from = recovery.replay_from();
         let must_reach = recovery.must_reach().max(custody.must_reach());
         let (disk, options, lifts_cap) = (data.disk.clone(), self.shape.log, recovery.lifts_cap());
@@ -316,7 +324,10 @@ impl Sim {
             }
             opened => opened.expect("a healthy disk can be read"),
         };
-        stamps.record(wal.last()).expect("no trap is set here");
+        let suspicion = custody.judge(recovery.log_end(wal.last()), &mut stamps);
+        let suspicion = suspicion.expect("no trap is set here");
+        self.check_suspicion(node, suspicion);
+        suspicion.into_iter().for_each(|it| recovery.rejoin_strictly(it));
         recovery.set_replayed_bytes(wal.replayed_bytes());
         let host = recovery.finish(wal.last(), now, &OneCore);
         assert!(!matches!(host, Err(RecoveryError::Malformed(_))), "an undamaged log replays");
@@ -354,6 +365,7 @@ impl Sim {
             let Machine { data, other_disk, .. } = &self.machines[node];
             let disks = [&data.disk, &data.engine.disk, &data.papers, other_disk];
             disks.into_iter().for_each(|disk| disk.power_loss());
+            self.machines[node].lose_memory_stamp();
             self.disarm(node);
         }
         let delay = self.dice.span(ms(1), ms(500));

@@ -24,7 +24,7 @@ const RESTART_BYTES: u64 = 10 << 10;
 
 pub(crate) struct LogWriter {
     wal: Wal,
-    stamps: StampFiles,
+    pub stamps: StampFiles,
     /// Batches that wait for the next sync, each with what the host will rely on once it is durable.
     queue: VecDeque<(Vec<Bytes>, Pledges)>,
     /// For the sync that is under way.

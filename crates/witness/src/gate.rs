@@ -2,6 +2,12 @@
 //!
 //! The [`RollbackCheck`] makes every decision. This gives it rounds and decoded frames, and has
 //! what it witnesses saved in the log.
+//!
+//! It also makes the *fence*. A disk that is in doubt may have a twin that is still running, and a
+//! peer that confirms the one must never again count the other. So:
+//!
+//! 1. Such a node syncs a batch before it admits anyone. No other copy can honour that batch's stamp.
+//! 2. A peer that answers one of its replicas first syncs every stamp that it holds.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -24,6 +30,8 @@ pub struct Gate {
     /// The newest batch that holds more than stamps. If the others advanced our own stamp,
     /// neighbours would keep each other writing for ever.
     substantial: BatchNo,
+    /// Nobody is admitted until this batch is synced, and our stamp names it.
+    fence: BatchNo,
     /// Stamps that no batch holds yet, and by when one must.
     unsaved: BTreeSet<(NodeId, Life)>,
     save_by: Moment,
@@ -47,11 +55,35 @@ impl Gate {
         Gate {
             check: RollbackCheck::new(testimony, boot, last, silence_rounds),
             substantial: last,
+            fence: BatchNo(0),
             unsaved: BTreeSet::new(),
             save_by: Moment::NEVER,
             next_round: now + ROUND,
             sessions_begun: 0,
             was_open: false,
+        }
+    }
+
+    /// For a disk that is in doubt. Call it before anything else.
+    pub fn raise_fence(&mut self) {
+        self.fence = self.substantial.next();
+    }
+
+    /// Admits one more peer, if any is ready. Frames may be sent to it from now on.
+    pub fn admit_next(&mut self) -> Option<(NodeId, Life)> {
+        let is_fenced = self.check.stamp(self.substantial).batch >= self.fence;
+        is_fenced.then(|| self.check.admit_next())?
+    }
+
+    /// Whether the host must make a batch, though it has no records.
+    pub fn needs_batch(&self) -> bool {
+        self.substantial < self.fence
+    }
+
+    /// Puts every stamp that is held into this turn's batch.
+    pub fn save_stamps(&mut self) {
+        if !self.unsaved.is_empty() {
+            self.save_by = Moment(0);
         }
     }
 
@@ -176,7 +208,7 @@ mod tests {
 
         fn poll(&mut self, now: Moment, to: &mut Node) {
             self.gate.poll(now, |_, frame| _ = to.gate.receive(now, self.id, frame));
-            while self.gate.check.admit_next().is_some() {}
+            while self.gate.admit_next().is_some() {}
         }
     }
 

@@ -1,19 +1,17 @@
-//! Finds out whether a node's disk is older than what the node has promised.
+//! Finds out whether a node's disk may be older than what the node has promised.
 //!
-//! Raft is safe only while disks remember, and a restored disk looks healthy from the inside. So
-//! evidence is gathered from outside it, in three places:
+//! Raft is safe only while disks remember, and a restored disk looks healthy from the inside. So a
+//! start is trusted only on evidence from outside it:
 //!
-//! - **Neighbours.** Every frame carries a [`Stamp`], which its receiver keeps as [`Testimony`].
-//!   The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the stamps that the
-//!   peer and its neighbours hold of it, and none of those hears a second copy of the node.
-//! - **The file system.** A restore by `cp`, `tar` or `rsync` leaves marks that fire a tripwire.
-//! - **Stamp files.** The node keeps one outside the data directory, as a further tripwire, and the
-//!   operator may put a synced one on another disk.
+//! - **Stamp files**, on a tmpfs and in the operator's `stamp_dir`, prove a disk current. [`Custody`]
+//!   judges them.
+//! - **Without proof**, each replica counts only once both its peers have confirmed it, by a
+//!   [`StrictRejoin`]. The [`Gate`] has those peers *fence* off every other copy of the disk first.
+//! - **Neighbours** prove a disk old. Every frame carries a [`Stamp`], which its receiver keeps as
+//!   [`Testimony`]. The [`RollbackCheck`] lets no Raft traffic pass until the disk has honoured the
+//!   stamps that the peer holds of it. One that cannot begins a new life, in which no old replica votes.
 //!
-//! A stamp is proof, and convicts: [`Custody`] begins a new life, in which no old replica votes. A
-//! tripwire is only a suspicion, since moving a healthy directory fires it too, so the node keeps
-//! its life and rejoins each group strictly. `docs/disks.md` tells the whole story, and
-//! `tests/model` checks it.
+//! `docs/disks.md` tells the whole story, and `tests/rule` and `tests/model` check it.
 
 mod boots;
 mod cross_check;
@@ -25,7 +23,6 @@ mod rollback_check;
 pub mod set_aside;
 mod stamp_file;
 mod testimony;
-mod tripwires;
 
 pub use boots::{BootId, Boots, Stamp};
 pub use custody::{Custody, CustodyError, Safeguards, Suspicion, check_format, condemn};
@@ -33,5 +30,5 @@ pub use gate::Gate;
 pub use message::{LiveFrame, Message};
 pub use rejoin::{StrictRejoin, Voters};
 pub use rollback_check::{Conviction, Duplicate, PATIENCE_ROUNDS, RollbackCheck};
-pub use stamp_file::{Place, STAMP_BYTES, StampFiles, decode_stamp, encode_stamp};
+pub use stamp_file::{LogEnd, Place, STAMP_FILE_BYTES, StampFiles};
 pub use testimony::Testimony;

@@ -161,11 +161,6 @@ impl RollbackCheck {
             && self.sessions.get(&peer).is_some_and(|it| it.admitted && it.is_trusted())
     }
 
-    /// Whether this life of `peer` has lately sent anything, admitted or not.
-    pub fn hears(&self, peer: NodeId, life: Life) -> bool {
-        self.sessions.get(&peer).is_some_and(|it| it.life == life && it.is_heard())
-    }
-
     /// Takes the stamp of one of the host's frames. Returns the peer's life if the stamp is news.
     ///
     /// A copy that is kept out leaves no stamp, which could later convict the original.

@@ -1,14 +1,20 @@
 //! Files that say how far the log is synced. They are written after each sync, before anything
-//! relies on it, so they may trail the log but never lead it. A log that ends sooner has lost data.
+//! relies on it, so they never lead the log and never trail an acknowledgement.
 //!
-//! The one in the data directory is never synced, and costs one small write to the page cache. It
-//! tells a damaged last batch from a torn one, and is a tripwire. The optional one on another disk
-//! is synced, so no rollback of the data directory gets past it.
+//! | Where | Synced | What it is for |
+//! |---|---|---|
+//! | The data directory | Never | It tells a damaged last batch from a torn one |
+//! | A tmpfs | No need | It proves the disk current after a restart of the process. No image of a disk holds it |
+//! | `stamp_dir`, if set | Each time | It proves that after a reboot too |
 //!
 //! ```text
-//! two pages, written in turn so that a torn write spares one:
-//! | life: 8 | batch: 8 | XXH3 of both: 8 |, little-endian
+//! two pages, written in turn so that a torn write spares one, all little-endian:
+//! | life: 8 | batch: 8 | XXH3 of both: 8 | the batch's boot: 8 | the running boot: 8 | XXH3 of all: 8 |
 //! ```
+//!
+//! The second half is the proof. It is zero while the disk is in doubt, and formats 3 and 4 lack it.
+//! A batch's number alone would prove too much: a restored log writes the same numbers again, and a
+//! stamp stays behind when its volume moves to another machine.
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
@@ -17,9 +23,11 @@ use flotilla_disk::{Disk, File, PAGE_BYTES};
 use flotilla_types::{BatchNo, Life};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::tripwires::Seal;
+use crate::BootId;
 
-pub const STAMP_BYTES: usize = 24;
+const HALF_BYTES: usize = 24;
+/// The most that a stamp file holds.
+pub const STAMP_FILE_BYTES: u64 = (PAGE_BYTES + 2 * HALF_BYTES) as u64;
 
 /// A file in the root of a disk.
 #[derive(Clone, Debug)]
@@ -28,80 +36,163 @@ pub struct Place {
     pub name: String,
 }
 
+/// Where a log ends. The default is that of a life that has yet to make one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct LogEnd {
+    pub batch: BatchNo,
+    pub written_by: BootId,
+    /// The boot that writes any later batch.
+    pub continued_by: BootId,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Page {
+    life: Life,
+    batch: BatchNo,
+    /// Those of a [`LogEnd`], if the disk was known to be current.
+    boots: Option<[BootId; 2]>,
+}
+
+/// All of a node's stamp files. They belong to whoever syncs the log.
 #[derive(Debug)]
 pub struct StampFiles {
     pub(crate) life: Life,
+    pub(crate) end: LogEnd,
+    pub(crate) is_confirmed: bool,
     pub(crate) local: StampFile,
-    pub(crate) seal: Seal,
+    pub(crate) memory: Option<StampFile>,
     pub(crate) elsewhere: Option<StampFile>,
 }
 
 impl StampFiles {
     /// Call it when the log has synced `batch`, and tell nobody so until it has returned.
     pub fn record(&mut self, batch: BatchNo) -> io::Result<()> {
-        self.local.write(self.life, batch)?;
-        self.seal.wind(batch)?;
-        let Some(elsewhere) = &mut self.elsewhere else { return Ok(()) };
-        elsewhere.write(self.life, batch)?;
-        elsewhere.file.sync()
+        self.end = LogEnd { batch, written_by: self.end.continued_by, ..self.end };
+        self.write()
+    }
+
+    /// The disk is known to be current, so from now on the stamps prove it.
+    pub fn confirm(&mut self) -> io::Result<()> {
+        if std::mem::replace(&mut self.is_confirmed, true) { Ok(()) } else { self.write() }
+    }
+
+    /// Those that no copy of the data directory holds.
+    pub(crate) fn outside(&self) -> impl Iterator<Item = &StampFile> {
+        self.memory.iter().chain(&self.elsewhere)
+    }
+
+    /// Makes every file say that the log ends so, whatever it said before.
+    pub(crate) fn begin(&mut self, end: LogEnd, is_confirmed: bool) -> io::Result<()> {
+        (self.end, self.is_confirmed) = (end, is_confirmed);
+        for file in [&mut self.local].into_iter().chain(&mut self.memory).chain(&mut self.elsewhere)
+        {
+            file.set_back(self.life, end.batch)?;
+        }
+        self.write()
+    }
+
+    fn write(&mut self) -> io::Result<()> {
+        let LogEnd { batch, written_by, continued_by } = self.end;
+        let boots = self.is_confirmed.then_some([written_by, continued_by]);
+        let page = Page { life: self.life, batch, boots };
+        self.local.write(page)?;
+        self.memory.iter_mut().try_for_each(|it| it.write(page))?;
+        self.elsewhere.iter_mut().try_for_each(|it| it.write(page).and_then(|()| it.file.sync()))
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct StampFile {
     file: Arc<dyn File>,
-    /// What it said when it was opened, if that was legible.
-    pub found: Option<(Life, BatchNo)>,
+    pages: [Option<Page>; 2],
     next_page: usize,
 }
 
 impl StampFile {
-    pub fn create(
-        disk: &dyn Disk,
-        name: &str,
-        life: Life,
-        batch: BatchNo,
-    ) -> io::Result<StampFile> {
-        let mut created = StampFile { file: disk.create(name)?, found: None, next_page: 0 };
-        (0..2).try_for_each(|_| created.write(life, batch))?;
-        created.file.sync()?;
-        disk.sync_dir("")?;
-        Ok(created)
-    }
-
-    pub fn open(disk: &dyn Disk, name: &str) -> io::Result<Option<StampFile>> {
+    /// Creates it, durably and blank, if it is missing.
+    pub fn open(disk: &dyn Disk, name: &str) -> io::Result<StampFile> {
         let file = match disk.open(name) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            Err(error) if error.kind() == ErrorKind::NotFound => {
+                let file = disk.create(name)?;
+                file.write_at(0, &[0; STAMP_FILE_BYTES as usize])?;
+                file.sync()?;
+                disk.sync_dir("")?;
+                file
+            }
             file => file?,
         };
-        let pages = [read_page(&*file, 0)?, read_page(&*file, 1)?];
-        let newest = usize::from(pages[1].map(|page| page.1) > pages[0].map(|page| page.1));
-        Ok(Some(StampFile { file, found: pages[newest], next_page: 1 - newest }))
+        let pages = [Page::read(&*file, 0)?, Page::read(&*file, 1)?];
+        let [first, second] = pages.map(|page| page.map(|it| it.batch));
+        Ok(StampFile { file, pages, next_page: usize::from(first >= second) })
     }
 
-    fn write(&mut self, life: Life, batch: BatchNo) -> io::Result<()> {
-        let offset = (self.next_page * PAGE_BYTES) as u64;
-        self.next_page = 1 - self.next_page;
-        self.file.write_at(offset, &encode_stamp(life, batch))
+    /// How far it says that the log of `life` is synced.
+    pub fn reach(&self, life: Life) -> Option<BatchNo> {
+        self.pages.iter().flatten().filter(|it| it.life == life).map(|it| it.batch).max()
+    }
+
+    /// Whether a log of `life` that ends so holds everything that the node has acknowledged.
+    pub fn proves(&self, life: Life, end: LogEnd) -> bool {
+        let newest = |it: &&Page| it.life == life && Some(it.batch) == self.reach(life);
+        // A crash may have come between a sync and its stamp.
+        let is_met = |it: &Page| {
+            it.batch <= end.batch && it.boots.is_some_and(|it| it.contains(&end.written_by))
+        };
+        self.pages.iter().flatten().filter(newest).any(is_met)
+    }
+
+    /// Whether the node has run on without the log of `life` that ends so.
+    pub fn has_outrun(&self, life: Life, end: LogEnd) -> bool {
+        self.pages.iter().flatten().any(|it| match it.life == life {
+            true => it.batch > end.batch,
+            // A new life finds its predecessor's stamp, and replaces that before its first batch.
+            false => end.batch > BatchNo(0),
+        })
+    }
+
+    /// Erases it if it speaks of another life, or of a batch after `last`. The older page goes
+    /// first, since alone it would prove an old copy.
+    fn set_back(&mut self, life: Life, last: BatchNo) -> io::Result<()> {
+        if self.pages.iter().flatten().any(|it| it.life != life || it.batch > last) {
+            for number in [self.next_page, 1 - self.next_page] {
+                self.pages[number] = None;
+                self.file.write_at((number * PAGE_BYTES) as u64, &[0; 2 * HALF_BYTES])?;
+                self.file.sync()?;
+            }
+        }
+        Ok(())
+    }
+
+    fn write(&mut self, page: Page) -> io::Result<()> {
+        let number = self.next_page;
+        (self.pages[number], self.next_page) = (Some(page), 1 - number);
+        self.file.write_at((number * PAGE_BYTES) as u64, page.encode().as_flattened())
     }
 }
 
-pub fn encode_stamp(life: Life, batch: BatchNo) -> [u8; STAMP_BYTES] {
-    let fields = [life.0, batch.0].map(u64::to_le_bytes);
-    let stamp = [fields[0], fields[1], xxh3_64(fields.as_flattened()).to_le_bytes()];
-    stamp.as_flattened().try_into().expect("it has three fields")
-}
+impl Page {
+    fn encode(self) -> [[u8; 8]; 6] {
+        let mut fields = [self.life.0, self.batch.0, 0, 0, 0, 0].map(u64::to_le_bytes);
+        fields[2] = xxh3_64(fields[..2].as_flattened()).to_le_bytes();
+        if let Some(boots) = self.boots {
+            [fields[3], fields[4]] = boots.map(|boot| boot.0.to_le_bytes());
+            fields[5] = xxh3_64(fields[..5].as_flattened()).to_le_bytes();
+        }
+        fields
+    }
 
-pub fn decode_stamp(bytes: &[u8; STAMP_BYTES]) -> Option<(Life, BatchNo)> {
-    let field = |number: usize| u64::from_le_bytes(bytes.as_chunks().0[number]);
-    let (life, batch) = (Life(field(0)), BatchNo(field(1)));
-    (*bytes == encode_stamp(life, batch)).then_some((life, batch))
-}
-
-fn read_page(file: &dyn File, page: usize) -> io::Result<Option<(Life, BatchNo)>> {
-    let mut bytes = [0; STAMP_BYTES];
-    match file.read_at((page * PAGE_BYTES) as u64, &mut bytes) {
-        Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(None),
-        read => read.map(|()| decode_stamp(&bytes)),
+    /// `None` if it is not legible.
+    fn read(file: &dyn File, number: usize) -> io::Result<Option<Page>> {
+        let mut fields = [[0; 8]; 6];
+        for (half, start) in fields.as_flattened_mut().chunks_mut(HALF_BYTES).zip([0, HALF_BYTES]) {
+            match file.read_at((number * PAGE_BYTES + start) as u64, half) {
+                Err(error) if error.kind() == ErrorKind::UnexpectedEof => half.fill(0),
+                read => read?,
+            }
+        }
+        let [life, batch, _, first, second, _] = fields.map(u64::from_le_bytes);
+        let page = Page { life: Life(life), batch: BatchNo(batch), boots: None };
+        let proof = Page { boots: Some([first, second].map(BootId)), ..page };
+        Ok([proof, page].into_iter().find(|it| it.encode() == fields))
     }
 }

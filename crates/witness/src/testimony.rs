@@ -10,9 +10,9 @@
 use std::collections::BTreeMap;
 
 use flotilla_types::codec::{Decoder, Encode, Malformed};
-use flotilla_types::{Life, NodeId};
+use flotilla_types::{BatchNo, Life, NodeId};
 
-use crate::{Boots, Stamp};
+use crate::{BootId, Boots, Stamp};
 
 /// A life can return after another, as when a node has once started without its mount.
 const LIVES_PER_NODE: usize = 4;
@@ -57,6 +57,11 @@ impl Testimony {
         Ok(())
     }
 
+    /// Which boot wrote `batch` of this disk's log.
+    pub fn writer_of(&self, batch: BatchNo) -> BootId {
+        self.boots.stamp(batch).boot
+    }
+
     /// For a new life, whose log counts from 1 again. What it knows of its peers still holds.
     pub fn forget_own_boots(&mut self) {
         self.boots = Boots::default();
@@ -88,10 +93,7 @@ pub(crate) fn encode(
 
 #[cfg(test)]
 mod tests {
-    use flotilla_types::BatchNo;
-
     use super::*;
-    use crate::BootId;
 
     #[test]
     fn a_new_life_does_not_erase_what_is_known_of_the_one_before() {

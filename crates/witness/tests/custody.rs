@@ -1,15 +1,12 @@
-//! What a data directory says about itself after restores, power cuts and convictions.
+//! What a data directory says about itself after restarts, restores, power cuts and convictions.
 
-use std::fs;
-use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
-use flotilla_disk::{Disk, RealDisk, SimDisk, read_checked, write_atomic};
-use flotilla_types::{BatchNo, Life};
+use flotilla_disk::{Disk, PAGE_BYTES, SimDisk, read_checked, write_atomic};
+use flotilla_types::BatchNo;
+use flotilla_witness::Suspicion::{Restored, Unproved};
 use flotilla_witness::{
-    Custody, CustodyError, Place, Safeguards, StampFiles, Suspicion, set_aside,
+    BootId, Custody, CustodyError, LogEnd, Place, Safeguards, StampFiles, Suspicion, set_aside,
 };
 
 const DATA: &[&str] = &["log", "state"];
@@ -18,148 +15,204 @@ fn open(disk: &Arc<SimDisk>) -> Result<(Custody, StampFiles), CustodyError> {
     Custody::open(disk.clone(), DATA, &Safeguards::default())
 }
 
-fn open_real(dir: &Path) -> (Custody, StampFiles) {
-    let disk = Arc::new(RealDisk::new(dir.join("data")).unwrap());
-    Custody::open(disk, DATA, &Safeguards::default()).unwrap()
+fn place(disk: &Arc<SimDisk>) -> Option<Place> {
+    Some(Place { disk: disk.clone(), name: "stamp".into() })
 }
 
-fn shell(dir: &Path, script: &str) {
-    let status = Command::new("sh").args(["-ec", script]).current_dir(dir).status().unwrap();
-    assert!(status.success(), "`{script}` failed. Are tar and rsync installed?");
+/// A data directory, with where its log ends and which boot wrote that.
+struct Volume {
+    disk: Arc<SimDisk>,
+    log: (u64, u64),
 }
 
-#[test]
-fn every_usual_way_to_restore_a_directory_fires_a_tripwire() {
-    for restore in [
-        "rm -r data; cp -a copy data",
-        "rm -r data; mv copy data",
-        "cp -a copy/. data",
-        "cp -r copy/. data",
-        "tar -C copy -cf - . | tar -C data -xf -",
-        "tar -C copy -cf - . | tar -C data -xmf - --overwrite",
-        "rsync -a --delete copy/ data",
-        "rsync -a --delete --inplace copy/ data",
-        "rsync -ac --inplace copy/ data",
-        "rsync -r --inplace copy/ data",
-        "rsync -rc copy/ data",
-    ] {
-        let dir = tempfile::tempdir().unwrap();
-        let (first, mut stamps) = open_real(dir.path());
-        stamps.record(BatchNo(1)).unwrap();
-        shell(dir.path(), "cp -a data copy");
-        stamps.record(BatchNo(2)).unwrap();
-        assert_eq!(open_real(dir.path()).0.suspicion(), None, "taking a copy is harmless");
+impl Volume {
+    fn copy(&self) -> Volume {
+        Volume { disk: Arc::new(self.disk.image()), log: self.log }
+    }
+}
 
-        // rsync compares times in whole seconds, so make the copy a minute old.
-        let stamp = fs::File::open(dir.path().join("copy/stamp")).unwrap();
-        stamp.set_modified(SystemTime::now() - Duration::from_secs(60)).unwrap();
-        shell(dir.path(), "until touch now; [ now -nt data/identity ]; do :; done");
-        shell(dir.path(), restore);
+struct Machine {
+    volume: Volume,
+    safeguards: Safeguards,
+    boot: u64,
+    process: Option<(Custody, StampFiles)>,
+}
 
-        let (restored, _) = open_real(dir.path());
-        assert_eq!(restored.suspicion(), Some(Suspicion::Tripwire), "{restore}");
-        assert_eq!((restored.life(), restored.must_reach()), (first.life(), BatchNo(1)));
+impl Machine {
+    /// One that has written two batches.
+    fn new(seed: u64, stamp_dir: Option<&Arc<SimDisk>>) -> Machine {
+        let volume = Volume { disk: Arc::new(SimDisk::new(seed)), log: (0, 0) };
+        let safeguards = Safeguards { stamp_file: stamp_dir.and_then(place), ..Default::default() };
+        let mut machine = Machine { volume, safeguards, boot: 0, process: None };
+        machine.reboot();
+        assert_eq!(machine.start(), None);
+        (0..2).for_each(|_| machine.write().unwrap());
+        machine
+    }
+
+    fn reboot(&mut self) {
+        self.volume.disk.power_loss();
+        self.safeguards.memory = place(&Arc::new(SimDisk::new(0)));
+    }
+
+    fn try_start(&mut self) -> Result<Option<Suspicion>, CustodyError> {
+        self.boot += 1;
+        let Volume { disk, log: (batch, writer) } = &self.volume;
+        let (batch, written_by, continued_by) =
+            (BatchNo(*batch), BootId(*writer), BootId(self.boot));
+        let (custody, stamps) =
+            self.process.insert(Custody::open(disk.clone(), DATA, &self.safeguards)?);
+        Ok(custody.judge(LogEnd { batch, written_by, continued_by }, stamps)?)
+    }
+
+    fn start(&mut self) -> Option<Suspicion> {
+        self.try_start().unwrap()
+    }
+
+    fn sync_log(&mut self) {
+        self.volume.log = (self.volume.log.0 + 1, self.boot);
+    }
+
+    fn write(&mut self) -> std::io::Result<()> {
+        self.sync_log();
+        self.process.as_mut().unwrap().1.record(BatchNo(self.volume.log.0))
+    }
+
+    fn rejoin(&mut self) {
+        self.write().unwrap();
+        let (custody, stamps) = self.process.as_mut().unwrap();
+        stamps.confirm().and(custody.rejoined()).unwrap();
+    }
+
+    fn must_reach(&self) -> u64 {
+        self.process.as_ref().unwrap().0.must_reach().0
     }
 }
 
 #[test]
-fn a_seal_that_is_dated_beyond_the_log_is_suspicious_and_one_that_trails_is_not() {
-    for (wound, last) in
-        [(7, 5), (7, 7), (7, 9), (500_000_001, 499_999_999), (499_999_999, 500_000_001)]
-    {
-        let dir = tempfile::tempdir().unwrap();
-        open_real(dir.path()).1.record(BatchNo(wound)).unwrap();
-        let (mut custody, _) = open_real(dir.path());
-        custody.check_log(BatchNo(last), None).unwrap();
-        assert_eq!(custody.suspicion(), (wound > last).then_some(Suspicion::Outrun));
+fn a_restart_of_the_process_is_proved_even_between_a_sync_and_its_stamp() {
+    let mut machine = Machine::new(1, None);
+    for _ in 0..3 {
+        assert_eq!([machine.start(), machine.start()], [None; 2]);
+        machine.sync_log();
     }
+    machine.safeguards.strict_rejoin = true;
+    assert_eq!(machine.start(), Some(Unproved));
 }
 
 #[test]
-fn a_stamp_outside_is_suspicious_if_it_is_ahead_or_a_later_lifes() {
-    for (is_ours, batch, last, is_suspicious) in [
-        (true, 7, 5, true),
-        (true, 7, 7, false),
-        (true, 7, 9, false),
-        (false, 0, 9, true),
-        (false, 7, 0, false),
-    ] {
-        let disk = Arc::new(SimDisk::new(1));
-        let (mut custody, _) = open(&disk).unwrap();
-        let life = if is_ours { custody.life() } else { Life(1) };
-        custody.check_log(BatchNo(last), Some((life, BatchNo(batch)))).unwrap();
-        assert_eq!(custody.suspicion().is_some(), is_suspicious);
-        disk.power_loss();
-        assert_eq!(open(&disk).unwrap().0.suspicion().is_some(), is_suspicious);
-    }
+fn after_a_reboot_the_stamp_proves_nothing_until_the_node_has_rejoined() {
+    let mut machine = Machine::new(1, None);
+    machine.reboot();
+    assert_eq!(machine.start(), Some(Unproved));
+    machine.write().unwrap();
+    assert_eq!(machine.start(), Some(Unproved));
+    machine.rejoin();
+    assert_eq!(machine.start(), None);
 }
 
 #[test]
-fn a_stamp_outside_that_was_set_back_accuses_other_copies_and_spares_the_restored_one() {
-    let disk = Arc::new(SimDisk::new(1));
-    let (mut custody, _) = open(&disk).unwrap();
-    let other_copy = Arc::new(disk.image());
-    custody.check_log(BatchNo(5), Some((custody.outside_name(), BatchNo(9)))).unwrap();
-    let set_back = Some((custody.outside_name(), BatchNo(5)));
-    custody.rejoined().unwrap();
-    disk.power_loss();
-
-    for (disk, suspicion) in [(disk, None), (other_copy, Some(Suspicion::Outrun))] {
-        let (mut custody, _) = open(&disk).unwrap();
-        custody.check_log(BatchNo(7), set_back).unwrap();
-        assert_eq!(custody.suspicion(), suspicion);
-    }
+fn a_volume_that_lacks_one_batch_is_never_proved_however_often_it_is_restored() {
+    let mut machine = Machine::new(1, None);
+    let copy = machine.volume.copy();
+    machine.write().unwrap();
+    machine.volume = copy.copy();
+    assert_eq!(machine.start(), Some(Restored));
+    machine.volume = copy;
+    assert_eq!(machine.start(), Some(Unproved));
 }
 
 #[test]
-fn a_power_cut_at_any_step_raises_no_suspicion_and_claims_no_unsynced_batch() {
+fn a_longer_log_from_before_a_restore_is_not_proved() {
+    let mut machine = Machine::new(1, None);
+    let earlier = machine.volume.copy();
+    (0..9).for_each(|_| machine.write().unwrap());
+    let longer = std::mem::replace(&mut machine.volume, earlier);
+    machine.start();
+    machine.rejoin();
+    machine.volume = longer;
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn a_stamp_that_stayed_behind_does_not_prove_a_volume_that_has_run_elsewhere() {
+    let mut machine = Machine::new(1, None);
+    let left_behind = machine.safeguards.memory.clone();
+    machine.reboot();
+    machine.start();
+    machine.rejoin();
+    machine.safeguards.memory = left_behind;
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn an_earlier_lifes_volume_counts_as_restored() {
+    let mut machine = Machine::new(1, None);
+    let empty = Volume { disk: Arc::new(SimDisk::new(2)), log: (0, 0) };
+    let earlier = std::mem::replace(&mut machine.volume, empty);
+    assert_eq!([machine.start(), machine.start()], [None; 2]);
+    machine.volume = earlier;
+    assert_eq!(machine.start(), Some(Restored));
+}
+
+#[test]
+fn with_a_stamp_file_a_power_cut_at_any_step_raises_no_suspicion_and_claims_no_unsynced_batch() {
     for (seed, step) in (0..30).flat_map(|seed| (0..30).map(move |step| (seed, step))) {
-        let [disk, other] = [seed, !seed].map(|seed| Arc::new(SimDisk::new(seed)));
-        let stamp_file = Some(Place { disk: other.clone(), name: "stamp".into() });
-        let safeguards = Safeguards { stamp_file, strict_rejoin: false };
-        let (_, mut stamps) = Custody::open(disk.clone(), DATA, &safeguards).unwrap();
+        let other = Arc::new(SimDisk::new(!seed));
+        let mut machine = Machine::new(seed, Some(&other));
         other.cut_power_after(step);
-        let failed = (1..).map(BatchNo).find(|&batch| stamps.record(batch).is_err()).unwrap();
-        disk.power_loss();
+        while machine.try_start().is_ok() && machine.write().is_ok() {}
+        machine.reboot();
         other.power_loss();
 
-        let (custody, _) = Custody::open(disk, DATA, &safeguards).unwrap();
-        assert_eq!(custody.suspicion(), None, "seed {seed}, step {step}");
-        assert!((failed.0 - 1..=failed.0).contains(&custody.must_reach().0));
+        assert_eq!(machine.start(), None, "seed {seed}, step {step}");
+        let last = machine.volume.log.0;
+        assert!((last - 1..=last).contains(&machine.must_reach()));
     }
 }
 
 #[test]
-fn a_suspicion_survives_any_power_cut_until_the_node_has_rejoined() {
+fn a_restore_that_was_noticed_is_remembered_through_any_power_cut_until_the_node_has_rejoined() {
     for (seed, step) in (0..30).flat_map(|seed| (0..20).map(move |step| (seed, step))) {
-        let disk = Arc::new(SimDisk::new(seed));
-        open(&disk).unwrap();
-        write_atomic(&*disk, "seal", b"a copy").unwrap();
-        disk.cut_power_after(step);
-        open(&disk).ok();
-        disk.power_loss();
+        let mut machine = Machine::new(seed, None);
+        machine.volume.log.0 -= 1;
+        machine.volume.disk.cut_power_after(step);
+        machine.try_start().ok();
+        machine.volume.disk.power_loss();
 
-        let (mut custody, _) = open(&disk).unwrap();
-        assert!(custody.suspicion().is_some(), "seed {seed}, step {step}");
-        custody.rejoined().unwrap();
-        assert_eq!(open(&disk).unwrap().0.suspicion(), None);
+        assert_eq!(machine.start(), Some(Restored), "seed {seed}, step {step}");
+        machine.reboot();
+        assert_eq!(machine.start(), Some(Restored));
+        machine.rejoin();
+        assert_eq!(machine.start(), None);
     }
 }
 
 #[test]
-fn a_stamp_file_exposes_a_block_level_rollback_and_its_loss_is_suspicious() {
-    let [disk, other] = [1, 2].map(|seed| Arc::new(SimDisk::new(seed)));
-    let stamp_file = Some(Place { disk: other.clone(), name: "stamp".into() });
-    let safeguards = Safeguards { stamp_file, strict_rejoin: false };
-    let (_, mut stamps) = Custody::open(disk.clone(), DATA, &safeguards).unwrap();
-    let snapshot = Arc::new(disk.image());
-    stamps.record(BatchNo(9)).unwrap();
+fn a_stamp_file_exposes_an_image_of_the_machine_and_without_it_nothing_is_proved() {
+    let other = Arc::new(SimDisk::new(2));
+    let mut machine = Machine::new(1, Some(&other));
+    let image = machine.volume.copy();
+    machine.write().unwrap();
 
-    let (custody, _) = Custody::open(snapshot.clone(), DATA, &safeguards).unwrap();
-    assert_eq!((custody.must_reach(), custody.suspicion()), (BatchNo(9), None));
+    machine.volume = image.copy();
+    machine.reboot();
+    assert_eq!((machine.start(), machine.must_reach()), (Some(Restored), 3));
     other.remove("stamp").unwrap();
-    let (custody, _) = Custody::open(snapshot, DATA, &safeguards).unwrap();
-    assert_eq!(custody.suspicion(), Some(Suspicion::StampFile));
+    machine.volume = image;
+    machine.reboot();
+    assert_eq!(machine.start(), Some(Unproved));
+}
+
+#[test]
+fn a_stamp_file_of_format_4_still_says_how_far_the_log_must_reach_and_proves_nothing() {
+    let other = Arc::new(SimDisk::new(2));
+    let mut machine = Machine::new(1, Some(&other));
+    other.open("stamp").unwrap().write_at(24, &[0; 24]).unwrap();
+    other.truncate("stamp", PAGE_BYTES as u64 + 24);
+    machine.volume.disk.truncate("stamp", 0);
+    machine.reboot();
+    assert_eq!((machine.start(), machine.must_reach()), (Some(Unproved), 2));
 }
 
 #[test]

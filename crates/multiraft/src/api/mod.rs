@@ -99,6 +99,8 @@ pub enum Input {
     StartAfresh(ShardId),
     /// An operator's order: a replica that rejoins strictly waits for no peer that has yet to report.
     Excuse(ShardId),
+    /// An operator's word that an [unproved](crate::Suspicion::Unproved) disk was not rolled back.
+    Vouch,
     /// An operator's order: this replica is about to be passed over, and must take no further part.
     Fence(ShardId),
     /// An operator's order: this replica is about to be rescued, and should first take
@@ -197,6 +199,9 @@ pub struct Output {
     /// The engine is damaged, and every group here can do without this node. It must set the engine
     /// aside and begin a new life.
     pub refill_due: bool,
+    /// Said once after a start under suspicion: the disk is known to be current, so the driver
+    /// [confirms its stamps](flotilla_witness::StampFiles::confirm).
+    pub confirmed: bool,
     /// Said once in each boot: the node is durably a full member of all its groups. A strict rejoin
     /// is then over, and the files of an earlier life are no longer needed.
     pub healed: bool,

@@ -63,14 +63,21 @@ impl Host {
     /// A copy from when the cluster had one node names no neighbour, and may show no sign of being
     /// one. So at any restart, nodes that have joined since are given the gate's whole time to dial in.
     pub(super) fn await_witnesses(&mut self, neighbours: &[NodeId]) {
-        let has_no_sign = self.suspicion.is_none_or(|it| it == Suspicion::Policy);
+        let has_no_sign = self.suspicion != Some(Suspicion::Restored);
         if !neighbours.is_empty() || has_no_sign && !self.gate.check.is_restart() {
             self.gate.check.await_neighbours(neighbours.iter().copied());
         }
     }
 
+    /// An operator says that the disk was not rolled back. It is no use if the node knows better.
+    pub(super) fn on_vouch(&mut self) {
+        if self.suspicion.take_if(|it| *it == Suspicion::Unproved).is_some() {
+            self.needs_review = true;
+        }
+    }
+
     fn admit_peers(&mut self) {
-        while let Some((peer, life)) = self.gate.check.admit_next() {
+        while let Some((peer, life)) = self.gate.admit_next() {
             self.begin_session(peer, life);
         }
     }
@@ -78,7 +85,10 @@ impl Host {
     /// Call once the turn's batch has been issued.
     pub(super) fn check_healing(&mut self, out: &mut Output) {
         let now = self.vitals.now.moment;
+        let is_rejoining = || self.lanes.iter().any(|lane| lane.out.counters.rejoining > 0);
         self.healing = match self.healing {
+            // This is cheap to ask, so the check comes as soon as it can succeed.
+            Healing::Underway { .. } if is_rejoining() => Healing::Underway { check_at: now },
             Healing::Underway { check_at } if check_at <= now && self.is_whole() => {
                 self.suspicion = None;
                 Healing::Syncing { through: self.syncs.issued }
@@ -92,9 +102,13 @@ impl Host {
             }
             healing => healing,
         };
+        let is_syncing = matches!(self.healing, Healing::Syncing { .. });
+        if self.suspicion.is_none() && !is_syncing {
+            out.confirmed |= std::mem::take(&mut self.is_unproved);
+        }
     }
 
-    /// Whether no group can need anything from this node that it does not hold.
+    /// Whether no group can need anything from this node that it does not hold, once none is being rejoined.
     fn is_whole(&self) -> bool {
         let Some(map) = self.map.as_deref() else { return false };
         let me = self.me.node;
@@ -102,7 +116,6 @@ impl Host {
             |shard| self.lanes[lane_of(shard)].replica(shard).is_some_and(|it| it.is_seated());
         self.gate.check.is_open()
             && self.peers().iter().all(|peer| peer.map_version <= map.version())
-            && self.counters().rejoining == 0
             && self.counters().quarantined == 0
             && map.shards_on(me).all(is_seated)
             && map

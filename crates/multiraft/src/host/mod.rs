@@ -54,8 +54,10 @@ pub struct Host {
     neighbours: Vec<NodeId>,
     neighbours_are_stale: bool,
     gate: Gate,
-    /// Why the disk may have been restored from a copy, until the node has healed.
+    /// Why the disk may have been restored from a copy, until the node has healed or is vouched for.
     suspicion: Option<Suspicion>,
+    /// The driver has yet to be told that the stamps may prove the disk current.
+    is_unproved: bool,
     healing: Healing,
     stoppable: StoppableCheck,
     refill: Refill,
@@ -126,6 +128,7 @@ impl Host {
             neighbours_are_stale: true,
             gate,
             suspicion,
+            is_unproved: suspicion.is_some(),
             healing: Healing::Underway { check_at: now.moment },
             stoppable: StoppableCheck::default(),
             refill: Refill::NotNeeded,
@@ -280,7 +283,6 @@ impl Host {
             unpaused: self.vitals.now.moment - self.vitals.paused_for,
             wall: self.vitals.now.wall,
             peers: &self.peers,
-            gate: &self.gate.check,
             map: self.map.as_deref(),
             view: &self.view,
             log: LogSpan {
@@ -295,7 +297,6 @@ impl Host {
             backlogged: self.is_backlogged(),
             ration_bytes: self.vitals.ration.bytes(),
             buffers_full: self.vitals.buffers_full,
-            log_congested: self.vitals.log_congested,
             stopped_backlog_full: self.vitals.stopped_backlog_full,
             ahead_id_bytes: self.vitals.ahead_id_bytes,
             replay_share_bytes: self.vitals.replay_share_bytes,

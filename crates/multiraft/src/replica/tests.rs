@@ -8,10 +8,8 @@ use flotilla_types::{
     BatchNo, ClusterId, Epoch, Life, MaxAgeRule, Moment, NodeId, Now, ShardId, WallTime,
 };
 
-use super::repair::rescue::RESCUE_TERMS;
 use super::replication::fast_path::Sent;
 use super::{Event, Outcome, Replica, Step};
-use crate::format::LANES;
 use crate::format::frame::{LiveHeader, SnapshotHeader};
 use crate::format::log_only::LogOnly;
 use crate::format::message::{Ballot, Body, Message};
@@ -19,9 +17,8 @@ use crate::format::multi_append::Address;
 use crate::format::run::{Entry, EntryKind};
 use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::numbers::{LogIndex, Term};
-use crate::supervisor::health::Health;
 use crate::supervisor::peers::Peers;
-use crate::worker::env::{Env, Review};
+use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
 use crate::{
     Channel, Config, Host, Identity, Membership, OneCore, Operation, Recovery, Report, Request,
@@ -180,135 +177,6 @@ fn an_old_request_for_a_vote_is_not_acknowledged_because_another_was_just_grante
         out.messages.get(&far).is_some_and(|routes| routes.iter().any(|it| it.ends_with(&expected)))
     };
     assert_eq!([Term(2), Term(5)].map(is_acknowledged), [false, true]);
-}
-
-/// Node 2 may be an image, and no pre-vote has been held since it came up.
-#[test]
-fn a_late_handover_does_not_make_a_candidate_ask_a_voter_that_came_up_after_it_stood() {
-    let (host, voter) = (empty_host(), NodeId(2));
-    let at = |seconds| Moment(0) + Duration::from_secs(seconds);
-    let asks_again = |up_since| {
-        let (mut peers, out) = (Peers::default(), &mut Outbox::default());
-        let beat = LiveHeader { hears_you: true, ..Default::default() };
-        peers.on_link_up(voter, Life(0), Moment(0));
-        peers.on_beat(voter, &beat, at(up_since), Moment(0));
-        let env = |now| Env { peers: &peers, now: at(now), synced: BatchNo(1000), ..host.env() };
-        let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), &env(0), out);
-        let [to, asked, from] = [0, 1, 2].map(|member| it.membership.members[member].id);
-        for now in [2, 4] {
-            let message = Message { from, to, term: Term(1), body: Body::TakeOver };
-            it.handle(Event::Message(message, Channel::Live), &env(now), out);
-            it.advance(&env(now), out);
-        }
-        let (review, out) = (Review { resync: vec![voter] }, &mut Outbox::default());
-        it.advance(&Env { review: Some(&review), ..env(4) }, out);
-        let (last, commit) = (it.consensus.last(), EntryId::default());
-        let (body, mut request) = (Body::Vote { ballot: Ballot::Handover, last, commit }, vec![]);
-        it.message(asked, body).encode(ShardId(0), None, &mut request);
-        out.messages[&voter].iter().any(|it| it.ends_with(&request))
-    };
-    assert_eq!([1, 3].map(asks_again), [true, false]);
-}
-
-/// Otherwise it could be elected, and commit, by voters that are two changes out of date.
-#[test]
-fn a_replica_that_fetches_two_changes_of_membership_learns_that_the_first_is_committed() {
-    let (host, out) = (empty_host(), &mut Outbox::default());
-    let env = &host.env();
-    let mut voter = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
-    let [to, leader, lender] = [0, 1, 2].map(|member| voter.membership.members[member].id);
-    let previous = voter.consensus.last();
-    let mut hear = |from, body| {
-        let message = Message { from, to, term: Term(2), body };
-        voter.handle(Event::Message(message, Channel::Live), env, out);
-        voter.advance(env, out);
-    };
-    hear(leader, Body::Ping { commit: previous.index, replicated: LogIndex::ZERO });
-
-    let grown = three_voters().with_learner(NodeId(4), Life(0));
-    let joint = grown.entering_joint(Some(grown.members[3].id), Some(leader));
-    let changes = [&grown, &joint].map(Membership::to_entry);
-    let entry = |data| Entry { term: Term(2), kind: EntryKind::Membership, data };
-    let entries = changes.iter().map(|it| entry(&it[..])).collect();
-    hear(lender, Body::Lent { previous, commit: previous.index.next(), entries });
-    assert_eq!(voter.consensus.last().index, previous.index + 2);
-    assert_eq!(voter.membership, grown);
-}
-
-/// The leader of its term may have matched any of its log, and would commit that with a ping.
-#[test]
-fn a_replica_that_is_a_term_ahead_fetches_only_what_extends_its_log() {
-    let fetches = |previous_is_last: bool, lent: Term| {
-        let (host, out) = (empty_host(), &mut Outbox::default());
-        let env = &host.env();
-        let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
-        let [to, leader, lender] = [0, 1, 2].map(|member| it.membership.members[member].id);
-        let run =
-            |term| std::iter::repeat_n(Entry { term, kind: EntryKind::Command, data: &[] }, 2);
-        let base = it.consensus.last();
-        let (commit, entries) = (base.index, run(Term(2)).collect());
-        let body = Body::Append { previous: base, commit, replicated: LogIndex::ZERO, entries };
-        let message = Message { from: leader, to, term: Term(4), body };
-        it.handle(Event::Message(message, Channel::Live), env, out);
-        it.advance(env, out);
-        assert_eq!(it.consensus.leader(), None);
-
-        let (vote, last, out) = (it.consensus.vote(), it.consensus.last(), &mut Outbox::default());
-        let previous = if previous_is_last { last } else { base };
-        let body = Body::Lent { previous, commit, entries: run(lent).collect() };
-        let message = Message { from: lender, to, term: lent, body };
-        it.handle(Event::Message(message, Channel::Live), env, out);
-        assert_eq!((it.consensus.vote(), it.consensus.leader()), (vote, None));
-        assert!(it.consensus.holds(last));
-        it.consensus.last() > last
-    };
-    assert!(fetches(true, Term(2)) && fetches(true, Term(3)));
-    assert!(!fetches(false, Term(3)));
-}
-
-#[test]
-fn a_replica_that_is_a_term_behind_enters_the_term_of_what_it_fetches_unless_a_rescue_began_that() {
-    let terms_after = |lent: Term| {
-        let (host, out) = (empty_host(), &mut Outbox::default());
-        let env = &host.env();
-        let mut it = Replica::found(ShardId(0), three_voters(), Shard::new(Slot(0)), env, out);
-        let [to, _, from] = [0, 1, 2].map(|member| it.membership.members[member].id);
-        it.advance(env, out);
-        let (previous, entry) =
-            (it.consensus.last(), Entry { term: lent, kind: EntryKind::Command, data: &[] });
-        let body =
-            Body::Lent { previous, commit: previous.index, entries: [entry].into_iter().collect() };
-        it.handle(
-            Event::Message(Message { from, to, term: lent + 1, body }, Channel::Live),
-            env,
-            out,
-        );
-        assert_eq!((it.consensus.vote().candidate, it.consensus.leader()), (None, None));
-        [it.consensus.term(), it.consensus.last().term]
-    };
-    assert_eq!(terms_after(Term(3)), [Term(3); 2]);
-    assert_eq!(terms_after(Term::FIRST + RESCUE_TERMS), [Term::FIRST; 2]);
-}
-
-/// All the answers may come in one turn, and congestion is judged only after it.
-#[test]
-fn a_strained_disk_fetches_about_one_checkpoint_in_a_turn_though_every_lane_takes_part() {
-    let (host, lane) = (empty_host(), &mut Outbox::default());
-    let config = &Config { checkpoint_bytes: 8 << 20, ..Config::default() };
-    let (peers, health) = (&distant(NodeId(2)), Health { congested: true, ..Health::default() });
-    let (env, data) = (&Env { config, peers, health, ..host.env() }, vec![0; 20_000]);
-    let fetches = |&shard: &u32| {
-        let mut it = Replica::found(ShardId(shard), three_voters(), Shard::new(Slot(0)), env, lane);
-        let [to, newcomer, from] = [0, 1, 2].map(|member| it.membership.members[member].id);
-        it.on_asked_for_log_end(newcomer, env, lane);
-        let (previous, term) = (it.consensus.last(), Term(2));
-        let entries = [Entry { term, kind: EntryKind::Command, data: &data }].into_iter().collect();
-        let body = Body::Lent { previous, commit: previous.index, entries };
-        it.handle(Event::Message(Message { from, to, term, body }, Channel::Live), env, lane);
-        it.consensus.last() > previous
-    };
-    let bytes = LANES * (0..500).filter(fetches).count() * data.len();
-    assert!((config.checkpoint_bytes / 2..2 * config.checkpoint_bytes).contains(&bytes), "{bytes}");
 }
 
 /// The entries past it may have been acknowledged. A damaged replica takes such a snapshot all the same.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use flotilla_shard::{EngineError, RowCache, Shard, Slot, SlotRange, View};
 use flotilla_types::codec::{Decoder, Malformed};
 use flotilla_types::{BatchNo, Now, ShardId};
-use flotilla_witness::{BootId, Gate, Suspicion, Testimony};
+use flotilla_witness::{BootId, Gate, LogEnd, Suspicion, Testimony};
 
 use crate::format::record::{
     CHECKPOINTED, LENDERS_KEY, Record, Saved, SavedNode, TESTIMONY, TESTIMONY_KEY, decode_lenders,
@@ -122,9 +122,15 @@ impl Recovery {
     }
 
     /// The disk may have been restored from a copy, so each replica must hear from its peers
-    /// before it takes part. Ask for this at every start until [`Output::healed`](crate::Output).
+    /// before it takes part. Ask for this at every start until [`Output::confirmed`](crate::Output).
     pub fn rejoin_strictly(&mut self, suspicion: Suspicion) {
         self.suspicion = Some(suspicion);
+    }
+
+    /// Call once every batch up to `last` has been replayed.
+    pub fn log_end(&self, last: BatchNo) -> LogEnd {
+        let written_by = self.testimony.writer_of(last);
+        LogEnd { batch: last, written_by, continued_by: BootId(self.seed) }
     }
 
     pub fn replay_from(&self) -> BatchNo {
@@ -214,7 +220,10 @@ impl Recovery {
         let view = rows.in_front_of(self.view);
         let checkpointer = Checkpointer::new(self.node, self.replayed_bytes, rows);
         let (boot, suspect_after) = (BootId(self.seed), self.config.suspect_after);
-        let gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);
+        let mut gate = Gate::new(self.testimony, boot, last, suspect_after, now.moment);
+        if self.suspicion.is_some() {
+            gate.raise_fence();
+        }
         let recovered = Recovered {
             lanes,
             checkpointer,

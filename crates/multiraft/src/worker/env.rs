@@ -6,7 +6,6 @@ use std::time::Duration;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::View;
 use flotilla_types::{BatchNo, Epoch, EpochStart, Moment, NodeId, ShardId, WallTime};
-use flotilla_witness::RollbackCheck;
 
 use crate::format::frame::Beat;
 use crate::replica::raft::entries::LogSpan;
@@ -27,7 +26,6 @@ pub struct Env<'a> {
     pub unpaused: Moment,
     pub wall: WallTime,
     pub peers: &'a Peers,
-    pub gate: &'a RollbackCheck,
     pub map: Option<&'a ClusterMap>,
     pub view: &'a Arc<dyn View>,
     pub log: LogSpan,
@@ -37,8 +35,6 @@ pub struct Env<'a> {
     /// The node has just started, and a neighbour may yet prove its disk old.
     pub awaits_witnesses: bool,
     pub health: Health,
-    /// It is congested by what waits for a checkpoint or a sync, and not only by its compaction debt.
-    pub log_congested: bool,
     /// Checkpoints are falling behind, so new writes are refused.
     pub backlogged: bool,
     /// What is left of the [ration](crate::worker::ration).
@@ -135,11 +131,6 @@ impl Env<'_> {
 
     pub fn is_up(&self, member: &Member) -> bool {
         self.health_of(member).is_some()
-    }
-
-    /// Whether the member's node is heard on a link, but is not up yet.
-    pub fn is_arriving(&self, member: &Member) -> bool {
-        self.gate.hears(member.id.node, member.life) && self.peers.up(member.id.node).is_none()
     }
 
     pub fn map_version(&self) -> u64 {

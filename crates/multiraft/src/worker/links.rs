@@ -33,10 +33,6 @@ pub struct Link {
     /// Sections that may go once their batch is synced.
     held: VecDeque<(BatchNo, Vec<u8>)>,
     held_bytes: usize,
-    /// The last batch that may hold entries which the peer has been sent.
-    pub sent_through: BatchNo,
-    /// How far the log was synced when the last frame was stamped.
-    pub stamped_through: BatchNo,
     sent: u64,
     sent_at: Moment,
     /// What the last frame said. A change is news, and goes at once.
@@ -110,11 +106,6 @@ impl Link {
             || self.grant.is_some()
             || self.ask_resync
             || self.told != Some((hears_you, health.without_ailments()))
-    }
-
-    /// Whether entries that went ahead of their sync have been synced since the last frame.
-    pub fn owes_stamp(&self, synced: BatchNo) -> bool {
-        self.stamped_through < self.sent_through.min(synced)
     }
 
     pub fn hurry(&mut self) {

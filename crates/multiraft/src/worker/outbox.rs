@@ -55,6 +55,8 @@ pub struct Outbox {
     pub spent_slots: Vec<Slot>,
     /// A replica has ignored messages, so its peers must tell it again where they stand.
     pub dropped_messages: bool,
+    /// A replica has answered one that rejoins, whose stamp this turn's batch must therefore hold.
+    pub has_attested: bool,
     /// A replica waits for a read, and has more left to apply than its leader may.
     pub has_apply_backlog: bool,
     /// A leader has waited for its reads for too long.

@@ -209,6 +209,10 @@ impl HostThread {
         if out.refill_due {
             failure::stop(Failure::RefillDue);
         }
+        if std::mem::take(&mut out.confirmed) {
+            tracing::info!("every group has been rejoined");
+            self.workers.log.confirm_stamps();
+        }
         if std::mem::take(&mut out.healed) {
             (self.on_healed)();
         }

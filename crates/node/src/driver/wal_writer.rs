@@ -17,7 +17,6 @@ use tokio::sync::oneshot;
 
 use crate::driver::HostHandle;
 use crate::lifecycle::failure::{self, Failure};
-use crate::lifecycle::outside_stamp::Stamper;
 use crate::telemetry::metrics::Metrics;
 
 /// Free space and the engine's debt are measured this often when idle, and ten times as often while writing.
@@ -31,6 +30,7 @@ pub type Batch = (BatchNo, Vec<Bytes>);
 enum Order {
     Append(Vec<Batch>),
     Release(Release),
+    ConfirmStamps,
     Seal(oneshot::Sender<()>),
 }
 
@@ -40,7 +40,6 @@ pub struct Log(Sender<Order>);
 pub struct LogThread {
     pub wal: Wal,
     pub stamps: StampFiles,
-    pub outside: Option<Stamper>,
     pub disk: Arc<dyn Disk>,
     pub engine: Arc<dyn Engine>,
     pub scheduler: Arc<IoScheduler>,
@@ -64,6 +63,11 @@ impl Log {
 
     pub fn release(&self, release: Release) {
         self.0.send(Order::Release(release)).expect("the log thread outlives its queue");
+    }
+
+    /// The disk is known to be current.
+    pub fn confirm_stamps(&self) {
+        self.0.send(Order::ConfirmStamps).expect("the log thread outlives its queue");
     }
 
     /// Marks the last batch as complete, so that damage to it is not taken for a torn write.
@@ -106,6 +110,9 @@ impl LogThread {
                     self.wal.lift_cap(lifts_cap);
                     self.wal.release(needed, wanted);
                 }
+                Order::ConfirmStamps => {
+                    self.stamps.confirm().unwrap_or_else(|it| failure::stop(Failure::Stamp(it)));
+                }
                 Order::Seal(done) => {
                     self.wal.seal().unwrap_or_else(|error| failure::stop(error));
                     done.send(()).ok();
@@ -116,7 +123,6 @@ impl LogThread {
             let began = Instant::now();
             let synced = self.wal.sync().unwrap_or_else(|error| failure::stop(error));
             self.stamps.record(synced).unwrap_or_else(|error| failure::stop(Failure::Stamp(error)));
-            self.outside.iter().for_each(|outside| outside.record(synced));
             self.host.input(Input::Synced(synced));
             let latency = began.elapsed();
             self.scheduler.on_sync(bytes, latency);
@@ -208,7 +214,6 @@ mod tests {
         let mut thread = LogThread {
             wal: wal.unwrap(),
             stamps,
-            outside: None,
             disk: disk.clone(),
             engine: Arc::new(MemEngine::new()),
             scheduler: Arc::default(),

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! lock                    held by the running node
-//! identity, seal, stamp   its life and tripwires, in the witness's custody
+//! identity, stamp         its life and how far its log is synced, in the witness's custody
 //! membership, seat        the node's seat and map, kept by the control plane
 //! wal/                    the shared log
 //! state/                  the engine
@@ -23,7 +23,7 @@ use flotilla_placement::ClusterMap;
 use flotilla_shard::EngineError;
 use flotilla_types::{BatchNo, Life, ShardId};
 use flotilla_witness::set_aside::{self, Cleared};
-use flotilla_witness::{Custody, CustodyError, Safeguards, StampFiles, Suspicion};
+use flotilla_witness::{Custody, CustodyError, LogEnd, Safeguards, StampFiles, Suspicion};
 use parking_lot::Mutex;
 
 use crate::Config;
@@ -130,30 +130,11 @@ impl DataDir {
         ))
     }
 
-    /// Why the node must rejoin its groups strictly, now that its log is known to end at `last`.
-    pub fn suspicion(
-        &self,
-        last: BatchNo,
-        outside: Option<(Life, BatchNo)>,
-    ) -> io::Result<Option<Suspicion>> {
+    /// Why the node must rejoin its groups strictly, now that its log is known to end so.
+    pub fn suspicion(&self, end: LogEnd, stamps: &mut StampFiles) -> io::Result<Option<Suspicion>> {
         let mut custody = self.custody.lock();
         custody.note_log()?;
-        // A founder had no predecessor in its cluster, so a stamp of another name is from later on.
-        let name = custody.outside_name();
-        let is_later = outside.is_some_and(|it| it.0 != name) && self.is_founder();
-        custody.check_log(last, if is_later { Some((name, last.next())) } else { outside })?;
-        Ok(custody.suspicion())
-    }
-
-    /// Only such a life makes voters out of an empty log.
-    fn is_founder(&self) -> bool {
-        let founded = founding_map(&*self.disk).ok().flatten();
-        founded.is_some_and(|map| map.nodes().iter().any(|seat| seat.life == self.life))
-    }
-
-    /// What the stamp outside must call this life, once [`DataDir::suspicion`] has been asked.
-    pub fn outside_name(&self) -> Life {
-        self.custody.lock().outside_name()
+        custody.judge(end, stamps)
     }
 
     /// Call before the host starts. A new life has no log until then.
@@ -172,10 +153,7 @@ impl DataDir {
     /// The node is a full member of all its groups. `refilled` says that this life took over a
     /// seat: one that founded or joined afresh holds no copy of what was set aside.
     pub fn on_healed(&self, refilled: bool) -> io::Result<()> {
-        if self.custody.lock().suspicion().is_some() {
-            self.custody.lock().rejoined()?;
-            tracing::info!("every group has been rejoined");
-        }
+        self.custody.lock().rejoined()?;
         if refilled {
             match set_aside::clear(&*self.disk)? {
                 Cleared::Nothing => {}
@@ -211,7 +189,7 @@ fn absent_folder(disk: &RealDisk, custody: &Custody) -> io::Result<Option<&'stat
     };
     let (log, engine) = (has_files(flotilla_wal::DIRECTORY)?, has_files(ENGINE)?);
     // The stamp may have gone with the log, or before it.
-    let is_disturbed = custody.suspicion().is_some_and(|it| it != Suspicion::Policy);
+    let is_disturbed = custody.suspicion() == Some(Suspicion::Restored);
     let has_run = log.is_some() || custody.has_log() || (is_disturbed && engine == Some(true));
     let mut folders = DATA.into_iter().zip([log, engine]);
     Ok(folders.find(|&(_, has_files)| has_run && has_files != Some(true)).map(|(name, _)| name))

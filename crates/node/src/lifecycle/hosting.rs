@@ -21,7 +21,6 @@ use crate::driver::{Alarm, HostThread, Message};
 use crate::lifecycle::data_dir::{self, DataDirError};
 use crate::lifecycle::engine;
 use crate::lifecycle::failure::{self, Failure};
-use crate::lifecycle::outside_stamp::{OutsideStamp, Stamper};
 use crate::os::{allocator, clock, process};
 use crate::telemetry::chronicle::Chronicle;
 use crate::transport::{Connector, Links, Member};
@@ -100,13 +99,9 @@ impl Node {
         let _huge_pages = allocator::prepare_for(replicas);
         let config = self.config.beside(replicas);
         let engine = self.open_engine(&config)?;
-        let addr = map.node(node).map_or("", |seat| &seat.addr);
-        let outside = OutsideStamp::open(map.cluster(), addr, self.data_dir.disk.root());
         let (mut host, wal) =
-            self.recover(&config, Identity { node, life }, &*engine, &crew, outside.as_ref())?;
+            self.recover(&config, Identity { node, life }, &*engine, &crew, &mut stamps)?;
         self.rows.get_or_init(|| host.row_cache().clone());
-        stamps.record(wal.last()).map_err(Failure::Stamp)?;
-        let outside = outside.and_then(|it| it.follow(self.data_dir.outside_name(), wal.last()));
         let refilled = map.node(node).is_some_and(|seat| seat.life != life);
 
         let us = Member { cluster: map.cluster(), node, life, process: rand::random() };
@@ -121,7 +116,7 @@ impl Node {
             host.handle(clock::now(), Input::Map(map));
         }
 
-        let workers = self.start_workers(wal, stamps, outside, engine);
+        let workers = self.start_workers(wal, stamps, engine);
         tracing::info!(%node, took = ?began.elapsed(), "recovered");
         Ok(HostThread {
             handle: self.host.clone(),
@@ -147,18 +142,11 @@ impl Node {
         })
     }
 
-    fn start_workers(
-        &self,
-        wal: Wal,
-        stamps: StampFiles,
-        outside: Option<Stamper>,
-        engine: Arc<dyn Engine>,
-    ) -> Workers {
+    fn start_workers(&self, wal: Wal, stamps: StampFiles, engine: Arc<dyn Engine>) -> Workers {
         let (reader, disk) = (wal.reader(), self.data_dir.disk.clone());
         let log = Log::start(LogThread {
             wal,
             stamps,
-            outside,
             disk,
             engine: engine.clone(),
             scheduler: self.scheduler.clone(),
@@ -196,7 +184,7 @@ impl Node {
         identity: Identity,
         engine: &dyn Engine,
         crew: &Crew,
-        outside: Option<&OutsideStamp>,
+        stamps: &mut StampFiles,
     ) -> Result<(Host, Wal), Failure> {
         let mut recovery = Recovery::begin(config.host(), identity, rand::random(), engine.view())?;
         let from = recovery.replay_from();
@@ -205,9 +193,8 @@ impl Node {
         let replay = |number, payload| recovery.replay(number, payload);
         let mut wal =
             Wal::open_lifting_cap(disk, self.config.log(), lifts_cap, from, must_reach, replay)?;
-        let outside = outside.and_then(|it| it.found);
-        let suspicion = self.data_dir.suspicion(wal.last(), outside).map_err(Failure::Stamp)?;
-        if let Some(suspicion) = suspicion {
+        let suspicion = self.data_dir.suspicion(recovery.log_end(wal.last()), stamps);
+        if let Some(suspicion) = suspicion.map_err(Failure::Stamp)? {
             tracing::warn!("{suspicion}, so each replica waits to hear from its peers");
             recovery.rejoin_strictly(suspicion);
         }

@@ -8,7 +8,7 @@ mod data_dir;
 mod engine;
 pub mod failure;
 mod hosting;
-pub mod outside_stamp;
+mod memory_stamp;
 mod rebirth;
 
 use std::path::PathBuf;
@@ -31,6 +31,7 @@ use tokio_util::task::TaskTracker;
 use self::addresses::{Addresses, Doors};
 use self::data_dir::DataDir;
 use self::failure::Failure;
+use self::memory_stamp::MemoryStamp;
 use crate::Config;
 use crate::api::http;
 use crate::api::local::{Local, Storage};
@@ -116,9 +117,12 @@ async fn serve(options: Options, threads: Vec<Handle>, pause: Arc<Pause>) -> Res
     let dialer = security.as_deref().map(Security::dialer).unwrap_or_default();
     let dialer = dialer.bound_to(addresses.source());
     let Options { data_dir: path, join, rack, new_rack, config, .. } = options;
-    let safeguards = config.safeguards(&addresses.advertise).map_err(Failure::Stamp)?;
+    let memory_stamp = MemoryStamp::claim(&addresses.advertise, &path);
+    let place = memory_stamp.as_ref().ok().map(|it| it.place.clone());
+    let safeguards = config.safeguards(&addresses.advertise, place).map_err(Failure::Stamp)?;
     let (data_dir, stamps) = DataDir::open(&path, &safeguards, &config)
         .map_err(|error| Failure::DataDir(path, error))?;
+    let _memory_stamp = memory_stamp.inspect_err(|nowhere| tracing::warn!("{nowhere}"));
     rebirth::prepare(data_dir.disk.clone());
     let doors = addresses.bind()?;
 

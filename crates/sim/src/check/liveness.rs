@@ -144,6 +144,7 @@ impl Sim {
     pub(crate) fn is_healthy(&self, node: NodeId) -> bool {
         let machine = &self.machines[node];
         self.is_working(node)
+            && !machine.data.suspected
             && !machine.data.engine.is_spoiled()
             && machine.slow_disk.is_none()
             && self.slow_read_time(node).is_none()
@@ -170,12 +171,22 @@ impl Sim {
     fn is_working(&self, node: NodeId) -> bool {
         let machine = &self.machines[node];
         machine.process.as_ref().is_some_and(|process| process.retire_by.is_none())
-            && !(machine.paused
-                || machine.rebuilding
-                || machine.data.suspected
-                || machine.hung_disk)
+            && !(machine.paused || machine.rebuilding || machine.hung_disk)
             && self.free_bytes(node) > 0
             && !self.is_in_debt(node)
+    }
+
+    /// A node that cannot prove its disk current counts once its replica has been confirmed. It is owed
+    /// that as soon as all the members are fit and connected, whatever it reports.
+    fn is_confirmed(&self, shard: ShardId, node: NodeId) -> bool {
+        let can_all_answer = || {
+            let members = self.members(shard);
+            let reaches_all = |a| members.iter().all(|&b| self.network.connects(a, b));
+            members.iter().all(|&it| self.is_fit(it) && reaches_all(it))
+        };
+        !self.machines[node].data.suspected
+            || self.replicas(shard).any(|(at, it)| at == node && !it.rejoining)
+            || can_all_answer()
     }
 
     /// Every node that may be a voter of `shard`, as far as anyone knows.
@@ -195,7 +206,11 @@ impl Sim {
         let reported = self.replicas(shard).map(|(_, report)| report.voters);
         let memberships: Vec<_> = reported.chain(planned).filter(|it| !it.is_empty()).collect();
         let reserve = self.shape.config.disk_reserve_bytes;
-        let can_serve = |node: &NodeId| self.is_fit(*node) && self.free_bytes(*node) >= reserve;
+        let can_serve = |node: &NodeId| {
+            self.is_fit(*node)
+                && self.is_confirmed(shard, *node)
+                && self.free_bytes(*node) >= reserve
+        };
         let fit: Vec<_> =
             members.iter().copied().filter(|it| counts(*it) && can_serve(it)).collect();
         let is_majority = |chosen: u32| {
@@ -214,7 +229,9 @@ impl Sim {
     /// A group that grows needs a majority of its old voters, until the end of its joint step is committed.
     fn lacks_an_old_voter(&self, shard: ShardId) -> bool {
         self.groups.growing_from(shard).is_some_and(|old| {
-            let fit = self.replicas(shard).filter(|(node, _)| self.is_fit(*node));
+            let fit = self
+                .replicas(shard)
+                .filter(|&(node, _)| self.is_fit(node) && self.is_confirmed(shard, node));
             2 * fit.filter(|(_, report)| old.contains(&report.serial)).count() <= old.len()
         })
     }

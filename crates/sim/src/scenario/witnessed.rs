@@ -1,7 +1,4 @@
-//! Strikes from which only the witnesses can save a cluster with default settings.
-//!
-//! What no witness in reach can expose is allowed to lose writes. So each strike begins in a
-//! healthy cluster, and sees to it that a witness knows.
+//! Strikes that the witnesses must expose. Each begins in a healthy cluster, and sees to it that one knows.
 
 use flotilla_types::{NodeId, ShardId};
 

@@ -103,13 +103,11 @@ fn two_slow_replicas_that_return_resume() {
 }
 
 #[test]
-#[known_issue("half-alive-voter", stalls_up_to = 8)]
 fn two_slow_replicas_resume_beside_a_voter_that_cannot_hear_them() {
     return_in_time(|third, slow| Fault::one_way(&slow, &[third]));
 }
 
 #[test]
-#[known_issue("half-alive-voter", stalls_up_to = 12)]
 fn two_slow_replicas_resume_beside_a_voter_that_loses_frames() {
     let quality = Quality { live_delay: ms(5), bulk_delay: ms(5), loss: 0.3 };
     return_in_time(|third, _| Fault::BadNetwork(third, quality));

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
 use flotilla_multiraft::StopReason;
 use flotilla_sim::{Fault, Quality, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::{NodeId, ShardId};
@@ -152,7 +151,6 @@ fn either_setting_stops_a_clone_that_no_witness_hears_of() {
 }
 
 #[test]
-#[known_issue("unwitnessed-rollback", fails_with = "splits_behind")]
 fn the_defaults_stop_a_clone_that_no_witness_hears_of() {
     assert!(!splits_behind_a_full_cut(Shape::plain(3, 1)));
 }
@@ -184,7 +182,6 @@ fn takes_a_write(sim: &mut Sim) -> bool {
 
 /// B and C have committed different entries, so neither can follow the other.
 #[test]
-#[known_issue("unwitnessed-rollback", fails_with = "takes_a_write")]
 fn a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone() {
     let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
     sim.allow_divergence(ROOM);
@@ -287,7 +284,6 @@ fn an_image_outvotes_no_write_when_the_other_follower_returns_while_its_holder_i
 
 /// Until B hears again, nothing tells it from a voter that never will.
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_its_holder_is_deaf_for_longer() {
     the_holder_is_deaf_for(secs(6));
 }
@@ -435,7 +431,6 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_on_a_stalled_disk() {
 
 /// Another shard's writes have filled C's log, and its checkpoint takes long.
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_only_fetcher_has_a_full_log() {
     for seed in 0..5 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 2));
@@ -520,7 +515,6 @@ fn the_other_follower_has_missed_the_election(then: impl Fn(&mut Sim, [NodeId; 3
 /// C led, and its log ends in an entry that nobody else has. It is congested until it has voted for B,
 /// which restarts before it has won.
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_would_have_to_replace_an_entry()
  {
     for seed in 0..5 {
@@ -558,7 +552,6 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_would_ha
 }
 
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_only_fetcher_is_stopped() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let faults =
@@ -577,7 +570,6 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_stopped() {
 
 /// C was congested, so B has applied three writes that C lacks, and has them in its memory no more.
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_only_fetcher_lacks_a_few_before_it() {
     for seed in 0..20 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
@@ -610,7 +602,6 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_has_voted_for_its_holder() {
 
 /// B has applied the first entry of the write's term, and has it in its memory no more.
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_lacks_an_entry_that_is_evicted()
  {
     the_other_follower_has_voted(false);
@@ -671,7 +662,6 @@ fn the_only_one_that_can_fetch_suffers(trouble: impl Fn(NodeId) -> Fault) {
 
 /// B answers at once, but its link needs over 5 s for the write.
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_write_is_too_large_to_fetch_in_time() {
     outlasts_the_image(&"x".repeat(60_000), |sim, [a, b, c]| {
         let faults =
@@ -703,7 +693,6 @@ fn an_image_outvotes_no_write_when_the_followers_are_far_apart() {
 }
 
 #[test]
-#[known_issue("last-moment-image", fails_with = "committed a different entry")]
 fn an_image_outvotes_no_write_when_the_followers_are_further_apart() {
     the_followers_are_apart_by(ms(1500));
 }

@@ -1,6 +1,5 @@
 //! Disks that come back old, moved or damaged.
 
-use flotilla_known_issue::known_issue;
 use flotilla_sim::{Change, EngineLoss, Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
 use flotilla_types::NodeId;
 
@@ -185,13 +184,11 @@ fn a_stamp_file_makes_a_rollback_safe_without_a_witness() {
 /// It also shows that the stories above can fail. A simulated node has no stamp outside its volume, so
 /// this stands as well for a volume whose stamp is gone, or has gone back as far in a power loss.
 #[test]
-#[known_issue("unwitnessed-rollback", fails_with = "committed a different entry")]
 fn without_either_a_rollback_that_nobody_in_reach_witnessed_is_safe_too() {
     the_shard_waits_for_a(Shape::plain(3, 2), Copied::AfterTheCut, Restore::Blocks);
 }
 
 #[test]
-#[known_issue("unwitnessed-rollback", fails_with = "committed a different entry")]
 fn two_machines_that_are_rolled_back_together_wait_for_the_third() {
     tell(Shape::plain(3, 1), |sim| {
         let [a, b, c] = cast(sim, ROOM);

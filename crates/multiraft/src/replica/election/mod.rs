@@ -5,7 +5,6 @@
 //! dead node's groups spread over all its neighbours. Pre-votes keep a replica that is merely out
 //! of touch from disturbing a healthy leader.
 
-pub mod last_moment;
 pub mod rejoin;
 pub mod transfer;
 
@@ -13,8 +12,7 @@ use std::time::Duration;
 
 use flotilla_types::Moment;
 
-use self::last_moment::{Enquiries, may_answer};
-use self::transfer::{STEADY_TIME, has_stayed};
+use self::transfer::has_stayed;
 use super::Replica;
 use crate::format::message::{Ballot, Body, Message};
 use crate::format::record::Vote;
@@ -33,8 +31,6 @@ const STAGGER: Duration = Duration::from_millis(300);
 /// Doubles with each try. A first pre-vote often comes just before the voter notices the failure.
 const FIRST_RETRY: Duration = Duration::from_millis(40);
 const LONGEST_RETRY: Duration = Duration::from_millis(800);
-/// A voter's pre-vote that has not come by then may be withheld for a later log.
-const TRIES_BEFORE_ASKING: u8 = 3;
 /// How long a real election may take, and up to as long again, before another begins. It takes
 /// longer while its majority is waiting for a disk or a link.
 const BALLOT_TIME: Duration = Duration::from_millis(500);
@@ -51,8 +47,6 @@ pub struct Election {
     ballot_ends_at: Moment,
     /// When it last asked for a real vote, or granted one.
     ballot_began_at: Option<Moment>,
-    /// When it last became a candidate.
-    stood_at: Moment,
     /// Whose election that is, if another's.
     ballot_of: Option<ReplicaId>,
     /// When it began to ask for pre-votes.
@@ -61,9 +55,6 @@ pub struct Election {
     made_way: Option<(ReplicaId, Moment)>,
     /// When it first withheld a pre-vote from a node that ails.
     passing_over_since: Option<Moment>,
-    /// Each voter's latest, and the term that it is for.
-    pre_votes: Vec<(ReplicaId, Term)>,
-    pub enquiries: Enquiries,
     /// The leader that it gave up on for a silence that may yet turn out to be a gap, and its term.
     quiet_leader: Option<(ReplicaId, Term)>,
     pub reason: Reason,
@@ -73,7 +64,7 @@ pub struct Election {
 
 impl Election {
     pub fn wake_at(&self) -> Moment {
-        let timers = [self.campaign_at, self.ask_if_removed_at, self.enquiries.wake_at()];
+        let timers = [self.campaign_at, self.ask_if_removed_at];
         timers.into_iter().flatten().min().unwrap_or(Moment::NEVER)
     }
 
@@ -99,7 +90,6 @@ impl Replica {
         if self.role.leads() {
             return;
         }
-        self.tend_enquiries(env.review.is_some(), env, out);
         if self.is_quarantined() {
             return self.as_candidate(|this, election| {
                 election.campaign_at = None;
@@ -109,10 +99,7 @@ impl Replica {
         if let Some(review) = env.review {
             for member in self.others().filter(|member| review.resync.contains(&member.id.node)) {
                 self.tell(member.id, Body::NotLeading, out);
-                if member.votes()
-                    && self.was_up_when_it_stood(member, env)
-                    && self.is_all_durable(env)
-                {
+                if member.votes() && self.is_all_durable(env) {
                     self.vote_request().into_iter().for_each(|it| self.tell(member.id, it, out));
                 }
             }
@@ -124,15 +111,9 @@ impl Replica {
         }
         self.as_candidate(|this, election| {
             this.ask_if_removed(&mut election.ask_if_removed_at, env, out);
-            this.campaign_when_due(election, env, out);
+            this.campaign_when_due(election, env);
         });
         self.track_leadership(env, out);
-    }
-
-    /// A voter that has come up since may be an image that lacks a write: see [`Self::counts_pre_vote`].
-    fn was_up_when_it_stood(&self, voter: &Member, env: &Env) -> bool {
-        let up_since = env.peers.holding(voter).and_then(|peer| peer.up_since);
-        up_since.zip(self.role.election()).is_some_and(|(since, it)| since < it.stood_at)
     }
 
     /// A copy of what a candidate has asked, since that or its answer may have been lost.
@@ -255,7 +236,7 @@ impl Replica {
         self.membership.has_quorum(|it| it.id != slow && is_prompt(it) && !is_as_bad(it))
     }
 
-    fn campaign_when_due(&mut self, election: &mut Election, env: &Env, out: &mut Outbox) {
+    fn campaign_when_due(&mut self, election: &mut Election, env: &Env) {
         // Each of these changes only with an event that brings another visit.
         // A congested node could not serve, and each campaign would add to a log that is full.
         let is_stalled = env.trouble.is_some_and(Reason::is_stall);
@@ -294,18 +275,10 @@ impl Replica {
         if self.consensus.standing() != Standing::Sounding {
             election.sounding_since = env.now;
         }
-        self.ask_newcomers(&mut election.enquiries, env, out);
         self.consensus.campaign();
         let pause = (FIRST_RETRY * (1 << election.tries.min(5))).min(LONGEST_RETRY);
         election.campaign_at = Some(env.now + pause + self.jitter(pause / 2, env));
         election.tries = election.tries.saturating_add(1);
-        let term = self.consensus.term().next();
-        if election.tries >= TRIES_BEFORE_ASKING && election.pre_votes.iter().all(|it| it.1 != term)
-        {
-            for voter in self.others().filter(|it| it.votes()) {
-                self.ask_silent_voter(&election.enquiries, voter, env, out);
-            }
-        }
     }
 
     /// Whether a ballot that has `lasted` so long needs a voter whose answer may still be on its way.
@@ -380,10 +353,7 @@ impl Replica {
         self.give_up_on_leader(env);
         if ballot == Ballot::Trial {
             self.give_up_on_slow_leader(candidate, env);
-            if self.can_elect_without_newcomer(candidate, env)
-                || self.passes_over(candidate, env)
-                || self.holds_request(&message, last, env, out)
-            {
+            if self.can_elect_without_newcomer(candidate, env) || self.passes_over(candidate, env) {
                 return;
             }
         }
@@ -420,7 +390,6 @@ impl Replica {
             }
         } else if granted {
             self.make_way_for(candidate, last > self.consensus.last(), env);
-            self.note_log_end(candidate, last, env);
         } else if standing == Standing::Follower && last < self.consensus.last() {
             // The first in rank cannot win, so there is no point in waiting for it.
             self.as_candidate(|_, it| it.campaign_at = Some(env.now.max(it.ballot_ends_at)));
@@ -439,7 +408,6 @@ impl Replica {
     }
 
     /// A node that has only just come up may be about to go again, and would spoil each election.
-    /// It may also lack a write that it has acknowledged: see [`Self::counts_pre_vote`].
     fn can_elect_without_newcomer(&self, candidate: ReplicaId, env: &Env) -> bool {
         let up_since = |it: &Member| env.peers.holding(it).and_then(|peer| peer.up_since);
         let Some(newcomer) = self.membership.get(candidate).filter(|it| !has_stayed(it, env))
@@ -455,7 +423,6 @@ impl Replica {
 
     /// A node that ails would win back the shard that it has just lost, since its log is the longest, or
     /// would spoil its successor's election. So it gets no pre-vote until the others have had their chance.
-    /// None of those may be a newcomer: see [`Self::counts_pre_vote`].
     fn passes_over(&mut self, candidate: ReplicaId, env: &Env) -> bool {
         let is_better = |it: &Member| {
             let has_stayed = it.id == self.id || has_stayed(it, env);
@@ -506,7 +473,7 @@ impl Replica {
 
     /// Over a long link each of two may make way for the other. One of them has then granted an earlier
     /// request of ours since it last asked, and so is waiting for us.
-    fn resume_if_both_made_way(&mut self, pre_vote: &Message, env: &Env, out: &mut Outbox) {
+    fn resume_if_both_made_way(&mut self, pre_vote: &Message, env: &Env) {
         let is_waiting = self.consensus.standing() == Standing::Follower
             && self.consensus.leader().is_none()
             && self.stopped.is_none()
@@ -515,21 +482,20 @@ impl Replica {
             self.as_candidate(|this, election| {
                 if election.made_way.take_if(|(rival, _)| *rival == pre_vote.from).is_some() {
                     election.campaign_at = Some(env.now.max(election.ballot_ends_at));
-                    this.campaign_when_due(election, env, out);
+                    this.campaign_when_due(election, env);
                 }
             });
         }
     }
 
-    pub(super) fn on_voted(&mut self, mut message: Message, env: &Env, out: &mut Outbox) {
+    pub(super) fn on_voted(&mut self, mut message: Message, env: &Env) {
         // The others have moved on. An old pre-vote would raise our term and depose their leader.
         if env.peers.may_be_stale(message.from.node, env.now) {
             return;
         }
         if matches!(message.body, Body::Voted { ballot: Ballot::Trial, granted: true, .. }) {
-            self.resume_if_both_made_way(&message, env, out);
-            if !self.counts_pre_vote(&message, env, out) || self.can_wait_for_better(&message, env)
-            {
+            self.resume_if_both_made_way(&message, env);
+            if self.can_wait_for_better(&message, env) {
                 return;
             }
         }
@@ -544,52 +510,8 @@ impl Replica {
         }
         self.consensus.step(message);
         if self.consensus.standing() == Standing::Candidate && self.consensus.term() > term {
-            self.as_candidate(|_, election| election.stood_at = env.now);
             self.await_ballot(env);
         }
-    }
-
-    /// A node that has only just come up may be an image from the moment before it stopped, which no stamp
-    /// can expose, and so may this one. A write of that moment is then on one other disk alone. So a
-    /// newcomer's pre-vote counts only once every voter that may answer has given one. It is enough for one
-    /// whose disk has hung to say that it holds nothing later. See `last_moment`.
-    fn counts_pre_vote(&mut self, pre_vote: &Message, env: &Env, out: &mut Outbox) -> bool {
-        let mut counts = true;
-        // Whoever grants a group's first pre-vote has never led it.
-        if self.consensus.standing() == Standing::Sounding && self.consensus.term() > Term::FIRST {
-            self.as_candidate(|this, election| {
-                election.pre_votes.retain(|&(from, _)| from != pre_vote.from);
-                election.pre_votes.push((pre_vote.from, pre_vote.term));
-                if this.membership.get(pre_vote.from).is_none_or(|it| has_stayed(it, env)) {
-                    return;
-                }
-                if this.misses_a_voter(env) && !election.enquiries.has_asked {
-                    // It was lost since the request, so nobody has waited for it.
-                    counts = false;
-                    election.campaign_at = election.campaign_at.min(Some(env.now));
-                }
-                let up_since = env.peers.up(pre_vote.from.node).and_then(|peer| peer.up_since);
-                let is_silent =
-                    |it: &&Member| !election.pre_votes.contains(&(it.id, pre_vote.term));
-                for voter in
-                    this.membership.voters().filter(|it| may_answer(it, env) && is_silent(it))
-                {
-                    let end = election.enquiries.log_end(voter.id, up_since.unwrap_or(env.now));
-                    let has_hung =
-                        env.peers.holding(voter).is_some_and(|it| it.progress == Progress::Stalled);
-                    counts &= has_hung && end.is_some_and(|it| it <= this.consensus.last());
-                    if has_hung || election.tries >= TRIES_BEFORE_ASKING {
-                        this.ask_for_later_entries(&election.enquiries, voter.id, end, env, out);
-                    }
-                }
-                // Tries are up to a second apart by then.
-                let counts_at = up_since.map(|since| since + STEADY_TIME);
-                if !counts && counts_at > Some(env.now) {
-                    election.campaign_at = election.campaign_at.min(counts_at);
-                }
-            });
-        }
-        counts
     }
 
     /// A node with a stalled disk grants pre-votes at once, to both rivals, and its vote may never come. So for
@@ -629,9 +551,7 @@ impl Replica {
         self.track_leadership(env, out);
         // Raft ignores it if this replica stands already.
         if self.consensus.standing() == Standing::Candidate && self.consensus.term() > term {
-            self.as_candidate(|this, election| {
-                (election.handed_term, election.stood_at) = (this.consensus.term(), env.now);
-            });
+            self.as_candidate(|this, election| election.handed_term = this.consensus.term());
             self.await_ballot(env);
         }
     }

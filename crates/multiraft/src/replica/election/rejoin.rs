@@ -1,4 +1,4 @@
-//! Strict rejoin, for a replica that may have been restored from a copy.
+//! Strict rejoin, for a replica whose node cannot prove its disk current.
 //!
 //! [`StrictRejoin`] has the rules. This carries its questions and reports, and keeps up with a
 //! membership that may have changed since the copy was made.
@@ -17,7 +17,7 @@ use crate::replica::raft::entries::EntryId;
 use crate::replica::raft::membership::{Member, Membership, ReplicaId};
 use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::worker::env::Env;
-use crate::worker::outbox::Outbox;
+use crate::worker::outbox::{Outbox, Route};
 
 /// For a peer that is up but has no replica yet. Lost frames are repaired sooner, by a resync.
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -58,7 +58,7 @@ impl Voters<ReplicaId> for Group<'_> {
     /// disk of the group, that must not stop the shard for ever.
     fn is_excused(&self, peer: ReplicaId) -> bool {
         let is_lost = self.membership.get(peer).is_some_and(|member| self.env.has_lost(member));
-        self.excuses_all || (is_lost && self.env.suspicion == Some(Suspicion::Policy))
+        self.excuses_all || (is_lost && self.env.suspicion == Some(Suspicion::Unproved))
     }
 }
 
@@ -116,6 +116,11 @@ impl Replica {
 
     pub(in crate::replica) fn continue_rejoin(&mut self, env: &Env, out: &mut Outbox) {
         let Some(mut rejoin) = self.rejoin.take() else { return };
+        if env.suspicion.is_none() {
+            // An operator has vouched for the disk.
+            out.dropped_messages |= rejoin.rules.is_asking();
+            return self.doubt_everyone(&rejoin.membership);
+        }
         if rejoin.rules.is_asking() {
             let (membership, excuses_all) = (&rejoin.membership, rejoin.excuses_all);
             let group = Group { membership, me: self.id, env, excuses_all };
@@ -156,6 +161,7 @@ impl Replica {
     }
 
     /// The answer waits for our disk: a log that nobody turns out to hold could never be matched.
+    /// It waits even if this replica has nothing to sync, since the batch may hold the asker's fence.
     pub(in crate::replica) fn on_enquire(
         &mut self,
         from: ReplicaId,
@@ -165,7 +171,11 @@ impl Replica {
     ) {
         let (last, commit) = (self.consensus.last(), self.consensus.commit());
         let membership = Box::new(self.committed_membership());
-        self.tell_synced(from, Body::Attest { round, last, commit, membership }, env, out);
+        self.record_changes(env, out);
+        self.record_doubts(env, out);
+        let message = self.message(from, Body::Attest { round, last, commit, membership });
+        out.send(Route::AfterSync, self.shard, &message);
+        out.has_attested = true;
     }
 
     pub(in crate::replica) fn on_attest(&mut self, message: Message, env: &Env) {

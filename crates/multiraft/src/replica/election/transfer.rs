@@ -22,7 +22,7 @@ use crate::worker::outbox::Outbox;
 const TRANSFER_TIME: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// A node must have been up and prompt, and a leader have led, this long before leadership moves by choice.
-pub const STEADY_TIME: Duration = Duration::from_secs(2);
+const STEADY_TIME: Duration = Duration::from_secs(2);
 /// How long a new leader may spend on applying what earlier ones committed.
 const APPLY_PATIENCE: Duration = Duration::from_millis(250);
 /// More transfers would queue behind each other, with their clients waiting. So a node that leads

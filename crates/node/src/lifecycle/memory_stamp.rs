@@ -1,0 +1,152 @@
+//! Where a node keeps the stamp that outlives its process, and not its machine's boot.
+//!
+//! ```text
+//! $RUNTIME_DIRECTORY or /dev/shm / flotilla-USER / HASH.stamp, of the node's address and data directory
+//! ```
+//!
+//! Deleting the file is always safe. The next start then counts as a reboot.
+
+use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
+use std::os::unix::ffi::OsStrExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use flotilla_disk::RealDisk;
+use flotilla_witness::{Place, STAMP_FILE_BYTES};
+use rustix::fs::FallocateFlags;
+
+/// `TMPFS_MAGIC` in statfs(2).
+const TMPFS: u64 = 0x0102_1994;
+/// No node can know that another's is of no more use, so the oldest beyond these are deleted.
+const KEPT_FILES: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "cannot keep a stamp in memory, in {}: {cause}. Unless `stamp_dir` is set, each restart of this node \
+     counts as a reboot, and waits for both peers of each shard. Set RUNTIME_DIRECTORY to a folder on a \
+     tmpfs that outlives the process",
+    folder.display()
+)]
+pub struct Nowhere {
+    folder: PathBuf,
+    cause: io::Error,
+}
+
+/// No other process can use the stamp for as long as this value lives.
+pub struct MemoryStamp {
+    pub place: Place,
+    _lock: File,
+}
+
+impl MemoryStamp {
+    pub fn claim(addr: &str, data_dir: &Path) -> Result<MemoryStamp, Nowhere> {
+        // systemd sets it, and may list several.
+        let root = std::env::var_os("RUNTIME_DIRECTORY").filter(|it| !it.is_empty());
+        let root = root.and_then(|it| std::env::split_paths(&it).next());
+        let folder = format!("flotilla-{}", rustix::process::geteuid().as_raw());
+        let folder = root.unwrap_or("/dev/shm".into()).join(folder);
+        let claimed = file_name(addr, data_dir).and_then(|it| MemoryStamp::claim_in(&folder, it));
+        claimed.map_err(|cause| Nowhere { folder, cause })
+    }
+
+    fn claim_in(folder: &Path, name: String) -> io::Result<MemoryStamp> {
+        DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+        let owned = fs::symlink_metadata(folder)?;
+        let is_ours = owned.uid() == rustix::process::geteuid().as_raw();
+        if !(owned.is_dir() && is_ours && owned.mode() & 0o077 == 0) {
+            return Err(io::Error::other("it is not private to this user"));
+        }
+        // On a disk it could be rolled back together with the log.
+        if rustix::fs::statfs(folder)?.f_type as u64 != TMPFS {
+            return Err(io::Error::other("it is not on a tmpfs"));
+        }
+        let path = folder.join(&name);
+        if !path.exists() {
+            make_room(folder)?;
+        }
+        let lock = File::options().create(true).append(true).open(path)?;
+        lock.try_lock().map_err(|error| match error {
+            TryLockError::WouldBlock => io::Error::other(format!("another process holds {name}")),
+            TryLockError::Error(error) => error,
+        })?;
+        // So that no later write can fail, however full the tmpfs gets.
+        rustix::fs::fallocate(&lock, FallocateFlags::empty(), 0, STAMP_FILE_BYTES)?;
+        Ok(MemoryStamp {
+            place: Place { disk: Arc::new(RealDisk::new(folder)?), name },
+            _lock: lock,
+        })
+    }
+}
+
+fn file_name(addr: &str, data_dir: &Path) -> io::Result<String> {
+    let data_dir = PathBuf::from_iter(&std::path::absolute(data_dir)?);
+    let [addr, data_dir] = [addr.as_bytes(), data_dir.as_os_str().as_bytes()].map(crc32fast::hash);
+    Ok(format!("{addr:08x}{data_dir:08x}.stamp"))
+}
+
+/// Spares those of running nodes. Other nodes may be doing the same.
+fn make_room(folder: &Path) -> io::Result<()> {
+    let dated = |entry: fs::DirEntry| Some((entry.metadata().ok()?.modified().ok()?, entry.path()));
+    let mut files: Vec<_> = fs::read_dir(folder)?.flatten().filter_map(dated).collect();
+    files.retain(|(_, path)| path.extension().is_some_and(|it| it == "stamp"));
+    files.sort();
+    for (_, path) in files.iter().rev().skip(KEPT_FILES - 1) {
+        if File::open(path).is_ok_and(|file| file.try_lock().is_ok()) {
+            _ = fs::remove_file(path);
+        }
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::{PermissionsExt, symlink};
+    use std::time::SystemTime;
+
+    use super::*;
+
+    fn refusal(folder: &Path) -> String {
+        MemoryStamp::claim_in(folder, "a.stamp".into()).err().expect("it is refused").to_string()
+    }
+
+    #[test]
+    fn a_stamp_is_not_kept_in_a_folder_that_others_could_write() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let [folder, link] = ["folder", "link"].map(|name| root.path().join(name));
+        MemoryStamp::claim_in(&folder, "a.stamp".into()).unwrap();
+        symlink(&folder, &link).unwrap();
+        assert!(refusal(&link).contains("not private"));
+        fs::set_permissions(&folder, fs::Permissions::from_mode(0o777)).unwrap();
+        assert!(refusal(&folder).contains("not private"));
+    }
+
+    #[test]
+    fn a_stamp_is_not_kept_on_a_disk() {
+        let beside_the_build = std::env::current_exe().unwrap();
+        let root = tempfile::tempdir_in(beside_the_build.parent().unwrap()).unwrap();
+        assert!(refusal(&root.path().join("folder")).contains("not on a tmpfs"));
+    }
+
+    #[test]
+    fn two_processes_do_not_share_a_stamp() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("folder");
+        let _first = MemoryStamp::claim_in(&folder, "a.stamp".into()).unwrap();
+        assert!(refusal(&folder).contains("another process"));
+    }
+
+    #[test]
+    fn the_oldest_stamps_make_room_for_new_ones_unless_their_nodes_run() {
+        let root = tempfile::tempdir_in("/dev/shm").unwrap();
+        let folder = root.path().join("folder");
+        let _running = MemoryStamp::claim_in(&folder, "running.stamp".into()).unwrap();
+        for name in ["running.stamp", "stopped.stamp"] {
+            File::create(folder.join(name)).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        }
+        (1..KEPT_FILES).for_each(|n| _ = File::create(folder.join(format!("{n}.stamp"))).unwrap());
+        MemoryStamp::claim_in(&folder, "newest.stamp".into()).unwrap();
+        assert!(folder.join("running.stamp").exists() && !folder.join("stopped.stamp").exists());
+    }
+}
