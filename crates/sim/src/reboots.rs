@@ -19,6 +19,7 @@ macro_rules! with_and_without_a_stamp_file {
             }
 
             #[test]
+            $(#[$mark])*
             fn refused_until_vouched_for() {
                 super::$story(false);
             }

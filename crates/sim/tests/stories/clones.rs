@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use flotilla_multiraft::StopReason;
-use flotilla_sim::{Fault, Quality, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{
+    Fault, Quality, Rare, Restore, Seed, Shape, Sim, ms, secs, with_and_without_a_stamp_file,
+};
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
@@ -180,24 +182,10 @@ fn takes_a_write(sim: &mut Sim) -> bool {
     })
 }
 
-/// B and C have committed different entries, so neither can follow the other.
 #[test]
-fn a_shard_serves_again_unaided_once_a_clone_that_split_it_has_gone() {
-    let sim = &mut Sim::new(Seed(0), Shape::plain(3, 1));
-    sim.allow_divergence(ROOM);
-    a_clone_comes_and_goes_while_the_witness_restarts(sim);
-    assert!(takes_a_write(sim));
-}
-
-#[test]
-fn a_split_shard_serves_the_originals_writes_once_the_node_that_admitted_the_clone_is_emptied() {
-    each_seed(Shape::plain(3, 1), |sim| {
-        sim.allow_divergence(ROOM);
-        let [_, _, c] = a_clone_comes_and_goes_while_the_witness_restarts(sim);
-        assert_eq!(sim.recover_shards(), 0);
-        bounce(sim, Fault::Wipe(c));
-        sim.run_for(secs(5));
-        assert_eq!(sim.recover_shards(), 1);
+fn a_clone_that_comes_and_goes_while_the_witness_restarts_costs_only_a_refill_of_the_original() {
+    tell(Shape::plain(3, 1), |sim| {
+        a_clone_comes_and_goes_while_the_witness_restarts(sim);
         assert!(takes_a_write(sim));
         assert_eq!(sim.read_log(ROOM).len(), 101);
     });
@@ -214,21 +202,23 @@ fn under_strict_rejoin_such_a_clone_costs_only_a_refill_of_the_original() {
 
 /// A stops as soon as it has acknowledged a write, which it sent to B before its own sync.
 #[test]
-fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_is_convicted() {
+fn an_image_that_lacks_only_the_last_moment_of_a_stopped_leader_makes_no_majority() {
     tell(Shape::plain(3, 1), |sim| {
-        let [a, _, c] = cast(sim, ROOM);
+        let [a, b, c] = cast(sim, ROOM);
         cut(sim, a, c);
         sim.back_up(a);
         append(sim, ROOM, "on a and b");
         sim.inject(Fault::Kill(a));
+        let absence = sim.inject(Fault::Kill(b));
+        sim.allow_conviction(a);
         sim.inject(Fault::Clone(a, vec![c]));
-        sim.run_for(secs(3));
-        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+        sim.expect_refusal(ROOM);
+        sim.heal(&absence);
         assert_eq!(sim.read_log(ROOM), ["on a and b"]);
     });
 }
 
-/// A has not yet missed C, so no stamp exposes its image: a power loss during its sync would have left
+/// No stamp exposes A's image: a power loss during its sync would have left
 /// the same bytes. A is put back to that, once `meanwhile` has been given A, B and C. Only B holds the write.
 fn the_last_write_outlasts_the_image(meanwhile: impl Fn(&mut Sim, [NodeId; 3])) {
     outlasts_the_image("on a and b", meanwhile);
@@ -343,7 +333,6 @@ fn an_image_outvotes_no_write_when_its_link_to_the_other_follower_keeps_breaking
     });
 }
 
-/// C cannot fetch the write. It withholds its pre-vote, and B's refusal waits for a sync.
 #[test]
 fn an_image_outvotes_no_write_when_only_the_image_can_fetch_the_write_and_nobody_answers_it() {
     the_image_returns_beside_a_slow_holder(|sim, [_, _, c]| {
@@ -364,7 +353,7 @@ fn an_image_outvotes_no_write_when_the_other_follower_has_stood_since_before_the
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead() {
+fn an_image_outvotes_no_write_when_the_other_follower_is_a_term_ahead() {
     the_other_follower_has_stood(|sim, [a, b, c], faults| {
         let slow = sim.inject(Fault::SlowDisk(b, secs(12)));
         sim.inject(Fault::partition(&[a], &[b]));
@@ -402,17 +391,17 @@ fn the_other_follower_has_stood(then: impl Fn(&mut Sim, [NodeId; 3], [Fault; 3])
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_short_of_space() {
-    the_only_one_that_can_fetch_suffers(Fault::CriticalDisk);
+fn an_image_outvotes_no_write_when_the_other_follower_is_short_of_space() {
+    the_other_follower_suffers(Fault::CriticalDisk);
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_congested() {
-    the_only_one_that_can_fetch_suffers(|node| Fault::CompactionDebt(node, 1.0));
+fn an_image_outvotes_no_write_when_the_other_follower_is_congested() {
+    the_other_follower_suffers(|node| Fault::CompactionDebt(node, 1.0));
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_on_a_stalled_disk() {
+fn an_image_outvotes_no_write_when_the_other_follower_is_on_a_stalled_disk() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         sim.inject(Fault::SlowDisk(b, secs(12)));
         sim.inject(Fault::partition(&[a], &[b]));
@@ -431,7 +420,7 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_on_a_stalled_disk() {
 
 /// Another shard's writes have filled C's log, and its checkpoint takes long.
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_has_a_full_log() {
+fn an_image_outvotes_no_write_when_the_other_follower_has_a_full_log() {
     for seed in 0..5 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 2));
         let [a, b, c] = cast(sim, ROOM);
@@ -455,7 +444,7 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_has_a_full_log() {
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_behind() {
+fn an_image_outvotes_no_write_when_the_other_follower_is_a_term_behind() {
     for (wait, restarts) in [(0, false), (0, true), (1000, false), (1000, true)] {
         the_other_follower_has_missed_the_election(|sim, [_, _, c], _| {
             sim.run_for(ms(wait));
@@ -466,7 +455,7 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_behind() {
 
 /// B asks for C's vote, and restarts before it has won.
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_with_no_entry_of_the_writes_term()
+fn an_image_outvotes_no_write_when_the_other_follower_is_a_term_ahead_with_no_entry_of_the_writes_term()
  {
     the_other_follower_has_missed_the_election(|sim, [_, b, c], cut| {
         sim.heal(cut);
@@ -515,7 +504,7 @@ fn the_other_follower_has_missed_the_election(then: impl Fn(&mut Sim, [NodeId; 3
 /// C led, and its log ends in an entry that nobody else has. It is congested until it has voted for B,
 /// which restarts before it has won.
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_would_have_to_replace_an_entry()
+fn an_image_outvotes_no_write_when_the_other_follower_is_a_term_ahead_and_would_have_to_replace_an_entry()
  {
     for seed in 0..5 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
@@ -552,7 +541,7 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_would_ha
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_stopped() {
+fn an_image_outvotes_no_write_when_the_other_follower_is_stopped() {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let faults =
             [Fault::SlowDisk(b, secs(12)), Fault::partition(&[a], &[b])].map(|it| sim.inject(it));
@@ -570,7 +559,7 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_is_stopped() {
 
 /// C was congested, so B has applied three writes that C lacks, and has them in its memory no more.
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_lacks_a_few_before_it() {
+fn an_image_outvotes_no_write_when_the_other_follower_lacks_a_few_before_it() {
     for seed in 0..20 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let [a, b, c] = cast(sim, ROOM);
@@ -596,13 +585,13 @@ fn an_image_outvotes_no_write_when_the_only_fetcher_lacks_a_few_before_it() {
 }
 
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_has_voted_for_its_holder() {
+fn an_image_outvotes_no_write_when_the_other_follower_has_voted_for_its_holder() {
     the_other_follower_has_voted(true);
 }
 
 /// B has applied the first entry of the write's term, and has it in its memory no more.
 #[test]
-fn an_image_outvotes_no_write_when_the_only_fetcher_is_a_term_ahead_and_lacks_an_entry_that_is_evicted()
+fn an_image_outvotes_no_write_when_the_other_follower_is_a_term_ahead_and_lacks_an_entry_that_is_evicted()
  {
     the_other_follower_has_voted(false);
 }
@@ -648,7 +637,7 @@ fn the_other_follower_has_voted(has_an_entry_of_the_term: bool) {
     }
 }
 
-fn the_only_one_that_can_fetch_suffers(trouble: impl Fn(NodeId) -> Fault) {
+fn the_other_follower_suffers(trouble: impl Fn(NodeId) -> Fault) {
     the_last_write_outlasts_the_image(|sim, [a, b, c]| {
         let faults = [Fault::SlowDisk(b, secs(12)), trouble(c)].map(|it| sim.inject(it));
         sim.inject(Fault::partition(&[a], &[b]));
@@ -662,7 +651,7 @@ fn the_only_one_that_can_fetch_suffers(trouble: impl Fn(NodeId) -> Fault) {
 
 /// B answers at once, but its link needs over 5 s for the write.
 #[test]
-fn an_image_outvotes_no_write_when_the_write_is_too_large_to_fetch_in_time() {
+fn an_image_outvotes_no_write_when_the_write_takes_long_to_cross_its_holders_link() {
     outlasts_the_image(&"x".repeat(60_000), |sim, [a, b, c]| {
         let faults =
             [Fault::SlowDisk(b, secs(12)), Fault::SlowLink(b, 8000)].map(|it| sim.inject(it));
@@ -689,15 +678,20 @@ fn the_holder_is_deaf_for(time: Duration) {
 /// C must not stand without a pre-vote, to save the round trip. B would take too long to replace it.
 #[test]
 fn an_image_outvotes_no_write_when_the_followers_are_far_apart() {
-    the_followers_are_apart_by(ms(500));
+    the_followers_are_apart_by(ms(500), |_, _| ());
 }
 
 #[test]
 fn an_image_outvotes_no_write_when_the_followers_are_further_apart() {
-    the_followers_are_apart_by(ms(1500));
+    the_followers_are_apart_by(ms(1500), |sim, cut| {
+        // The image does not count, and the other two take longer than a client waits.
+        assert!(sim.read(sim.whole_log(ROOM)).is_err() || sim.read_log(ROOM) == ["on a and b"]);
+        sim.heal(cut);
+        sim.run_for(secs(5));
+    });
 }
 
-fn the_followers_are_apart_by(delay: Duration) {
+fn the_followers_are_apart_by(delay: Duration, then: impl Fn(&mut Sim, &Fault)) {
     for seed in 0..40 {
         let sim = &mut Sim::new(Seed(seed), Shape::plain(3, 1));
         let [a, b, c] = cast(sim, ROOM);
@@ -708,10 +702,11 @@ fn the_followers_are_apart_by(delay: Duration) {
         append(sim, ROOM, "on a and b");
         let restore = sim.inject(Fault::Restore(a, Restore::Blocks));
         reset(sim, a, c);
-        sim.inject(Fault::partition(&[a], &[b]));
+        let from_b = sim.inject(Fault::partition(&[a], &[b]));
         sim.run_for(ms(200));
         [cut, restore].iter().for_each(|fault| sim.heal(fault));
         sim.run_for(secs(8));
+        then(sim, &from_b);
         assert_eq!(sim.read_log(ROOM), ["on a and b"]);
     }
 }
@@ -748,15 +743,16 @@ fn an_image_outvotes_no_write_when_the_other_follower_then_meets_both_at_once() 
 
 /// The woken node takes A's old process for a twin of the new one, and says so to B and C, just as they
 /// hand A's shards back.
-#[test]
-fn a_witness_that_wakes_after_a_restart_causes_no_election() {
+fn a_witness_that_wakes_after_a_restart_causes_no_election(stamp_file: bool) {
     for moment in 0..40 {
-        let sim = &mut Sim::new(Seed(moment), Shape::plain(4, 40));
+        let sim = &mut Sim::new(Seed(moment), Shape { stamp_file, ..Shape::plain(4, 40) });
         let (a, witness) = (NodeId(1), NodeId(4));
         let loss = sim.inject(Fault::PowerLoss(a));
         let pause = sim.inject(Fault::Pause(witness));
         sim.run_for(ms(200));
         sim.heal(&loss);
+        let shared = [a, witness].map(|node| Vec::from_iter(sim.map().shards_on(node)));
+        sim.vouch_after_refusal(*shared[0].iter().find(|it| shared[1].contains(it)).unwrap());
         sim.run_for(ms(3000 + 25 * moment));
         sim.expect_no_election(|sim| {
             sim.heal(&pause);
@@ -764,6 +760,7 @@ fn a_witness_that_wakes_after_a_restart_causes_no_election() {
         });
     }
 }
+with_and_without_a_stamp_file!(a_witness_that_wakes_after_a_restart_causes_no_election);
 
 #[test]
 fn a_clone_is_kept_out_among_many_neighbours_which_then_fall_quiet() {
@@ -776,4 +773,33 @@ fn a_clone_is_kept_out_among_many_neighbours_which_then_fall_quiet() {
     run_both(&mut sim);
     assert!(sim.host(c).unwrap().condition().duplicate.is_some());
     sim.finish();
+}
+
+/// A is paused while its clone is confirmed by both peers. At that moment B loses power, and A wakes beside
+/// it. B is proved by its stamp file, so only what it synced before it answered keeps A out.
+#[test]
+fn an_original_that_wakes_makes_no_majority_with_a_peer_that_has_confirmed_its_clone() {
+    for (seed, loses_power) in (0..40).flat_map(|seed| [(seed, false), (seed, true)]) {
+        let sim = &mut Sim::new(Seed(seed), Shape { stamp_file: true, ..Shape::plain(3, 1) });
+        let [c, a, b] = cast(sim, ROOM);
+        sim.run_for(secs(3));
+        append(sim, ROOM, "on all three");
+        sim.run_for(ms(5 * seed));
+        let pause = sim.inject(Fault::Pause(a));
+        sim.run_for(secs(3));
+        sim.back_up(a);
+        sim.allow_conviction(a);
+        sim.inject(Fault::Clone(a, vec![b, c]));
+        assert!(sim.run_until(ms(1) / 10, secs(5), |sim| sim.is_clone_confirmed()));
+
+        sim.inject(Fault::partition(&[a, b], &[c]));
+        sim.confine_clone(c);
+        [(b, c), (a, c), (a, b)].into_iter().for_each(|(x, y)| reset(sim, x, y));
+        loses_power.then(|| bounce(sim, Fault::PowerLoss(b)));
+        sim.heal(&pause);
+        sim.run_for(secs(8));
+        let leader_of = |node| sim.host(node).unwrap().shard_report(ROOM).unwrap().leader;
+        assert!(leader_of(c).is_some() && leader_of(b).is_none(), "seed {seed}");
+        assert_eq!(sim.coverage().count(Rare::Convicted), 1);
+    }
 }

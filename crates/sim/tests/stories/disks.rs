@@ -181,10 +181,9 @@ fn a_stamp_file_makes_a_rollback_safe_without_a_witness() {
     the_shard_waits_for_a(shape, Copied::AfterTheCut, Restore::Blocks);
 }
 
-/// It also shows that the stories above can fail. A simulated node has no stamp outside its volume, so
-/// this stands as well for a volume whose stamp is gone, or has gone back as far in a power loss.
+/// It stands as well for a volume that goes back as its machine loses power.
 #[test]
-fn without_either_a_rollback_that_nobody_in_reach_witnessed_is_safe_too() {
+fn the_defaults_make_a_rollback_safe_without_a_witness() {
     the_shard_waits_for_a(Shape::plain(3, 2), Copied::AfterTheCut, Restore::Blocks);
 }
 

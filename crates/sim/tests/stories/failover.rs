@@ -1,6 +1,8 @@
 //! The awkward failures. Half the shards are idle in each, and must fail over all the same.
 
-use flotilla_sim::{Fault, Quality, Rare, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{
+    Fault, Quality, Rare, Seed, Shape, Sim, ms, secs, with_and_without_a_stamp_file,
+};
 use flotilla_types::{Error, NodeId, ShardId};
 
 use crate::{ROOM, append, cast, leaders_on, tell};
@@ -178,20 +180,21 @@ fn shards_fail_over_and_nodes_restart_while_the_directory_is_down() {
     });
 }
 
-#[test]
-fn any_two_replicas_resume_after_every_node_loses_power() {
+fn any_two_replicas_resume_after_every_node_loses_power(stamp_file: bool) {
     for absent in 1..=3 {
-        tell(Shape::plain(3, 6), |sim| {
+        tell(Shape { stamp_file, ..Shape::plain(3, 6) }, |sim| {
             sim.burst(100, ms(500));
             sim.run_for(ms(400));
             sim.cut_power_everywhere();
             for node in (1..=3).filter(|node| *node != absent) {
                 sim.heal(&Fault::PowerLoss(NodeId(node)));
             }
+            sim.vouch_after_refusal(ROOM);
             assert!(sim.expect_progress());
         });
     }
 }
+with_and_without_a_stamp_file!(any_two_replicas_resume_after_every_node_loses_power);
 
 #[test]
 fn sigterm_hands_leadership_over_without_an_election() {

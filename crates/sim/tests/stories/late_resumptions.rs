@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_known_issue::known_issue;
-use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs};
+use flotilla_sim::{Fault, Rare, Shape, Sim, ms, secs, with_and_without_a_stamp_file};
 use flotilla_types::NodeId;
 
 use crate::{ROOM, cast, tell};
@@ -43,8 +42,8 @@ fn leave_behind(sim: &mut Sim, node: NodeId) {
     sim.run_for(secs(1));
 }
 
-fn lose_a_node_as_another_returns(patience: Duration, elections: Duration) {
-    let mut shape = shape();
+fn lose_a_node_as_another_returns(patience: Duration, elections: Duration, stamp_file: bool) {
+    let mut shape = Shape { stamp_file, ..shape() };
     shape.config.log_only_after = patience;
     let silence = shape.config.suspect_after;
     tell(shape, |sim| {
@@ -52,6 +51,7 @@ fn lose_a_node_as_another_returns(patience: Duration, elections: Duration) {
         leave_behind(sim, behind);
         sim.inject(Fault::PowerLoss(lost));
         sim.run_for(silence);
+        sim.vouch_after_refusal(ROOM);
         let busy = sim.inject(Fault::Pause(survivor));
         sim.run_for(elections);
         sim.heal(&busy);
@@ -60,40 +60,54 @@ fn lose_a_node_as_another_returns(patience: Duration, elections: Duration) {
     });
 }
 
-#[test]
-fn a_survivor_that_is_either_patient_or_busy_stands_in_when_a_second_node_loses_power() {
-    lose_a_node_as_another_returns(PATIENCE, Duration::ZERO);
-    lose_a_node_as_another_returns(shape().config.log_only_after, ELECTIONS);
+fn a_survivor_that_is_either_patient_or_busy_stands_in_when_a_second_node_loses_power(
+    stamp_file: bool,
+) {
+    lose_a_node_as_another_returns(PATIENCE, Duration::ZERO, stamp_file);
+    lose_a_node_as_another_returns(shape().config.log_only_after, ELECTIONS, stamp_file);
 }
+with_and_without_a_stamp_file!(
+    a_survivor_that_is_either_patient_or_busy_stands_in_when_a_second_node_loses_power
+);
 
 /// Its wait for the catch-up begins only once it has won the election.
-#[test]
-#[known_issue("large-node-returns", stalls_up_to = 8)]
-fn a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power() {
-    lose_a_node_as_another_returns(PATIENCE, ELECTIONS);
+fn a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power(
+    stamp_file: bool,
+) {
+    lose_a_node_as_another_returns(PATIENCE, ELECTIONS, stamp_file);
 }
+with_and_without_a_stamp_file!(
+    #[flotilla_known_issue::known_issue("large-node-returns", stalls_up_to = 8)]
+    a_survivor_that_is_both_patient_and_busy_stands_in_when_a_second_node_loses_power
+);
 
-#[test]
-fn writes_resume_after_a_power_loss_on_all_whichever_node_stays_away_beside_a_log_only_voter() {
+fn writes_resume_after_a_power_loss_on_all_whichever_node_stays_away_beside_a_log_only_voter(
+    stamp_file: bool,
+) {
     for away in [0, 2] {
-        tell(shape(), |sim| {
+        tell(Shape { stamp_file, ..shape() }, |sim| {
             let nodes @ [lost, _, behind] = cast(sim, ROOM);
             leave_behind(sim, behind);
             let loss = sim.inject(Fault::PowerLoss(lost));
+            sim.vouch_after_refusal(ROOM);
             write_to_every_shard_within(sim, secs(5));
             assert!(sim.coverage().count(Rare::Rebased) > 0);
             sim.heal(&loss);
 
             let losses = nodes.map(|node| sim.inject(Fault::PowerLoss(node)));
             (0..3).filter(|it| *it != away).for_each(|it| sim.heal(&losses[it]));
+            sim.vouch_after_refusal(ROOM);
             write_to_every_shard_within(sim, secs(5));
         });
     }
 }
+with_and_without_a_stamp_file!(
+    writes_resume_after_a_power_loss_on_all_whichever_node_stays_away_beside_a_log_only_voter
+);
 
 /// The survivor and one that is behind return after a power loss on all, and take `start` to recover.
-fn all_lose_power_with_one_behind(start: Duration, sync: Duration) {
-    tell(shape(), |sim| {
+fn all_lose_power_with_one_behind(start: Duration, sync: Duration, stamp_file: bool) {
+    tell(Shape { stamp_file, ..shape() }, |sim| {
         let [away, survivor, behind] = cast(sim, ROOM);
         sim.inject(Fault::SlowCatchUp(behind, secs(10_000)));
         let absence = sim.inject(Fault::PowerLoss(behind));
@@ -105,19 +119,28 @@ fn all_lose_power_with_one_behind(start: Duration, sync: Duration) {
         sim.inject(Fault::SlowDisk(behind, sync));
         sim.run_for(start);
         [absence, loss].iter().for_each(|fault| sim.heal(fault));
+        sim.vouch_after_refusal(ROOM);
         write_to_every_shard_within(sim, secs(5) - start);
         assert!(sim.coverage().count(Rare::Rebased) > 0);
     });
 }
 
-#[test]
-fn writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stays_away() {
-    all_lose_power_with_one_behind(secs(1), ms(100));
+fn writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stays_away(
+    stamp_file: bool,
+) {
+    all_lose_power_with_one_behind(secs(1), ms(100), stamp_file);
 }
+with_and_without_a_stamp_file!(
+    writes_resume_after_a_power_loss_on_all_though_one_is_behind_and_another_stays_away
+);
 
 /// The start, the gate, an election and the wait for a rebase come one after another.
-#[test]
-#[known_issue("restart-of-all", stalls_up_to = 9)]
-fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away() {
-    all_lose_power_with_one_behind(secs(1), ms(700));
+fn writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away(
+    stamp_file: bool,
+) {
+    all_lose_power_with_one_behind(secs(1), ms(700), stamp_file);
 }
+with_and_without_a_stamp_file!(
+    #[flotilla_known_issue::known_issue("restart-of-all", stalls_up_to = 9)]
+    writes_resume_on_slower_disks_after_a_power_loss_on_all_with_one_behind_and_one_away
+);

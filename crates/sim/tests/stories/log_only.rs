@@ -2,7 +2,9 @@
 
 use flotilla_multiraft::{ShardReport, StopReason};
 use flotilla_shard::Slot;
-use flotilla_sim::{Fault, Rare, Restore, Seed, Shape, Sim, ms, secs};
+use flotilla_sim::{
+    Fault, Rare, Restore, Seed, Shape, Sim, ms, secs, with_and_without_a_stamp_file,
+};
 use flotilla_types::{Mutation, NodeId};
 
 use crate::{ROOM, append, append_many, cast, each_seed, tell};
@@ -131,29 +133,31 @@ fn a_log_only_voter_stays_on_the_fast_path_and_its_memory_stays_flat() {
     });
 }
 
-#[test]
-fn a_log_only_voter_passes_on_what_only_its_disk_has() {
+fn a_log_only_voter_passes_on_what_only_its_disk_has(stamp_file: bool) {
     // From the WAL, and then so much that it must come from the engine.
     for writes in [10, 500] {
-        tell(Shape::plain(3, 2), |sim| {
+        tell(Shape { stamp_file, ..Shape::plain(3, 2) }, |sim| {
             let Scene { complete, log_only, loss, slow, .. } = make_a_log_only_voter(sim);
             append_many(sim, ROOM, writes);
             let wipe = sim.inject(Fault::Wipe(complete));
             restart(sim, log_only);
             sim.heal(&slow);
             sim.heal(&loss);
+            sim.vouch_after_refusal(ROOM);
             assert!(takes_a_write_within(sim, 5));
             assert_eq!(sim.read_log(ROOM).len(), 102 + writes);
             sim.heal(&wipe);
         });
     }
 }
+with_and_without_a_stamp_file!(a_log_only_voter_passes_on_what_only_its_disk_has);
 
-#[test]
-fn a_voter_replays_what_it_stored_while_its_snapshot_was_on_the_way_through_any_power_loss() {
+fn a_voter_replays_what_it_stored_while_its_snapshot_was_on_the_way_through_any_power_loss(
+    stamp_file: bool,
+) {
     let mut struck = 0;
     for steps in 1..40 {
-        let sim = &mut Sim::new(Seed(steps), Shape::plain(3, 1));
+        let sim = &mut Sim::new(Seed(steps), Shape { stamp_file, ..Shape::plain(3, 1) });
         let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
         sim.run_for(secs(2));
         append_many(sim, ROOM, 500);
@@ -165,16 +169,19 @@ fn a_voter_replays_what_it_stored_while_its_snapshot_was_on_the_way_through_any_
         sim.run_for(ms(steps));
         struck += u32::from(is_replaying(sim));
         restart(sim, log_only);
+        sim.vouch_after_refusal(ROOM);
         assert!(takes_a_write_within(sim, 3));
         sim.finish();
     }
     assert!(struck >= 10, "{struck}");
 }
+with_and_without_a_stamp_file!(
+    a_voter_replays_what_it_stored_while_its_snapshot_was_on_the_way_through_any_power_loss
+);
 
-#[test]
-fn no_second_voter_becomes_log_only_whoever_leads_and_whoever_has_restarted() {
+fn no_second_voter_becomes_log_only_whoever_leads_and_whoever_has_restarted(stamp_file: bool) {
     for (restarts, leads) in [(false, false), (true, false), (true, true)] {
-        tell(Shape::plain(3, 2), |sim| {
+        tell(Shape { stamp_file, ..Shape::plain(3, 2) }, |sim| {
             let Scene { gone, complete, log_only, loss, .. } = make_a_log_only_voter(sim);
             let laggard = if leads { complete } else { gone };
             if leads {
@@ -186,25 +193,30 @@ fn no_second_voter_becomes_log_only_whoever_leads_and_whoever_has_restarted() {
             if restarts {
                 restart(sim, gone);
                 restart(sim, complete);
+                sim.vouch_after_refusal(ROOM);
             }
             takes_no_write_ahead_of(sim, laggard);
             assert!(!is_log_only(sim, laggard));
         });
     }
 }
+with_and_without_a_stamp_file!(
+    no_second_voter_becomes_log_only_whoever_leads_and_whoever_has_restarted
+);
 
-#[test]
-fn a_voter_that_has_been_refilled_lets_another_become_log_only() {
-    tell(Shape::plain(3, 2), |sim| {
+fn a_voter_that_has_been_refilled_lets_another_become_log_only(stamp_file: bool) {
+    tell(Shape { stamp_file, ..Shape::plain(3, 2) }, |sim| {
         let Scene { gone, complete, log_only, .. } = make_a_log_only_voter(sim);
         sim.heal_all();
         sim.wait_until_settled();
         leave_behind(sim, gone);
         restart(sim, complete);
         sim.inject(Fault::Kill(log_only));
+        sim.vouch_after_refusal(ROOM);
         assert!(takes_a_write_within(sim, 3));
     });
 }
+with_and_without_a_stamp_file!(a_voter_that_has_been_refilled_lets_another_become_log_only);
 
 #[test]
 fn a_replica_on_an_old_or_empty_disk_catches_up_before_it_votes() {
@@ -450,21 +462,24 @@ fn recover_uses_a_copy_that_neither_of_two_damaged_voters_can_bring_up_to_date()
     });
 }
 
-#[test]
-fn a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs() {
-    tell(Shape::plain(3, 1), |sim| {
+fn a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs(stamp_file: bool) {
+    tell(Shape { stamp_file, ..Shape::plain(3, 1) }, |sim| {
         let Scene { complete, log_only, loss, .. } = make_a_log_only_voter(sim);
         append_many(sim, ROOM, 300);
         sim.inject(Fault::Kill(log_only));
         sim.spoil(complete, ROOM, StopReason::Damaged);
         sim.stop_replica(complete, ROOM, StopReason::Damaged);
         sim.heal(&loss);
+        sim.vouch_after_refusal(ROOM);
         sim.run_for(secs(5));
         assert_eq!(sim.leader(ROOM), Some(complete));
         sim.heal_all();
         assert!(takes_a_write_within(sim, 5));
     });
 }
+with_and_without_a_stamp_file!(
+    a_damaged_leader_makes_way_for_a_log_only_voter_whose_tail_the_third_needs
+);
 
 /// A WAL that holds all that a story writes.
 fn with_a_long_log() -> Shape {
@@ -506,10 +521,9 @@ fn what_a_voter_skipped_comes_from_the_log_and_its_tail_is_then_dropped() {
     });
 }
 
-#[test]
-fn a_gap_is_filled_through_any_power_loss() {
+fn a_gap_is_filled_through_any_power_loss(stamp_file: bool) {
     for steps in 0..60 {
-        let sim = &mut Sim::new(Seed(steps), with_a_long_log());
+        let sim = &mut Sim::new(Seed(steps), Shape { stamp_file, ..with_a_long_log() });
         let Scene { complete, log_only, slow, .. } = make_a_log_only_voter(sim);
         let old = slot(sim, log_only);
         sim.start_load();
@@ -518,11 +532,13 @@ fn a_gap_is_filled_through_any_power_loss() {
         assert!(sim.run_until(ms(1), secs(3), |sim| report(sim, log_only).gap_filled_to != before));
         sim.run_for(ms(steps * steps / 8));
         restart(sim, if steps % 3 == 0 { complete } else { log_only });
+        sim.vouch_after_refusal(ROOM);
         assert!(takes_a_write_within(sim, 3) && becomes_complete_within(sim, log_only, 5));
         assert_eq!(slot(sim, log_only), old);
         sim.finish();
     }
 }
+with_and_without_a_stamp_file!(a_gap_is_filled_through_any_power_loss);
 
 /// Its peers stop doubting it, and one of them may then skip the same entries.
 #[test]
@@ -543,17 +559,19 @@ fn a_voter_that_has_filled_its_gap_is_complete_only_once_its_state_is_saved() {
     );
 }
 
-#[test]
-fn a_damaged_voter_fills_a_gap_whichever_of_the_two_leads_and_recover_waits_for_that() {
+fn a_damaged_voter_fills_a_gap_whichever_of_the_two_leads_and_recover_waits_for_that(
+    stamp_file: bool,
+) {
     let mut first_leaders = [0, 0];
     for seed in 0..6 {
-        let sim = &mut Sim::new(Seed(seed), with_a_long_log());
+        let sim = &mut Sim::new(Seed(seed), Shape { stamp_file, ..with_a_long_log() });
         append(sim, ROOM, "old");
         sim.run_for(secs(40));
         let Scene { complete, log_only, slow, .. } = make_a_log_only_voter(sim);
         sim.spoil(complete, ROOM, StopReason::Damaged);
         // What is on its way must not be all that it needs.
         restart(sim, log_only);
+        sim.vouch_after_refusal(ROOM);
         sim.run_for(secs(2));
         if seed % 2 == 1 {
             // The leader loses an entry that its follower has synced.
@@ -564,6 +582,9 @@ fn a_damaged_voter_fills_a_gap_whichever_of_the_two_leads_and_recover_waits_for_
             [hang, outage].iter().for_each(|fault| sim.heal(fault));
         }
         sim.stop_replica(complete, ROOM, StopReason::Damaged);
+        if seed % 2 == 1 {
+            sim.vouch_after_refusal(ROOM);
+        }
         assert!(sim.run_until(ms(1), secs(5), |sim| sim.leader(ROOM).is_some()));
         first_leaders[usize::from(sim.leader(ROOM) == Some(log_only))] += 1;
         for _ in 0..20 {
@@ -577,20 +598,24 @@ fn a_damaged_voter_fills_a_gap_whichever_of_the_two_leads_and_recover_waits_for_
     }
     assert!(!first_leaders.contains(&0), "{first_leaders:?}");
 }
+with_and_without_a_stamp_file!(
+    a_damaged_voter_fills_a_gap_whichever_of_the_two_leads_and_recover_waits_for_that
+);
 
-#[test]
-fn a_gap_that_the_log_no_longer_has_is_left_to_a_snapshot() {
-    tell(Shape::plain(3, 1), |sim| {
+fn a_gap_that_the_log_no_longer_has_is_left_to_a_snapshot(stamp_file: bool) {
+    tell(Shape { stamp_file, ..Shape::plain(3, 1) }, |sim| {
         let Scene { log_only, slow, .. } = make_a_log_only_voter(sim);
         let old = slot(sim, log_only);
         append_many(sim, ROOM, 500);
         restart(sim, log_only);
+        sim.vouch_after_refusal(ROOM);
         sim.heal(&slow);
         sim.run_for(secs(3));
         assert!(becomes_complete_within(sim, log_only, 3));
         assert_ne!(slot(sim, log_only), old);
     });
 }
+with_and_without_a_stamp_file!(a_gap_that_the_log_no_longer_has_is_left_to_a_snapshot);
 
 #[test]
 fn a_voter_whose_old_state_cannot_be_read_is_sent_a_snapshot() {
@@ -694,20 +719,21 @@ fn a_gap_is_not_taken_from_a_leader_of_an_earlier_term() {
     });
 }
 
-#[test]
-fn a_gap_is_filled_from_a_log_that_also_holds_replaced_entries() {
-    tell(with_a_long_log_and_no_cache(), |sim| {
+fn a_gap_is_filled_from_a_log_that_also_holds_replaced_entries(stamp_file: bool) {
+    tell(Shape { stamp_file, ..with_a_long_log_and_no_cache() }, |sim| {
         let ([_, second, behind], slow) = replace_an_entry_that_is_on_its_way(sim);
         let old = slot(sim, behind);
         sim.inject(Fault::Kill(second));
         assert!(takes_a_write_within(sim, 5) && is_log_only(sim, behind));
         // What is on its way is lost.
         restart(sim, behind);
+        sim.vouch_after_refusal(ROOM);
         sim.run_for(secs(2));
         sim.heal(&slow);
         has_all_but_the_replaced_entry(sim, behind, old);
     });
 }
+with_and_without_a_stamp_file!(a_gap_is_filled_from_a_log_that_also_holds_replaced_entries);
 
 /// A voter that is trying to replace its leader drops what that one sends, and no link breaks.
 #[test]
@@ -765,8 +791,8 @@ fn a_voter_whose_old_state_stays_unreadable_does_not_ask_for_its_gap_again() {
 }
 
 /// The leader's restart ends the snapshot that it may have read before its own damage.
-fn resumes_from_the_gap_alone(has_met_a_read_error: bool) {
-    tell(with_a_long_log(), |sim| {
+fn resumes_from_the_gap_alone(has_met_a_read_error: bool, stamp_file: bool) {
+    tell(Shape { stamp_file, ..with_a_long_log() }, |sim| {
         append(sim, ROOM, "old");
         sim.run_for(secs(40));
         let [gone, complete, behind] = cast(sim, ROOM);
@@ -780,18 +806,21 @@ fn resumes_from_the_gap_alone(has_met_a_read_error: bool) {
         sim.stop_replica(complete, ROOM, StopReason::Damaged);
         sim.run_for(secs(3));
         restart(sim, complete);
+        sim.vouch_after_refusal(ROOM);
         sim.run_for(secs(3));
         sim.heal(&slow);
         assert!(takes_a_write_within(sim, 5), "the shard stays down");
     });
 }
 
-#[test]
-fn a_damaged_leader_still_fills_a_gap_after_a_restart() {
-    resumes_from_the_gap_alone(false);
+fn a_damaged_leader_still_fills_a_gap_after_a_restart(stamp_file: bool) {
+    resumes_from_the_gap_alone(false, stamp_file);
 }
+with_and_without_a_stamp_file!(a_damaged_leader_still_fills_a_gap_after_a_restart);
 
-#[test]
-fn a_voter_takes_its_gap_once_a_read_error_from_before_its_rebase_has_passed() {
-    resumes_from_the_gap_alone(true);
+fn a_voter_takes_its_gap_once_a_read_error_from_before_its_rebase_has_passed(stamp_file: bool) {
+    resumes_from_the_gap_alone(true, stamp_file);
 }
+with_and_without_a_stamp_file!(
+    a_voter_takes_its_gap_once_a_read_error_from_before_its_rebase_has_passed
+);

@@ -19,6 +19,7 @@ mod max_ages;
 mod membership;
 mod overload;
 mod progress;
+mod reboots;
 mod recover;
 mod regressions;
 mod requests;

@@ -104,8 +104,11 @@ fn a_copy_that_was_passed_over_is_kept_in_case_the_chosen_one_cannot_be_read() {
         let [a, b, c] = fill(sim);
         sim.inject(Fault::Kill(c));
         append(sim, ROOM, "on a alone");
-        // A waits for B for ever, so the group cannot elect although A and C are left.
-        sim.inject(Fault::Move(a));
+        sim.run_for(secs(2));
+        sim.back_up(a);
+        append(sim, ROOM, "after the copy");
+        // A knows that it is old, so it waits for B for ever, although A and C are left.
+        sim.inject(Fault::Restore(a, Restore::Files));
         sim.inject(Fault::Wipe(b));
         sim.heal_all();
         sim.run_for(secs(5));
@@ -686,7 +689,7 @@ fn rebase_with_a_backlog(bytes: usize) {
         sim.call(write).unwrap();
         append(sim, ROOM, "before");
         sim.run_for(ms(200));
-        sim.inject(Fault::SlowCatchUp(last, secs(10_000)));
+        sim.inject(Fault::SlowCatchUp(last, secs(100_000_000)));
         let cut = sim.inject(sim.isolation(last));
         sim.run_for(secs(2));
         skip_to_the_leader(sim, last, cut, third);

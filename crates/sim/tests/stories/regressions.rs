@@ -449,7 +449,7 @@ fn a_strict_rejoin_does_not_wait_for_a_voter_that_was_removed_after_the_leader_h
         let [_, leaving, rejoining] = cast(sim, ROOM);
         sim.back_up(rejoining);
         sim.inject(Fault::partition(&[rejoining], &[leaving]));
-        let restore = sim.inject(Fault::Restore(rejoining, Restore::Files));
+        let restore = sim.inject(Fault::Restore(rejoining, Restore::Blocks));
         sim.heal(&restore);
         sim.run_for(secs(3));
         let report = |sim: &Sim| sim.host(rejoining).unwrap().shard_report(ROOM).unwrap();

@@ -267,7 +267,7 @@ fn a_snapshot_survives_a_crash_of_either_side_at_any_moment() {
     let mut shape = Shape::plain(3, 1);
     shape.network = Quality { bulk_delay: ms(40), ..shape.network };
     let mut interrupted = 0;
-    for (moment, sender_crashes) in (0..30).flat_map(|moment| [(moment, false), (moment, true)]) {
+    for (moment, sender_crashes) in (0..150).flat_map(|moment| [(moment, false), (moment, true)]) {
         let mut sim = Sim::new(Seed(moment), shape.clone());
         let [sender, _, receiver] = cast(&sim, ROOM);
         let absence = sim.inject(Fault::Kill(receiver));
@@ -276,7 +276,7 @@ fn a_snapshot_survives_a_crash_of_either_side_at_any_moment() {
         let is_catching_up =
             |sim: &mut Sim| sim.host(receiver).unwrap().condition().catch_up.is_some();
         assert!(sim.run_until(ms(1), secs(5), is_catching_up));
-        sim.run_for(ms(10 * moment));
+        sim.run_for(ms(2 * moment));
 
         interrupted += u32::from(sim.coverage().count(Rare::SnapshotInstalled) == 0);
         let crash = sim.inject(Fault::PowerLoss(if sender_crashes { sender } else { receiver }));
