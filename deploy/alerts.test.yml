@@ -29,6 +29,20 @@ tests:
           - { labels: '{alertname="FlotillaPeersUnreachable"}', value: 1 }
           - { labels: '{alertname="FlotillaShardsLeaderless"}', value: 1 }
 
+  - name: a rebooted node that waits for an absent one names it, and the way out
+    interval: 1m
+    input_series:
+      - { series: 'flotilla_awaiting_peer{job="flotilla", instance="a", peer="3"}', values: 64x5 }
+    alert_rule_test:
+      - alertname: FlotillaWaitsForAbsentNode
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { severity: critical, job: flotilla, instance: a, peer: "3" }
+            exp_annotations:
+              summary: >-
+                64 replicas on a, which has rebooted, wait for node 3 to confirm its disk.
+                Bring that node back, or see `flotilla vouch`.
+
   - name: a clock that leaves its neighbours raises an alarm, as does one that goes wrong with them
     interval: 1m
     input_series:

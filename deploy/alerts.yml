@@ -88,6 +88,15 @@ groups:
         annotations:
           summary: "A scrub on {{ $labels.instance }} found replicas that differ: bad memory, or a bug."
 
+      - alert: FlotillaWaitsForAbsentNode
+        expr: flotilla_awaiting_peer{job="flotilla"} > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: >-
+            {{ $value }} replicas on {{ $labels.instance }}, which has rebooted, wait for node {{ $labels.peer }} to confirm its disk.
+            Bring that node back, or see `flotilla vouch`.
+
       - alert: FlotillaRejoinStuck
         expr: flotilla_rejoining{job="flotilla"} > 0
         for: 10m

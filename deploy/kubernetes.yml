@@ -55,7 +55,7 @@ spec:
         runAsUser: 7400
         runAsGroup: 7400
         fsGroup: 7400
-        # By default every mount changes every file's owner, which looks like a restore.
+        # By default every mount visits every file.
         fsGroupChangePolicy: OnRootMismatch
         seccompProfile: { type: RuntimeDefault }
       affinity:
@@ -81,6 +81,7 @@ spec:
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
             - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
             - { name: FLOTILLA_LOG_FORMAT, value: json }
+            - { name: RUNTIME_DIRECTORY, value: /run/flotilla }
           ports:
             - { name: grpc, containerPort: 7400 }
             - { name: http, containerPort: 7401 }
@@ -114,11 +115,14 @@ spec:
             capabilities: { drop: [ALL] }
           volumeMounts:
             - { name: data, mountPath: /data }
-            - { name: stamp, mountPath: /var/tmp }
+            - { name: stamp, mountPath: /run/flotilla }
+            - { name: cache, mountPath: /var/tmp }
             - { name: config, mountPath: /etc/flotilla, readOnly: true }
             - { name: certs, mountPath: /certs, readOnly: true }
       volumes:
-        - { name: stamp, emptyDir: {} }
+        # A tmpfs that outlives the container, so that a crash is not taken for a reboot.
+        - { name: stamp, emptyDir: { medium: Memory, sizeLimit: 16Mi } }
+        - { name: cache, emptyDir: {} }
         - { name: config, configMap: { name: flotilla } }
         - { name: certs, secret: { secretName: flotilla-certs, defaultMode: 0440 } }
   volumeClaimTemplates:

@@ -27,6 +27,7 @@ const EXAMPLES: &[(&str, &[&str])] = &[
     ("drain", &["7", "10.0.0.4:7400 10.0.0.5:7400"]),
     ("resume", &["7"]),
     ("decommission", &["4 5 6", "4 --no-wait"]),
+    ("vouch", &["1 2 --yes", "10.0.0.4:7400 --yes"]),
     ("recover", &["--lost 4,9 --dry-run", "--lost 4,9 --accept-data-loss"]),
     ("backup", &["/backups/monday", "/backups/monday --rate 200MiB"]),
     ("restore", &["/backups/monday --verify-only", "/backups/monday --addr 10.0.1.1:7400"]),

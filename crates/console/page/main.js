@@ -60,6 +60,7 @@ function drawHeader() {
   const ailing = state.status.nodes.filter((node) => node.disk_full || node.disk_stalled || node.disk_damaged).length;
   const refusing = [...nodes.values()].filter((node) => limitsOf(node).length).length;
   const troubles = [
+    ...waitsAmong(state.status.nodes),
     down && `${counted(down, "node")} down`,
     ailing && `${counted(ailing, "disk")} full or stalled`,
     refusing && `${counted(refusing, "node")} overloaded`,
@@ -70,6 +71,17 @@ function drawHeader() {
   const remarks = [serving, ...troubles, moving && `${exact(moving)} moving`].filter(Boolean);
   announce(leaderless ? "bad" : troubles.length ? "warn" : "good", remarks.join(" · "));
   show("cluster", `cluster ${cluster} · ${counted(shards, "shard")} · seen from node ${state.surveyor}`);
+}
+
+// Which nodes wait to be confirmed by an absent one, and the way out.
+function waitsAmong(all) {
+  return [false, true].map((isRestored) => {
+    const waiting = all.filter((node) => node.waits_for?.length && node.restored === isRestored);
+    const absent = [...new Set(waiting.flatMap((node) => node.waits_for))].map((id) => `node ${id}`).join(", ");
+    const ids = waiting.map((node) => node.id);
+    const way = isRestored ? "see flotilla recover" : `if they were not rolled back, run flotilla vouch ${ids.join(" ")}`;
+    return ids.length && `${isRestored ? "restored" : "rebooted"} nodes (${ids.join(", ")}) wait for ${absent}: bring that back, or ${way}`;
+  });
 }
 
 function drawCharts() {
@@ -113,6 +125,7 @@ const spoken = (reason) => reason.replaceAll("_", " ");
 
 function condition(node) {
   if (!node.up) return ["bad", node.state === "active" ? "down" : `${node.state}, down`];
+  if (node.waits_for?.length) return ["bad", `waits for node ${node.waits_for.join(", ")}`];
   if (node.disk_damaged) return ["warn", "disk damaged"];
   if (node.stopped_replicas) return ["warn", "replicas stopped"];
   if (node.disk_stalled) return ["warn", "disk stalled"];

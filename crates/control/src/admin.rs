@@ -15,8 +15,8 @@ use tokio::time::{Instant, sleep_until};
 use tonic::{Code, Response, Status};
 
 use crate::dial::{is_refusal, with_channel};
-use crate::wire::Empty;
 use crate::wire::control_client::ControlClient;
+use crate::wire::{Empty, VouchRequest};
 
 /// A node that has not answered by then may be paused, so the next is asked as well.
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
@@ -173,6 +173,14 @@ impl Admin {
         let node = Admin { addrs: vec![addr.into()], ..self.clone() };
         let check = |channel| async { ControlClient::new(channel).check_stoppable(Empty {}).await };
         node.ask_with(check).await.map(drop)
+    }
+
+    /// Tells `node`, at `addr`, that its disk was not rolled back. It needs no directory.
+    pub async fn vouch(&self, node: u32, addr: &str) -> Result<(), AdminError> {
+        let there = Admin { addrs: vec![addr.into()], ..self.clone() };
+        let vouch =
+            |channel| async { ControlClient::new(channel).vouch(VouchRequest { node }).await };
+        there.ask_with(vouch).await.map(drop)
     }
 
     async fn ask<T, F: Future<Output = Result<Response<T>, Status>>>(

@@ -191,6 +191,10 @@ impl Survey {
             free_bytes: report.disk.unwrap_or_default().free_bytes,
             clock_ms: report.clock_ms,
             clock_skew_ms: report.clock_skew_ms,
+            unproved: report.unproved,
+            restored: report.restored,
+            rejoining_replicas: report.rejoining_replicas,
+            waits_for: report.waits_for.clone(),
             ..planned
         }
     }
@@ -234,6 +238,10 @@ pub(crate) async fn own_report(local: &impl LocalNode, me: NodeId) -> Option<wir
         disk_stalled: condition.disk_stalled,
         leadership: Some(leadership(&report)),
         disk_damaged: condition.damaged,
+        unproved: condition.unproved,
+        restored: condition.restored,
+        rejoining_replicas: counters.rejoining as u32,
+        waits_for: report.waits_for.iter().map(|node| node.0).collect(),
         stopped_replicas: counters.stopped as u32,
         log_only_replicas: counters.log_only as u32,
         catch_up: condition.catch_up.map(|progress| v1::CatchUp {

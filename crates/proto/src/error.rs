@@ -31,6 +31,11 @@ impl From<Error> for v1::Error {
             Error::NoSuchRecord => Reason::NoSuchRecord,
             Error::TimeOutOfOrder => Reason::TimeOutOfOrder,
             Error::NoQuorum | Error::Unreachable { in_doubt: false, .. } => Reason::NoQuorum,
+            Error::Unconfirmed { node, absent } => {
+                (wire.unconfirmed_node, wire.absent_node) = (node.0, absent.0);
+                wire.message = error.to_string().replacen("not applied: ", "", 1);
+                Reason::NoQuorum
+            }
             Error::Overloaded(limit) => {
                 wire.limit = limit as i32;
                 Reason::Overloaded
@@ -61,6 +66,10 @@ impl From<v1::Error> for Error {
                 version: (wire.version != 0).then_some(wire.version),
             },
             Reason::Invalid => Error::Invalid(wire.message),
+            Reason::NoQuorum if wire.absent_node != 0 => Error::Unconfirmed {
+                node: NodeId(wire.unconfirmed_node),
+                absent: NodeId(wire.absent_node),
+            },
             Reason::NoQuorum => Error::NoQuorum,
             Reason::Overloaded => Error::Overloaded(Limit::ALL[wire.limit() as usize]),
             Reason::DiskFull => Error::DiskFull,
@@ -111,6 +120,7 @@ fn code(error: &Error) -> Code {
     match error {
         Error::NotLeader { .. }
         | Error::NoQuorum
+        | Error::Unconfirmed { .. }
         | Error::Interrupted
         | Error::Unreachable { .. } => Code::Unavailable,
         Error::Overloaded(_) | Error::DiskFull => Code::ResourceExhausted,
@@ -149,6 +159,7 @@ mod tests {
             NotLeader { leader: Some(NodeId(7)) },
             NotLeader { leader: None },
             NoQuorum,
+            Unconfirmed { node: NodeId(2), absent: NodeId(3) },
             Overloaded(Limit::Copyset),
             DiskFull,
             DeadlinePassed,

@@ -33,11 +33,11 @@ impl Need {
             | ("flotilla.v1.Admin", "SetMaxAges") => Role::Write,
             ("flotilla.v1.Admin", "ChangeNodes" | "ConfirmMaxAges")
             | ("flotilla.v1.Backup", "Export" | "Import") => Role::Admin,
-            // What `init`, `drain` and `recover` call. Asking for a seat, or offering one, is for nodes.
+            // What `init`, `drain`, `vouch` and `recover` call. Asking for a seat, or offering one, is for nodes.
             (
                 "flotilla.internal.v1.Control",
                 "Probe" | "Recall" | "Promise" | "Found" | "FetchMap" | "Report" | "ReportShards"
-                | "Rescue" | "PromiseRecovery" | "Submit" | "CheckStoppable",
+                | "Rescue" | "PromiseRecovery" | "Submit" | "CheckStoppable" | "Vouch",
             ) => Role::Admin,
             _ => Role::Node,
         })

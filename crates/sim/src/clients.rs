@@ -350,7 +350,7 @@ impl Sim {
                 Rare::IdFromFuture
             }
             Error::Interrupted => Rare::Interrupted,
-            Error::NoQuorum => Rare::NoQuorum,
+            Error::NoQuorum | Error::Unconfirmed { .. } => Rare::NoQuorum,
             Error::Overloaded(_) => Rare::Overloaded,
             Error::DiskFull => Rare::DiskFull,
             Error::DeadlinePassed => Rare::DeadlinePassed,

@@ -9,6 +9,12 @@ pub enum Error {
     NotLeader { leader: Option<NodeId> },
     #[error("not applied: no majority of the shard's replicas can be reached")]
     NoQuorum,
+    /// A case of `NoQuorum`, which lasts until `absent` returns or an operator vouches for `node`.
+    #[error(
+        "not applied: node {node} has rebooted or been restored, and waits for node {absent} to \
+         confirm its disk; bring node {absent} back, or see `flotilla vouch`"
+    )]
+    Unconfirmed { node: NodeId, absent: NodeId },
     #[error("not applied: overloaded, at the {0}; retry after a pause")]
     Overloaded(Limit),
     #[error("not applied: the disk is nearly full; delete or trim data, or add space")]
@@ -68,6 +74,7 @@ impl Error {
             self,
             NotLeader { .. }
                 | NoQuorum
+                | Unconfirmed { .. }
                 | Overloaded(_)
                 | DeadlinePassed
                 | Interrupted

@@ -119,13 +119,14 @@ class Effect(_message.Message):
     def __init__(self, version: _Optional[int] = ..., counter: _Optional[int] = ...) -> None: ...
 
 class Error(_message.Message):
-    __slots__ = ["guard", "leader", "limit", "message", "outcome", "reason", "version"]
+    __slots__ = ["absent_node", "guard", "leader", "limit", "message", "outcome", "reason", "unconfirmed_node", "version"]
     class Limit(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Outcome(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
     class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
         __slots__ = []
+    ABSENT_NODE_FIELD_NUMBER: _ClassVar[int]
     COUNTER_OVERFLOW: Error.Reason
     DEADLINE_PASSED: Error.Reason
     DENIED: Error.Reason
@@ -162,16 +163,19 @@ class Error(_message.Message):
     REASON_FIELD_NUMBER: _ClassVar[int]
     TIME_OUT_OF_ORDER: Error.Reason
     UNAUTHENTICATED: Error.Reason
+    UNCONFIRMED_NODE_FIELD_NUMBER: _ClassVar[int]
     UNSPECIFIED: Error.Reason
     VERSION_FIELD_NUMBER: _ClassVar[int]
+    absent_node: int
     guard: int
     leader: int
     limit: Error.Limit
     message: str
     outcome: Error.Outcome
     reason: Error.Reason
+    unconfirmed_node: int
     version: int
-    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ...) -> None: ...
+    def __init__(self, outcome: _Optional[_Union[Error.Outcome, str]] = ..., reason: _Optional[_Union[Error.Reason, str]] = ..., message: _Optional[str] = ..., leader: _Optional[int] = ..., guard: _Optional[int] = ..., version: _Optional[int] = ..., limit: _Optional[_Union[Error.Limit, str]] = ..., unconfirmed_node: _Optional[int] = ..., absent_node: _Optional[int] = ...) -> None: ...
 
 class FollowReply(_message.Message):
     __slots__ = ["records", "trimmed_before"]

@@ -11,3 +11,4 @@ pub mod node;
 pub mod recover;
 pub mod retire;
 pub mod status;
+pub mod vouch;

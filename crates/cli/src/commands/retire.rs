@@ -81,7 +81,7 @@ fn leaders_left(node: &NodeStatus, version: u64) -> anyhow::Result<u32> {
 }
 
 /// Turns ids and addresses into ids.
-fn resolve(status: &ClusterStatus, names: &[String]) -> Result<Vec<NodeId>, Failure> {
+pub(super) fn resolve(status: &ClusterStatus, names: &[String]) -> Result<Vec<NodeId>, Failure> {
     let resolve = |name: &String| {
         let by_addr = status.nodes.iter().find(|node| node.addr == *name).map(|node| node.id);
         let id = by_addr.or(name.parse().ok()).map(NodeId);

@@ -69,7 +69,7 @@ fn summary(status: &ClusterStatus) -> String {
     if status.max_ages_unconfirmed {
         text += &format!("\n{}", flotilla_control::UNCONFIRMED);
     }
-    text
+    text + &super::vouch::advice(status)
 }
 
 fn table(status: &ClusterStatus) -> Table {
@@ -118,6 +118,8 @@ fn notes(node: &NodeStatus) -> String {
         (node.stopped_replicas > 0).then(|| format!("{} replicas stopped", node.stopped_replicas)),
         (node.log_only_replicas > 0)
             .then(|| format!("{} replicas log-only", node.log_only_replicas)),
+        (node.rejoining_replicas > 0)
+            .then(|| format!("{} replicas unconfirmed", node.rejoining_replicas)),
         skew(node.clock_skew_ms).map(|skew| format!("clock {skew} its neighbours'")),
         (node.replicas != node.target_replicas)
             .then(|| format!("moving to {} replicas", node.target_replicas)),

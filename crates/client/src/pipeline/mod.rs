@@ -302,9 +302,11 @@ impl<T> Pipeline<T> {
                 }
                 self.nodes.on_failed(node, now);
                 self.hold(tag, node, now);
-                self.searches
-                    .entry(shard)
-                    .and_modify(|it| it.lacks_quorum |= error == Error::NoQuorum);
+                self.searches.entry(shard).and_modify(|it| match error {
+                    Error::Unconfirmed { .. } => it.lack_of_quorum = Some(error),
+                    Error::NoQuorum => _ = it.lack_of_quorum.get_or_insert(error),
+                    _ => {}
+                });
             }
             error => {
                 self.finish(tag, Err(error));

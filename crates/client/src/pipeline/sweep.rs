@@ -125,12 +125,13 @@ impl<T> Pipeline<T> {
             link.distrust_bulk();
         }
         let shard = call.shard;
-        let lacks_quorum = self.searches.get(&shard).is_some_and(|it| it.lacks_quorum);
-        let error = match (self.nodes.why_unreachable(shard), call.place) {
-            (_, Place::BackingOff(limit)) => Error::Overloaded(limit),
-            (Some(tried), _) => Error::Unreachable { tried: tried.into(), in_doubt: false },
-            (None, Place::Held) if lacks_quorum => Error::NoQuorum,
-            (None, Place::Held | Place::Queued(_) | Place::Sent(..)) => Error::DeadlinePassed,
+        let lack = self.searches.get(&shard).and_then(|it| it.lack_of_quorum.clone());
+        let error = match (self.nodes.why_unreachable(shard), call.place, lack) {
+            (_, Place::BackingOff(limit), _) => Error::Overloaded(limit),
+            (_, _, Some(error @ Error::Unconfirmed { .. })) => error,
+            (Some(tried), ..) => Error::Unreachable { tried: tried.into(), in_doubt: false },
+            (None, Place::Held, Some(error)) => error,
+            (None, Place::Held | Place::Queued(_) | Place::Sent(..), _) => Error::DeadlinePassed,
         };
         self.finish(tag, Err(error));
         self.search_on_without(tag, shard, now);

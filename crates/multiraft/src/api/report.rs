@@ -133,6 +133,8 @@ pub struct Report {
     /// Of those, the ones that are in use, with their requests a second.
     pub loads: Vec<(ShardId, u64)>,
     pub condition: Condition,
+    /// The peers out of reach that replicas here wait to be confirmed by.
+    pub waits_for: Vec<NodeId>,
 }
 
 /// What ails the node as a whole.
@@ -155,6 +157,10 @@ pub struct Condition {
     /// How far its wall clock is ahead of the median of its own and its neighbours'.
     pub clock_skew_ms: i64,
     pub catch_up: Option<CatchUpReport>,
+    /// Its disk has yet to be confirmed, and its stamps prove nothing.
+    pub unproved: bool,
+    /// That is because the disk is known to be old.
+    pub restored: bool,
     /// A peer that is kept out because a second process runs under its id.
     pub duplicate: Option<Duplicate>,
     /// Its map's rules for maximum ages await an operator, since the directory was recovered.

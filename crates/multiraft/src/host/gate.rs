@@ -3,6 +3,7 @@
 //! Every link's input passes through here first. A session begins for the rest of the host only
 //! once its peer is admitted, so a disk that a peer can convict never says a word of Raft to it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use flotilla_types::{BatchNo, Life, Moment, NodeId};
 
 use super::Host;
 use crate::format::lane_of;
+use crate::worker::lane::Lane;
 use crate::{Channel, Frame, Output, Suspicion};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -18,6 +20,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Whether this node has taken its place in every group, since it started.
 #[derive(Clone, Copy)]
 pub enum Healing {
+    Rejoining { count_at: Moment },
     Underway { check_at: Moment },
     Syncing { through: BatchNo },
     Done,
@@ -87,8 +90,17 @@ impl Host {
         let now = self.vitals.now.moment;
         let is_rejoining = || self.lanes.iter().any(|lane| lane.out.counters.rejoining > 0);
         self.healing = match self.healing {
-            // This is cheap to ask, so the check comes as soon as it can succeed.
-            Healing::Underway { .. } if is_rejoining() => Healing::Underway { check_at: now },
+            Healing::Rejoining { .. } if !is_rejoining() => {
+                self.awaited.clear();
+                Healing::Underway { check_at: now }
+            }
+            Healing::Rejoining { count_at } if count_at <= now => {
+                self.count_awaited();
+                Healing::Rejoining { count_at: now + CHECK_INTERVAL }
+            }
+            Healing::Underway { .. } if is_rejoining() => {
+                Healing::Rejoining { count_at: now + self.config.suspect_after }
+            }
             Healing::Underway { check_at } if check_at <= now && self.is_whole() => {
                 self.suspicion = None;
                 Healing::Syncing { through: self.syncs.issued }
@@ -106,6 +118,19 @@ impl Host {
         if self.suspicion.is_none() && !is_syncing {
             out.confirmed |= std::mem::take(&mut self.is_unproved);
         }
+    }
+
+    fn count_awaited(&mut self) {
+        let (env, mut awaited) = (self.env(), BTreeMap::new());
+        for (_, replica) in self.lanes.iter().flat_map(Lane::replicas) {
+            replica.awaited_peers(&env).for_each(|peer| *awaited.entry(peer).or_default() += 1);
+        }
+        self.awaited = awaited;
+    }
+
+    /// The peers out of reach that replicas here wait to be confirmed by, and how many wait for each.
+    pub fn awaited_peers(&self) -> &BTreeMap<NodeId, u64> {
+        &self.awaited
     }
 
     /// Whether no group can need anything from this node that it does not hold, once none is being rejoined.

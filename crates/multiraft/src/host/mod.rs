@@ -16,6 +16,7 @@ mod status;
 mod traffic;
 mod vitals;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,6 +60,7 @@ pub struct Host {
     /// The driver has yet to be told that the stamps may prove the disk current.
     is_unproved: bool,
     healing: Healing,
+    awaited: BTreeMap<NodeId, u64>,
     stoppable: StoppableCheck,
     refill: Refill,
     copies: OtherCopies,
@@ -130,6 +132,7 @@ impl Host {
             suspicion,
             is_unproved: suspicion.is_some(),
             healing: Healing::Underway { check_at: now.moment },
+            awaited: BTreeMap::new(),
             stoppable: StoppableCheck::default(),
             refill: Refill::NotNeeded,
             copies: OtherCopies::default(),

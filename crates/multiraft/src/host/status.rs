@@ -8,6 +8,7 @@ use flotilla_shard::{MaxAgeHistory, Read, RowCache, SnapshotReader};
 use flotilla_types::{MaxAgeRules, NodeId, Query, ShardId};
 
 use super::Host;
+use crate::Suspicion;
 use crate::api::report::{Condition, Counters, PeerReport, Pledge, Report, ShardReport};
 use crate::catch_up::{Clients, IoUrgency};
 use crate::format::frame::Want;
@@ -75,6 +76,8 @@ impl Host {
                 .as_ref()
                 .is_some_and(|it| it.proposed_max_ages().is_some()),
             catch_up: self.intake.report(),
+            unproved: self.is_unproved,
+            restored: self.suspicion == Some(Suspicion::Restored),
             duplicate: self.gate.check.duplicates().next(),
         }
     }
@@ -108,6 +111,7 @@ impl Host {
             epoch: env.epoch(),
             peers: self.peers(),
             condition: self.condition(),
+            waits_for: self.awaited.keys().copied().collect(),
             ..Report::default()
         }
     }

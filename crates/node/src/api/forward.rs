@@ -141,7 +141,10 @@ impl Front {
 /// Whether a node neither answered for the shard nor said who could.
 fn leads_nowhere(error: &Error) -> bool {
     use Error::*;
-    matches!(error, NotLeader { leader: None } | NoQuorum | Interrupted | DeadlinePassed)
+    matches!(
+        error,
+        NotLeader { leader: None } | NoQuorum | Unconfirmed { .. } | Interrupted | DeadlinePassed
+    )
 }
 
 /// Whom to ask next, and what is known of the attempts so far.
@@ -152,17 +155,22 @@ struct Search {
     /// The place in `replicas` of the last guess.
     guess: usize,
     outcome_unknown: bool,
+    /// It says more than the absent node's silence, which may be what ends the search.
+    unconfirmed: Option<Error>,
 }
 
 impl Search {
     fn new(replicas: Vec<NodeId>, us: NodeId) -> Search {
         let node = if replicas.contains(&us) { us } else { replicas[0] };
-        Search { node, replicas, attempts: 0, guess: 0, outcome_unknown: false }
+        Search { node, replicas, attempts: 0, guess: 0, outcome_unknown: false, unconfirmed: None }
     }
 
     /// Moves on after a failure. Returns how long to pause first, or `None` to give up.
     fn next(&mut self, error: &Error) -> Option<Duration> {
         self.outcome_unknown |= error.is_outcome_unknown();
+        if matches!(error, Error::Unconfirmed { .. }) {
+            self.unconfirmed = Some(error.clone());
+        }
         self.node = match *error {
             Error::NotLeader { leader: Some(leader) } => leader,
             _ if leads_nowhere(error) => {
@@ -189,6 +197,8 @@ impl Search {
     fn verdict(&self, last: Error) -> Error {
         if self.outcome_unknown && !last.is_recorded() && !last.is_outcome_unknown() {
             Error::Interrupted
+        } else if leads_nowhere(&last) && !self.outcome_unknown {
+            self.unconfirmed.clone().unwrap_or(last)
         } else {
             last
         }

@@ -7,7 +7,8 @@ use flotilla_control::LocalNode;
 use flotilla_disk::Disk;
 use flotilla_multiraft::admission::Admitted;
 use flotilla_multiraft::{
-    HighWater, Host, Input, MaxAgeHistory, Operation, PeerReport, Reply, Report, ShardReport,
+    Condition, HighWater, Host, Input, MaxAgeHistory, Operation, PeerReport, Reply, Report,
+    ShardReport,
 };
 use flotilla_placement::ClusterMap;
 use flotilla_proto::internal::v1::{Activity, DiskUsage};
@@ -108,6 +109,12 @@ impl LocalNode for Local {
 
     fn excuse(&self, shard: ShardId) {
         self.0.input(Input::Excuse(shard));
+    }
+
+    async fn vouch(&self) -> Option<Condition> {
+        let condition = self.0.inspect(|host| host.condition()).await?;
+        self.0.input(Input::Vouch);
+        Some(condition)
     }
 
     fn peers(&self) -> Vec<PeerReport> {

@@ -3,6 +3,7 @@
 //! The inbox needs no bound of its own. Admission bounds the requests, and all else answers
 //! something that the host asked for, or comes a few times a second.
 
+use std::collections::BTreeMap;
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
@@ -50,6 +51,8 @@ pub struct Status {
     /// The peers that matter now. Others have left, or no longer share a shard with this node.
     pub neighbours: Vec<NodeId>,
     pub condition: Condition,
+    /// See [`Host::awaited_peers`].
+    pub awaited_peers: BTreeMap<NodeId, u64>,
 }
 
 impl Status {
@@ -59,6 +62,7 @@ impl Status {
             peers: host.peers(),
             neighbours: host.neighbours(),
             condition: host.condition(),
+            awaited_peers: host.awaited_peers().clone(),
         }
     }
 

@@ -162,7 +162,7 @@ fn advance(wanted: &mut v1::FollowRequest, sent: &v1::FollowReply) {
 
 impl Resuming {
     async fn next_reply(&mut self) -> Result<v1::FollowReply, Status> {
-        use Error::{Interrupted, NoQuorum, NotLeader};
+        use Error::{Interrupted, NoQuorum, NotLeader, Unconfirmed};
         self.context.deadline = clock::moment() + LONGEST_SEARCH;
         loop {
             match self.replies.try_next().await {
@@ -172,7 +172,7 @@ impl Resuming {
                 }
                 Ok(None) => {}
                 Err(status) => match error_from_status(&status) {
-                    Some(NotLeader { .. } | NoQuorum | Interrupted) => {}
+                    Some(NotLeader { .. } | NoQuorum | Unconfirmed { .. } | Interrupted) => {}
                     _ => return Err(status),
                 },
             }

@@ -2,6 +2,7 @@
 //!
 //! `docs/monitoring.md` lists every metric, and a test holds it to that.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -9,7 +10,7 @@ use std::time::Duration;
 use flotilla_multiraft::admission::Admission;
 use flotilla_multiraft::{Condition, Counters, LeaderChanges, Reason};
 use flotilla_shard::{Engine, RowCache};
-use flotilla_types::WallTime;
+use flotilla_types::{NodeId, WallTime};
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric};
 use prometheus_client::metrics::MetricType;
@@ -19,7 +20,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tokio::runtime::Handle;
 
-use crate::driver::HostHandle;
+use crate::driver::{HostHandle, Status};
 use crate::os::process;
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::refusals::Refusals;
@@ -185,6 +186,7 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_disk_full", "1 while free space is below the reserve", condition.disk_full.into())?;
     out.gauge("flotilla_max_ages_unconfirmed", "1 while no rule for maximum ages is in force, since the directory was recovered", condition.max_ages_unconfirmed.into())?;
     out.gauge("flotilla_disk_stalled", "1 while the disk takes too long to answer", condition.disk_stalled.into())?;
+    out.gauge("flotilla_unproved", "1 from a start that could not prove the disk current, until every shard has confirmed it", condition.unproved.into())?;
     out.gauge("flotilla_duplicate_peer", "1 while a peer is kept out because a second process runs under its id", condition.duplicate.is_some().into())?;
     out.gauge("flotilla_disk_damaged", "1 while the state engine is damaged and the node waits to be refilled", condition.damaged.into())?;
     out.gauge("flotilla_leader_capacity_sixteenths", "How much of its share of leadership the node can carry", condition.capacity.0.into())?;
@@ -198,7 +200,10 @@ fn encode_condition(condition: &Condition, out: &mut Page) -> fmt::Result {
 
 impl Collector for Exporter {
     fn encode(&self, encoder: DescriptorEncoder) -> fmt::Result {
-        let (mut out, status) = (Page(encoder), self.host.status().unwrap_or_default());
+        // Nothing is proved until the log has been read.
+        let condition = Condition { unproved: true, ..Condition::default() };
+        let status = self.host.status().unwrap_or(Status { condition, ..Status::default() });
+        let mut out = Page(encoder);
         let up = status.neighbours_up().count();
         out.gauge(
             "flotilla_peers",
@@ -206,6 +211,9 @@ impl Collector for Exporter {
             status.neighbours.len() as u64,
         )?;
         out.gauge("flotilla_peers_up", "Those of them that it hears from", up as u64)?;
+        let mut awaited = BTreeMap::from_iter(status.neighbours.iter().map(|&it| (it, 0)));
+        awaited.extend(&status.awaited_peers);
+        out.awaited_peers(&awaited)?;
         encode_host(&status.counters, &mut out)?;
         encode_condition(&status.condition, &mut out)?;
         self.encode_shards(&mut out)?;
@@ -243,6 +251,15 @@ impl Page<'_> {
         Reason::ALL.iter().try_for_each(|&reason| {
             let count = ConstCounter::new(changes.of(reason));
             count.encode(family.encode_family(&[("reason", reason.name())])?)
+        })
+    }
+
+    fn awaited_peers(&mut self, awaited: &BTreeMap<NodeId, u64>) -> fmt::Result {
+        let help = "Replicas here that wait to be confirmed by this peer, which is out of reach";
+        let name = "flotilla_awaiting_peer";
+        let mut family = self.0.encode_descriptor(name, help, None, MetricType::Gauge)?;
+        awaited.iter().try_for_each(|(peer, &replicas)| {
+            ConstGauge::new(replicas as i64).encode(family.encode_family(&[("peer", peer.0)])?)
         })
     }
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use flotilla_placement::NodeState;
-use flotilla_types::{Moment, NodeId};
+use flotilla_types::{Error, Moment, NodeId};
 use flotilla_witness::{StrictRejoin, Voters};
 
 use crate::Suspicion;
@@ -62,6 +62,12 @@ impl Voters<ReplicaId> for Group<'_> {
     }
 }
 
+/// A peer whose disk is gone is not waited for, unless ours is known to be old too.
+fn absent_voters(membership: &Membership, env: &Env) -> impl Iterator<Item = NodeId> {
+    let is_awaited = |it: &&Member| !env.has_lost(it) || env.suspicion == Some(Suspicion::Restored);
+    membership.voters().filter(|it| !env.is_up(it)).filter(is_awaited).map(|it| it.id.node)
+}
+
 impl Replica {
     /// Call before the replica's first visit.
     pub fn rejoin_strictly(&mut self) {
@@ -87,6 +93,34 @@ impl Replica {
     /// For an operator, who has seen that a majority is left and that the rest will never report.
     pub(in crate::replica) fn excuse_silent_peers(&mut self) {
         self.rejoin.iter_mut().for_each(|rejoin| rejoin.excuses_all = true);
+    }
+
+    /// The voters that this replica's rejoin waits for, and that are out of reach.
+    pub fn awaited_peers(&self, env: &Env) -> impl Iterator<Item = NodeId> {
+        self.rejoin.iter().flat_map(|rejoin| absent_voters(&rejoin.membership, env))
+    }
+
+    /// Why the shard can have no leader, if one replica waits to be confirmed by another that is absent.
+    pub(in crate::replica) fn unconfirmed(&self, env: &Env) -> Option<Error> {
+        let (node, absent) = match self.rejoin {
+            Some(_) => (self.id.node, self.awaited_peers(env).next()?),
+            None => {
+                let asker = self.asker.filter(|&it| env.peers.up(it).is_some())?;
+                let counts = |it: &Member| it.id.node != asker && env.is_up(it);
+                let mut absent = absent_voters(&self.membership, env);
+                (asker, absent.next().filter(|_| !self.membership.has_quorum(counts))?)
+            }
+        };
+        Some(Error::Unconfirmed { node, absent })
+    }
+
+    /// A peer that rejoins says nothing of Raft until it has been confirmed.
+    pub(in crate::replica) fn note_asker(&mut self, message: &Message) {
+        match message.body {
+            Body::Enquire { .. } => self.asker = Some(message.from.node),
+            Body::Attest { .. } | Body::AskStatus { .. } | Body::Status(_) | Body::NotLeading => {}
+            _ => _ = self.asker.take_if(|it| *it == message.from.node),
+        }
     }
 
     /// Whether it is a full member, in a group that is not changing.
@@ -117,9 +151,9 @@ impl Replica {
     pub(in crate::replica) fn continue_rejoin(&mut self, env: &Env, out: &mut Outbox) {
         let Some(mut rejoin) = self.rejoin.take() else { return };
         if env.suspicion.is_none() {
-            // An operator has vouched for the disk.
+            // An operator has vouched for the disk, so it has forgotten nothing.
             out.dropped_messages |= rejoin.rules.is_asking();
-            return self.doubt_everyone(&rejoin.membership);
+            return;
         }
         if rejoin.rules.is_asking() {
             let (membership, excuses_all) = (&rejoin.membership, rejoin.excuses_all);

@@ -167,7 +167,7 @@ impl Replica {
     pub(in crate::replica) fn keep_quorum(&mut self, env: &Env, out: &mut Outbox) {
         let Some(lead) = self.role.leader() else { return };
         let is_due = env.review.is_some() || lead.tick_at <= env.now;
-        if is_due && !self.reaches_quorum(env) {
+        if is_due && (!self.reaches_quorum(env) || self.unconfirmed(env).is_some()) {
             self.step_down(Reason::NoQuorum, env, out);
         }
     }

@@ -127,6 +127,8 @@ impl Replica {
         }
         if let Some(leader) = self.consensus.leader() {
             self.waiting.fail_all(Error::NotLeader { leader: Some(leader.node) }, out);
+        } else if let Some(error) = self.unconfirmed(env) {
+            self.waiting.fail_all(error, out);
         } else if !self.reaches_quorum(env) {
             self.waiting.fail_all(Error::NoQuorum, out);
         } else if env.trouble == Some(Reason::LinksStalled)

@@ -178,7 +178,11 @@ fn led_first(group: &[Read], results: Results) -> Result<Results, Error> {
 fn leads_elsewhere(result: &reply::Result) -> Option<Error> {
     let reply::Result::Error(error) = result else { return None };
     let error = Error::from(error.clone());
-    matches!(error, Error::NotLeader { .. } | Error::NoQuorum | Error::Interrupted).then_some(error)
+    matches!(
+        error,
+        Error::NotLeader { .. } | Error::NoQuorum | Error::Unconfirmed { .. } | Error::Interrupted
+    )
+    .then_some(error)
 }
 
 /// A read has no outcome to be in doubt of.
