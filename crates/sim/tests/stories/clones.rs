@@ -9,7 +9,7 @@ use flotilla_sim::{
 use flotilla_types::{NodeId, ShardId};
 
 use crate::disks::bounce;
-use crate::{ROOM, append, append_many, cast, each_seed, tell};
+use crate::{ROOM, append, append_many, cast, tell};
 
 /// Tells the story for each choice of leader, and with B both in and out of the clone's reach.
 /// It is given A, B and C, and the fault that starts the clone.

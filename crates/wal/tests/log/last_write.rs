@@ -1,7 +1,6 @@
 //! Damage to the last group, when a power loss has left nothing else to say that it was synced.
 
 use flotilla_disk::PAGE_BYTES;
-use flotilla_known_issue::known_issue;
 use flotilla_wal::{footprint, inspect, salvage};
 
 use super::*;
@@ -288,12 +287,12 @@ fn a_log_never_ends_before_its_checkpoint_though_a_torn_write_follows_a_bad_page
     }
 }
 
+/// Nothing in the log tells this from a torn write. So the node's stamps say how far it must reach, and a
+/// node without any waits for its peers.
 #[test]
-#[known_issue("damaged-last-write", fails_with = "silently lost")]
-fn several_bad_pages_in_the_last_write_are_mended_or_reported() {
+fn several_bad_pages_in_the_last_write_are_reported_if_a_stamp_says_that_it_was_synced() {
     let (disk, path, pages) = log_of(LEAST, 2, 9000);
     pages[1..].iter().for_each(|&at| overwrite(&disk, &path, at, &[0; PAGE_BYTES]));
-    if let Ok((_, replayed)) = open(&disk, LEAST, 1) {
-        assert!(replayed == batches(1..=2, 9000), "a synced batch was silently lost");
-    }
+    let opened = Wal::open(disk, LEAST, BatchNo(1), BatchNo(2), |_, _| {});
+    assert!(matches!(opened, Err(OpenError::Damaged(_))));
 }

@@ -22,6 +22,8 @@ use super::{BINARY, Outcome, PATIENCE, eventually, faketime, flotilla, run};
 /// Nodes are named by their index, which need not be their id.
 pub struct Cluster {
     dir: TempDir,
+    /// Holds each node's runtime directory. Scripts find it as `tmpfs`.
+    tmpfs: TempDir,
     /// Each cluster has a loopback address of its own, so no port is ever contested.
     host: Ipv4Addr,
     /// Of the nodes that do not share it.
@@ -60,9 +62,12 @@ impl Cluster {
 
     pub fn stopped(nodes: usize, config: &str) -> Cluster {
         let dir = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let tmpfs = tempfile::tempdir_in("/dev/shm").unwrap();
+        std::os::unix::fs::symlink(tmpfs.path(), dir.path().join("tmpfs")).unwrap();
         let processes = (0..nodes).map(|_| None).collect();
         let cluster = Cluster {
             dir,
+            tmpfs,
             host: fresh_host(),
             own_hosts: BTreeMap::new(),
             processes,
@@ -189,6 +194,10 @@ impl Cluster {
         self.dir.path().join(format!("node-{node}"))
     }
 
+    fn runtime_dir(&self, node: usize) -> PathBuf {
+        self.tmpfs.path().join(format!("node-{node}"))
+    }
+
     fn log(&self, node: usize) -> PathBuf {
         self.data_dir(node).with_extension("log")
     }
@@ -206,6 +215,7 @@ impl Cluster {
         let mut command = Command::new(BINARY);
         command
             .env("CACHE_DIRECTORY", self.data_dir(node).with_extension("cache"))
+            .env("RUNTIME_DIRECTORY", self.runtime_dir(node))
             .envs(self.env.iter().copied())
             .current_dir(&self.dir)
             .args(["node", "--listen", &addr, "--http", &http, "--join", &join]);
@@ -253,6 +263,23 @@ impl Cluster {
     pub fn kill(&mut self, nodes: impl IntoIterator<Item = usize> + Clone) {
         nodes.clone().into_iter().for_each(|node| self.signal(node, Signal::KILL));
         nodes.into_iter().for_each(|node| _ = self.processes[node].take().unwrap().wait());
+    }
+
+    /// What a reboot does to a stopped node.
+    pub fn empty_tmpfs(&self, node: usize) {
+        fs::remove_dir_all(self.runtime_dir(node)).unwrap();
+    }
+
+    /// As far as a node can tell. Unsynced writes survive all the same.
+    pub fn cut_power(&mut self, nodes: impl IntoIterator<Item = usize> + Clone) {
+        self.kill(nodes.clone());
+        nodes.into_iter().for_each(|node| self.empty_tmpfs(node));
+    }
+
+    /// Waits until every node is up, and would be trusted after a restart of its process.
+    pub async fn await_proved(&self) {
+        let is_proved = async || self.status().await.nodes.iter().all(|it| it.up && !it.unproved);
+        eventually("every disk is confirmed", is_proved).await;
     }
 
     /// SIGTERM, after which the node must exit cleanly.
