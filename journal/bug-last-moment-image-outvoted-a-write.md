@@ -1,5 +1,7 @@
 # An image from a leader's last moment outvoted the follower that held a write
 
+Superseded in part by [Unproved disks wait](decisions/unproved-disks-wait.md): a reboot is no longer trusted, and the tripwires, the stamp outside and the last-moment fetch are gone.
+
 **How it showed.** In the simulator. A led, and acknowledged a write that had reached B and not C. Its machine was at once put back to just
 before, and started again. C won the election with A's vote, and overwrote the entry on B, which was up and in reach of both.
 

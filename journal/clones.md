@@ -1,5 +1,7 @@
 # Clones, and machines that are reverted with their memory
 
+Superseded in part by [Unproved disks wait](decisions/unproved-disks-wait.md): a reboot is no longer trusted, and the tripwires, the stamp outside and the last-moment fetch are gone.
+
 A review cut A off from C, left B linked to both, and started an image of A's disk on C's side. C and the clone made a majority
 beside A and B. `make faults DURATION=0 FAULT_FLAGS='-only clone-across-a-cut'` tells that story. At `d949b89` it failed in three runs of
 three (measured): two of them lost acknowledged writes, and all three convicted the true A and left shards without a leader.

@@ -1,5 +1,7 @@
 # Old, empty and damaged disks
 
+Superseded in part by [Unproved disks wait](decisions/unproved-disks-wait.md): a reboot is no longer trusted, and the tripwires, the stamp outside and the last-moment fetch are gone.
+
 Raft assumes that disks remember. The design study proposed a way to take back one that does not (witnesses, tripwires,
 a gate and strict rejoin) and marked it unproved. [docs/disks.md](../docs/disks.md) describes what we built. This page
 records how it differs from the proposal, and why. All figures are measured, on a shared 32-core machine.

@@ -1,5 +1,7 @@
 # What no node can know
 
+Superseded in part by [Unproved disks wait](decisions/unproved-disks-wait.md): a reboot is no longer trusted, and the tripwires, the stamp outside and the last-moment fetch are gone.
+
 Four gaps remain under the default settings. For each there are two runs that the nodes in reach cannot tell apart. In one they must
 serve, and in the other they must not answer. The arguments were checked against what a node could look at.
 
