@@ -1,5 +1,7 @@
 # An old data volume went unnoticed, and acted as the group
 
+Superseded by [Unproved disks wait](decisions/unproved-disks-wait.md), which removed the stamp outside.
+
 **How it showed.** Twice, with real processes and no witness in reach.
 
 - C was down while A and B acknowledged a write. A stopped, and B was restored by `rsync -rc --inplace`, or from a volume snapshot. B and C read the write as absent.
@@ -9,7 +11,7 @@
 outside the volume said how far the log had gone, or that a later life had served at that address.
 
 **The fix.** Once the log is recovered, its end is compared with the seal's date, and with a stamp that the node now keeps
-[outside the data directory](../docs/disks.md#the-stamp-outside). Either fires a tripwire. A conviction would cost every node its votes when an operator
+outside the data directory. Either fires a tripwire. A conviction would cost every node its votes when an operator
 restores them all, and would stop a cluster of one for good.
 
 - Neither can lead an honest log, since both are written after the sync. When a new life replaces the stamp, that one write is synced, or a power loss could bring the old life back.
