@@ -89,6 +89,12 @@ var doctorings = []struct {
 		reply(s.Probes[2]).Received = 18100 * time.Millisecond
 	}},
 	{Resumes, "a shard that never resumes", func(s *story) { s.Probes = s.Probes[:2]; s.probe(time.Minute, history.NotApplied) }},
+	{Resumes, "a slow return of the node that two rebooted ones waited for", func(s *story) {
+		s.Conditions[2].Harm, reply(s.Probes[2]).Received = history.Harm{Unproved: replicas}, 18100*time.Millisecond
+	}},
+	{NeedsMajority, "an answer from two rebooted replicas", func(s *story) {
+		s.Conditions[2].Awaited, s.Conditions[2].Unproved = []string{"a"}, replicas
+	}},
 	{NeedsMajority, "a write to a minority", func(s *story) { s.probe(5*time.Second, history.Done) }},
 	{NeedsMajority, "a right answer from a minority", func(s *story) {
 		reply(s.get).Sent, reply(s.get).Received = 5*time.Second, 6*time.Second
@@ -182,5 +188,16 @@ func TestAStallIsMeasuredOverAllTheTimeWithAMajority(t *testing.T) {
 	reply(s.Probes[2]).Received = 22 * time.Second
 	if found := All(&s.Record, unhurried).Violations; len(found) != 1 || found[0].Waited != 9*time.Second {
 		t.Errorf("%+v", found)
+	}
+}
+
+func TestARebootedReplicaOwesNothingBesideAnAbsentOneUntilItIsProved(t *testing.T) {
+	for unproved, passes := range map[string]bool{"b": true, "a": false} {
+		s := honestStory()
+		s.Conditions[2].Unproved = []string{unproved}
+		reply(s.Probes[2]).Received = time.Minute
+		if verdict := All(&s.Record, unhurried); verdict.Passed() != passes {
+			t.Errorf("with %s unproved: %v", unproved, verdict.Violations)
+		}
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/backoff"
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 
 	"flotilla/faults/api"
 	"flotilla/faults/history"
@@ -129,6 +130,14 @@ func (c *Client) Attempt(op *history.Operation, to Target, timeout time.Duration
 		c.leaders.Store(op.Shard, attempt.Leader)
 	}
 	return attempt
+}
+
+// WhyNoAnswer returns the error that a plain stub shows its caller for a get, or "" if that is answered.
+func (c *Client) WhyNoAnswer(addr, room string, timeout time.Duration) string {
+	ctx, cancel := context.WithTimeout(c.ctx, timeout)
+	defer cancel()
+	_, err := c.node(addr).store.Get(ctx, &api.GetRequest{Partition: []byte(room), Key: []byte("k")})
+	return status.Convert(err).Message()
 }
 
 // Follow records one stream until it fails or ctx ends, and reports each position to go on from.

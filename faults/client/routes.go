@@ -92,6 +92,16 @@ func (c *Client) Replicas(shard uint32) []string {
 	return addrs
 }
 
+// NodeID returns the id of the node at an address, or 0.
+func (c *Client) NodeID(addr string) uint32 {
+	for _, n := range c.routes.Load().Nodes {
+		if n.Addr == addr {
+			return n.Id
+		}
+	}
+	return 0
+}
+
 // Leader guesses who leads a shard.
 func (c *Client) Leader(shard uint32) string {
 	guess, _ := c.leaders.LoadOrStore(shard, uint32(0))

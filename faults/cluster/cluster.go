@@ -111,7 +111,12 @@ func (c *Cluster) newNode(name, ip string) (*Node, error) {
 
 // Command runs a client command against the members, and returns what it printed.
 func (c *Cluster) Command(args ...string) (string, error) {
-	return shell.Pipe("", slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(Addrs(c.Members), ",")})...)
+	return c.CommandAt(Addrs(c.Members), args...)
+}
+
+// CommandAt is Command with only these addresses.
+func (c *Cluster) CommandAt(addrs []string, args ...string) (string, error) {
+	return shell.Pipe("", slices.Concat([]string{c.options.Binary}, args, []string{"--addr", strings.Join(addrs, ",")})...)
 }
 
 // Close kills every node, and removes their disks.

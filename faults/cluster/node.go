@@ -113,15 +113,28 @@ func (n *Node) WhyNotStoppable() string {
 }
 
 // Metric returns the value of a metric that has no labels, or "?" if the node does not give it promptly.
-func (n *Node) Metric(name string) string {
+func (n *Node) Metric(name string) string { return valueOf(name, n.metrics()) }
+
+// SaysItIsProved reports whether the node answers, and has no replica that waits to be confirmed. Any goroutine may call it.
+func (n *Node) SaysItIsProved() bool {
+	page := n.metrics()
+	hasRecovered := valueOf("flotilla_peers_up", page) != "0" // Until then every gauge is 0.
+	return hasRecovered && valueOf("flotilla_rejoining", page) == "0" && valueOf("flotilla_unproved", page) != "1"
+}
+
+func (n *Node) metrics() string {
 	direct := http.Client{Transport: &http.Transport{DisableKeepAlives: true}, Timeout: 100 * time.Millisecond}
 	reply, err := direct.Get("http://" + n.IP + ":" + httpPort + "/metrics")
 	if err != nil {
-		return "?"
+		return ""
 	}
 	defer reply.Body.Close()
 	page, _ := io.ReadAll(reply.Body)
-	for line := range strings.Lines(string(page)) {
+	return string(page)
+}
+
+func valueOf(name, page string) string {
+	for line := range strings.Lines(page) {
 		if value, found := strings.CutPrefix(line, name+" "); found {
 			return strings.TrimSpace(value)
 		}

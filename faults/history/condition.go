@@ -16,7 +16,11 @@ type Condition struct {
 type Harm struct {
 	Down, Doubtful []string `json:",omitempty"`
 	Cut, Poor      []Pair   `json:",omitempty"`
-	ClocksBehind   bool     `json:",omitempty"` // On a majority, to whom a right id seems to be from the future.
+	// Rebooted, and not yet confirmed by their peers. They count only where all three replicas are sound.
+	Unproved []string `json:",omitempty"`
+	// Down, while all other nodes are unproved. No shard with a replica on one of them may answer.
+	Awaited      []string `json:",omitempty"`
+	ClocksBehind bool     `json:",omitempty"` // On a majority, to whom a right id seems to be from the future.
 }
 
 // A Pair is the link between two nodes, in either order.
@@ -26,17 +30,26 @@ type Pair [2]string
 // replicas are somewhere among the nodes.
 func (h Harm) HasMajority(nodes []string) bool {
 	sound := func(p Pair) bool { return !h.broken(p) && !touches(p, h.Doubtful, h.Poor) }
+	allSound := func(nodes []string) bool {
+		return !slices.ContainsFunc(Pairs(nodes), func(p Pair) bool { return !sound(p) })
+	}
 	for i := range nodes {
-		others := Pairs(slices.Delete(slices.Clone(nodes), i, i+1))
-		if !slices.ContainsFunc(others, func(p Pair) bool { return !sound(p) }) {
+		if others := slices.Delete(slices.Clone(nodes), i, i+1); allSound(others) && !overlap(others, h.Unproved) {
 			return true
 		}
 	}
-	return false
+	return len(nodes) > 0 && allSound(nodes)
+}
+
+func overlap(a, b []string) bool {
+	return slices.ContainsFunc(a, func(node string) bool { return slices.Contains(b, node) })
 }
 
 // LacksMajority reports whether a shard with its replicas among the nodes certainly has none.
 func (h Harm) LacksMajority(nodes []string) bool {
+	if len(nodes) == 3 && overlap(nodes, h.Awaited) {
+		return true
+	}
 	return len(nodes) > 1 && !slices.ContainsFunc(Pairs(nodes), func(p Pair) bool { return !h.broken(p) })
 }
 

@@ -40,11 +40,11 @@ func replacedMajority(t *turn) {
 	t.awaitWhole()
 	c := t.cutOffAnother()
 	c.killTheOtherTwo()
-	t.must(t.victim.RollBack(image))
+	t.rollBack(t.victim, image)
 	c.reunite(c.noMajority())
 }
 
-// rolledBackMajority is the case that the defaults admit to missing, with either setting that catches it.
+// rolledBackMajority is `old-image` behind a cut, with either setting that changes what a start must prove.
 func rolledBackMajority(t *turn) {
 	stampDir := filepath.Join(t.Dir, fmt.Sprint("stamp-", t.dice.Uint32()))
 	t.must(os.Mkdir(stampDir, 0o755))
@@ -52,7 +52,7 @@ func rolledBackMajority(t *turn) {
 	c := t.cutOffAnother()
 	snapshot := t.victim.Disk.AfterPowerCut() // Any sooner, and the peer that is cut off could expose it.
 	c.killTheOtherTwo()
-	t.must(t.victim.RollBack(snapshot))
+	t.rollBack(t.victim, snapshot)
 	c.reunite(c.noMajority())
 	t.awaitWhole()
 	t.restartWith("")

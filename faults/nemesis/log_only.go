@@ -80,7 +80,7 @@ func behindAndLostDisk(t *turn) {
 			case "files":
 				t.restore(backup, t.victim, harm)
 			default:
-				t.must(t.victim.RollBack(image))
+				t.rollBack(t.victim, image)
 			}
 			t.must(t.victim.Start())
 		}

@@ -57,7 +57,7 @@ func restoreOldBlocks(t *turn) {
 	snapshot := t.victim.Disk.AfterPowerCut()
 	time.Sleep(t.between(time.Second, 4*time.Second))
 	t.kill(t.victim)
-	t.must(t.victim.RollBack(snapshot))
+	t.rollBack(t.victim, snapshot)
 	t.startLeaving(doubtful(t.victim), t.victim)
 	t.await("a rollback to be noticed", func() string {
 		if t.victim.NewSuspicion() == "" {
@@ -151,6 +151,7 @@ func (t *turn) restore(backup string, node *cluster.Node, harm history.Harm) (ma
 	script := oneOf(t, restores...)
 	t.note(harm, "restoring %v by %s", node, script)
 	t.must(node.Replace())
+	t.rebooted(node)
 	t.must(shell.Run("sh", "-c", script+` && sync -f "$2"`, "sh", backup, node.DataDir))
 	return strings.HasPrefix(script, "rsync")
 }

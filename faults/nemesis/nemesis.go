@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -36,6 +37,8 @@ type Nemesis struct {
 	harm      map[*turn]history.Harm
 	condition history.Condition
 	unloaded  bool
+	unproved  map[*cluster.Node]int // With the number of each one's latest reboot.
+	reboots   int
 }
 
 // errLapsed ends the attack on a cluster that has not recovered. The record says what it failed to do.
@@ -44,10 +47,11 @@ var errLapsed = errors.New("the cluster did not recover")
 // Run deals the faults out like shuffled cards, with a mixture after every third, until ctx ends.
 // With `once` it stops after one pass through them, with fewer mixtures.
 func (n *Nemesis) Run(ctx context.Context, once bool) error {
-	n.harm = map[*turn]history.Harm{}
+	n.harm, n.unproved = map[*turn]history.Harm{}, map[*cluster.Node]int{}
 	stop := make(chan struct{})
 	defer close(stop)
 	go n.watchForStarvation(stop)
+	go n.watchUnproved(stop)
 
 	err := n.newTurn("calm", nil).play((*turn).awaitWhole)
 	if once && err == nil {
@@ -68,6 +72,7 @@ func (n *Nemesis) Run(ctx context.Context, once bool) error {
 // AwaitWholeUnloaded is for after the load has stopped, when no known issue excuses a late catch-up.
 func (n *Nemesis) AwaitWholeUnloaded() error {
 	n.unloaded = true
+	clear(n.unproved) // Nothing watches them any more.
 	if err := n.newTurn("without load", nil).play((*turn).awaitWhole); !errors.Is(err, errLapsed) {
 		return err
 	}
@@ -129,11 +134,13 @@ func (n *Nemesis) declare(t *turn, change string, harm history.Harm) {
 	for t, h := range n.harm {
 		sum.Down, sum.Doubtful = append(sum.Down, h.Down...), append(sum.Doubtful, h.Doubtful...)
 		sum.Cut, sum.Poor = append(sum.Cut, h.Cut...), append(sum.Poor, h.Poor...)
+		sum.Awaited = append(sum.Awaited, h.Awaited...)
 		sum.ClocksBehind = sum.ClocksBehind || h.ClocksBehind
 		if len(h.Down)+len(h.Doubtful)+len(h.Cut)+len(h.Poor) == 0 {
 			delete(n.harm, t)
 		}
 	}
+	sum.Unproved = cluster.Addrs(slices.Collect(maps.Keys(n.unproved)))
 	n.condition = history.Condition{At: n.Load.Now(), Change: change, Continues: t != nil && t.continues, Harm: sum}
 	n.Load.Edit(func(record *history.Record) { record.Conditions = append(record.Conditions, n.condition) })
 	fmt.Fprintf(n.Log, "%s %8.3fs %s\n", time.Now().UTC().Format("15:04:05.000"), n.condition.At.Seconds(), change)

@@ -21,14 +21,18 @@ func killAll(t *turn) {
 }
 
 func terminate(t *turn) {
+	t.stopCleanly()
+	t.hold()
+	t.start(t.victim)
+}
+
+func (t *turn) stopCleanly() {
 	t.awaitAnswer(t.victim) // A process that has only just started cannot have set up its signals.
 	t.note(doubtful(t.victim), "SIGTERM to %v", t.victim)
 	if !t.victim.Terminate(patience) {
 		t.Load.Lapse(fmt.Sprintf("%v did not end with status 0 on SIGTERM", t.victim))
 	}
 	t.note(down(t.victim), "%v has ended", t.victim)
-	t.hold()
-	t.start(t.victim)
 }
 
 func pause(t *turn) {

@@ -104,6 +104,11 @@ func (t *turn) isWhole(status *api.ClusterStatus) bool {
 		return !n.Up || n.State != "active" || n.Replicas == 0 || n.Replicas != n.TargetReplicas ||
 			n.MapVersion != status.MapVersion || !slices.Contains(members, n.Addr)
 	}
+	for node := range t.unprovedNodes() {
+		if slices.Contains(members, node.Addr) {
+			return false
+		}
+	}
 	return status.Leaderless+status.UnderReplicated+status.Moving == 0 && status.DirectoryLeader != nil &&
 		len(status.Nodes) == len(members) && !slices.ContainsFunc(status.Nodes, unsettled)
 }

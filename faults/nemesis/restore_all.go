@@ -59,7 +59,7 @@ func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm, ma
 	}
 	image := node.Disk.AfterPowerCut()
 	t.note(harm, "took an image of %v", node)
-	return func() { t.must(node.RollBack(image)) }
+	return func() { t.rollBack(node, image) }
 }
 
 // giveUpOnMissingFolders does as docs/disks.md says for a node whose restore has mixed two moments.
