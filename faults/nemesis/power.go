@@ -1,6 +1,7 @@
 package nemesis
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,10 +21,26 @@ func cutPower(t *turn) {
 	t.start(t.victim)
 }
 
+// cutAllPower keeps the victim off at first. With `stamp_dir`, the others must resume without it. Otherwise
+// its shards must wait, and the power is cut twice: once they wait for the victim, and once for `vouch`.
 func cutAllPower(t *turn) {
-	t.widenUnsyncedWindow(t.Cluster.Members...)
-	t.powerCycle(t.Cluster.Members...)
-	t.startAllButVictimFirst()
+	members := t.Cluster.Members
+	t.widenUnsyncedWindow(members...)
+	t.powerCycle(members...)
+	if !slices.ContainsFunc(members, func(node *cluster.Node) bool { return !node.HasStampDir() }) {
+		t.startAllButVictimFirst()
+		return
+	}
+	t.waitWithoutVictim()
+	t.start(t.victim)
+	t.hold()
+
+	t.widenUnsyncedWindow(members...)
+	t.powerCycle(members...)
+	t.waitWithoutVictim()
+	t.vouchFor(t.others(), down(t.victim))
+	t.hold()
+	t.start(t.victim)
 }
 
 // cutPowerInRecovery may begin with a plain crash, after which recovery reads bytes that only the
@@ -80,6 +97,7 @@ func (t *turn) losePower(nodes ...*cluster.Node) {
 	for _, node := range nodes {
 		node.Kill()
 		t.must(node.LoseMemory())
+		t.rebooted(node)
 	}
 	for i, volume := range disks {
 		t.must(volume.Boot(images[i]))
