@@ -68,9 +68,7 @@ func (l *Load) runRoom(name string) {
 	if isEdited(name) && rand.IntN(6) == 0 {
 		l.perform(r, l.Begin(1, r.batchOf(newID(), history.Mutation{Kind: history.DropPartition})))
 	}
-	l.mu.Lock()
-	l.retired = append(l.retired, name)
-	l.mu.Unlock()
+	l.Retire(name)
 }
 
 func (l *Load) think(ctx context.Context) bool {

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
+	"time"
 
 	"flotilla/faults/history"
 	"flotilla/faults/shell"
@@ -47,6 +49,37 @@ func badBlock(t *turn) {
 	}
 	t.victim.Signal(syscall.SIGCONT)
 	t.hold()
+	t.replaceDamagedDisk()
+}
+
+// badMemory spoils every copy of some values in the victim's memory, when no request or reply holds them.
+// They are read once it has its shards back, and again when it has taken over some of another node's.
+func badMemory(t *turn) {
+	rooms, needle, offset := t.Load.Plant(oneOf(t, 3, 30))
+	if t.coin() { // So that they are in the caches too.
+		t.Load.ReadBack(rooms, patience)
+	}
+	time.Sleep(t.between(200*time.Millisecond, time.Second))
+	harm := doubtful(t.victim)
+	t.note(harm, "pausing %v", t.victim)
+	t.victim.Pause()
+	flipped, err := t.victim.FlipInMemory(needle, offset)
+	t.must(err)
+	t.victim.Signal(syscall.SIGCONT)
+	t.note(harm, "flipped %d bits in the memory of %v", flipped, t.victim)
+	t.Load.Retire(rooms...)
+	t.hold()
+	t.awaitWhole()
+	t.Load.ReadBack(rooms, patience)
+
+	// The victim leads more shards now. A shard that needs it, and finds it damaged, may have to wait.
+	other := t.newTurn(t.name, t.others()[0])
+	t.must(other.play(func(t *turn) { t.kill(t.victim) }))
+	var reading sync.WaitGroup
+	reading.Go(func() { time.Sleep(time.Second); t.Load.ReadBack(rooms, patience) })
+	time.Sleep(3 * time.Second)
+	t.must(other.play(func(t *turn) { t.start(t.victim) }))
+	reading.Wait()
 	t.replaceDamagedDisk()
 }
 

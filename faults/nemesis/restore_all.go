@@ -1,6 +1,8 @@
 package nemesis
 
 import (
+	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -50,6 +52,29 @@ func restoreAll(t *turn) {
 	t.recoverShards(harm, mayWait)
 	resume()
 	t.excuseAll()
+	t.expectNoVersionAgain(unrecorded)
+}
+
+// expectNoVersionAgain requires each shard to go on above all that it gave the clients whose writes were lost.
+// Then no guard of theirs can pass, and no cursor or trim of theirs can go past a new record.
+func (t *turn) expectNoVersionAgain(lost *client.Client) {
+	highest, rooms := map[uint32]uint64{}, map[uint32]string{}
+	lost.Edit(func(record *history.Record) {
+		for _, op := range record.Operations {
+			for i, m := range op.Mutations {
+				if success := op.Success(); success != nil && m.TakesVersion() {
+					highest[op.Shard], rooms[op.Shard] = max(highest[op.Shard], success.Effects[i].Version), op.Room
+				}
+			}
+		}
+	})
+	for shard, room := range rooms {
+		said, err := t.Cluster.Command("put", room, "after", "recovery", "--json", "--timeout", "60s")
+		var put struct{ Version uint64 }
+		if err := errors.Join(err, json.Unmarshal([]byte(said), &put)); err != nil || put.Version <= highest[shard] {
+			t.Load.Lapse(fmt.Sprintf("shard %d had given %d, and after recover gave %q (error: %v)", shard, highest[shard], said, err))
+		}
+	}
 }
 
 func (t *turn) snapshot(node *cluster.Node, byBlocks bool, harm history.Harm, mayWait map[*cluster.Node]bool) (restore func()) {
