@@ -43,6 +43,23 @@ func emptyEveryDisk(t *turn) {
 	t.excuseAll()
 }
 
+// initOnEmptiedSeed runs `init` on a node that is its own only seed, and has lost its disk while the rest are down.
+func initOnEmptiedSeed(t *turn) {
+	others, seeds := t.others(), t.victim.Join
+	t.kill(t.Cluster.Members...)
+	t.wipe(t.victim)
+	t.victim.Join = []string{t.victim.Addr}
+	t.startLeaving(down(others...), t.victim)
+	said, err := t.Cluster.CommandAt(t.victim.Join, "init", "--shards", "4", "--timeout", "4s")
+	if !strings.Contains(fmt.Sprint(err), "--abandon") {
+		t.Load.Lapse(fmt.Sprintf("init on an emptied seed was not refused for its old cluster: %q (error: %v)", said, err))
+		t.must(errLapsed)
+	}
+	t.victim.Join = seeds
+	t.startLeaving(doubtful(t.victim), others...)
+	t.hold()
+}
+
 func restoreOldFiles(t *turn) {
 	backup := t.copyData(t.victim)
 	t.hold()
