@@ -121,7 +121,7 @@ mod tests {
     }
 
     fn read(counters: &mut Counters, version: u64, value: &'static str) -> Result<bool, Wrong> {
-        counters.check_read(PLACE, 1, Some(&Item { key: "".into(), value: value.into(), version }))
+        counters.check_read(PLACE, 1, Some(&Item::new("".into(), value.into(), version)))
     }
 
     #[test]

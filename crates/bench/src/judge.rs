@@ -302,7 +302,7 @@ mod tests {
     }
 
     fn item(version: u64, stamp: u64) -> Answer {
-        Answer::Item(Some(Item { key: Bytes::new(), value: value(KEY, stamp), version }))
+        Answer::Item(Some(Item::new(Bytes::new(), value(KEY, stamp), version)))
     }
 
     /// The record at position 10 * n has stamp n.

@@ -106,11 +106,7 @@ mod tests {
 
     fn item(slot: Slot, version: u64) -> Item {
         let (place, stamp) = (Place { room: 1, slot }, Stamp(version));
-        Item {
-            key: place.name(stamp),
-            value: place.make_value(stamp, 32, &mut rand::rng()),
-            version,
-        }
+        Item::new(place.name(stamp), place.make_value(stamp, 32, &mut rand::rng()), version)
     }
 
     fn key(key: u16) -> Item {

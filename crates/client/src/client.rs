@@ -1,18 +1,23 @@
 //! The convenient interface: a handle to a task that drives a pipeline.
 
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_proto::{Request, Response, prefix_end};
 use flotilla_types::{
     Answer, ClusterId, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, Query,
-    RequestId, ScanPage, WallTime, Write, Written,
+    RequestId, ScanPage, Subscription, TokenMap, WallTime, Write, Written,
 };
+use tokio::runtime::Handle;
 use tokio::sync::{mpsc, oneshot};
 
+use crate::follow::Hub;
 use crate::link::Attachment;
 use crate::options::LONGEST_TIMEOUT;
-use crate::{Completion, ConnectError, Follower, Options, Pipeline, Routes};
+use crate::{
+    Completion, ConnectError, Follower, Options, Pipeline, Routes, Subscriber, Subscriptions,
+};
 
 /// When it is full, callers wait.
 const COMMAND_QUEUE: usize = 1024;
@@ -27,13 +32,18 @@ pub struct Client {
     cluster: ClusterId,
     timeout: Duration,
     commands: mpsc::Sender<Command>,
+    /// As they were at the start.
+    tokens: TokenMap,
+    runtime: Handle,
+    /// Started by the first subscriber.
+    hub: Arc<OnceLock<Hub>>,
 }
 
 type Caller = oneshot::Sender<Result<Response, Error>>;
 
 enum Command {
     Call(Request, Caller),
-    Attach(Bytes, oneshot::Sender<Option<Attachment>>),
+    Attach(Bytes, oneshot::Sender<Option<(Attachment, TokenMap)>>),
 }
 
 impl Client {
@@ -49,9 +59,17 @@ impl Client {
     pub fn new(routes: Routes, options: Options) -> Client {
         let options = Options { timeout: options.timeout.min(LONGEST_TIMEOUT), ..options };
         let (cluster, timeout) = (routes.cluster(), options.timeout);
+        let tokens = routes.tokens().clone();
         let (commands, queue) = mpsc::channel(COMMAND_QUEUE);
         tokio::spawn(serve(Pipeline::new(routes, options), queue));
-        Client { cluster, timeout, commands }
+        Client {
+            cluster,
+            timeout,
+            commands,
+            tokens,
+            runtime: Handle::current(),
+            hub: Arc::default(),
+        }
     }
 
     pub fn cluster(&self) -> ClusterId {
@@ -238,7 +256,37 @@ impl Client {
         log: impl Into<Bytes>,
         from: u64,
     ) -> Follower {
-        Follower::new(self.clone(), partition.into(), log.into(), from)
+        Follower(self.subscribe(Subscription::log(partition, log, from)))
+    }
+
+    /// Gives a key's state, and then its changes.
+    pub fn watch(&self, partition: impl Into<Bytes>, key: impl Into<Bytes>) -> Subscriber {
+        self.subscribe(Subscription::key(partition, key))
+    }
+
+    /// Gives the state of all keys that start with `prefix`, and then their changes.
+    pub fn watch_prefix(
+        &self,
+        partition: impl Into<Bytes>,
+        prefix: impl Into<Bytes>,
+    ) -> Subscriber {
+        self.subscribe(Subscription::prefix(partition, prefix))
+    }
+
+    /// Any kind of subscription. All that are made so share one stream to each node.
+    pub fn subscribe(&self, wanted: Subscription) -> Subscriber {
+        let start = || Hub::start(Client { hub: Arc::default(), ..self.clone() }, &self.runtime);
+        Subscriber::new(self.hub.get_or_init(start).clone(), wanted)
+    }
+
+    /// An empty set with streams of its own, for a program that would rather have one queue of events.
+    pub fn subscriptions<T>(&self) -> Subscriptions<T> {
+        let _entered = self.runtime.enter();
+        Subscriptions::new(self.clone())
+    }
+
+    pub(crate) fn first_tokens(&self) -> TokenMap {
+        self.tokens.clone()
     }
 
     /// Applies a batch, all or nothing, and at most once for its id.
@@ -253,7 +301,7 @@ impl Client {
         self.timeout
     }
 
-    pub(crate) async fn attach(&self, partition: Bytes) -> Option<Attachment> {
+    pub(crate) async fn attach(&self, partition: Bytes) -> Option<(Attachment, TokenMap)> {
         let (caller, reply) = oneshot::channel();
         self.commands.send(Command::Attach(partition, caller)).await.ok()?;
         reply.await.ok()?
@@ -307,7 +355,8 @@ async fn serve(mut pipeline: Pipeline<Caller>, mut queue: mpsc::Receiver<Command
             match command {
                 Command::Call(request, caller) => pipeline.submit(request, caller),
                 Command::Attach(partition, caller) => {
-                    drop(caller.send(pipeline.attach(&partition)))
+                    let tokens = pipeline.routes().tokens().clone();
+                    drop(caller.send(pipeline.attach(&partition).map(|it| (it, tokens))))
                 }
             }
         }

@@ -35,6 +35,7 @@ mod queries;
 mod removal;
 mod retry;
 mod routes;
+mod subscriptions;
 mod unary;
 mod window;
 
@@ -42,10 +43,12 @@ pub use client::Client;
 pub use flotilla_proto::{Request, Response};
 pub use flotilla_security::{Dialer, SetupError, Token};
 pub use flotilla_types::{
-    Answer, Condition, Effect, Error, Guard, Item, LogPage, LogRange, Mutation, NamePage, Query,
-    Record, RecordKind, RequestId, ScanPage, WallTime, Write, Written,
+    Answer, Condition, Cursor, Effect, Error, Event, Guard, Item, LogPage, LogRange, Mutation,
+    NamePage, Query, Record, RecordKind, RequestId, ScanPage, Start, Subscription, Target,
+    WallTime, Write, Written,
 };
-pub use follow::{Followed, Follower};
+pub use follow::{Followed, Follower, Subscriber};
 pub use options::Options;
 pub use pipeline::{Completion, Pipeline};
 pub use routes::{ConnectError, Routes};
+pub use subscriptions::{Key, Subscriptions};

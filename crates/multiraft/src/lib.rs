@@ -25,6 +25,7 @@ mod host;
 pub mod inspect;
 mod replica;
 mod storage;
+pub mod subscribe;
 mod supervisor;
 mod worker;
 

@@ -11,6 +11,7 @@ pub mod metadata;
 mod plain;
 mod reply;
 mod request;
+mod subscribe;
 mod unary;
 
 #[allow(clippy::all, rustdoc::all)]
@@ -20,10 +21,11 @@ mod generated {
 
 pub use codec::decode;
 pub use error::{error_from_status, status_from_error};
+pub use flotilla_types::prefix_end;
 pub use generated::flotilla::*;
 pub use plain::PlainMessage;
 pub use reply::Response;
-pub use request::{Request, Reversed, prefix_end};
+pub use request::{Request, Reversed};
 pub use unary::call_unary;
 
 /// Every compiled file, as an encoded `FileDescriptorSet`, for gRPC reflection.

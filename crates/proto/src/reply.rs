@@ -104,21 +104,31 @@ impl From<Option<Item>> for v1::GetReply {
 
 impl From<v1::GetReply> for Option<Item> {
     fn from(v1::GetReply { found, value, version }: v1::GetReply) -> Option<Item> {
-        found.then(|| Item { key: Bytes::new(), value, version })
+        found.then(|| Item::new(Bytes::new(), value, version))
+    }
+}
+
+impl From<Item> for v1::Item {
+    fn from(Item { key, value, version, .. }: Item) -> v1::Item {
+        v1::Item { key, value, version }
+    }
+}
+
+impl From<v1::Item> for Item {
+    fn from(v1::Item { key, value, version }: v1::Item) -> Item {
+        Item::new(key, value, version)
     }
 }
 
 impl From<ScanPage> for v1::ScanReply {
     fn from(page: ScanPage) -> v1::ScanReply {
-        let to_wire = |Item { key, value, version }| v1::Item { key, value, version };
-        v1::ScanReply { items: page.items.into_iter().map(to_wire).collect(), next: page.next }
+        v1::ScanReply { items: page.items.into_iter().map(Into::into).collect(), next: page.next }
     }
 }
 
 impl From<v1::ScanReply> for ScanPage {
     fn from(reply: v1::ScanReply) -> ScanPage {
-        let from_wire = |v1::Item { key, value, version }| Item { key, value, version };
-        ScanPage { items: reply.items.into_iter().map(from_wire).collect(), next: reply.next }
+        ScanPage { items: reply.items.into_iter().map(Into::into).collect(), next: reply.next }
     }
 }
 
@@ -198,7 +208,7 @@ mod tests {
 
     #[test]
     fn an_empty_value_is_not_an_absent_key() {
-        for item in [None, Some(Item { key: Bytes::new(), value: Bytes::new(), version: 1 })] {
+        for item in [None, Some(Item::new(Bytes::new(), Bytes::new(), 1))] {
             let wire = reply::Result::from(Answer::Item(item.clone()));
             assert_eq!(wire.try_into(), Ok(Response::Answer(Answer::Item(item))));
         }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_types::{
     Condition, Error, Guard, LogRange, Mutation, Query, RequestId, Token, WallTime, Write,
-    common_prefixes, limits,
+    common_prefixes, limits, prefix_end,
 };
 
 use crate::v1::mutation::Kind;
@@ -491,14 +491,6 @@ impl From<Mutation> for v1::Mutation {
         };
         v1::Mutation { name, kind: Some(kind) }
     }
-}
-
-/// The first key above all that start with `prefix`, if there is one.
-pub fn prefix_end(prefix: &[u8]) -> Option<Bytes> {
-    let last = prefix.iter().rposition(|&byte| byte != 0xff)?;
-    let mut end = prefix[..=last].to_vec();
-    end[last] += 1;
-    Some(end.into())
 }
 
 /// Whether a `BatchRequest` can hold them.

@@ -1,7 +1,7 @@
 //! What goes into an engine, as one sorted run of changes, and what comes back out at a restart.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use flotilla_types::WallTime;
@@ -14,7 +14,9 @@ use crate::keys::{self, Key, Space};
 use crate::max_ages::MaxAges;
 use crate::pack::Joiner;
 use crate::request_ids::{AHEAD, HORIZON, IdSet, IdSets, JOIN, RecentIds, packs};
-use crate::{Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View};
+use crate::{
+    ChangeList, Direction, Engine, EngineError, Shard, Slot, SlotRange, TailSegment, View,
+};
 
 /// How many shards or entries ahead their memory is fetched.
 const LOOK_AHEAD: usize = 4;
@@ -25,6 +27,8 @@ pub struct Frozen {
     pub(crate) slot: Slot,
     /// Among its replica's freezes.
     pub(crate) number: u32,
+    /// The shard's counter at the freeze before.
+    pub(crate) stored_counter: u64,
     pub(crate) header: Header,
     /// The wall time of its first change.
     pub(crate) changed_at: WallTime,
@@ -49,6 +53,8 @@ pub struct Checkpoint {
     pub dropped_tails: Vec<SlotRange>,
     /// Nothing waits for it, so it may take much of the time until the next is due.
     pub is_unhurried: bool,
+    /// Set while it is written, since that has each key in the processor's cache anyway.
+    pub list: Arc<OnceLock<Arc<ChangeList>>>,
 }
 
 /// Counts a checkpoint's work, and lets the engine [give way](Engine::give_way) between steps.
@@ -80,7 +86,8 @@ impl Checkpoint {
     pub fn join(parts: Vec<Checkpoint>) -> Checkpoint {
         let mut whole = Checkpoint::default();
         whole.shards.reserve(parts.iter().map(|part| part.shards.len()).sum());
-        for Checkpoint { shards, records, tails, dropped, dropped_tails, is_unhurried } in parts {
+        for Checkpoint { shards, records, tails, dropped, dropped_tails, is_unhurried, .. } in parts
+        {
             whole.is_unhurried |= is_unhurried;
             whole.shards.extend(shards);
             whole.records.extend(records);
@@ -106,7 +113,7 @@ impl Checkpoint {
     pub(crate) fn write(&mut self, store: &mut Store) -> Result<(), EngineError> {
         self.write_host_records(store)?;
         let (mut value, mut sorting, mut scratch, mut joiner) = Default::default();
-        let mut entries = Vec::new();
+        let (mut entries, mut list) = (Vec::new(), ChangeList::default());
         let mut ahead = prefetched(&self.shards, |frozen, reach| {
             frozen.prefetch_ids(reach);
             frozen.prefetch_entries(reach);
@@ -119,6 +126,7 @@ impl Checkpoint {
                 let (others, records) = entries.split_at(first_record);
                 others.iter().try_for_each(|entry| store(entry.key, entry.value))?;
                 write_records(records, &mut joiner, store)?;
+                list.add(frozen.slot, frozen.stored_counter..frozen.header.counter, &entries);
                 entries.clear();
             }
             // The replicas of a slot share its packs.
@@ -127,6 +135,7 @@ impl Checkpoint {
             let during = changed_at..header.ids.wall();
             packs::write(slot, during, sets, &mut scratch, |key, pack| store(key, Some(pack)))?;
         }
+        self.list.get_or_init(|| list.finish());
         self.write_tails(store)
     }
 

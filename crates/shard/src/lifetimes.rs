@@ -37,6 +37,10 @@ impl OwnLifetimes {
         self.puts_with_ttls.note(now);
     }
 
+    pub fn has_ttls(&self) -> bool {
+        self.ttls != Lifetimes::NONE
+    }
+
     pub fn ttls_due(&self, now: ShardTime) -> ShardTime {
         self.ttls.tick_due(self.puts_with_ttls, now)
     }

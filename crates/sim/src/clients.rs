@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use flotilla_multiraft::subscribe::StreamId;
 use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
 use flotilla_shard::Command;
 use flotilla_types::{Answer, Effects, Error, Limit, Moment, NodeId, Query, ShardId, limits};
@@ -15,7 +16,6 @@ use crate::check::{ReadRecord, Tick, WriteNo, is_decision};
 use crate::coverage::Rare;
 use crate::dice::{ms, secs, us};
 use crate::driver::ProcessEvent;
-use crate::follow::WATCHER;
 use crate::sim::{Event, Sim};
 use crate::trace::trace;
 
@@ -33,7 +33,7 @@ pub(crate) enum Ask {
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Asker {
     Call { client: u64, call: u64, attempt: u32 },
-    Follower { watch: u64 },
+    Follower { stream: StreamId, id: u64 },
     Nobody,
 }
 
@@ -73,7 +73,7 @@ pub(crate) enum ClientEvent {
 #[derive(Default)]
 pub(crate) struct Clients {
     calls: BTreeMap<u64, Call>,
-    /// Numbers calls, tickets and watches.
+    /// Numbers calls, tickets and subscriptions.
     serial: u64,
     /// Where each client thinks each shard's leader is.
     hints: BTreeMap<(u64, ShardId), NodeId>,
@@ -281,9 +281,6 @@ impl Sim {
     /// Records a host's reply, and sends it on.
     pub(crate) fn on_reply(&mut self, node: NodeId, ticket: Ticket, reply: Reply, ended: Tick) {
         trace!(self, Everything, "n{node} reply {}: {:.300}", ticket.tag, format!("{reply:?}"));
-        if ticket.caller == WATCHER {
-            return self.on_watch_reply(ticket.tag, reply);
-        }
         if let Reply::Failed(Error::Overloaded(limit)) = reply {
             *self.clients.refusals.entry(limit).or_default() += 1;
         }
@@ -324,7 +321,7 @@ impl Sim {
                 self.agenda
                     .after(delay, Event::Client(ClientEvent::Reply { call, attempt, from, reply }));
             }
-            Asker::Follower { watch } => self.on_watch_reply(watch, reply),
+            Asker::Follower { stream, id } => self.on_subscribers_read(stream, id, reply),
             _ => {}
         }
     }

@@ -62,6 +62,7 @@ rare_paths! {
     DiskFull: "a write was refused for want of space",
     DeadlinePassed: "a request was dropped at its deadline",
     FollowResumed: "a follow stream resumed after a leader failed",
+    SlowSubscriber: "a slow subscriber's events were discarded",
     ShardMoved: "a shard finished moving",
     MoveRedirected: "a moving shard was given another target",
     WipedNodeRebuilt: "a wiped node was rebuilt",

@@ -190,6 +190,9 @@ impl Sim {
             let delay = self.dice.span(us(10), longest);
             self.plan(node, delay, ProcessEvent::Lookup { ticket, shard, lookup, confirmed });
         }
+        for (stream, notices) in out.news {
+            self.on_news(node, stream, notices);
+        }
         for (ticket, reply) in out.replies {
             let ended = self.history.tick(self.now());
             self.on_reply(node, ticket, reply, ended);

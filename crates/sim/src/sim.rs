@@ -169,7 +169,7 @@ impl Sim {
             Event::Map(node, map) => self.on_map(node, map),
             Event::ConfirmMoves => self.confirm_moves(),
             Event::Client(event) => self.on_client_event(event),
-            Event::Follow(follower) => self.reconnect_follower(follower),
+            Event::Follow(follower) => self.wake_follower(follower),
         }
     }
 

@@ -56,6 +56,10 @@ impl Workload {
         }
     }
 
+    pub fn is_running(&self) -> bool {
+        self.running
+    }
+
     /// Notes versions, so that later guards and trims are often right.
     pub fn learn(&mut self, ask: &Ask, reply: &Reply, history: &History) {
         match (ask, reply) {

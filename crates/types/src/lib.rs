@@ -10,6 +10,7 @@ pub mod prefetch;
 mod read;
 mod refusal;
 pub mod settings;
+mod subscription;
 mod time;
 mod token_map;
 mod tokens;
@@ -20,9 +21,11 @@ pub use error::Error;
 pub use ids::{BatchNo, ClusterId, Epoch, Life, NodeId, RequestId, ShardId};
 pub use max_age::{MaxAgeRule, MaxAgeRules};
 pub use read::{
-    Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage, common_prefixes,
+    Answer, Item, LogPage, LogRange, NamePage, Query, Record, RecordKind, ScanPage,
+    common_prefixes, prefix_end,
 };
 pub use refusal::Limit;
+pub use subscription::{Cursor, Event, Start, Subscription, Target};
 pub use time::{Moment, Now, ShardTime, WallTime};
 pub use token_map::TokenMap;
 pub use tokens::{Token, TokenRange};

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 
 use crate::limits::{self, check, check_name};
-use crate::{Error, Token, WallTime};
+use crate::{Error, ShardTime, Token, WallTime};
 
 /// A `limit` is clamped to [`PAGE_ITEMS`](crate::limits::PAGE_ITEMS); 0 asks for that many.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -86,6 +86,15 @@ pub struct Item {
     pub key: Bytes,
     pub value: Bytes,
     pub version: u64,
+    /// When it becomes absent, for a node's watches. It is not sent to clients.
+    #[doc(hidden)]
+    pub expiry: ShardTime,
+}
+
+impl Item {
+    pub fn new(key: Bytes, value: Bytes, version: u64) -> Item {
+        Item { key, value, version, expiry: ShardTime::NEVER }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -210,4 +219,12 @@ pub fn common_prefixes(prefixes: &[Bytes], others: &[impl AsRef<[u8]>]) -> Vec<B
     let narrower = prefixes.iter().filter(|it| others().any(|other| it.starts_with(other)));
     let wider = |other: &&[u8]| prefixes.iter().any(|it| other.starts_with(it) && it != other);
     narrower.cloned().chain(others().filter(wider).map(Bytes::copy_from_slice)).collect()
+}
+
+/// The first key above all that start with `prefix`, if there is one.
+pub fn prefix_end(prefix: &[u8]) -> Option<Bytes> {
+    let last = prefix.iter().rposition(|&byte| byte != 0xff)?;
+    let mut end = prefix[..=last].to_vec();
+    end[last] += 1;
+    Some(end.into())
 }

@@ -111,14 +111,13 @@ impl Room {
             Mutation::Delete { key } => return drop(self.items.remove(&key)),
             Mutation::Append { record, .. } => self.records.push(Record::undated(version, record)),
             Mutation::Put { key, value } => {
-                self.items.insert(key.clone(), Item { key, value, version });
+                self.items.insert(key.clone(), Item::new(key, value, version));
             }
             Mutation::Increment { key, delta } => {
                 let number = |it: &Item| str::from_utf8(&it.value).unwrap().parse::<i64>().unwrap();
                 let sum = self.items.get(&key).map_or(0, number) + delta;
                 assert_eq!(counter, Some(sum));
-                self.items
-                    .insert(key.clone(), Item { key, value: sum.to_string().into(), version });
+                self.items.insert(key.clone(), Item::new(key, sum.to_string().into(), version));
             }
             other => unreachable!("{other:?}"),
         }

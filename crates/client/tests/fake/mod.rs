@@ -8,12 +8,13 @@ use std::time::Duration;
 
 use flotilla_client::{Client, ConnectError, Options, Request};
 use flotilla_proto::v1::store_server::{Store, StoreServer};
+use flotilla_proto::v1::subscriptions_server::{Subscriptions, SubscriptionsServer};
 use flotilla_proto::{metadata, status_from_error, v1};
 use flotilla_types::{
-    Answer, ClusterId, Effect, Error, LogPage, LogRange, Mutation, NodeId, Query, Record,
-    RequestId, ShardId, Written,
+    Answer, ClusterId, Effect, Error, Event, LogPage, LogRange, Mutation, NodeId, Query, Record,
+    RequestId, ShardId, Subscription, Written,
 };
-use futures::{Stream, StreamExt, future, stream};
+use futures::{FutureExt, Stream, StreamExt, future, stream};
 use parking_lot::{Mutex, MutexGuard};
 use tonic::transport::Server;
 use tonic::transport::server::TcpIncoming;
@@ -98,8 +99,9 @@ impl Cluster {
                 }
             };
             let incoming = incoming.with_nodelay(Some(true)).map(greet).buffer_unordered(64);
-            let server = Server::builder().http2_keepalive_interval(every);
-            tokio::spawn(server.serve_with_incoming(service, incoming));
+            let subscriptions = SubscriptionsServer::new(Node { id, cluster: cluster.clone() });
+            let server = Server::builder().http2_keepalive_interval(every).add_service(service);
+            tokio::spawn(server.add_service(subscriptions).serve_with_incoming(incoming));
         }
         cluster
     }
@@ -251,13 +253,8 @@ store! {
         Ok(tonic::Response::new(Box::pin(replies)))
     }
 
-    async fn follow(&self, request: tonic::Request<v1::FollowRequest>) -> Reply<Self::FollowStream> {
-        let (id, cluster) = (self.id, self.cluster.clone());
-        cluster.state().connections.insert(request.remote_addr());
-        let replies = stream::try_unfold(request.get_ref().from, move |from| {
-            next_record(cluster.clone(), id, from)
-        });
-        Ok(tonic::Response::new(Box::pin(replies)))
+    async fn follow(&self, _: tonic::Request<v1::FollowRequest>) -> Reply<Self::FollowStream> {
+        Err(Status::unimplemented("follow"))
     }
 
     async fn read(&self, _: tonic::Request<v1::ReadRequest>) -> Reply<v1::ReadReply> {
@@ -298,13 +295,38 @@ store! {
     }
 }
 
-async fn next_record(
+#[tonic::async_trait]
+impl Subscriptions for Node {
+    type SubscribeStream = Replies<v1::SubscribeReply>;
+
+    async fn subscribe(
+        &self,
+        request: tonic::Request<Streaming<v1::SubscribeRequest>>,
+    ) -> Reply<Self::SubscribeStream> {
+        let (id, cluster) = (self.id, self.cluster.clone());
+        cluster.state().connections.insert(request.remote_addr());
+        let followers = (request.into_inner(), HashMap::new());
+        let replies =
+            stream::try_unfold(followers, move |it| next_records(cluster.clone(), id, it));
+        Ok(tonic::Response::new(Box::pin(replies)))
+    }
+}
+
+/// A stream's requests, and the next position of each id.
+type Followers = (Streaming<v1::SubscribeRequest>, HashMap<u64, u64>);
+
+async fn next_records(
     cluster: Cluster,
     id: u32,
-    from: u64,
-) -> Result<Option<(v1::FollowReply, u64)>, Status> {
+    (mut requests, mut wanted): Followers,
+) -> Result<Option<(v1::SubscribeReply, Followers)>, Status> {
     loop {
         tokio::time::sleep(Duration::from_millis(1)).await;
+        while let Some(Some(Ok(request))) = requests.next().now_or_never() {
+            for add in request.add {
+                wanted.insert(add.id, Subscription::try_from(add).unwrap().start.position());
+            }
+        }
         let state = cluster.state();
         if state.silent == id || matches!(state.on_follow, Some(Step::Ignore)) {
             continue;
@@ -315,9 +337,16 @@ async fn next_record(
         if state.leader != id {
             return Err(status_from_error(Error::NotLeader { leader: None }));
         }
-        if let Some(record) = state.log.iter().find(|record| record.position >= from) {
-            let reply = v1::FollowReply { records: vec![record.clone().into()], trimmed_before: 0 };
-            return Ok(Some((reply, record.position + 1)));
+        let events = Vec::from_iter(wanted.iter_mut().filter_map(|(&id, from)| {
+            let record = state.log.iter().find(|record| record.position >= *from)?;
+            *from = record.position + 1;
+            Some(v1::Event::new(id, Event::Record(record.clone())))
+        }));
+        if !events.is_empty() {
+            return Ok(Some((
+                v1::SubscribeReply { events, ..Default::default() },
+                (requests, wanted),
+            )));
         }
     }
 }

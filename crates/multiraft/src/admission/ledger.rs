@@ -295,7 +295,7 @@ mod tests {
         }
 
         fn answer(&mut self, (mut admitted, charge): (Admitted, Charge), bytes: usize) {
-            let item = Item { key: "".into(), value: vec![0; bytes].into(), version: 1 };
+            let item = Item::new("".into(), vec![0; bytes].into(), 1);
             self.ledger.finish(&mut admitted, charge, &Reply::Answer(Answer::Item(Some(item))));
         }
     }

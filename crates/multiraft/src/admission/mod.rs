@@ -46,7 +46,7 @@ impl Operation {
     pub fn cost(&self) -> Load {
         match self {
             Operation::Write(command) => Load::one(OVERHEAD_BYTES + command.footprint()),
-            Operation::Read(_) | Operation::Watch { .. } => Load::one(OVERHEAD_BYTES),
+            Operation::Read(_) => Load::one(OVERHEAD_BYTES),
         }
     }
 }

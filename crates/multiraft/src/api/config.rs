@@ -122,6 +122,11 @@ impl Config {
         (self.checkpoint_bytes >> 12).clamp(1, 16 << 10)
     }
 
+    /// Of the lists of what the latest checkpoints changed. About ten fit.
+    pub fn change_list_bytes(&self) -> usize {
+        self.checkpoint_bytes / 8
+    }
+
     /// Catch-up arrives in pieces of this size. Several must fit in the log, whatever its cap.
     pub(crate) fn chunk_bytes(&self) -> usize {
         (self.checkpoint_bytes / 8).min(256 << 10)

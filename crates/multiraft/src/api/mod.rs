@@ -9,11 +9,10 @@ use bytes::Bytes;
 use flotilla_placement::ClusterMap;
 use flotilla_shard::{Command, Lookup};
 use flotilla_types::codec::Malformed;
-use flotilla_types::{
-    Answer, BatchNo, Error, Life, Moment, NodeId, Query, Record, ShardId, Written,
-};
+use flotilla_types::{Answer, BatchNo, Error, Life, Moment, NodeId, Query, ShardId, Written};
 
 use crate::Storage;
+use crate::subscribe::{Notice, StreamId, Wish};
 use crate::{Done, HighWater, Job, ReadFailure};
 
 /// No frame is larger. Most are a few kilobytes.
@@ -49,11 +48,8 @@ impl Cores for OneCore {
 
 pub enum Input {
     Request(Request),
-    /// Ends a watch. No reply follows.
-    Unwatch {
-        shard: ShardId,
-        ticket: Ticket,
-    },
+    /// From a stream of subscriptions. It is answered in [`Output::news`].
+    Wish(StreamId, Wish),
     /// A session with `peer` begins. No live frame of an earlier session may follow.
     LinkUp {
         peer: NodeId,
@@ -141,11 +137,16 @@ pub enum Channel {
     Bulk,
 }
 
-/// Says where a reply goes. The host never looks inside.
+/// Says where a reply goes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ticket {
     pub caller: u64,
     pub tag: u64,
+}
+
+impl Ticket {
+    /// The one `caller` that no driver may use: the host's own, for reads that only confirm a leader.
+    pub const PROBE: u64 = u64::MAX;
 }
 
 pub struct Request {
@@ -159,20 +160,12 @@ pub struct Request {
 pub enum Operation {
     Write(Command),
     Read(Query),
-    /// Replies `Watching`, then `Appended` for each record applied to the log from then on, and
-    /// `Failed` when this node stops leading the shard.
-    Watch {
-        partition: Bytes,
-        log: Bytes,
-    },
 }
 
 #[derive(Clone, Debug)]
 pub enum Reply {
     Written(Written),
     Answer(Answer),
-    Watching,
-    Appended(Record),
     Failed(Error),
 }
 
@@ -184,6 +177,8 @@ pub struct Output {
     /// To append to the shared log and sync, once it is [writable](crate::Host::writable_through).
     pub batch: Option<(BatchNo, Vec<Bytes>)>,
     pub release: Option<Release>,
+    /// To hand over before this turn's replies and lookups, whose answers may reflect these changes.
+    pub news: Vec<(StreamId, Vec<Notice>)>,
     pub replies: Vec<(Ticket, Reply)>,
     /// Confirmed reads that need the engine: run them elsewhere and reply with their answers. If
     /// one fails, reply `NotLeader` and give [`Input::ReadFailed`].

@@ -72,6 +72,8 @@ counters! {
     leaders,
     /// Replicas here that know of no leader.
     leaderless,
+    /// Those that are live.
+    subscriptions,
     /// Replicas here whose strict rejoin is not over.
     rejoining,
     /// Replicas here that vote but neither apply nor answer, and the entries that they hold for that.

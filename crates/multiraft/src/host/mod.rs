@@ -13,6 +13,7 @@ mod inputs;
 mod outputs;
 mod review;
 mod status;
+mod subscribers;
 mod traffic;
 mod vitals;
 
@@ -32,6 +33,7 @@ use self::vitals::Vitals;
 use crate::api::report::Counters;
 use crate::catch_up::{Feed, Intake};
 use crate::replica::raft::entries::LogSpan;
+use crate::subscribe::StreamId;
 use crate::supervisor::balance::TransferBudget;
 use crate::supervisor::checkpoint::Checkpointer;
 use crate::supervisor::peers::Peers;
@@ -84,6 +86,8 @@ pub struct Host {
     multi_appends: MultiAppends,
     batching: Batching,
     throttle: Throttle<Request>,
+    /// The streams that have polled since the last turn, and whether all their shards are confirmed.
+    polled: Vec<(StreamId, bool)>,
     next_beat_at: Moment,
     next_suspicion_at: Moment,
     /// The node's own share. Lanes count the rest.
@@ -152,6 +156,7 @@ impl Host {
             multi_appends: MultiAppends::default(),
             batching: Batching::default(),
             throttle: Throttle::new(now.moment),
+            polled: Vec::new(),
             next_beat_at: now.moment,
             next_suspicion_at: Moment::NEVER,
             counters: Counters::default(),

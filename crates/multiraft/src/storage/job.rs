@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use flotilla_shard::{
-    Checkpoint, Damage, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange,
+    ChangeList, Checkpoint, Damage, Engine, EngineError, Fetch, Fetched, RowCache, Slot, SlotRange,
     SnapshotReader, TailSegment, View,
 };
 use flotilla_types::codec::Malformed;
@@ -118,7 +118,7 @@ pub(crate) enum Finished {
     Tail(ShardId, ReplicaId, Option<(EntryId, Run)>),
     Logged(ShardId, ReplicaId, Logged),
     /// With all the damage that the engine knows of.
-    Checkpoint(Arc<dyn View>, Vec<Damage>),
+    Checkpoint(Arc<dyn View>, Vec<Damage>, Option<Arc<ChangeList>>),
     CatchUp(NodeId, u64, CatchUpReadDone),
     FailedFetch(ShardId, Slot),
     FailedTail(ShardId, ReplicaId),
@@ -236,11 +236,13 @@ impl Job {
                 (Finished::Logged(shard, to, found), None)
             }
             Work::Checkpoint(parts, rows) => {
-                let view = rows.commit(engine, Checkpoint::join(parts))?;
+                let checkpoint = Checkpoint::join(parts);
+                let list = checkpoint.list.clone();
+                let view = rows.commit(engine, checkpoint)?;
                 let mut damage = engine.damage();
                 damage.retain(|it| it.matters(&*view));
                 let first = damage.first().map(|it| (None, it.error()));
-                (Finished::Checkpoint(view, damage), first)
+                (Finished::Checkpoint(view, damage, list.get().cloned()), first)
             }
             Work::CatchUp { peer, session, read, chunk_bytes } => {
                 let mut done = read.run(log, chunk_bytes)?;

@@ -13,6 +13,7 @@ use crate::format::run::Run;
 use crate::replica::Proposal;
 use crate::replica::pool::Pool;
 use crate::replica::raft::membership::ReplicaId;
+use crate::subscribe::registry::Registry;
 use crate::{Job, MalformedCommand, Map, Reply, Ticket};
 
 /// Cache lines that a typical entry takes.
@@ -28,6 +29,8 @@ pub struct Outbox {
     pub addressed: Vec<NodeId>,
     pub replies: Vec<(Ticket, Reply)>,
     pub lookups: Vec<(Ticket, ShardId, Lookup)>,
+    /// They outlast the turn, and lie here so that applying can reach them.
+    pub subscriptions: Registry,
     /// The stored data that this turn's reads have copied.
     pub read_bytes: usize,
     /// The long lists of maximum ages that this turn has proposed.
@@ -108,6 +111,9 @@ impl Outbox {
     }
 
     pub fn fail(&mut self, ticket: Ticket, error: Error) {
+        if ticket.caller == Ticket::PROBE {
+            return self.subscriptions.on_probe_failed(ticket, error);
+        }
         self.counters.refused += 1;
         self.replies.push((ticket, Reply::Failed(error)));
     }

@@ -28,9 +28,8 @@ use crate::driver::HostHandle;
 use crate::os::clock;
 use crate::server::limits::buffers::Buffers;
 use crate::server::limits::connections::ConnectionBudget;
-use crate::subscribe::confirm::Confirmations;
+use crate::subscribe::forwarding::OwnClient;
 use crate::subscribe::relay::Relays;
-use crate::subscribe::tail::Tails;
 use crate::telemetry::metrics::Metrics;
 
 /// For calls that name none.
@@ -40,13 +39,12 @@ pub struct Front {
     pub host: Arc<HostHandle>,
     control: Control<Local>,
     membership: watch::Receiver<Option<Membership>>,
-    metrics: Arc<Metrics>,
+    pub metrics: Arc<Metrics>,
     forwarder: Forwarder,
     /// For followers, which would otherwise use up the streams of the other connection.
     pub relay: Forwarder,
     pub relays: Relays,
-    pub tails: Arc<Tails>,
-    pub confirmations: Confirmations,
+    pub own_client: OwnClient,
     pub connections: Arc<ConnectionBudget>,
     retiring: AtomicBool,
     /// Once it is cancelled, streams answer what they have taken and end.
@@ -71,11 +69,9 @@ impl Front {
         metrics: Arc<Metrics>,
         dialer: Dialer,
         connections: Arc<ConnectionBudget>,
-        tail_bytes: usize,
     ) -> Front {
         Front {
-            tails: Arc::new(Tails::new(host.clone(), tail_bytes)),
-            confirmations: Confirmations::new(host.clone()),
+            own_client: OwnClient::new(dialer.clone()),
             connections,
             host,
             membership: control.membership(),
@@ -133,8 +129,7 @@ impl Front {
     ) -> Result<(Context, Membership), Error> {
         let (headers, membership) = (request.metadata(), self.membership()?);
         metadata::check_pin(headers, membership.map.cluster())?;
-        let timeout =
-            headers.get("grpc-timeout").and_then(|text| parse_timeout(text.to_str().ok()?));
+        let timeout = timeout_of(request);
         // Giving up a little early leaves time to tell the caller whether its write was applied.
         let timeout = timeout.map_or(DEFAULT_TIMEOUT, |timeout| timeout - timeout / 16);
         let context = Context {
@@ -146,6 +141,10 @@ impl Front {
         };
         Ok((context, membership))
     }
+}
+
+fn timeout_of<T>(request: &tonic::Request<T>) -> Option<Duration> {
+    parse_timeout(request.metadata().get("grpc-timeout")?.to_str().ok()?)
 }
 
 /// gRPC's format: up to eight digits and a letter for the unit.

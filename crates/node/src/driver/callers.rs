@@ -8,13 +8,14 @@ use std::task::Waker;
 use std::time::Instant;
 
 use flotilla_multiraft::admission::{Admitted, Charge, Ledger, OVERHEAD_BYTES};
-use flotilla_multiraft::{Input, Operation, Reply, Request, Ticket};
-use flotilla_types::{Error, Limit, ShardId};
+use flotilla_multiraft::{Input, Reply, Request, Ticket};
+use flotilla_types::{Error, Limit};
 use foldhash::HashMap;
 
 use super::handle::HostHandle;
 use super::mailbox::Mailbox;
 use super::submission::{Call, Submission};
+use super::subscribers::Subscribers;
 use crate::server::limits::refusals::{self, refuse};
 
 /// The low bits of `Ticket::caller` are the charge, and the rest the entry's number.
@@ -28,6 +29,7 @@ pub fn charge_of(ticket: Ticket) -> Charge {
 
 pub struct Callers {
     pub ledger: Ledger,
+    pub subscribers: Subscribers,
     entries: HashMap<u64, Entry>,
     last_number: u64,
     /// The entries with replies that are not yet delivered.
@@ -39,14 +41,18 @@ struct Entry {
     admitted: Admitted,
     submitted: Instant,
     unanswered: usize,
-    /// A watch is submitted alone.
-    watch: Option<(ShardId, Ticket)>,
     replies: Vec<(u64, Reply)>,
 }
 
 impl Callers {
     pub fn new(ledger: Ledger) -> Callers {
-        Callers { ledger, entries: HashMap::default(), last_number: 0, touched: Vec::new() }
+        Callers {
+            ledger,
+            subscribers: Subscribers::default(),
+            entries: HashMap::default(),
+            last_number: 0,
+            touched: Vec::new(),
+        }
     }
 
     /// Gives each admitted call a ticket, and passes it to `host`. Returns what they all cost.
@@ -58,8 +64,8 @@ impl Callers {
     ) -> usize {
         let Submission { calls, admitted, deadline, reply_to: mailbox } = submission;
         let number = self.next_number();
-        let (watch, replies, mut total_bytes) = (None, Vec::new(), 0);
-        let mut entry = Entry { mailbox, admitted, submitted, unanswered: 0, watch, replies };
+        let (replies, mut total_bytes) = (Vec::new(), 0);
+        let mut entry = Entry { mailbox, admitted, submitted, unanswered: 0, replies };
         calls.for_each(|call| {
             let charged = call.and_then(|call| {
                 match self.ledger.enter(&mut entry.admitted, call.shard, &call.operation) {
@@ -70,9 +76,6 @@ impl Callers {
             match charged {
                 Ok((Call { tag, shard, operation }, charge)) => {
                     let ticket = ticket_for(number, charge, tag);
-                    if matches!(operation, Operation::Watch { .. }) {
-                        entry.watch = Some((shard, ticket));
-                    }
                     entry.unanswered += 1;
                     total_bytes += charge.amount();
                     host(Input::Request(Request { ticket, shard, deadline, operation }));
@@ -93,10 +96,10 @@ impl Callers {
         total_bytes
     }
 
-    /// A watch can outlast a whole round of numbers.
+    /// The last is left out, since the host keeps a caller of all ones for itself.
     fn next_number(&mut self) -> u64 {
         loop {
-            self.last_number = (self.last_number + 1) % (1 << (64 - Charge::BITS));
+            self.last_number = (self.last_number + 1) % (Ticket::PROBE >> Charge::BITS);
             if !self.entries.contains_key(&self.last_number) {
                 return self.last_number;
             }
@@ -126,16 +129,13 @@ impl Callers {
             refusals::count(limit, 1);
         }
         let number = ticket.caller >> Charge::BITS;
-        // It is missing if it was a watch that has just been abandoned.
-        let Some(entry) = self.entries.get_mut(&number) else { return };
+        let entry = self.entries.get_mut(&number).expect("it is unanswered");
         if entry.replies.is_empty() {
             self.touched.push(number);
             entry.replies.reserve(entry.unanswered);
         }
-        if !matches!(reply, Reply::Watching | Reply::Appended(_)) {
-            entry.unanswered -= 1;
-            self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
-        }
+        entry.unanswered -= 1;
+        self.ledger.finish(&mut entry.admitted, charge_of(ticket), &reply);
         entry.replies.push((ticket.tag, reply));
     }
 
@@ -162,16 +162,5 @@ impl Callers {
         }
         to_wake.into_iter().for_each(Waker::wake);
         handle.front_pause.end();
-    }
-
-    /// Ends the watches whose mailbox nobody else holds.
-    pub fn end_abandoned_watches(&mut self, mut host: impl FnMut(Input)) {
-        self.entries.retain(|_, entry| match entry.watch {
-            Some((shard, ticket)) if Arc::strong_count(&entry.mailbox) == 1 => {
-                host(Input::Unwatch { shard, ticket });
-                false
-            }
-            _ => true,
-        });
     }
 }

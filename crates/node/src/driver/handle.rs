@@ -21,6 +21,7 @@ use tokio::sync::oneshot;
 
 use super::mailbox::Mailbox;
 use super::submission::{Call, Submission};
+use super::subscribers::Wishes;
 use crate::os::clock;
 use crate::os::runtime::Pause;
 use crate::telemetry::latency::Latencies;
@@ -93,6 +94,8 @@ struct Inbox {
     answers: Vec<(Ticket, Reply)>,
     answer_bytes: usize,
     submissions: VecDeque<(Submission, Instant)>,
+    /// They too wait while requests gather. Each session bounds its own.
+    wishes: VecDeque<Wishes>,
     /// Only for this is it worth a system call to wake the host thread.
     host_awaits: Awaited,
 }
@@ -150,6 +153,10 @@ impl HostHandle {
         self.post(Awaited::MessagesAndSubmissions, |inbox| {
             inbox.submissions.push_back((submission, now))
         });
+    }
+
+    pub fn wish(&self, wishes: Wishes) {
+        self.post(Awaited::MessagesAndSubmissions, |inbox| inbox.wishes.push_back(wishes));
     }
 
     /// Makes one call. If the deadline passes first, a write's outcome is unknown.
@@ -264,7 +271,8 @@ impl HostHandle {
     /// except a submission or a short answer while requests are gathering.
     pub(super) fn prepare_to_wait(&self, is_gathering: bool) -> bool {
         let mut inbox = self.inbox.lock();
-        let has_gathered = !inbox.submissions.is_empty() || !inbox.answers.is_empty();
+        let has_gathered =
+            !inbox.submissions.is_empty() || !inbox.answers.is_empty() || !inbox.wishes.is_empty();
         let is_empty = inbox.messages.is_empty() && (is_gathering || !has_gathered);
         inbox.host_awaits = match (is_empty, is_gathering) {
             (false, _) => Awaited::Nothing,
@@ -292,6 +300,10 @@ impl HostHandle {
         inbox.answer_bytes = 0;
         self.taken.notify_all();
         std::mem::take(&mut inbox.answers)
+    }
+
+    pub(super) fn take_wishes(&self) -> Option<Wishes> {
+        self.inbox.lock().wishes.pop_front()
     }
 
     /// With the time at which it was submitted.

@@ -25,7 +25,7 @@ const COLLECTION_BYTES: usize = 1 << 20;
 /// The longest reply that the host's thread encodes.
 const SHORT_REPLY_BYTES: usize = 8 << 10;
 
-/// The host never waits for a client to collect: once its mailbox is full, answers and records
+/// The host never waits for a client to collect: once its mailbox is full, answers
 /// become `Overloaded`. The outcome of a write is always kept.
 #[derive(Default)]
 pub struct Mailbox {
@@ -82,7 +82,7 @@ impl Mailbox {
         for (tag, mut reply) in replies {
             let (held, mut bytes) = (waiting.bytes(), size_of_reply(&reply));
             let is_full = held > MAILBOX_BYTES || held + bytes > most_bytes;
-            if is_full && matches!(reply, Reply::Answer(_) | Reply::Appended(_)) {
+            if is_full && matches!(reply, Reply::Answer(_)) {
                 (reply, bytes) = (Reply::Failed(refuse(Limit::Buffers)), OVERHEAD_BYTES);
             }
             waiting.push(tag, reply, bytes);
@@ -93,7 +93,11 @@ impl Mailbox {
 
     /// Waits for at least one reply to calls that did not come on a stream. Cancelling it loses none.
     pub async fn collect(&self) -> Vec<(u64, Reply)> {
-        poll_fn(|context| self.poll_take(context)).await.rest
+        poll_fn(|context| self.poll_collect(context)).await
+    }
+
+    pub fn poll_collect(&self, context: &mut Context) -> Poll<Vec<(u64, Reply)>> {
+        self.poll_take(context).map(|it| it.rest)
     }
 
     /// The same for a stream, with its refusals apart.
@@ -164,7 +168,6 @@ pub fn to_wire(tag: u64, reply: Reply) -> v1::Reply {
         Reply::Written(written) => v1::Reply::new(tag, written),
         Reply::Answer(answer) => v1::Reply::new(tag, answer),
         Reply::Failed(error) => v1::Reply::new(tag, error),
-        Reply::Watching | Reply::Appended(_) => unreachable!("a stream has no watches"),
     }
 }
 
@@ -178,8 +181,7 @@ fn size_of_reply(reply: &Reply) -> usize {
             Reply::Answer(Answer::Scan(page)) => page.items.iter().map(size_of_item).sum(),
             Reply::Answer(Answer::Names(page)) => page.names.iter().map(|name| name.len()).sum(),
             Reply::Answer(Answer::Log(page)) => page.records.iter().map(size_of_record).sum(),
-            Reply::Appended(record) => record.value.len(),
-            Reply::Watching | Reply::Failed(_) => 0,
+            Reply::Failed(_) => 0,
         }
 }
 
@@ -196,7 +198,7 @@ mod tests {
     #[test]
     fn answers_to_plain_calls_count_while_the_front_end_has_yet_to_collect_them() {
         let buffers = ConnectionBuffers::new(Arc::new(BufferBudget::new(8 << 20))).of(None);
-        let item = Item { key: "".into(), value: vec![0; 1 << 20].into(), version: 1 };
+        let item = Item::new("".into(), vec![0; 1 << 20].into(), 1);
         let mailboxes: Vec<_> = (0..100).map(|_| Mailbox::for_call(&buffers)).collect();
         for mailbox in &mailboxes {
             let answer = Reply::Answer(Answer::Item(Some(item.clone())));
@@ -211,7 +213,7 @@ mod tests {
         let (mailbox, room) = (Mailbox::for_stream(&buffers), buffers.permit().room());
         let answer = |tag| {
             let value = vec![7; tag as usize * 40].into();
-            (tag, Reply::Answer(Answer::Item(Some(Item { key: "".into(), value, version: 1 }))))
+            (tag, Reply::Answer(Answer::Item(Some(Item::new("".into(), value, 1)))))
         };
         assert!(mailbox.poll_encoded(&mut Context::from_waker(Waker::noop())).is_pending());
         assert!(mailbox.deliver((0..200).map(answer)).is_some());
@@ -231,7 +233,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_caller_that_stops_collecting_loses_answers_but_no_outcome_of_a_write() {
-        let item = Item { key: "key".into(), value: vec![0; 1 << 20].into(), version: 1 };
+        let item = Item::new("key".into(), vec![0; 1 << 20].into(), 1);
         let answers = (0..99).map(|tag| (tag, Reply::Answer(Answer::Item(Some(item.clone())))));
         let written = Written {
             effects: [].into_iter().collect(),

@@ -11,6 +11,7 @@ mod handle;
 mod mailbox;
 pub mod pools;
 mod submission;
+mod subscribers;
 mod wal_writer;
 
 use std::io::ErrorKind;
@@ -28,7 +29,8 @@ use self::callers::Callers;
 pub use self::handle::{HostHandle, Message, Status};
 pub use self::mailbox::{Mailbox, to_wire};
 use self::pools::{Batch, Crew, Workers};
-pub use self::submission::{Call, Calls, Submission, authorise, confine};
+pub use self::submission::{Call, Calls, Submission, confine};
+pub use self::subscribers::{Subscriber, Wishes};
 use crate::lifecycle::failure;
 use crate::lifecycle::failure::Failure;
 use crate::os::clock;
@@ -40,6 +42,8 @@ use crate::transport::Links;
 
 /// A turn takes no further submission once the requests that it has cost this much.
 const TURN_COST: usize = 2 << 20;
+/// Likewise for subscriptions that are added or cancelled.
+const TURN_WISHES: usize = 4096;
 /// Upkeep rides on any turn this long after the last, and gets one of its own after twice as long.
 const UPKEEP_INTERVAL: Duration = Duration::from_millis(100);
 /// A node that can only refuse calls reads its sockets this seldom, since waking is most of their cost.
@@ -172,6 +176,12 @@ impl HostThread {
     }
 
     fn hear_clients(&mut self, now: Now, callers: &mut Callers) {
+        let mut wished = 0;
+        while wished < TURN_WISHES
+            && let Some(wishes) = self.handle.take_wishes()
+        {
+            wished += callers.subscribers.enter(wishes, |wish| self.host.handle(now, wish));
+        }
         let mut cost = 0;
         while cost < TURN_COST
             && let Some((submission, submitted)) = self.handle.take_submission()
@@ -196,7 +206,6 @@ impl HostThread {
         }
         self.chronicle.observe(began, &status, Refusals::so_far());
         self.handle.publish(status);
-        callers.end_abandoned_watches(|unwatch| self.host.handle(now, unwatch));
     }
 
     fn carry_out(&mut self, began: Instant, out: &mut Output, callers: &mut Callers) {
@@ -229,6 +238,13 @@ impl HostThread {
             self.workers.log.append(self.unwritten.drain(..writable).collect());
         }
 
+        if !out.news.is_empty() {
+            let now = clock::now();
+            callers
+                .subscribers
+                .deliver(out.news.drain(..), now.moment, |it| self.host.handle(now, it));
+            self.handle.front_pause.end();
+        }
         out.replies.drain(..).for_each(|(ticket, reply)| callers.reply(ticket, reply));
 
         out.lookups.retain_mut(|(ticket, ..)| callers.look_up(ticket));

@@ -95,7 +95,7 @@ pub fn confine(pass: Option<&Pass>, mut request: Request) -> Result<Request, Err
     Ok(request)
 }
 
-pub fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
+fn authorise(pass: Option<&Pass>, request: &Request) -> Result<(), Error> {
     let role = if matches!(request, Request::Write(_)) { Role::Write } else { Role::Read };
     pass.map_or(Ok(()), |pass| pass.check(role, request.partition()))
 }

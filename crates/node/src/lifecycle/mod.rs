@@ -198,7 +198,6 @@ impl Node {
             self.metrics.clone(),
             self.dialer.clone(),
             self.connections.clone(),
-            self.config.tail_bytes(),
         ));
         let clients = TaskTracker::new();
         let listener = Listener {

@@ -25,6 +25,7 @@ use crate::server::limits::slot::ConnectionSlot;
 
 const STREAM: &str = "/flotilla.v1.Store/Stream";
 const FOLLOW: &str = "/flotilla.v1.Store/Follow";
+const SUBSCRIBE: &str = "/flotilla.v1.Subscriptions/Subscribe";
 
 pub struct Connection {
     pub routes: TowerToHyperService<Routes>,
@@ -93,9 +94,11 @@ impl Connection {
         let admitted = self.admit(&mut request, user.as_ref());
         let pass = admitted.as_ref().ok().and_then(|(pass, _)| pass.clone());
         let path = request.uri().path();
-        let shares = if path == FOLLOW { &self.follow_buffers } else { &self.buffers };
+        let shares =
+            if matches!(path, FOLLOW | SUBSCRIBE) { &self.follow_buffers } else { &self.buffers };
         let buffers = shares.of(user.as_ref().or(pass.as_ref()));
-        let (sheddable, is_stream) = (Sheddable::of(path, pass.as_deref()), path == STREAM);
+        let (sheddable, is_stream) =
+            (Sheddable::of(path, pass.as_deref()), matches!(path, STREAM | SUBSCRIBE));
         let most_bytes = grpc_rules::most_bytes(path);
         let admitted = is_grpc.map_err(Refusal::Http).and(admitted.map_err(Refusal::Grpc));
         let call = admitted.map(|(_, permit)| {

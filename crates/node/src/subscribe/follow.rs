@@ -1,43 +1,34 @@
-//! Streams a log to one follower, in order, with no gap or repeat.
+//! The `Follow` call: one subscription to a log's data, on a stream of its own.
 //!
-//! The follower first joins the log's tail, and then reads the shard up to the present. A record
-//! was applied either before the last of those reads, which then returned it, or after the watch
-//! began, and so reached the tail. A follower is only advanced when its client has room for more.
-//! An empty reply says that the follower has everything, so it is sent only by a [confirmed](super::confirm)
-//! leader, and a follower that cannot be served gets an error.
-//! Unless the client finds leaders for itself, a stream moves with its shard's leadership.
+//! An empty reply says that the follower has everything, so it is sent only once the subscription has
+//! caught up, and for a heartbeat. Unless the client finds leaders for itself, a stream moves with
+//! its shard's leadership.
 
-use std::pin::Pin;
 use std::sync::Arc;
+use std::task::{self, Poll, ready};
 use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_control::Membership;
-use flotilla_multiraft::Operation;
-use flotilla_proto::{Request, Response, error_from_status, status_from_error, v1};
-use flotilla_types::{Answer, Error, LogPage, LogRange, Query, Record, RecordKind, ShardId};
-use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use flotilla_proto::{error_from_status, status_from_error, v1};
+use flotilla_security::Role;
+use flotilla_types::{Error, Event, Limit, ShardId, Subscription};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use prost::Message;
-use tokio::sync::watch;
-use tokio::time::{Instant, Sleep, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use tonic::Status;
 
-use super::tail::Tail;
+use super::direct::Direct;
 use crate::api::forward::Hop;
-use crate::api::{Context, DEFAULT_TIMEOUT, Front};
-use crate::driver::{Call, authorise};
+use crate::api::{Context, Front};
 use crate::os::clock;
 use crate::server::limits::connections::Class;
 use crate::server::limits::refusals::refuse;
 
-/// After this long without a record, an empty reply shows that the stream is alive.
-const SIGN_OF_LIFE: Duration = Duration::from_secs(1);
 /// A stream that has had no leader ends this long after its last reply, since others may have one.
 const LONGEST_SEARCH: Duration = Duration::from_secs(4);
 /// Before asking again, after overload or the loss of a leader.
 const PAUSE: Duration = Duration::from_millis(50);
-/// Small enough to count as a short read, and to keep little for a client that stops reading.
-const PAGE_RECORDS: u32 = 100;
 /// A relay's buffer stays as large as the largest reply. Past this size, a lull renews it.
 const RELAY_BUFFER_BYTES: usize = 8 << 10;
 /// Ends a stream, and has the client look for the leader.
@@ -46,16 +37,16 @@ const GO_ELSEWHERE: Error = Error::NotLeader { leader: None };
 type Replies = BoxStream<'static, Result<v1::FollowReply, Status>>;
 
 struct Follower {
-    front: Arc<Front>,
-    context: Context,
+    direct: Direct,
     shard: ShardId,
     /// `from` is the first position that has not been sent.
     wanted: v1::FollowRequest,
-    tail: watch::Receiver<Tail>,
-    /// Whether the shard may hold records that the tail does not.
-    behind: bool,
-    /// Kept, since putting a timer off is far cheaper than making one.
-    quiet: Pin<Box<Sleep>>,
+    id: u64,
+    /// Whether the subscription of that id has had an event.
+    was_served: bool,
+    is_live: bool,
+    /// It follows the records that came before it.
+    failure: Option<Error>,
 }
 
 /// Passes on what one leader sends, and then takes up with the next where that one left off.
@@ -73,8 +64,8 @@ impl Front {
         membership: &Membership,
         request: v1::FollowRequest,
     ) -> Result<Replies, Error> {
-        next_page(&request).validate()?;
-        authorise(context.pass.as_deref(), &Request::Read(next_page(&request)))?;
+        subscription_to(&request).validate()?;
+        context.pass.as_ref().map_or(Ok(()), |pass| pass.check(Role::Read, &request.partition))?;
         // The names are kept for long, and would otherwise pin the buffer that they arrived in.
         let [partition, log] =
             [&request.partition, &request.log].map(|name| Bytes::copy_from_slice(name));
@@ -90,8 +81,7 @@ impl Front {
             })
             .boxed();
         }
-        let farewell = futures::stream::iter([Err(status_from_error(GO_ELSEWHERE))]);
-        Ok(replies.take_until(self.closing.child_token().cancelled_owned()).chain(farewell).boxed())
+        Ok(replies)
     }
 
     async fn follow_leader(
@@ -112,21 +102,23 @@ impl Front {
         shard: ShardId,
         wanted: v1::FollowRequest,
     ) -> Result<Replies, Error> {
-        self.host.check_running()?;
-        let mut tail = self.tails.subscribe(shard, (wanted.partition.clone(), wanted.log.clone()));
-        let settled = tail.wait_for(|tail| tail.begun || tail.ended.is_some());
-        let settled = timeout(clock::until(context.deadline), settled).await;
-        let ended = settled.or(Err(Error::DeadlinePassed))?.or(Err(GO_ELSEWHERE))?.ended.clone();
-        if let Some(error) = ended {
-            return Err(error);
+        let direct = Direct::new(self.clone(), context)?;
+        direct.add(0, shard, subscription_to(&wanted));
+        let mut follower = Follower {
+            direct,
+            shard,
+            wanted,
+            id: 0,
+            was_served: false,
+            is_live: false,
+            failure: None,
+        };
+        let mut replies = stream::poll_fn(move |context| follower.poll_reply(context).map(Some));
+        let first = timeout(clock::until(context.deadline), replies.next()).await;
+        match first.or(Err(Error::DeadlinePassed))? {
+            Some(Err(error @ (Error::NotLeader { .. } | Error::NoQuorum))) => Err(error),
+            first => Ok(stream::iter(first).chain(replies).map_err(status_from_error).boxed()),
         }
-        let (front, context) = (self.clone(), context.clone());
-        let quiet = Box::pin(sleep(SIGN_OF_LIFE));
-        let follower = Follower { front, context, shard, wanted, tail, behind: true, quiet };
-        let replies = futures::stream::try_unfold(Box::new(follower), |mut follower| async {
-            Ok(Some((follower.next_reply().await?, follower)))
-        });
-        Ok(replies.map_err(status_from_error).boxed())
     }
 
     async fn follow_there(
@@ -150,9 +142,8 @@ impl Front {
     }
 }
 
-fn next_page(wanted: &v1::FollowRequest) -> Query {
-    let v1::FollowRequest { partition, log, from } = wanted.clone();
-    Query::ReadLog { partition, log, range: LogRange::From(from), limit: PAGE_RECORDS, edits: true }
+fn subscription_to(wanted: &v1::FollowRequest) -> Subscription {
+    Subscription::log(wanted.partition.clone(), wanted.log.clone(), wanted.from)
 }
 
 fn advance(wanted: &mut v1::FollowRequest, sent: &v1::FollowReply) {
@@ -194,77 +185,40 @@ impl Resuming {
 }
 
 impl Follower {
-    /// Passes over erased records and markers, which the client would take for data.
-    async fn next_reply(&mut self) -> Result<v1::FollowReply, Error> {
-        let began = Instant::now();
+    fn poll_reply(&mut self, context: &mut task::Context) -> Poll<Result<v1::FollowReply, Error>> {
         loop {
-            let mut reply = self.next_with_edits().await?;
-            let had_records = !reply.records.is_empty();
-            reply.records.retain(|it| Record::from(it.clone()).kind == RecordKind::Data);
-            // Many edits in a row must not look like silence.
-            let is_due = !self.behind && began.elapsed() >= SIGN_OF_LIFE;
-            if !had_records || is_due || reply != v1::FollowReply::default() {
-                return Ok(reply);
+            self.failure.take().map_or(Ok(()), Err)?;
+            let delivery = ready!(self.direct.poll_next(context))?;
+            let (mut reply, mut is_due) =
+                (v1::FollowReply::default(), delivery.events.is_empty() && delivery.is_heartbeat);
+            for (_, event) in delivery.events {
+                is_due |= matches!(event, Event::CaughtUp { .. });
+                self.on_event(event, &mut reply);
+            }
+            if (is_due && self.is_live) || reply != v1::FollowReply::default() {
+                return Poll::Ready(Ok(reply));
             }
         }
     }
 
-    async fn next_with_edits(&mut self) -> Result<v1::FollowReply, Error> {
-        if !self.behind {
-            match self.wait_for_tail().await? {
-                Some(records) => return Ok(self.send(records, None)),
-                None => self.behind = true,
+    fn on_event(&mut self, event: Event, reply: &mut v1::FollowReply) {
+        match event {
+            Event::Record(record) => reply.records.push(record.into()),
+            // A reply's mark lies before its records, which a drop has removed anyway.
+            Event::TrimmedBefore(mark) => {
+                reply.records.clear();
+                reply.trimmed_before = mark;
             }
+            Event::CaughtUp { .. } => self.is_live = true,
+            // It was read too slowly. If it has had nothing, there is no room for even one reply.
+            Event::Ended(Error::Overloaded(Limit::Buffers)) if self.was_served => {
+                (self.id, self.was_served, self.is_live) = (self.id + 1, false, false);
+                return self.direct.add(self.id, self.shard, subscription_to(&self.wanted));
+            }
+            Event::Ended(error) => (self.failure, self.is_live) = (Some(error), false),
+            _ => unreachable!("only a watch has other events"),
         }
-        let give_up_at = clock::moment() + SIGN_OF_LIFE;
-        let page = loop {
-            match self.read_page().await {
-                Err(Error::Overloaded(_)) if clock::moment() < give_up_at => sleep(PAUSE).await,
-                page => break page?,
-            }
-        };
-        self.behind = page.more;
-        Ok(self.send(page.records, page.trimmed_before))
-    }
-
-    /// Returns no records if none come for a while, and `None` if the tail has moved on too far.
-    async fn wait_for_tail(&mut self) -> Result<Option<Vec<Record>>, Error> {
-        self.quiet.as_mut().reset(Instant::now() + SIGN_OF_LIFE);
-        loop {
-            let (records, ended) = {
-                let tail = self.tail.borrow_and_update();
-                (tail.since(self.wanted.from), tail.ended.clone())
-            };
-            if records.as_ref().is_none_or(|records| !records.is_empty()) {
-                return Ok(records);
-            }
-            ended.map_or(Ok(()), Err)?;
-            let is_quiet = async {
-                self.quiet.as_mut().await;
-                self.front.confirmations.confirm(self.shard, &self.wanted.partition).await
-            };
-            tokio::select! {
-                biased;
-                changed = self.tail.changed() => changed.or(Err(GO_ELSEWHERE))?,
-                confirmed = is_quiet => return confirmed.map(|()| records),
-            }
-        }
-    }
-
-    async fn read_page(&mut self) -> Result<LogPage, Error> {
-        let call =
-            Call { tag: 0, shard: self.shard, operation: Operation::Read(next_page(&self.wanted)) };
-        self.context.deadline = clock::moment() + DEFAULT_TIMEOUT;
-        match self.front.call_host(&self.context, call).await? {
-            Response::Answer(Answer::Log(page)) => Ok(page),
-            _ => unreachable!("a read of a log is answered with a page of it"),
-        }
-    }
-
-    fn send(&mut self, records: Vec<Record>, trimmed_before: Option<u64>) -> v1::FollowReply {
-        let records = records.into_iter().map(Into::into).collect();
-        let reply = v1::FollowReply { records, trimmed_before: trimmed_before.unwrap_or(0) };
-        advance(&mut self.wanted, &reply);
-        reply
+        self.was_served = true;
+        advance(&mut self.wanted, reply);
     }
 }

@@ -24,6 +24,7 @@ use crate::driver::{HostHandle, Status};
 use crate::os::process;
 use crate::server::limits::connections::ConnectionBudget;
 use crate::server::limits::refusals::Refusals;
+use crate::subscribe::metrics::SubscriptionMetrics;
 
 /// What the node's own threads count. The host keeps its own counters.
 pub struct Metrics {
@@ -32,7 +33,7 @@ pub struct Metrics {
     pub fsyncs: Counter,
     pub log_written_bytes: Counter,
     pub frames_dropped: Counter,
-    pub follows_refused: Counter,
+    pub subscriptions: SubscriptionMetrics,
     pub forwarded: Counter,
     pub lookups: PoolMetrics,
     pub fetches: PoolMetrics,
@@ -58,7 +59,7 @@ impl Default for Metrics {
             fsyncs: Counter::default(),
             log_written_bytes: Counter::default(),
             frames_dropped: Counter::default(),
-            follows_refused: Counter::default(),
+            subscriptions: SubscriptionMetrics::default(),
             forwarded: Counter::default(),
             lookups: PoolMetrics::default(),
             fetches: PoolMetrics::default(),
@@ -109,7 +110,10 @@ impl Exporter {
         out.add("flotilla_frames_dropped", "Frames that found no link or a full queue", &own.frames_dropped)?;
         out.counter("flotilla_overloaded", "Requests refused as overloaded, at any limit", refusals.total())?;
         out.refusals("flotilla_refusals", "The same, by the limit that was reached", refusals)?;
-        out.add("flotilla_follows_refused", "Follows refused or ended because a node was overloaded", &own.follows_refused)?;
+        out.add("flotilla_follows_refused", "Follows and subscriptions refused or ended because a node was overloaded, or their client was too slow", &own.subscriptions.refused)?;
+        out.add("flotilla_subscriptions_catching_up", "Subscriptions that are not yet live", &own.subscriptions.joining)?;
+        out.add("flotilla_deliveries", "Records and changes of keys sent to subscribers by this node as leader", &own.subscriptions.deliveries)?;
+        out.add("flotilla_delivery_lag_seconds", "Time that the oldest change in a message to a subscriber had waited", &own.subscriptions.lag_seconds)?;
         out.add("flotilla_forwarded", "Calls passed on to another node", &own.forwarded)?;
         out.add("flotilla_log_bytes", "Size of the shared log on disk", &own.log_bytes)?;
         out.add("flotilla_disk_free_bytes", "Free space on the data directory's disk", &own.disk_free_bytes)?;
@@ -171,6 +175,7 @@ fn encode_host(host: &Counters, out: &mut Page) -> fmt::Result {
     out.gauge("flotilla_stopped_replicas", "Replicas on this node that vote, but neither apply nor answer", host.stopped)?;
     out.gauge("flotilla_log_only_replicas", "Replicas on this node that vote with their log alone, while they are refilled", host.log_only)?;
     out.gauge("flotilla_buffered_bytes", "State that the next checkpoint will take", host.buffered_bytes)?;
+    out.gauge("flotilla_subscriptions", "Live subscriptions and follows of shards led here", host.subscriptions)?;
     out.gauge("flotilla_cached_entry_bytes", "Applied entries kept for followers", host.cached_bytes)?;
     out.gauge("flotilla_unflushed_bytes", "Log or state that awaits a checkpoint", host.unflushed_bytes)
 }

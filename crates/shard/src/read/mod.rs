@@ -11,7 +11,7 @@ use bytes::Bytes;
 use flotilla_disk::ReadBatch;
 use flotilla_types::limits::{PAGE_BYTES, PAGE_ITEMS};
 use flotilla_types::prefetch::Reach;
-use flotilla_types::{Answer, Error, Item, LogRange, Query, Record, ShardTime};
+use flotilla_types::{Answer, Error, Item, LogPage, LogRange, Query, Record, ShardTime};
 
 use self::list::{Lister, Listing};
 use self::records::{LogRead, Wanted};
@@ -119,6 +119,22 @@ impl Shard {
             }
             LogRange::Since(_) => Ok(()),
         }
+    }
+
+    /// A log's records and markers from a position that is above all in the engine, unless that takes a lookup.
+    pub(crate) fn read_buffered(
+        &self,
+        partition: Partition,
+        log: Key,
+        from: u64,
+        limit: u32,
+        view: &Arc<dyn View>,
+    ) -> Option<LogPage> {
+        let wanted = Wanted { range: LogRange::From(from), limit, edits: true, end: false };
+        let Read::Ready(Answer::Log(page)) = self.read_log(partition, log, wanted, view) else {
+            return None;
+        };
+        Some(page)
     }
 
     /// Gets ready the cached row that `query` is about to look for.
@@ -253,7 +269,7 @@ fn item(
     let StoredItem { version, expiry, value, .. } = StoredItem::checked(key, &stored)?;
     let number_bytes = stored.len() - value.len();
     bytes::Buf::advance(&mut stored, number_bytes);
-    Ok(Answer::Item((expiry > now).then_some(Item { key: name, value: stored, version })))
+    Ok(Answer::Item((expiry > now).then_some(Item { key: name, value: stored, version, expiry })))
 }
 
 /// What a page may still take.

@@ -48,7 +48,7 @@ impl ItemScan {
                 bytes.reserve(((len + len / 16) * room.items).min(MOST_RESERVED_BYTES));
             }
             room.spend(len);
-            found.push((bytes.len(), name.len(), item.value.len(), item.version));
+            found.push((bytes.len(), name.len(), item.value.len(), item.version, item.expiry));
             bytes.extend_from_slice(name);
             bytes.extend_from_slice(item.value);
             true
@@ -60,11 +60,11 @@ impl ItemScan {
         // Only what a page holds is counted against the node's memory.
         let is_mostly_unused = bytes.len() < bytes.capacity() / 2;
         let bytes = if is_mostly_unused { Bytes::copy_from_slice(&bytes) } else { bytes.into() };
-        let items = found.into_iter().map(|(start, name_len, value_len, version)| {
+        let items = found.into_iter().map(|(start, name_len, value_len, version, expiry)| {
             let middle = start + name_len;
             let (key, value) =
                 (bytes.slice(start..middle), bytes.slice(middle..middle + value_len));
-            Item { key, value, version }
+            Item { key, value, version, expiry }
         });
         Ok(ScanPage { items: items.collect(), next })
     }

@@ -39,7 +39,7 @@ fn commands_of_formats_3_and_4_replay_to_exactly_their_old_chunks() {
         unhex(expected).iter().for_each(|chunk| installed.shard.install(chunk).unwrap());
         for replica in [&mut replica, &mut installed] {
             let get = Query::Get { partition: ROOM, key: "key".into() };
-            let item = Item { key: "key".into(), value: vec![7; 2].into(), version: 2 };
+            let item = Item::new("key".into(), vec![7; 2].into(), 2);
             assert_eq!(replica.read(get), Answer::Item(Some(item)));
             assert_eq!(replica.positions(), [1, 6, 7]);
         }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use flotilla_types::{
     Answer, Effect, Error, Item, Limit, LogPage, LogRange, Moment, Mutation, NodeId, Query, Record,
-    RequestId, ShardId, Write, Written,
+    RequestId, ShardId, Subscription, Write, Written,
 };
 
 use super::{Followed, History, LEDGER, ReadRecord, Stream, WriteNo, order};
@@ -41,7 +41,7 @@ fn honest() -> History {
         history.reads.push(ReadRecord { query, answer, began, ended });
     }
     let steps = signatures.into_iter().map(Followed::Record).collect();
-    history.streams.push(Stream { partition: "room".into(), log: LEDGER, steps });
+    history.streams.push(Stream { wanted: Subscription::log("room", LEDGER, 0), steps });
     history
 }
 
@@ -53,7 +53,7 @@ fn acknowledge(history: &mut History, write: WriteNo, leader: NodeId, signed_at:
 }
 
 fn item(value: &'static str, version: u64) -> Answer {
-    Answer::Item(Some(Item { key: KEY.into(), value: value.into(), version }))
+    Answer::Item(Some(Item::new(KEY.into(), value.into(), version)))
 }
 
 fn ledger(history: &mut History) -> &mut LogPage {

@@ -8,7 +8,8 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use flotilla_types::{
-    Answer, Effects, Error, Moment, NodeId, Query, Record, ShardId, Write, Written,
+    Answer, Effects, Error, Item, Moment, NodeId, Query, Record, ShardId, Subscription, Write,
+    Written,
 };
 
 /// When something happened. No two are equal, even in one microsecond.
@@ -42,17 +43,19 @@ pub(crate) struct ReadRecord {
     pub ended: Tick,
 }
 
-/// One step of a `follow` stream.
+/// One step of a subscription.
 #[derive(Debug)]
 pub(crate) enum Followed {
     Record(Record),
     TrimmedBefore(u64),
+    Key(Bytes, Option<Item>),
+    /// It was told that it has every change up to this version.
+    Through(u64),
 }
 
 #[derive(Debug)]
 pub(crate) struct Stream {
-    pub partition: Bytes,
-    pub log: Bytes,
+    pub wanted: Subscription,
     pub steps: Vec<Followed>,
 }
 

@@ -60,7 +60,7 @@ impl Model {
     }
 
     fn set(&mut self, key: &Bytes, value: Option<Bytes>, version: u64) {
-        let item = value.map(|value| Item { key: key.clone(), value, version });
+        let item = value.map(|value| Item::new(key.clone(), value, version));
         self.keys.entry(key.clone()).or_default().push((self.writes, item));
     }
 
@@ -151,6 +151,11 @@ impl Model {
         };
         expected.iter().map(|(_, record)| record.clone()).eq(page.records.iter().map(undated))
             && (page.more || count == in_range.len())
+    }
+
+    /// Each key's states, in order.
+    pub fn key_changes(&self) -> impl Iterator<Item = (&Bytes, Option<&Item>)> {
+        self.keys.iter().flat_map(|(key, it)| it.iter().map(move |(_, item)| (key, item.as_ref())))
     }
 
     /// Every record that `log` ever had, with the first state that had it.

@@ -15,8 +15,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use flotilla_types::{Answer, Effect, Effects, LogPage, Mutation, Query, Write};
 
-use super::history::{Followed, History, ReadRecord, Stream, Tick, WriteRecord};
-use super::model::{Model, ignores_trim, undated};
+use super::deliveries;
+use super::history::{History, ReadRecord, Stream, Tick, WriteRecord};
+use super::model::{Model, ignores_trim};
 
 /// A log that is never trimmed. A write signs it by appending its request id, as its last mutation.
 pub(crate) const LEDGER: Bytes = Bytes::from_static(b"ledger");
@@ -32,13 +33,13 @@ pub(crate) fn check(history: &History, youngest_aged: Duration) {
         partitions.entry(record.query.partition()).or_default().reads.push(record);
     }
     for stream in &history.streams {
-        partitions.entry(&stream.partition).or_default().streams.push(stream);
+        partitions.entry(&stream.wanted.partition).or_default().streams.push(stream);
     }
     for partition in partitions.values_mut() {
         partition.replay();
         partition.place_observations();
         partition.check_trims(youngest_aged);
-        partition.streams.iter().for_each(|stream| partition.check_stream(stream));
+        partition.streams.iter().for_each(|stream| deliveries::check(&partition.model, stream));
     }
 }
 
@@ -212,27 +213,6 @@ impl<'a> Partition<'a> {
                 .is_some_and(|age| read.ended.at - self.not_before[state - 1].at >= *age);
             assert!(asked || aged, "{gone:?} was trimmed for no reason: {read:?}");
         }
-    }
-
-    fn check_stream(&self, stream: &Stream) {
-        let mut records =
-            self.model.records(&stream.log).iter().map(|(_, record)| record).peekable();
-        let name = (&stream.partition, &stream.log);
-        for step in &stream.steps {
-            match step {
-                Followed::TrimmedBefore(mark) => {
-                    while records.next_if(|record| record.position < *mark).is_some() {}
-                }
-                Followed::Record(record) => {
-                    assert_eq!(
-                        Some(&undated(record)),
-                        records.next(),
-                        "following {name:?} gave a gap or a repeat"
-                    );
-                }
-            }
-        }
-        assert_eq!(records.next(), None, "following {name:?} stopped short of the end");
     }
 }
 

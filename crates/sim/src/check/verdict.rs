@@ -37,6 +37,7 @@ impl Sim {
         self.wait_until_settled();
 
         assert!(self.followers_are_live(), "a follow stream never resumed");
+        self.check_subscription_count();
         for machine in self.machines.iter() {
             assert!(
                 machine.removed || !machine.data.suspected,

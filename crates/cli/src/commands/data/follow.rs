@@ -1,7 +1,7 @@
 //! `flotilla follow`.
 
 use bytes::Bytes;
-use flotilla_client::Followed;
+use flotilla_client::{Event, Subscription, Target};
 use flotilla_types::LogRange;
 
 use super::raw;
@@ -24,6 +24,9 @@ pub struct Follow {
     /// Exit after this many records
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
+    /// Also show erased records, and the markers of erasures and replacements
+    #[arg(long)]
+    edits: bool,
     #[command(flatten)]
     options: ClientOptions,
 }
@@ -34,25 +37,34 @@ impl Follow {
         let mut from = self.from;
         if let Some(count) = self.latest {
             let limit = Some(count.max(1));
-            let page =
-                read_pages(&client, &self.partition, &self.log, LogRange::LATEST, limit, false)
-                    .await?;
+            let page = read_pages(
+                &client,
+                &self.partition,
+                &self.log,
+                LogRange::LATEST,
+                limit,
+                self.edits,
+            )
+            .await?;
             from = page.records.first().map_or(0, |oldest| oldest.position + u64::from(count == 0));
         }
 
-        let mut follower = client.follow(self.partition, self.log, from);
+        let (target, log) =
+            (Target::Log { edits: self.edits }, Subscription::log(self.partition, self.log, from));
+        let mut follower = client.subscribe(Subscription { target, ..log });
         let mut printed = 0;
         while room_left(self.limit, printed).is_some() {
             match follower.next().await? {
-                Followed::Trimmed { before } => note_trim(before),
-                Followed::Record(record) => {
+                Event::TrimmedBefore(before) => note_trim(before),
+                Event::Record(record) => {
                     printed += 1;
                     if self.options.json {
-                        self.options.print(&record_json(&record, false), "")?;
+                        self.options.print(&record_json(&record, self.edits), "")?;
                     } else {
-                        print_record(&record, false)?;
+                        print_record(&record, self.edits)?;
                     }
                 }
+                _ => {}
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ mod reads;
 mod removal;
 mod show;
 mod times;
+mod watch;
 mod writes;
 
 use std::ffi::OsString;
@@ -35,6 +36,8 @@ pub enum Command {
     Read(reads::Read),
     /// Print a log's records as they are appended
     Follow(follow::Follow),
+    /// Print a key, or the keys with a prefix, and then their changes
+    Watch(watch::Watch),
     /// Drop a log's records before a position
     Trim(writes::Trim),
     /// Remove one record's bytes
@@ -63,6 +66,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Append(append) => append.run().await,
         Command::Read(read) => read.run().await,
         Command::Follow(follow) => follow.run().await,
+        Command::Watch(watch) => watch.run().await,
         Command::Trim(trim) => trim.run().await,
         Command::Erase(erase) => erase.run().await,
         Command::Replace(replace) => replace.run().await,

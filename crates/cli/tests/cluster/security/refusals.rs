@@ -1,6 +1,6 @@
 //! Every way in, tried by callers who should not get through, beside one who should.
 
-use flotilla_client::{Client, Options};
+use flotilla_client::{Client, Event, Options, Subscription};
 use flotilla_control::AdminError;
 use flotilla_proto::DESCRIPTOR_SET;
 use flotilla_proto::v1::admin_client::AdminClient;
@@ -14,6 +14,7 @@ use tonic::codegen::{Service, http};
 
 use super::*;
 use crate::harness::{eventually, run};
+use crate::subscribe::{Plain, Via};
 
 /// Every method that the binary's descriptors name, so that new ones are tested unasked.
 fn methods() -> Vec<String> {
@@ -73,6 +74,7 @@ async fn each_method_admits_only_the_roles_that_it_is_for() {
     allowed.extend(["Store/Get", "Store/Read", "Store/Routes", "Store/Scan", "Store/Stream"]);
     allowed.extend(["Store/ListLogs", "Store/ListPartitions", "Store/ReadLog", "Store/ReadMany"]);
     allowed.push("Store/ReverseScan");
+    allowed.push("Subscriptions/Subscribe");
     allowed.sort_unstable();
     assert_eq!(admitted(secured.token(&secured.reader)).await, allowed);
     allowed.extend([
@@ -213,6 +215,15 @@ async fn prefixes_hold_at_the_leader_through_a_forwarder_and_on_the_stream() {
             assert_eq!(code(stub.put(patiently(put(partition))).await), wanted);
             assert_eq!(code(stub.get(patiently(get(partition))).await), wanted);
             assert_eq!(code(stub.follow(patiently(follow(partition))).await), wanted);
+        }
+        for via in [Via::Leader, Via::AnyNode] {
+            let mut plain = Plain::on(secured.channel(writer, node), via).await;
+            let id = plain.add(Subscription::prefix("bank/a", ""));
+            assert_eq!(plain.next().await, (id, Event::Ended(Error::Denied)));
+            if via == Via::AnyNode {
+                let id = plain.add(Subscription::prefix("chat/a", ""));
+                assert_eq!(plain.next().await, (id, Event::Reset));
+            }
         }
     }
 

@@ -15,7 +15,7 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::{Event, Replica};
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
-use crate::{Channel, Operation, Request};
+use crate::{Channel, Operation, Request, Ticket};
 
 #[must_use]
 pub enum Outcome {
@@ -184,7 +184,7 @@ impl Replica {
             && let Operation::Read(query) = request.operation
         {
             lead.count_request(self.shard, env);
-            out.counters.fast_reads += 1;
+            out.counters.fast_reads += u64::from(request.ticket.caller != Ticket::PROBE);
             self.run_read(request.ticket, query, env, out);
             return Outcome::Done;
         }

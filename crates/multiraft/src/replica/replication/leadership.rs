@@ -18,7 +18,6 @@ use crate::replica::raft::numbers::{LogIndex, Term};
 use crate::replica::serve::read_budget::ReadBudget;
 use crate::replica::serve::read_index::{ClientRead, ReadIndex};
 use crate::replica::serve::requests::Proposal;
-use crate::replica::serve::watches::Watches;
 use crate::supervisor::balance::Reason;
 use crate::worker::env::Env;
 use crate::worker::outbox::Outbox;
@@ -42,7 +41,6 @@ pub struct Leadership {
     pub reads: ReadIndex,
     /// The last visit may have had to leave some unanswered.
     pub has_ready_reads: bool,
-    pub watches: Watches,
     pub followers: Followers,
     pub transfer: Option<Transfer>,
     /// A transfer that failed is not tried again before this.
@@ -87,7 +85,6 @@ impl Leadership {
             read_budget: ReadBudget::default(),
             reads: ReadIndex::default(),
             has_ready_reads: false,
-            watches: Watches::default(),
             followers: Followers::default(),
             transfer: None,
             next_transfer_at: now,
@@ -150,7 +147,7 @@ impl Replica {
         }
         // These are in our log, and the next leader may or may not commit them.
         lead.proposals.into_iter().for_each(|it| out.fail(it.ticket, Error::Interrupted));
-        lead.watches.end_all(Error::NotLeader { leader: None }, out);
+        out.subscriptions.end_shard(self.shard, Error::NotLeader { leader: None });
         for id in lead.followers.needs() {
             out.needs
                 .extend([Kind::Log, Kind::Snapshot].map(|it| (self.shard, id, Notice::Ended(it))));

@@ -1,7 +1,6 @@
-//! How a replica takes clients' writes, reads and watches.
+//! How a replica takes clients' writes and reads.
 
 pub mod read_budget;
 pub mod read_index;
 mod reads;
 pub mod requests;
-pub mod watches;

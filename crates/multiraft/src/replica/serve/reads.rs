@@ -44,6 +44,9 @@ impl Replica {
         env: &Env,
         out: &mut Outbox,
     ) {
+        if ticket.caller == Ticket::PROBE {
+            return out.subscriptions.on_confirmed(ticket, &self.state, env.view);
+        }
         out.counters.reads += 1;
         let read = match self.state.read(query, env.view) {
             Ok(read) => read,

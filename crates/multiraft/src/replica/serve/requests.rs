@@ -80,10 +80,6 @@ impl Waiting {
         self.take_all().for_each(|request| out.fail(request.ticket, error.clone()));
     }
 
-    pub fn forget_watch(&mut self, ticket: Ticket) {
-        self.queue.retain(|(request, _)| request.ticket != ticket);
-    }
-
     pub fn restart_clock(&mut self, now: Moment) {
         self.queue.iter_mut().for_each(|(_, since)| *since = now);
     }
@@ -116,7 +112,6 @@ impl Replica {
                     out.fail(ticket, error);
                 }
             }
-            Operation::Watch { partition, log } => lead.watches.add(ticket, partition, log, out),
         }
     }
 

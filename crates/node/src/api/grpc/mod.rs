@@ -2,11 +2,12 @@
 
 mod backup;
 pub mod encoded_replies;
-mod framing;
+pub mod framing;
 mod health;
 mod paced_refusals;
 mod read_many;
 mod stream;
+mod subscribing;
 mod unary;
 
 use std::sync::Arc;
@@ -15,15 +16,12 @@ use std::time::Duration;
 use axum::Router;
 use axum::extract::{Request as Call, State};
 use axum::routing::any;
-use bytes::Bytes;
 use flotilla_control::ABOUT_INIT;
 use flotilla_proto::v1::backup_server::BackupServer;
 use flotilla_proto::v1::store_server::{Store, StoreServer};
-use flotilla_proto::{
-    self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, error_from_status, status_from_error, v1,
-};
+use flotilla_proto::{self as proto, DESCRIPTOR_SET, MAX_MESSAGE_BYTES, status_from_error, v1};
 use flotilla_types::{Answer, Error, Query, Write};
-use futures::stream::{BoxStream, StreamExt, TryStreamExt};
+use futures::stream::BoxStream;
 use tonic::server::NamedService;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
@@ -31,7 +29,7 @@ use tonic_health::ServingStatus;
 use tonic_health::server::HealthReporter;
 
 use self::backup::BackupService;
-use self::framing::{Messages, encode, respond};
+use self::framing::{Messages, respond};
 use self::stream::Exchange;
 use super::Front;
 
@@ -54,7 +52,11 @@ pub fn services(front: Arc<Front>) -> Routes {
     let lasting = Router::new()
         .route(
             "/flotilla.v1.Store/Follow",
-            any(async |front, call| respond(follow(front, call).await)),
+            any(async |front, call| respond(subscribing::follow(front, call).await)),
+        )
+        .route(
+            "/flotilla.v1.Subscriptions/Subscribe",
+            any(async |front, call| respond(subscribing::subscribe(front, call).await)),
         )
         .route("/flotilla.v1.Store/Stream", any(async |front, call| respond(stream(front, call))))
         .with_state(front.clone());
@@ -81,22 +83,6 @@ async fn tend(front: Arc<Front>, health: HealthReporter) {
         front.relays.end_unread();
         tokio::time::sleep(Duration::from_millis(500)).await;
     }
-}
-
-async fn follow(State(front): State<Arc<Front>>, call: Call) -> Result<Replies<Bytes>, Status> {
-    let call = Request::from_http(call);
-    let (context, membership) = front.context(&call).map_err(status_from_error)?;
-    let wanted = Messages::new(call.into_inner()).next().await?;
-    let wanted = wanted.ok_or_else(|| Status::internal("the request has no message"))?;
-    let wanted = proto::decode(wanted)?;
-    let replies = front.follow(&context, &membership, wanted).await.map_err(status_from_error);
-    let count_refusal = move |status: &Status| {
-        if matches!(error_from_status(status), Some(Error::Overloaded(_))) {
-            front.metrics.follows_refused.inc();
-        }
-    };
-    let replies = replies.inspect_err(&count_refusal)?.inspect_err(count_refusal);
-    Ok(replies.map_ok(|reply| encode(&reply)).boxed())
 }
 
 fn stream(State(front): State<Arc<Front>>, call: Call) -> Result<Exchange, Status> {

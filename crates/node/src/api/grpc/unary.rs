@@ -40,7 +40,7 @@ impl Front {
         match self.host.call(call, admitted, context.deadline, mailbox).await? {
             Reply::Written(written) => Ok(Response::Written(written)),
             Reply::Answer(answer) => Ok(Response::Answer(answer)),
-            _ => unreachable!("only a watch gets other replies"),
+            Reply::Failed(error) => Err(error),
         }
     }
 

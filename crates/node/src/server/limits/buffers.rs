@@ -119,6 +119,7 @@ impl Sheddable {
     pub fn of(path: &str, pass: Option<&Pass>) -> Sheddable {
         match path.strip_prefix("/flotilla.v1.Store/") {
             Some("Get" | "Scan" | "Read" | "Follow") => Sheddable::Yes,
+            _ if path == "/flotilla.v1.Subscriptions/Subscribe" => Sheddable::Yes,
             _ if pass.is_some_and(|pass| !pass.covers_data(Role::Write)) => Sheddable::Yes,
             _ => Sheddable::No,
         }

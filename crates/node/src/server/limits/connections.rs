@@ -39,6 +39,11 @@ impl Class {
     pub const CONNECTION: Class = Class { bytes: 48 << 10, held_per_free: 7 };
     pub const CALL: Class = Class { bytes: 16 << 10, held_per_free: 15 };
 
+    /// One of the many that a stream may carry. It is refused as early as a follower is.
+    pub fn subscription(bytes: usize) -> Class {
+        Class { bytes, ..Class::FOLLOWER }
+    }
+
     /// Its task queues several answers, where the limit on buffers cannot see them.
     pub fn for_reflection(self) -> Class {
         Class { bytes: 128 << 10, ..self }
@@ -83,6 +88,15 @@ impl ConnectionBudget {
     /// Without a pass, all that the node holds counts as the caller's.
     pub fn acquire(&self, class: Class, pass: Option<&Arc<Pass>>) -> Result<Permit, Limit> {
         self.acquire_with(0, class, pass)
+    }
+
+    /// Whether [`Self::acquire`] would succeed, for a caller that grows an [empty permit](Self::empty_permit).
+    pub fn check(&self, class: Class, pass: Option<&Arc<Pass>>) -> Result<(), Limit> {
+        self.acquire(class, pass).map(drop)
+    }
+
+    pub fn empty_permit(&self, pass: Option<&Arc<Pass>>) -> Permit {
+        self.holder(pass).permit()
     }
 
     /// A connection takes a file too, and files are shared out as memory is. All must leave some, or the

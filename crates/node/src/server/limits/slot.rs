@@ -110,7 +110,9 @@ impl ConnectionSlot {
     /// For a call whose credentials have been checked.
     pub fn admit(&self, path: &str, pass: Option<&Arc<Pass>>) -> Result<Permit, Error> {
         let is_for_data =
-            path.starts_with("/flotilla.v1.Store/") || path.starts_with("/flotilla.v1.Backup/");
+            ["/flotilla.v1.Store/", "/flotilla.v1.Subscriptions/", "/flotilla.v1.Backup/"]
+                .iter()
+                .any(|service| path.starts_with(service));
         let is_follow = path == "/flotilla.v1.Store/Follow";
         let permit = match self.establish(Class::CONNECTION, pass) {
             Err(limit) if is_for_data => Err(limit),
@@ -121,7 +123,7 @@ impl ConnectionSlot {
             _ => self.acquire(Class::CALL, pass),
         };
         if is_follow && permit.is_err() {
-            self.metrics.follows_refused.inc();
+            self.metrics.subscriptions.refused.inc();
         }
         permit.map_err(refuse)
     }

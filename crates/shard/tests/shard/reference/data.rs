@@ -197,7 +197,12 @@ impl Data {
     }
 
     fn put(&mut self, room: &Bytes, key: Bytes, value: Bytes, last: ShardTime) {
-        let item = Item { key: key.clone(), value, version: self.counter };
+        let item = Item {
+            key: key.clone(),
+            value,
+            version: self.counter,
+            expiry: ShardTime(last.0.saturating_add(1)),
+        };
         self.items.insert((room.clone(), key), (item, last));
     }
 
