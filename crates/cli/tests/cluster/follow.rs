@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use flotilla_client::{Client, Followed, Options};
+use flotilla_client::{Client, Followed, Options, Subscription};
 use flotilla_proto::error_from_status;
 use flotilla_proto::v1::store_client::StoreClient;
 use flotilla_proto::v1::{self, call};
@@ -18,6 +18,7 @@ use tonic::transport::Channel;
 use crate::front_end::leader_and_other;
 use crate::greedy::{endpoint, follow_from, get};
 use crate::harness::{Cluster, PATIENCE};
+use crate::subscribe::{Plain, Via};
 
 /// Room for 29,000 followers, or 11,000 that are relayed.
 const ROOMY: &str = "memory = '2 GiB'";
@@ -158,17 +159,28 @@ async fn a_clients_followers_that_are_not_read_leave_room_for_its_calls() {
     let posts = stream::iter(0..2000).map(|_| client.append("lobby", "messages", vec![7; 3000]));
     posts.buffer_unordered(50).for_each(async |posted| _ = posted.unwrap()).await;
 
-    let mut followers = Vec::new();
-    while cluster.metric(0, "flotilla_overloaded_total").await == 0 {
-        assert!(followers.len() < 1000, "they never ran out of room");
-        let mut follower = client.follow("lobby", "messages", 0);
-        _ = timeout(Duration::from_secs(1), follower.next()).await;
-        followers.push(follower);
-    }
+    let mut followers = Vec::from_iter((0..50).map(|_| client.follow("lobby", "messages", 0)));
+    assert!(join_all(followers.iter_mut().map(|it| it.next())).await.iter().all(Result::is_ok));
     client.get("lobby", "picture").await.unwrap().unwrap();
+
+    // The client reads its stream all the same. Only a stub's calls leave their pages at the node.
+    let endpoint = endpoint(&cluster, 0).initial_connection_window_size(1 << 30);
+    let channel = endpoint.initial_stream_window_size(1 << 16).connect().await.unwrap();
+    let mut stub = StoreClient::new(channel.clone());
+    let refusals = async || cluster.metric(0, "flotilla_overloaded_total").await;
+    let (mut follows, mut streams, before) = (Vec::new(), Vec::new(), refusals().await);
+    while refusals().await == before {
+        assert!(follows.len() < 1000, "they never ran out of room");
+        follows.push(stub.follow(follow_from(0)).await.unwrap());
+        let mut plain = Plain::on(channel.clone(), Via::Leader).await;
+        plain.add(Subscription::log("lobby", "messages", 0));
+        streams.push(plain);
+    }
+    let picture = v1::GetRequest { partition: "lobby".into(), key: "picture".into() };
+    assert!(stub.get(picture).await.unwrap().into_inner().found);
 }
 
-/// So many have no windows of their own on the connection.
+/// They all share one stream.
 #[tokio::test]
 async fn a_late_one_of_many_followers_misses_nothing_though_it_is_not_read_for_a_while() {
     let mut cluster = Cluster::stopped(1, ROOMY);
