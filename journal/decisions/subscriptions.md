@@ -6,7 +6,7 @@ Each followed log was a gRPC stream with a task, a mailbox, a timer and a shared
 and with 140,000 rooms one node's death left 22,000 unserved. Keys could not be watched. The tail also kept bytes that an erasure had removed from the shard.
 
 The aim is a million rooms on three nodes, at 175 bytes each. That leaves room for one small record for each subscription, in one place. Most choices follow from that.
-All rivals below were weighed on paper. The measurements are in [the run](../runs/subscriptions.md).
+All rivals below were weighed on paper.
 
 ## Where the record lives
 
@@ -28,6 +28,9 @@ The host never knows that anyone is slow. A record is discarded by age, too, sin
 
 We first discarded watches' events by age as well. Then a large prefix can never finish on a slow link, since each discard begins its state again. The same trap was in the forwarding node
 and in the client's own queue. Only records are now discarded by age, and the clients take a prefix's state whole.
+
+A backlog was at first allowed all the room that its connection had. An existing test of six stalled relayed followers then failed: they filled the share of the relaying node's connection, and the one
+follower that was reading was refused. A stream whose client has yet to take its last message now gets an eighth of the room, and discarded events are freed at once.
 
 ## Catching up
 

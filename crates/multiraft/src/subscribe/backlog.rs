@@ -102,6 +102,17 @@ impl Backlog {
         self.queue.push_back(Entry { id, since: Moment::NEVER, event: None });
     }
 
+    /// Gives back the room of events that will be skipped, unless finding them would take long.
+    pub fn free_discarded(&mut self) {
+        if self.queue.len() <= 1024 {
+            self.queue.retain(|Entry { id, event, .. }| {
+                let freed =
+                    event.as_ref().filter(|it| it.is_change() && self.ended.contains_key(id));
+                freed.inspect(|event| self.bytes -= weight(event)).is_none()
+            });
+        }
+    }
+
     /// Ends a subscription that is not registered, and so has nothing here.
     pub fn refuse(&mut self, id: u64, error: Error) {
         self.queue.push_back(Entry { id, since: Moment::NEVER, event: Some(Event::Ended(error)) });

@@ -35,6 +35,8 @@ const PAGE_PATIENCE: Duration = Duration::from_millis(100);
 /// After an overload: the pause before the next attempt, and how long they go on.
 const PAUSE: Duration = Duration::from_millis(50);
 const OVERLOAD_PATIENCE: Duration = Duration::from_secs(1);
+/// A client that has yet to take its last delivery gets this fraction of the room, which others share.
+const BLOCKED_SHARE: usize = 8;
 const MOST_EXPIRY_BYTES: usize = 64 << 20;
 
 /// One message to the client.
@@ -125,7 +127,9 @@ impl Session {
 
     /// `room_bytes` is how much more the backlog may take. Follow it with [`Self::cancellations`].
     pub fn on_notices(&mut self, notices: Vec<Notice>, room_bytes: usize, now: Moment) {
-        let most_bytes = self.backlog.bytes().saturating_add(room_bytes);
+        let share = if self.delivered_at.is_some() { BLOCKED_SHARE } else { 1 };
+        let most_bytes = self.backlog.bytes().saturating_add(room_bytes) / share;
+        let mut has_left = false;
         for notice in notices {
             match notice {
                 Notice::Event(id, shard, event) => self.on_event(id, shard, event, now, most_bytes),
@@ -149,6 +153,7 @@ impl Session {
                     self.joining.remove(&id);
                     self.expiries.forget_all(id, &Bytes::new());
                     self.backlog.on_left(id, error);
+                    has_left = true;
                 }
                 Notice::Progress { shard, through, time } => {
                     while let Some((id, key)) = self.expiries.first_due(shard, time) {
@@ -161,6 +166,9 @@ impl Session {
                     (self.awaits_poll, self.owes_heartbeat) = (false, is_sure)
                 }
             }
+        }
+        if has_left {
+            self.backlog.free_discarded();
         }
     }
 

@@ -116,7 +116,9 @@ impl Front {
         let mut replies = stream::poll_fn(move |context| follower.poll_reply(context).map(Some));
         let first = timeout(clock::until(context.deadline), replies.next()).await;
         match first.or(Err(Error::DeadlinePassed))? {
-            Some(Err(error @ (Error::NotLeader { .. } | Error::NoQuorum))) => Err(error),
+            Some(Err(
+                error @ (Error::NotLeader { .. } | Error::NoQuorum | Error::Unconfirmed { .. }),
+            )) => Err(error),
             first => Ok(stream::iter(first).chain(replies).map_err(status_from_error).boxed()),
         }
     }
