@@ -288,8 +288,16 @@ type NodeStatus struct {
 	// Its wall clock when it answered, in milliseconds since 1970.
 	ClockMs uint64 `protobuf:"varint,24,opt,name=clock_ms,json=clockMs,proto3" json:"clock_ms,omitempty"`
 	// How far that is ahead of the median of its own and its neighbours', give or take 250 ms.
-	ClockSkewMs   int64       `protobuf:"zigzag64,25,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	Leadership    *Leadership `protobuf:"bytes,40,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	ClockSkewMs int64       `protobuf:"zigzag64,25,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	Leadership  *Leadership `protobuf:"bytes,40,opt,name=leadership,proto3" json:"leadership,omitempty"`
+	// It could not prove its disk current at its start, and has yet to be confirmed in every shard.
+	Unproved bool `protobuf:"varint,70,opt,name=unproved,proto3" json:"unproved,omitempty"`
+	// Its disk is known to be old, so nobody can vouch for it.
+	Restored bool `protobuf:"varint,71,opt,name=restored,proto3" json:"restored,omitempty"`
+	// Replicas that do not count until their peers have confirmed them. The directory's counts too.
+	RejoiningReplicas uint32 `protobuf:"varint,72,opt,name=rejoining_replicas,json=rejoiningReplicas,proto3" json:"rejoining_replicas,omitempty"`
+	// The nodes out of reach that those wait for.
+	WaitsFor      []uint32 `protobuf:"varint,73,rep,packed,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -481,6 +489,34 @@ func (x *NodeStatus) GetClockSkewMs() int64 {
 func (x *NodeStatus) GetLeadership() *Leadership {
 	if x != nil {
 		return x.Leadership
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUnproved() bool {
+	if x != nil {
+		return x.Unproved
+	}
+	return false
+}
+
+func (x *NodeStatus) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
+}
+
+func (x *NodeStatus) GetRejoiningReplicas() uint32 {
+	if x != nil {
+		return x.RejoiningReplicas
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetWaitsFor() []uint32 {
+	if x != nil {
+		return x.WaitsFor
 	}
 	return nil
 }
@@ -1151,7 +1187,7 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	" \x01(\rR\bunplaced\x12\x18\n" +
 	"\acrowded\x18\v \x01(\rR\acrowded\x120\n" +
 	"\x14max_ages_unconfirmed\x18F \x01(\bR\x12maxAgesUnconfirmedB\x13\n" +
-	"\x11_directory_leader\"\xfd\x05\n" +
+	"\x11_directory_leader\"\x81\a\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
@@ -1185,7 +1221,11 @@ const file_flotilla_v1_admin_proto_rawDesc = "" +
 	"\rclock_skew_ms\x18\x19 \x01(\x12R\vclockSkewMs\x127\n" +
 	"\n" +
 	"leadership\x18( \x01(\v2\x17.flotilla.v1.LeadershipR\n" +
-	"leadership\"\xec\x01\n" +
+	"leadership\x12\x1a\n" +
+	"\bunproved\x18F \x01(\bR\bunproved\x12\x1a\n" +
+	"\brestored\x18G \x01(\bR\brestored\x12-\n" +
+	"\x12rejoining_replicas\x18H \x01(\rR\x11rejoiningReplicas\x12\x1b\n" +
+	"\twaits_for\x18I \x03(\rR\bwaitsFor\"\xec\x01\n" +
 	"\n" +
 	"Leadership\x12/\n" +
 	"\x13capacity_sixteenths\x18\x01 \x01(\rR\x12capacitySixteenths\x12\"\n" +

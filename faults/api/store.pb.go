@@ -2828,9 +2828,13 @@ type Error struct {
 	Guard   uint32 `protobuf:"varint,5,opt,name=guard,proto3" json:"guard,omitempty"`
 	Version uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
 	// OVERLOADED: what was full.
-	Limit         Error_Limit `protobuf:"varint,7,opt,name=limit,proto3,enum=flotilla.v1.Error_Limit" json:"limit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit Error_Limit `protobuf:"varint,7,opt,name=limit,proto3,enum=flotilla.v1.Error_Limit" json:"limit,omitempty"`
+	// NO_QUORUM, if the first has rebooted or been restored, and waits for the second to confirm its
+	// disk. Otherwise 0. `message` then says so too, and names the way out.
+	UnconfirmedNode uint32 `protobuf:"varint,20,opt,name=unconfirmed_node,json=unconfirmedNode,proto3" json:"unconfirmed_node,omitempty"`
+	AbsentNode      uint32 `protobuf:"varint,21,opt,name=absent_node,json=absentNode,proto3" json:"absent_node,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -2910,6 +2914,20 @@ func (x *Error) GetLimit() Error_Limit {
 		return x.Limit
 	}
 	return Error_LIMIT_UNKNOWN
+}
+
+func (x *Error) GetUnconfirmedNode() uint32 {
+	if x != nil {
+		return x.UnconfirmedNode
+	}
+	return 0
+}
+
+func (x *Error) GetAbsentNode() uint32 {
+	if x != nil {
+		return x.AbsentNode
+	}
+	return 0
 }
 
 // A message without calls is a ping, and is answered at once by a message without replies.
@@ -3917,7 +3935,7 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x0fReadManyRequest\x12'\n" +
 	"\x05calls\x18\x02 \x03(\v2\x11.flotilla.v1.CallR\x05calls\"=\n" +
 	"\rReadManyReply\x12,\n" +
-	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xef\x06\n" +
+	"\areplies\x18\x01 \x03(\v2\x12.flotilla.v1.ReplyR\areplies\"\xbb\a\n" +
 	"\x05Error\x124\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1a.flotilla.v1.Error.OutcomeR\aoutcome\x121\n" +
 	"\x06reason\x18\x02 \x01(\x0e2\x19.flotilla.v1.Error.ReasonR\x06reason\x12\x18\n" +
@@ -3925,7 +3943,10 @@ const file_flotilla_v1_store_proto_rawDesc = "" +
 	"\x06leader\x18\x04 \x01(\rR\x06leader\x12\x14\n" +
 	"\x05guard\x18\x05 \x01(\rR\x05guard\x12\x18\n" +
 	"\aversion\x18\x06 \x01(\x04R\aversion\x12.\n" +
-	"\x05limit\x18\a \x01(\x0e2\x18.flotilla.v1.Error.LimitR\x05limit\"/\n" +
+	"\x05limit\x18\a \x01(\x0e2\x18.flotilla.v1.Error.LimitR\x05limit\x12)\n" +
+	"\x10unconfirmed_node\x18\x14 \x01(\rR\x0funconfirmedNode\x12\x1f\n" +
+	"\vabsent_node\x18\x15 \x01(\rR\n" +
+	"absentNode\"/\n" +
 	"\aOutcome\x12\x13\n" +
 	"\x0fOUTCOME_UNKNOWN\x10\x00\x12\x0f\n" +
 	"\vNOT_APPLIED\x10\x01\"\xc0\x02\n" +

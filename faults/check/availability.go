@@ -127,6 +127,18 @@ func checkMinoritiesAreSilent(record *history.Record, found *findings) {
 	}
 }
 
+// lackedMajority reports whether the shard certainly had none, all through the span.
+func lackedMajority(record *history.Record, shard uint32, during history.Span) bool {
+	first := sort.Search(len(record.Conditions), func(i int) bool { return record.Conditions[i].At > during.From }) - 1
+	nodes := possibleReplicas(record, shard, during.From, during.To)
+	for i := first; i >= 0 && record.Conditions[i].LacksMajority(nodes); i++ {
+		if during.To < conditionEnd(record, i) {
+			return true
+		}
+	}
+	return false
+}
+
 func conditionEnd(record *history.Record, i int) history.Time {
 	if i+1 == len(record.Conditions) {
 		return history.Never

@@ -27,6 +27,8 @@ const (
 	NothingInvented  Promise = "nothing-invented"
 	AtomicBatch      Promise = "atomic-batch"
 	FollowIsWhole    Promise = "follow"
+	WatchIsCurrent   Promise = "watch"
+	DeliversOrFails  Promise = "delivers-or-fails"
 	OnlyData         Promise = "only-data"
 	StaysErased      Promise = "stays-erased"
 	TimesAreTrue     Promise = "times"
@@ -104,6 +106,7 @@ func All(record *history.Record, options Options) *Verdict {
 		r.checkTimes(found)
 		r.checkExpiry(servedFor, found)
 		r.checkFollows(found)
+		r.checkSubscriptions(found)
 	})
 	verdict.Stalls = findStalls(record)
 

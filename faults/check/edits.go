@@ -30,6 +30,16 @@ func (r *room) checkEdits(found *findings) {
 			look("a stream from "+follow.Node, false, follow.Sent, reply.Received, reply.Records)
 		}
 	}
+	for _, s := range r.subscriptions {
+		var added history.Event
+		for _, event := range s.Events {
+			if event.Kind == history.Added || event.Kind == history.AddedFromNow {
+				added = event
+			} else if event.Kind == history.Delivered && s.Of == history.OfLog {
+				look("a subscription at "+added.Node, s.Edits, added.At, event.At, []history.Item{event.Item})
+			}
+		}
+	}
 }
 
 // editThatRemoved finds an edit that came after the record's bytes were written, and was acknowledged before a time.

@@ -9,10 +9,11 @@ import (
 
 // A room is one partition's share of the record, indexed for the checks.
 type room struct {
-	name       string
-	operations []*history.Operation
-	follows    []*history.Follow
-	record     *history.Record
+	name          string
+	operations    []*history.Operation
+	follows       []*history.Follow
+	subscriptions []*history.Subscription
+	record        *history.Record
 
 	authors   map[string]author // By the value written.
 	sightings []sighting
@@ -58,6 +59,9 @@ func splitIntoRooms(record *history.Record) map[string]*room {
 	}
 	for _, follow := range record.Follows {
 		named(follow.Room).addFollow(follow)
+	}
+	for _, subscription := range record.Subscriptions {
+		named(subscription.Room).addSubscription(subscription)
 	}
 	return rooms
 }
@@ -113,6 +117,15 @@ func (r *room) addFollow(follow *history.Follow) {
 	r.follows = append(r.follows, follow)
 	for _, reply := range follow.Replies {
 		r.addSeen(reply.Records, reply.TimesMs, true, reply.Received)
+	}
+}
+
+func (r *room) addSubscription(s *history.Subscription) {
+	r.subscriptions = append(r.subscriptions, s)
+	for _, event := range s.Events {
+		if event.Kind == history.Delivered {
+			r.addSeen([]history.Item{event.Item}, []uint64{event.TimeMs}, s.Of == history.OfLog, event.At)
+		}
 	}
 }
 

@@ -18,6 +18,9 @@ import (
 	"flotilla/faults/history"
 )
 
+// A stream that follows or subscribes gives a sign of life every second, and is given up after this.
+const silence = 3 * time.Second
+
 // A Client is connected to a whole cluster.
 type Client struct {
 	*history.Recorder
@@ -36,6 +39,7 @@ type node struct {
 	store  api.StoreClient
 	stream stream
 	many   gatherer
+	feeds  map[bool]*feed // By whether it forwards.
 }
 
 // A Target is a node, and the way to call it.
@@ -84,7 +88,7 @@ func (c *Client) node(addr string) *node {
 		if err != nil {
 			panic(err) // Only the options above could be at fault.
 		}
-		c.nodes[addr] = &node{conn: conn, store: api.NewStoreClient(conn)}
+		c.nodes[addr] = &node{conn: conn, store: api.NewStoreClient(conn), feeds: map[bool]*feed{}}
 	}
 	return c.nodes[addr]
 }
@@ -142,7 +146,6 @@ func (c *Client) WhyNoAnswer(addr, room string, timeout time.Duration) string {
 
 // Follow records one stream until it fails or ctx ends, and reports each position to go on from.
 func (c *Client) Follow(ctx context.Context, follow *history.Follow, advanced func(next uint64)) {
-	const silence = 3 * time.Second // A stream gives a sign of life every second.
 	ctx, hangUp := context.WithCancel(ctx)
 	defer hangUp()
 	leave, admitted := c.gate.enter(hangUp)

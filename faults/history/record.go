@@ -13,15 +13,16 @@ import (
 // A Record is everything known about a run.
 type Record struct {
 	Header
-	Operations  []*Operation
-	Probes      []*Operation // Writes that only ask whether a shard is serving.
-	Follows     []*Follow
-	Listings    []Listing
-	WrongClocks []Span      // When some node's wall clock was not the recorder's.
-	Conditions  []Condition // Empty if the faults came from outside.
-	Placements  []Placement
-	Exits       []Exit
-	Lapses      []Lapse
+	Operations    []*Operation
+	Probes        []*Operation // Writes that only ask whether a shard is serving.
+	Follows       []*Follow
+	Subscriptions []*Subscription
+	Listings      []Listing
+	WrongClocks   []Span      // When some node's wall clock was not the recorder's.
+	Conditions    []Condition // Empty if the faults came from outside.
+	Placements    []Placement
+	Exits         []Exit
+	Lapses        []Lapse
 }
 
 // A Header describes a run as a whole.
@@ -68,16 +69,17 @@ func (r *Recorder) Finish() *Record {
 
 // A line of a saved record has one of these fields. The first line has all but the bulky lists.
 type line struct {
-	Run       *Record    `json:",omitempty"`
-	Operation *Operation `json:",omitempty"`
-	Probe     *Operation `json:",omitempty"`
-	Follow    *Follow    `json:",omitempty"`
+	Run          *Record       `json:",omitempty"`
+	Operation    *Operation    `json:",omitempty"`
+	Probe        *Operation    `json:",omitempty"`
+	Follow       *Follow       `json:",omitempty"`
+	Subscription *Subscription `json:",omitempty"`
 }
 
 // Save writes the record as gzipped JSON lines, so that zgrep can pick out one room.
 func (r *Record) Save(path string) error {
 	run := *r
-	run.Operations, run.Probes, run.Follows = nil, nil, nil
+	run.Operations, run.Probes, run.Follows, run.Subscriptions = nil, nil, nil, nil
 	lines := []line{{Run: &run}}
 	for _, op := range r.Operations {
 		lines = append(lines, line{Operation: op})
@@ -87,6 +89,9 @@ func (r *Record) Save(path string) error {
 	}
 	for _, follow := range r.Follows {
 		lines = append(lines, line{Follow: follow})
+	}
+	for _, subscription := range r.Subscriptions {
+		lines = append(lines, line{Subscription: subscription})
 	}
 
 	file, err := os.Create(path)
@@ -128,6 +133,8 @@ func Load(path string) (*Record, error) {
 			record.Probes = append(record.Probes, next.Probe)
 		case next.Follow != nil:
 			record.Follows = append(record.Follows, next.Follow)
+		case next.Subscription != nil:
+			record.Subscriptions = append(record.Subscriptions, next.Subscription)
 		}
 	}
 }

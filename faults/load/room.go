@@ -46,6 +46,9 @@ func (l *Load) runRoom(name string) {
 	busy, retire := context.WithCancel(l.roomsRun)
 	defer retire()
 	l.rooms.Go(func() { l.follow(busy, r) })
+	if !l.options.Basic {
+		l.startSubscribers(busy, r)
+	}
 	// A reader that never gives up on the first leader is the one to be lied to once that is deposed.
 	loyal := client.Target{Node: l.Leader(l.ShardOf(name)), Streamed: rand.IntN(2) == 0}
 	l.rooms.Go(func() {

@@ -67,6 +67,16 @@ func summarize(w io.Writer, record *history.Record, verdict *check.Verdict, most
 	fmt.Fprintf(w, "  %d operations checked in %v from %s UTC; %d were retried; %d records followed; %d probes\n",
 		verdict.Checked, record.Ended.Sub(record.Began).Round(time.Second), record.Began.UTC().Format("15:04:05.000"),
 		retried, followed, len(record.Probes))
+	if len(record.Subscriptions)+len(record.Listings) > 0 {
+		events := map[history.EventKind]int{}
+		for _, subscription := range record.Subscriptions {
+			for _, event := range subscription.Events {
+				events[event.Kind]++
+			}
+		}
+		fmt.Fprintf(w, "  %d deliveries to %d subscribers, which caught up %d times; %d listings\n",
+			events[history.Delivered], len(record.Subscriptions), events[history.CaughtUp], len(record.Listings))
+	}
 	fmt.Fprintf(w, "  attempts: %d done, %d rejected, %d not applied, %d unknown\n",
 		outcomes[history.Done], outcomes[history.Rejected], outcomes[history.NotApplied], outcomes[history.Unknown])
 	if len(verdict.Stalls) > 0 {
