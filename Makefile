@@ -39,6 +39,7 @@ lint: target/venv/installed
 # Runs the simulator over many seeds, on every core: see docs/simulator.md.
 sim: tools
 	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --seeds $(or $(SEEDS),100000)
+	cargo run $(CARGO_FLAGS) --package flotilla-sim -- run --first 1000000000000 --seeds $(or $(SEEDS),10000)
 
 # Plants known bugs in a copy of the tree, and fails unless the simulator or a named test catches each.
 planted: tools target/venv/installed

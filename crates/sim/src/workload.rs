@@ -33,6 +33,8 @@ pub(crate) struct Workload {
     /// The last version or position heard of, by partition and by key or log.
     seen: BTreeMap<(Bytes, Bytes), u64>,
     read_share: f64,
+    /// Whether most calls are [edits](crate::edits) and their reads.
+    pub edits: bool,
 }
 
 impl Workload {
@@ -53,6 +55,7 @@ impl Workload {
             corners,
             seen: BTreeMap::new(),
             read_share,
+            edits: false,
         }
     }
 
@@ -187,6 +190,9 @@ impl Sim {
         if self.clients.open_calls() >= MOST_OPEN_CALLS {
             return;
         }
+        if self.workload.edits && self.dice.chance(0.7) {
+            return self.start_editing_call();
+        }
         let partition = self.dice.pick(&self.workload.rooms);
         let patience = self.dice.span(ms(20), secs(3));
         if self.dice.chance(self.workload.read_share) {
@@ -278,7 +284,7 @@ impl Sim {
     }
 
     /// Unlike any other, and never a number.
-    fn random_value(&mut self) -> Bytes {
+    pub(crate) fn random_value(&mut self) -> Bytes {
         let mut value = format!("v{:x}", self.dice.bits() >> 24).into_bytes();
         let largest = if self.dice.chance(0.15) { self.shape.largest_value_bytes } else { 16 };
         let len = if self.dice.chance(0.1) { largest } else { self.dice.index(largest) };

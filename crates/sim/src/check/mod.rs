@@ -4,6 +4,7 @@ mod deliveries;
 #[cfg(test)]
 mod doctored;
 mod durability;
+mod edits;
 mod group_model;
 mod history;
 mod invariants;

@@ -181,7 +181,7 @@ fn up_to<T>(state: usize, changes: Option<&Vec<(usize, T)>>) -> &[(usize, T)] {
 }
 
 /// A page ends at its limit of items, or with the item that takes it past its limit of bytes.
-fn page_len(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
+pub(super) fn page_len(limit: u32, sizes: impl Iterator<Item = usize>) -> usize {
     let bytes_before = sizes.scan(0, |total, size| Some(std::mem::replace(total, *total + size)));
     bytes_before.take(page_items(limit)).take_while(|bytes| *bytes <= limits::PAGE_BYTES).count()
 }

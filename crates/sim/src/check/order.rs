@@ -16,6 +16,7 @@ use bytes::Bytes;
 use flotilla_types::{Answer, Effect, Effects, LogPage, Mutation, Query, Write};
 
 use super::deliveries;
+use super::edits::{self, EditedRoom};
 use super::history::{History, ReadRecord, Stream, Tick, WriteRecord};
 use super::model::{Model, ignores_trim};
 
@@ -30,12 +31,13 @@ pub(crate) fn check(history: &History, youngest_aged: Duration) {
         partitions.entry(&record.write.partition).or_default().writes.push(record);
     }
     for record in &history.reads {
-        partitions.entry(record.query.partition()).or_default().reads.push(record);
+        partitions.entry(edits::subject(&record.query)).or_default().reads.push(record);
     }
     for stream in &history.streams {
         partitions.entry(&stream.wanted.partition).or_default().streams.push(stream);
     }
-    for partition in partitions.values_mut() {
+    for (name, partition) in &mut partitions {
+        partition.edited = EditedRoom::of(name).inspect(|_| edits::check_across(&partition.reads));
         partition.replay();
         partition.place_observations();
         partition.check_trims(youngest_aged);
@@ -49,6 +51,8 @@ struct Partition<'a> {
     reads: Vec<&'a ReadRecord>,
     streams: Vec<&'a Stream>,
     model: Model,
+    /// In place of `model`.
+    edited: Option<EditedRoom>,
     /// For each state after the first, the earliest that it can have begun.
     not_before: Vec<Tick>,
     /// From each of these ticks on, someone knew that the partition had reached that state.
@@ -95,10 +99,14 @@ impl<'a> Partition<'a> {
             if let Some((_, other)) = previous.filter(|(last, _)| *last == version) {
                 panic!("a write was lost, and its version used again: {other:?} and {record:?}");
             }
-            if let Err(why) = self.model.apply(&record.write, &effects) {
+            let began = record.attempts[0].max(self.not_before.last().copied().unwrap_or_default());
+            let applied = match &mut self.edited {
+                Some(room) => room.apply(&record.write, &effects, began.at),
+                None => self.model.apply(&record.write, &effects),
+            };
+            if let Err(why) = applied {
                 panic!("a write does not follow from those before it, since {why}: {record:?}");
             }
-            let began = record.attempts[0].max(self.not_before.last().copied().unwrap_or_default());
             self.not_before.push(began);
             if let Some((ended, _)) = record.outcome {
                 assert!(began < ended, "a write was ordered after a later one: {record:?}");
@@ -138,6 +146,14 @@ impl<'a> Partition<'a> {
     }
 
     fn explains(&self, state: usize, observation: &Observation) -> bool {
+        if let Some(room) = &self.edited {
+            return match observation {
+                Observation::Read(read) => room.explains_read(state, read),
+                Observation::Refusal(WriteRecord { write, outcome, .. }) => {
+                    matches!(outcome, Some((ended, Err(error))) if room.explains_refusal(state, write, error, ended.at))
+                }
+            };
+        }
         let model = &self.model;
         match observation {
             Observation::Refusal(record) => {

@@ -10,6 +10,7 @@ mod clones;
 mod damage;
 mod disasters;
 mod disks;
+mod edits;
 mod failover;
 mod fast_path;
 mod known_stalls;
