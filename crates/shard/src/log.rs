@@ -145,7 +145,8 @@ impl Log<'_> {
     ///
     /// Dates rise only within an era, so each era is searched in turn. A clock that has since been set
     /// back may have been ahead. So a record of an earlier era does not count if the newest record's
-    /// date, less the shard's time between them, shows that it really came before `time`.
+    /// date, less the shard's time between them, shows that it really came before `time`. The first
+    /// record of the newest era must show that too, since a later one may have brought an old date.
     pub fn last_before_date(
         self,
         start: u64,
@@ -154,11 +155,17 @@ impl Log<'_> {
         let Some(Found { times: newest, .. }) = self.last(start..u64::MAX)? else {
             return Ok(None);
         };
-        let is_misdated = |Packed { times, .. }: &Packed| {
-            times.era < newest.era && newest.wall - (newest.shard - times.shard) < time
-        };
-        let mut passed =
-            if newest.era == 0 { None } else { self.search(start..u64::MAX, is_misdated)? };
+        let mut passed = None;
+        if newest.era > 0
+            && let Some(older) = self.search(start..u64::MAX, |it| it.times.era < newest.era)?
+            && let Some(Found { times: first, .. }) = self.first(older.position + 1)?
+        {
+            let is_misdated = |Packed { times, .. }: &Packed| {
+                let shows_it = |later: Times| later.wall - (later.shard - times.shard) < time;
+                times.era < newest.era && shows_it(newest) && shows_it(first)
+            };
+            passed = self.search(start..u64::MAX, is_misdated)?;
+        }
         while let Some(next) = self.first(passed.map_or(start, |it| it.position + 1))?
             && next.times.wall < time
         {

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use flotilla_shard::{Direction, EngineError, MemEngine, View, Visitor};
-use flotilla_types::{Answer, LogRange, Record, WallTime};
+use flotilla_types::{Answer, LogRange, Mutation, Record, WallTime};
 use smallvec::SmallVec;
 
 use crate::replica::*;
@@ -47,6 +48,22 @@ fn reading_from_a_time_is_a_search() {
         assert_eq!(first_since(&replica, time).position, position);
         assert!(counter.1.swap(0, Relaxed) < 20);
     }
+}
+
+#[test]
+fn a_record_that_brings_an_old_date_hides_no_earlier_one_from_a_read_by_time() {
+    let mut replica = Replica::in_memory();
+    let (first, time) = (replica.write(append(1)), replica.now);
+    // A clock is set back, and so begins an era.
+    for clock_error_ms in [YEAR_MS, 0] {
+        replica.clock_error_ms = clock_error_ms;
+        replica.write(Mutation::Append { log: "other".into(), record: Bytes::new() });
+    }
+    replica.write(append(1));
+    let late = Mutation::AppendAt { log: LOG, record: Bytes::new(), time: replica.now };
+    replica.wait(Duration::from_secs(3600));
+    replica.write(late);
+    assert_eq!(first_since(&replica, time - Duration::from_secs(60)).position, first);
 }
 
 /// Counts the entries that scans visit.

@@ -91,3 +91,32 @@ fn a_key_lasts_for_its_ttl_though_the_clocks_run_ahead_and_goes_though_the_shard
     replica.checkpoint();
     assert!(!engine_holds(&replica, SECRET));
 }
+
+#[test]
+fn a_read_of_data_passes_over_thousands_of_edits_and_ends_at_large_replacements_in_either_direction()
+ {
+    let mut replica = Replica::in_memory();
+    let all = Vec::from_iter((0..3000).map(|_| replica.write(append(1))));
+    let (kept, erased) = ([&all[..4], &all[2996..]].concat(), &all[4..2996]);
+    erased.iter().for_each(|&position| _ = replica.write(Mutation::Erase { log: LOG, position }));
+    for &position in &kept[1..7] {
+        replica.write(Mutation::Replace { log: LOG, position, record: vec![1; 300_000].into() });
+    }
+    for _ in ["buffered", "stored"] {
+        for (range, limit, expected) in [
+            (LogRange::LATEST, 2, &kept[6..]),
+            (LogRange::LATEST, 9, &kept[3..]),
+            (LogRange::From(0), 9, &kept[..5]),
+            (LogRange::From(erased[0]), 1, &kept[4..5]),
+            (LogRange::Before(kept[4]), 0, &kept[..4]),
+        ] {
+            let Answer::Log(page) = replica.read(read_log(range, limit)) else { panic!() };
+            assert_eq!(
+                Vec::from_iter(page.records.iter().map(|it| it.position)),
+                expected,
+                "{range:?}"
+            );
+        }
+        replica.checkpoint();
+    }
+}

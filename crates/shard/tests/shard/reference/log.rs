@@ -41,9 +41,11 @@ impl Log {
     fn position_at(&self, time: WallTime) -> u64 {
         let all = Vec::from_iter(self.last_expired.iter().chain(&self.records));
         let Some((now, newest)) = all.last() else { return 0 };
+        let (then, first) = all.iter().find(|(at, _)| at.steps_back == now.steps_back).unwrap();
         let is_earlier = |(at, record): &&(Stamped, Record)| {
-            let was_ahead =
-                at.steps_back < now.steps_back && newest.time - (now.time - at.time) < time;
+            let was_ahead = at.steps_back < now.steps_back
+                && newest.time - (now.time - at.time) < time
+                && first.time - (then.time - at.time) < time;
             record.time < time || was_ahead
         };
         let earlier = self.records.iter().take_while(is_earlier).last();
