@@ -16,7 +16,8 @@ from typing import Any
 class LocalCluster:
     """Runs `flotilla local` with `flags`, until closed. The binary is $FLOTILLA_BIN, or on the PATH."""
 
-    def __init__(self, *flags: str):
+    def __init__(self, *flags: str, shards: int = 8):
+        flags = ("--shards", str(shards), *flags)
         self.binary = os.environ.get("FLOTILLA_BIN", "flotilla")
         self.nodes: list[dict[str, Any]] = []
         for _ in range(5):  # The ports may be taken.
@@ -28,7 +29,7 @@ class LocalCluster:
 
     def _start(self, port: int, flags: tuple[str, ...]) -> bool:
         self.dir = Path(tempfile.mkdtemp(prefix="flotilla-"))
-        command = [self.binary, "local", "--dir", str(self.dir), "--shards", "8"]
+        command = [self.binary, "local", "--dir", str(self.dir)]
         self._local = subprocess.Popen([*command, "--port", str(port), *flags])
         while not (manifest := self.dir / "cluster.json").exists():
             if self._local.poll() is not None:
