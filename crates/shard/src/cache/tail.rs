@@ -10,7 +10,7 @@ use flotilla_types::codec::{Decoder, Encode};
 use super::{Rows, has_no_marks, store, valid};
 use crate::buffer::Entry;
 use crate::keys::Space;
-use crate::log::Log;
+use crate::log::{Found, Log};
 use crate::pack::{self, Builder, Origin, Packed};
 use crate::values::LogState;
 use crate::{Direction, EngineError, View, stored};
@@ -40,6 +40,18 @@ pub(crate) fn recall(view: &dyn View, log: &[u8], capacity: u8) -> Option<Bytes>
         rows.tail(log)
     });
     row.or_else(|| is_unwritten(view, log).then_some(Bytes::from_static(EMPTY)))
+}
+
+/// The log's last stored record, or that it has none above its mark, if memory can tell.
+pub(crate) fn recall_last(view: &dyn View, log: &[u8]) -> Option<Option<Found>> {
+    match view.rows().and_then(|rows| rows.tail(log)) {
+        Some(row) => {
+            let tail = Tail::decode(&row);
+            let last = tail.records().next().map(Found::from);
+            (last.is_some() || tail.whole).then_some(last)
+        }
+        None => (!view.may_contain(&Space::Records.twin(log))).then_some(None),
+    }
 }
 
 /// Reads the log's row from the engine, and leaves it in the cache.

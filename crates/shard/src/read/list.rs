@@ -10,6 +10,7 @@
 //! A cursor names only a partition that has one of the prefixes. Beside any other it is a bare token,
 //! and the roundest that will do, since the token of a name would confirm a guess at it.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -23,9 +24,12 @@ use crate::max_ages::Expiry;
 use crate::values::StoredItem;
 use crate::{Direction, EngineError, SlotRange, View, pack, stored};
 
-/// What one page may do, in steps from an item to the next. It is enough for a full page.
+/// What one page may do, in steps from an item to the next. It is enough for a full page of
+/// small partitions.
 const PAGE_STEPS: usize = 1 << 16;
 const SEEK_STEPS: usize = 16;
+/// The partitions that one scan finds. It seeks past one that has more keys than a seek is worth.
+const NAMES_PER_SCAN: usize = 64;
 
 #[derive(Clone, Debug)]
 pub(super) enum Listing {
@@ -82,6 +86,50 @@ pub(super) struct Lister<'a> {
     steps: usize,
 }
 
+/// The partitions that have any key in one space, if only of garbage, in order.
+struct Names {
+    /// What has yet to be scanned.
+    range: Range<Key>,
+    space: Space,
+    /// Each after the prefix of its items, which gives the order.
+    found: VecDeque<(Key, Bytes)>,
+}
+
+impl Names {
+    fn new(replica: SlotRange, space: Space, after: Option<&[u8]>) -> Names {
+        let mut range = replica.keys(space);
+        if let Some(after) = after {
+            range.start = range.start.max(Partition::new(replica.slot, after).keys(space).end);
+        }
+        Names { range, space, found: VecDeque::new() }
+    }
+
+    /// Finds more if it has run out. Returns the steps that it took.
+    fn refill(&mut self, view: &dyn View) -> Result<usize, EngineError> {
+        if !self.found.is_empty() || self.range.is_empty() {
+            return Ok(0);
+        }
+        let (mut steps, mut within, mut has_more) = (SEEK_STEPS, 0, false);
+        view.scan(&self.range, Direction::Forward, &mut |key, value| {
+            let partition = Parts::of(key)?.partition;
+            if self.found.back().is_none_or(|(_, last)| last != partition.name) {
+                let name = Bytes::copy_from_slice(partition.name);
+                self.found.push_back((partition.prefix(Space::Items), name));
+                within = 0;
+            }
+            let cost = 1 + value.len() / 1024;
+            (steps, within) = (steps + cost, within + cost);
+            has_more = within > SEEK_STEPS || self.found.len() == NAMES_PER_SCAN;
+            Ok(!has_more)
+        })?;
+        self.range.start = match self.found.back() {
+            Some((last, _)) if has_more => keys::starting_with(self.space.twin(last)).end,
+            _ => self.range.end.clone(),
+        };
+        Ok(steps)
+    }
+}
+
 impl<'a> Lister<'a> {
     pub fn new(view: &'a dyn View, expiry: &'a Expiry, last_drop: u64, room: Room) -> Lister<'a> {
         Lister { view, expiry, last_drop, room, names: Vec::new(), steps: 0 }
@@ -127,8 +175,10 @@ impl<'a> Lister<'a> {
         within: Option<(Bytes, Place)>,
     ) -> Result<Option<Bytes>, EngineError> {
         let from_its_start = |name| (name, Place::FromKey(Bytes::new()));
+        let after = within.as_ref().map(|(name, _)| &name[..]);
+        let mut names = [Space::Items, Space::Records].map(|it| Names::new(replica, it, after));
         let mut current = match within {
-            None => self.next_partition(replica, None)?.map(from_its_start),
+            None => self.next_partition(&mut names)?.map(from_its_start),
             within => within,
         };
         while let Some((name, place)) = current {
@@ -141,7 +191,7 @@ impl<'a> Lister<'a> {
                     return Ok(Some(encode_cursor(partition.token, Some((&name, &place)))));
                 }
             }
-            current = self.next_partition(replica, Some(&name))?.map(from_its_start);
+            current = self.next_partition(&mut names)?.map(from_its_start);
             if let Some((next, _)) = current.as_ref().filter(|_| !is_wanted && self.is_done())
                 && let Some(token) = roundest_between(partition.token, Token::of(next))
             {
@@ -212,26 +262,15 @@ impl<'a> Lister<'a> {
         Ok(Some((Bytes::copy_from_slice(Parts::of(&log)?.name), is_live)))
     }
 
-    /// The next that has any key, if only of garbage.
-    fn next_partition(
-        &mut self,
-        replica: SlotRange,
-        after: Option<&[u8]>,
-    ) -> Result<Option<Bytes>, EngineError> {
-        let mut candidates = Vec::new();
-        for space in [Space::Items, Space::Records] {
-            let mut range = replica.keys(space);
-            if let Some(after) = after {
-                range.start = range.start.max(Partition::new(replica.slot, after).keys(space).end);
-            }
-            self.steps += SEEK_STEPS;
-            self.view.scan(&range, Direction::Forward, &mut |key, _| {
-                let partition = Parts::of(key)?.partition;
-                candidates.push((partition.prefix(Space::Items), partition.name.to_vec()));
-                Ok(false)
-            })?;
+    fn next_partition(&mut self, spaces: &mut [Names]) -> Result<Option<Bytes>, EngineError> {
+        for names in &mut *spaces {
+            self.steps += names.refill(self.view)?;
         }
-        Ok(candidates.into_iter().min().map(|(_, name)| name.into()))
+        let Some(next) = spaces.iter().filter_map(|it| it.found.front()).min().cloned() else {
+            return Ok(None);
+        };
+        spaces.iter_mut().for_each(|it| _ = it.found.pop_front_if(|first| *first == next));
+        Ok(Some(next.1))
     }
 }
 
