@@ -63,6 +63,7 @@ class Node:
         self.ip = f"127.0.1.{number}"
         self.addr, self.http = f"{self.ip}:7400", f"{self.ip}:7401"
         self.dir = cluster.dir / f"node-{number}"
+        self.tmpfs = cluster.tmpfs / f"node-{number}"
         if cluster.disk_mb:
             self.dir.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={cluster.disk_mb}000000", "disk", self.dir], check=True)
@@ -75,7 +76,7 @@ class Node:
             self.process = spawn(
                 self.cores, "node", "--data-dir", self.dir, "--listen", self.addr, "--http", self.http,
                 "--join", self.cluster.seeds, "--config", self.cluster.dir / "node.toml",
-                stderr=log, env=os.environ | shim,
+                stderr=log, env=os.environ | shim | {"RUNTIME_DIRECTORY": str(self.tmpfs)},
             )
 
     def signal(self, number):
@@ -148,6 +149,7 @@ class Cluster:
     def __enter__(self):
         options.dir.mkdir(parents=True, exist_ok=True)
         self.dir = Path(tempfile.mkdtemp(dir=options.dir))
+        self.tmpfs = Path(tempfile.mkdtemp(dir="/dev/shm"))
         self.shim = self.dir / "slow_sync.so"
         source = Path(__file__).with_name("slow_sync.c")
         subprocess.run(["cc", "-shared", "-fPIC", "-O2", "-o", self.shim, source], check=True)
@@ -171,6 +173,7 @@ class Cluster:
         for node in self.nodes if self.disk_mb else ():
             subprocess.run(["umount", node.dir], check=True)
         shutil.rmtree(self.dir)
+        shutil.rmtree(self.tmpfs)
 
     def add_node(self):
         first = len(self.nodes) * self.cores_each % len(self.node_cores)

@@ -1,6 +1,7 @@
 """Starting, idling and starting again."""
 
 import random
+import shutil
 import time
 
 import harness
@@ -70,6 +71,33 @@ def restart_all():
             report(f"restart-all, {shards} replicas a node", figures, "5 s", max(stalls) <= 5)
 
 
+def time_restart_of_all(cluster: Cluster, is_reboot: bool) -> float:
+    """The seconds from a kill under load until every shard has a leader that has committed."""
+    load = cluster.load(20_000, 60, warmup=1)
+    for node in cluster.nodes:
+        node.process.kill()
+    for running in [load, *cluster.nodes]:
+        running.process.kill()
+        running.process.wait()
+    for node in cluster.nodes:
+        if is_reboot:
+            shutil.rmtree(node.tmpfs, ignore_errors=True)
+        node.start()
+    return wait_until(lambda: cluster.total("leaders") >= cluster.shards and cluster.status()["leaderless"] == 0)
+
+
+def restart_all_large() -> None:
+    """Every node has 40,000 replicas, and all restart at once: with their stamps, and as after a reboot."""
+    with Cluster(3, 40_000) as cluster:
+        for name, is_reboot in ("killed", False), ("rebooted", True):
+            times = []
+            for _ in range(harness.options.runs):
+                wait_until(lambda: cluster.total("unproved") == 0 and cluster.is_whole(), pause=0.2)
+                times.append(time_restart_of_all(cluster, is_reboot))
+            figures = f"resumed after {spread(times, 2)} s, {len(times)} runs, {cluster.cores_each} cores a node"
+            report(f"restart-all-large, {name}", figures, "5 s", max(times) <= 5)
+
+
 def checkpoints():
     """What the size of a checkpoint costs in CPU, and in a restart just before the next one."""
     rate = holding_rate(3, 400) / 2
@@ -114,4 +142,4 @@ def bounded_log():
         )
 
 
-DRILLS = [idle, restart, restart_all, checkpoints, bounded_log]
+DRILLS = [idle, restart, restart_all, restart_all_large, checkpoints, bounded_log]
