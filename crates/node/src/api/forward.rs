@@ -175,10 +175,10 @@ impl Search {
             Error::NotLeader { leader: Some(leader) } => leader,
             _ if leads_nowhere(error) => {
                 let count = self.replicas.len();
-                self.guess = (self.guess + 1) % count;
-                if self.replicas[self.guess] == self.node {
-                    self.guess = (self.guess + 1) % count;
-                }
+                let ahead = || (1..=count).map(|step| (self.guess + step) % count);
+                let is_worth_asking = |it: NodeId| it != self.node && !self.is_absent(it);
+                let guess = ahead().find(|&it| is_worth_asking(self.replicas[it]));
+                self.guess = guess.unwrap_or((self.guess + 1) % count);
                 self.replicas[self.guess]
             }
             _ => return None,
@@ -191,6 +191,11 @@ impl Search {
             ..=2 => Duration::ZERO,
             later => LONGEST_PAUSE.min(Duration::from_millis(1 << (later - 3).min(10))),
         })
+    }
+
+    /// A call to it would go unanswered, and hide why the shard waits. If it leads, a hint will say so.
+    fn is_absent(&self, node: NodeId) -> bool {
+        matches!(self.unconfirmed, Some(Error::Unconfirmed { absent, .. }) if absent == node)
     }
 
     /// What to tell the client, when `last` ended the last attempt.
@@ -299,6 +304,17 @@ mod tests {
             assert_eq!(search.next(&Error::DeadlinePassed), None);
             assert_ne!(search.node, first);
         }
+    }
+
+    #[test]
+    fn a_node_that_a_shard_waits_for_is_asked_only_on_a_hint_and_is_named_in_the_end() {
+        let (mut search, waits) =
+            (search(), Error::Unconfirmed { node: NodeId(1), absent: NodeId(2) });
+        let asked = [(); 4].map(|()| search.next(&waits).map(|_| search.node.0));
+        assert_eq!(asked, [3, 1, 3, 1].map(Some));
+        search.next(&Error::NotLeader { leader: Some(NodeId(2)) });
+        assert_eq!(search.node, NodeId(2));
+        assert_eq!(search.verdict(Error::NoQuorum), waits);
     }
 
     #[test]
