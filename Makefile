@@ -97,6 +97,7 @@ known-stalls: build faults-tool
 long-checks: build faults-tool
 	cargo test $(CARGO_FLAGS) --package flotilla-engine --test engine -- --ignored threads::
 	cargo test $(CARGO_FLAGS) --package flotilla --test cluster -- --ignored --test-threads 1 little_memory:: tired_operator::
+	cargo test $(CARGO_FLAGS) --package flotilla-witness --test rule -- --ignored
 	target/release/faults cuts
 
 # Attacks real clusters under load and checks every promise: see faults/README.md.

@@ -60,7 +60,17 @@ A leader whose only live follower is unconfirmed would hold writes until they ti
 
 ## The models
 
-`witness/tests/model` runs the production gate and rejoin in every state up to a bound.
+`witness/tests/rule` is the rule alone: three voters, one entry and two terms, with images taken at any moment. It has no changes of membership, and no emptied disk.
+
+| World | Result |
+|---|---|
+| One rollback or clone | Holds in 402,277 states |
+| The same and a further restart | Holds in 14.7 million, which takes a minute, so `make long-checks` runs it |
+| One machine rolled back twice | Holds in 1.2 million |
+| Two machines rolled back | Loses a write only once no disk holds it, in 1.8 million |
+| No fence; a stamp that trails, or is valid before confirmation; a witnessed clean stop; a machine reverted with its memory | Each loses a write |
+
+`witness/tests/model` still runs the production gate and rejoin, and the simulator has the fence's story.
 
 ## Tests that passed by luck
 

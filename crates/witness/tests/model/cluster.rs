@@ -135,7 +135,7 @@ pub struct History {
     pub led: Log,
     pub lost_a_write: bool,
     pub two_leaders: bool,
-    /// The rollback fired no tripwire, and no reachable witness could expose it.
+    /// The start was trusted, as after a wrong `vouch`, and no reachable witness could expose it.
     pub undetectable: bool,
 }
 

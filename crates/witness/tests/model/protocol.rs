@@ -12,13 +12,13 @@ pub enum Fault {
     None,
     /// B comes back empty.
     Wipe,
-    /// B is restored, and a tripwire or the operator calls for strict rejoin.
+    /// B is restored, and rejoins strictly, since nothing proves its disk.
     NoticedRestore,
     /// B is restored block by block.
     SilentRestore,
     /// The same, with a stamp file on another disk.
     SilentRestoreWithStampFile,
-    /// All three directories are moved, intact, which fires every tripwire.
+    /// All three directories are moved, intact, so that none is proved.
     MoveAll,
 }
 
